@@ -1,0 +1,26 @@
+cmake_minimum_required(VERSION 3.25)
+project(storylog VERSION 0.1.0 LANGUAGES CXX)
+
+option(STORYLOG_BUILD_TESTS "Build the C++ tests" ON)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+# g++ 12 reports false positives for -Wrestrict and -Wmaybe-uninitialized in std::string and std::variant.
+add_compile_options(-g1 -Wall -Wextra -Werror -Wno-missing-field-initializers
+                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+
+find_package(Threads REQUIRED)
+include(cmake/modules.cmake)
+
+storylog_add_subdirectories(src/* python)
+if(STORYLOG_BUILD_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  storylog_add_subdirectories(tests/* tests/unit/*)
+endif()

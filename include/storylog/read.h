@@ -1,0 +1,73 @@
+// The options and results of reads.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "storylog/event.h"
+
+namespace storylog {
+
+// The cluster's time when a read starts, plus `offset`. It is above every keeper stamp acknowledged before then.
+struct Now {
+  Duration offset{};
+};
+
+using TimeBound = std::variant<Timestamp, Now>;
+
+// Accepts the forms of parse_timestamp, "now", "now-DURATION" and "now+DURATION".
+Result<TimeBound> parse_time_bound(std::string_view text);
+
+struct ReplayOptions {
+  std::optional<TimeBound> start;  // The oldest retained time if absent.
+  TimeBound end = Now{};
+  EventFilter filter;
+  Duration wait = std::chrono::seconds(5);  // Waits for the range to close, if it is due to within this time.
+  std::optional<Tier> tier;                 // Reads that tier alone, and fails unless it holds the whole range.
+  bool skip_expired = false;
+  Duration timeout = std::chrono::seconds(10);  // Fails with kUnavailable if a needed source is silent this long.
+  uint32_t page_bytes = 1 << 20;
+};
+
+struct FollowOptions {
+  std::optional<TimeBound> start;  // The oldest retained time if both this and `cursor` are absent.
+  std::optional<std::string> cursor;
+  EventFilter filter;
+  bool skip_expired = false;
+  Duration timeout = std::chrono::seconds(60);
+  uint32_t page_bytes = 1 << 20;
+};
+
+// A stored event. The batch that holds it owns the viewed bytes.
+struct Event {
+  Timestamp timestamp;
+  std::string_view story;
+  std::string_view operation_id;
+  std::string_view kind;
+  std::string_view run_id;
+  std::string_view payload;
+  bool provisional = false;  // At or above the verdict's complete_through, so other events may still precede it.
+};
+
+// Returns a cursor that resumes directly after a final event.
+std::string make_cursor(const Event& event);
+// Returns a cursor that resumes at a reported complete_through.
+std::string make_cursor(Timestamp complete_through);
+
+// Consecutive events of a read. Copies share the bytes, and may be passed between threads.
+struct EventBatch {
+  std::vector<Event> events;
+  // Every matching event below it is in this or an earlier batch, and is final.
+  Timestamp complete_through;
+  std::string cursor;              // Resumes after all final events of this and earlier batches.
+  std::optional<Verdict> verdict;  // Set in the last batch of a replay.
+  std::vector<std::shared_ptr<const void>> buffers;
+};
+
+}  // namespace storylog

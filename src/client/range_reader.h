@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/session.h"
+#include "storylog/read.h"
+
+namespace storylog {
+
+// Reads a time range of stories and chronicles in the global order, across shards, replicas and tiers, in bounded
+// memory. Destruction discards the pending callback, and is allowed inside it.
+class RangeReader {
+ public:
+  // Each source is "CHRONICLE/STORY" or "CHRONICLE".
+  RangeReader(Session& session, std::vector<std::string> sources, ReplayOptions options);
+  RangeReader(Session& session, std::vector<std::string> sources, FollowOptions options);
+  ~RangeReader();
+
+  // Calls `callback` once, never inside this call. Only one call may be pending. A replay ends with a batch that
+  // has a verdict. A follow never ends, and yields a batch, possibly without events, at least every 100 ms while
+  // complete_through advances. An error ends the read.
+  void read_batch(Callback<EventBatch> callback);
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <bit>
+#include <cstring>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+namespace storylog {
+
+static_assert(std::endian::native == std::endian::little, "the disk and wire formats are little-endian");
+
+// An immutable, reference-counted byte range. Copies are cheap and may be passed between threads.
+class SharedBytes {
+ public:
+  SharedBytes() = default;
+  explicit SharedBytes(std::string bytes) {
+    auto owner = std::make_shared<const std::string>(std::move(bytes));
+    view_ = *owner;
+    owner_ = std::move(owner);
+  }
+  // `view` must stay valid for as long as `owner` exists.
+  SharedBytes(std::shared_ptr<const void> owner, std::string_view view) : owner_(std::move(owner)), view_(view) {}
+
+  std::string_view view() const { return view_; }
+  const char* data() const { return view_.data(); }
+  size_t size() const { return view_.size(); }
+  bool empty() const { return view_.empty(); }
+
+  // The result keeps the whole allocation alive. Requires offset <= size().
+  SharedBytes substr(size_t offset, size_t size = std::string_view::npos) const {
+    return {owner_, view_.substr(offset, size)};
+  }
+
+ private:
+  std::shared_ptr<const void> owner_;
+  std::string_view view_;
+};
+
+// Reads a fixed-size value from possibly unaligned memory.
+template <typename T>
+T load_value(const char* source) {
+  static_assert(std::is_trivially_copyable_v<T>);
+  T value;
+  std::memcpy(&value, source, sizeof value);
+  return value;
+}
+
+// Returns the object representation of `value`, which must have no padding.
+template <typename T>
+std::string_view view_bytes(const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+}  // namespace storylog

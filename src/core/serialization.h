@@ -1,0 +1,189 @@
+// Encodes plain structs in the Protocol Buffers wire format, for messages and stored records.
+//
+// A field's number is its position in the struct, starting at 1. A decoder skips unknown fields and leaves missing
+// ones at their defaults, so a released struct may gain fields at its end and must not change otherwise.
+// A field is a value, or an optional, vector or map of values, whose default must be empty. A value is an integer,
+// bool, double, enum, string, Duration, Timestamp, identifier, or a non-recursive struct without base classes.
+// Enum values are not range-checked.
+#pragma once
+
+#include <boost/pfr/core.hpp>
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
+
+#include <map>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include "core/format.h"
+#include "core/identifiers.h"
+
+namespace storylog {
+namespace serialization {
+
+template <typename T, template <typename...> typename Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> typename Template, typename... Arguments>
+inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename Map>
+struct MapEntry {
+  typename Map::key_type key;
+  typename Map::mapped_type value;
+};
+
+template <typename T>
+void write_fields(protozero::pbf_writer& writer, const T& message);
+template <typename T>
+void read_fields(protozero::pbf_reader reader, T& message);
+
+template <typename T>
+void write_field(protozero::pbf_writer& writer, uint32_t number, const T& field) {
+  if constexpr (kIsInstance<T, std::optional>) {
+    if (field) write_field(writer, number, *field);
+  } else if constexpr (kIsInstance<T, std::vector>) {
+    for (const typename T::value_type& element : field) write_field(writer, number, element);
+  } else if constexpr (kIsInstance<T, std::map>) {
+    for (const auto& [key, value] : field) write_field(writer, number, MapEntry<T>{key, value});
+  } else if constexpr (kIsInstance<T, Identifier>) {
+    writer.add_uint64(number, field.value);
+  } else if constexpr (std::is_same_v<T, Timestamp>) {
+    writer.add_sint64(number, get_nanoseconds(field));
+  } else if constexpr (std::is_same_v<T, Duration>) {
+    writer.add_sint64(number, field.count());
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    writer.add_bytes(number, field);
+  } else if constexpr (std::is_same_v<T, double>) {
+    writer.add_double(number, field);
+  } else if constexpr (std::is_signed_v<T>) {
+    writer.add_sint64(number, field);
+  } else if constexpr (std::is_scalar_v<T>) {
+    writer.add_uint64(number, static_cast<uint64_t>(field));
+  } else {
+    protozero::pbf_writer nested_writer(writer, number);
+    write_fields(nested_writer, field);
+  }
+}
+
+template <typename T>
+bool is_omitted(const T& field) {
+  if constexpr (kIsInstance<T, std::optional>) return !field;
+  if constexpr (kIsInstance<T, std::vector> || kIsInstance<T, std::map>) return field.empty();
+  return false;
+}
+
+template <typename T>
+void write_fields(protozero::pbf_writer& writer, const T& message) {
+  constexpr uint32_t kPlaceholderNumber = 2047;
+  bool is_empty = true;
+  if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(message, [&](const auto& field, size_t index) {
+      write_field(writer, index + 1, field);
+      is_empty = is_empty && is_omitted(field);
+    });
+  }
+  // protozero drops an empty nested message, which would remove an optional's value or a vector's element.
+  if (is_empty) writer.add_bool(kPlaceholderNumber, true);
+}
+
+inline protozero::pbf_reader& require_wire_type(protozero::pbf_reader& reader, protozero::pbf_wire_type expected) {
+  if (reader.wire_type() != expected) throw std::invalid_argument("a field has the wrong wire type");
+  return reader;
+}
+
+template <typename T>
+void read_field(protozero::pbf_reader& reader, T& field) {
+  using WireType = protozero::pbf_wire_type;
+  if constexpr (kIsInstance<T, std::optional>) {
+    field = typename T::value_type{};
+    read_field(reader, *field);
+  } else if constexpr (kIsInstance<T, std::vector>) {
+    read_field(reader, field.emplace_back());
+  } else if constexpr (kIsInstance<T, std::map>) {
+    MapEntry<T> entry{};
+    read_field(reader, entry);
+    field.insert_or_assign(std::move(entry.key), std::move(entry.value));
+  } else if constexpr (kIsInstance<T, Identifier>) {
+    read_field(reader, field.value);
+  } else if constexpr (std::is_same_v<T, Timestamp>) {
+    field = make_timestamp(require_wire_type(reader, WireType::varint).get_sint64());
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    field = require_wire_type(reader, WireType::length_delimited).get_bytes();
+  } else if constexpr (std::is_same_v<T, double>) {
+    field = require_wire_type(reader, WireType::fixed64).get_double();
+  } else if constexpr (std::is_signed_v<T> || std::is_same_v<T, Duration>) {
+    field = static_cast<T>(require_wire_type(reader, WireType::varint).get_sint64());
+  } else if constexpr (std::is_scalar_v<T>) {
+    field = static_cast<T>(require_wire_type(reader, WireType::varint).get_uint64());
+  } else {
+    read_fields(require_wire_type(reader, WireType::length_delimited).get_message(), field);
+  }
+}
+
+template <typename T>
+void read_fields(protozero::pbf_reader reader, T& message) {
+  while (reader.next()) {
+    const size_t field_index = reader.tag() - 1;
+    if (field_index >= boost::pfr::tuple_size_v<T>) {
+      reader.skip();
+    } else if constexpr (!std::is_empty_v<T>) {
+      boost::pfr::for_each_field(message, [&](auto& field, size_t index) {
+        if (index == field_index) read_field(reader, field);
+      });
+    }
+  }
+}
+
+}  // namespace serialization
+
+template <typename T>
+void append_serialized(std::string& output, const T& message) {
+  protozero::pbf_writer writer(output);
+  serialization::write_fields(writer, message);
+}
+
+template <typename T>
+std::string serialize(const T& message) {
+  constexpr size_t kTypicalSizeBytes = 112;
+  std::string output;
+  output.reserve(kTypicalSizeBytes);
+  append_serialized(output, message);
+  return output;
+}
+
+// Safe on untrusted input. Returns kInvalidArgument if `bytes` is not an encoded T. Truncation at a field
+// boundary is not detected; the enclosing frame or file supplies the size and checksum.
+template <typename T>
+Result<T> deserialize(std::string_view bytes) {
+  try {
+    T message{};
+    serialization::read_fields(protozero::pbf_reader(bytes.data(), bytes.size()), message);
+    return message;
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed message of {} bytes: {}", bytes.size(), exception.what());
+  }
+}
+
+// Encodes a value for storage: one byte with T::kFormatVersion, then the serialized value.
+template <typename T>
+std::string serialize_versioned(const T& value) {
+  std::string output(1, static_cast<char>(T::kFormatVersion));
+  append_serialized(output, value);
+  return output;
+}
+
+template <typename T>
+Result<T> deserialize_versioned(std::string_view bytes) {
+  const int version = bytes.empty() ? 0 : static_cast<uint8_t>(bytes.front());
+  if (version != T::kFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "record has format_version={}, expected {}", version,
+                      T::kFormatVersion);
+  }
+  return deserialize<T>(bytes.substr(1));
+}
+
+}  // namespace storylog

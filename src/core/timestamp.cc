@@ -1,0 +1,97 @@
+#include "storylog/timestamp.h"
+
+#include <date/date.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <regex>
+
+#include "core/format.h"
+
+namespace storylog {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct DurationUnit {
+  std::string_view suffix;
+  Duration length;
+};
+
+constexpr std::array<DurationUnit, 7> kUnits = {
+    {{"d", 24h}, {"h", 1h}, {"m", 1min}, {"s", 1s}, {"ms", 1ms}, {"us", 1us}, {"ns", 1ns}}};
+constexpr Duration kMaxDuration = 24h * 36525;
+// Leaves three months below the limit of int64_t, so that adding a window or timeout cannot overflow.
+constexpr date::sys_seconds kTimeLimit = date::sys_days(date::year(2262) / 1 / 1);
+
+Error make_range_error(std::string_view text) {
+  return make_error(ErrorCode::kInvalidArgument, "time {:?} is outside the years 1970 to 2261", text);
+}
+
+Result<Timestamp> parse_rfc3339(std::string_view text) {
+  constexpr size_t kMaxLength = 35;
+  static const std::regex kPattern(R"((\d{4})-(\d\d)-(\d\d)[Tt ]([01]\d|2[0-3]):([0-5]\d):([0-5]\d|60)(?:\.(\d{1,9}))?)"
+                                   R"((?:[Zz]|([+-])([01]\d|2[0-3]):([0-5]\d)))");
+  std::match_results<std::string_view::const_iterator> match;
+  if (text.size() > kMaxLength || !std::regex_match(text.begin(), text.end(), match, kPattern)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "time {:?} is neither RFC 3339 with an offset (2027-01-08T01:02:03Z) nor integer nanoseconds",
+                      text);
+  }
+  const auto get_number = [&](size_t group) { return match[group].matched ? std::stoi(match.str(group)) : 0; };
+  const date::year_month_day day = date::year(get_number(1)) / get_number(2) / get_number(3);
+  if (!day.ok()) return make_error(ErrorCode::kInvalidArgument, "time {:?} has a date that does not exist", text);
+  const auto offset = (1h * get_number(9) + 1min * get_number(10)) * (match.str(8) == "-" ? -1 : 1);
+  const date::sys_seconds seconds =
+      date::sys_days(day) + 1h * get_number(4) + 1min * get_number(5) + 1s * get_number(6) - offset;
+  if (seconds < date::sys_seconds() || seconds >= kTimeLimit) return make_range_error(text);
+  return seconds + Duration(std::stoi(fmt::format("{:0<9}", match.str(7))));
+}
+
+}  // namespace
+
+std::string format_timestamp(Timestamp timestamp) {
+  const auto seconds = date::floor<std::chrono::seconds>(timestamp);
+  const auto midnight = date::floor<date::days>(seconds);
+  const date::year_month_day day(midnight);
+  const date::hh_mm_ss<std::chrono::seconds> time(seconds - midnight);
+  const Duration fraction = (timestamp.time_since_epoch() % 1s + 1s) % 1s;
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:09}Z", static_cast<int>(day.year()),
+                     static_cast<unsigned>(day.month()), static_cast<unsigned>(day.day()), time.hours().count(),
+                     time.minutes().count(), time.seconds().count(), fraction.count());
+}
+
+Result<Timestamp> parse_timestamp(std::string_view text) {
+  int64_t nanoseconds = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), nanoseconds);
+  if (text.empty() || end != text.end()) return parse_rfc3339(text);
+  if (error != std::errc() || nanoseconds < 0 || make_timestamp(nanoseconds) >= kTimeLimit)
+    return make_range_error(text);
+  return make_timestamp(nanoseconds);
+}
+
+std::string format_duration(Duration duration) {
+  if (duration == 0s) return "0s";
+  const auto* unit =
+      std::ranges::find_if(kUnits, [&](const DurationUnit& candidate) { return duration % candidate.length == 0s; });
+  return fmt::format("{}{}", duration / unit->length, unit->suffix);
+}
+
+Result<Duration> parse_duration(std::string_view text) {
+  long double count = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count, std::chars_format::fixed);
+  const auto* unit = std::ranges::find(kUnits, std::string_view(end, text.end()), &DurationUnit::suffix);
+  if (error != std::errc() || unit == kUnits.end() || !(count >= 0)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "duration {:?} is not a non-negative number with a unit (ns, us, ms, s, m, h or d)", text);
+  }
+  const long double nanoseconds = count * static_cast<long double>(unit->length.count());
+  if (nanoseconds > static_cast<long double>(kMaxDuration.count())) {
+    return make_error(ErrorCode::kInvalidArgument, "duration {:?} exceeds the limit of {}", text, kMaxDuration);
+  }
+  return Duration(std::llround(nanoseconds));
+}
+
+}  // namespace storylog

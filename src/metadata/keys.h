@@ -1,0 +1,32 @@
+// The metadata keys that several roles share. Values are encoded with serialize_versioned.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "core/identifiers.h"
+
+namespace storylog {
+
+constexpr std::string_view kNodePrefix = "nodes/";
+constexpr std::string_view kPartitionPrefix = "partitions/";
+
+// The value is a NodeRecord.
+inline std::string make_node_key(std::string_view node_name) { return fmt::format("{}{}", kNodePrefix, node_name); }
+
+// The value is a PartitionRecord.
+inline std::string make_partition_key(PartitionId partition) {
+  return fmt::format("{}{:08}", kPartitionPrefix, partition);
+}
+
+// Each keeper watches its own prefix. Whenever the balancer changes a PartitionRecord, the same transaction writes
+// the new record to the assignment key of every home, and deletes that key for every former home.
+inline std::string make_assignment_prefix(std::string_view keeper_name) {
+  return fmt::format("assignments/{}/", keeper_name);
+}
+
+inline std::string make_assignment_key(std::string_view keeper_name, PartitionId partition) {
+  return fmt::format("{}{:08}", make_assignment_prefix(keeper_name), partition);
+}
+
+}  // namespace storylog

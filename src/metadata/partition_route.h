@@ -1,0 +1,22 @@
+#pragma once
+
+#include <algorithm>
+
+#include "schema/topology.h"
+
+namespace storylog {
+
+inline PartitionRoute make_partition_route(const PartitionRecord& record) {
+  PartitionRoute route{.partition = record.id};
+  if (!record.epochs.empty()) {
+    route.epoch = record.epochs.back().number;
+    for (const EpochMember& member : record.epochs.back().members) route.keepers.push_back(member.node);
+    route.member_count = route.keepers.size();
+  }
+  for (const NodeEndpoint& home : record.homes) {
+    if (std::ranges::count(route.keepers, home) == 0) route.keepers.push_back(home);
+  }
+  return route;
+}
+
+}  // namespace storylog

@@ -1,0 +1,99 @@
+// The boundary between replication and the state machine of one partition on one keeper.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/bytes.h"
+#include "core/identifiers.h"
+#include "runtime/runtime.h"
+#include "schema/topology.h"
+
+namespace storylog {
+
+constexpr size_t kMaxEntryBytes = 16 * kMiB;
+
+struct EntryContent {
+  SharedBytes payload;  // Opaque to replication. May be empty.
+  // The payload holds the whole state after all earlier entries, so a replica can start from this entry.
+  bool is_snapshot = false;
+};
+
+struct LogEntry {
+  LogIndex index = 0;
+  Timestamp clock;  // The partition clock: at least that of every earlier entry and every timestamp allocated so far.
+  EntryContent content;
+};
+
+// A part of an applied entry's payload.
+struct LogSlice {
+  LogIndex index = 0;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  uint32_t checksum = 0;  // compute_hash32 of the bytes.
+};
+
+// Implemented by the keeper. No method is called from inside a call to the log, except as noted at flush_entry.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies committed entries in order, on every replica, and again after a restart. The index is the previous
+  // one plus 1, except that the log may skip forward to a snapshot entry that some replica passed to trim_prefix;
+  // the entries before that snapshot are then unreadable, and its state replaces the current one.
+  virtual void apply_entry(const LogEntry& entry) = 0;
+
+  // This keeper now leads, and has applied every entry in the log.
+  virtual void start_leading() = 0;
+  // This keeper no longer leads. Its entries that are not applied yet may still commit, or be replaced.
+  virtual void stop_leading() = 0;
+
+  // Returns the content of the leader's next entry. It must include every event that was stamped or accepted since
+  // the previous call, because the entry's clock closes time ranges.
+  virtual EntryContent take_entry_content() = 0;
+
+  virtual void handle_route_change() = 0;
+};
+
+// One keeper's replica of a partition's log. The leader adds an entry at least every few tens of milliseconds.
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  virtual PartitionRoute get_route() const = 0;
+
+  // Succeeds if the replica may answer reads. Returns kUnavailable while it catches up, and kDataLoss if entries
+  // that it needs are lost on every keeper.
+  virtual Result<void> check_readable() const = 0;
+
+  // Makes the leader add an entry every few milliseconds for the next 200 ms or more. Cheap; any replica may call it.
+  virtual void request_frequent_closes() = 0;
+
+  // Passes the concatenation of `slices` to `callback`: inside this call if all are in memory, otherwise after a
+  // disk read. The slices must not be trimmed at the time of the call. A slice that fails its checksum is fetched
+  // from a peer and repaired; failing that, the result is kUnavailable, or kDataLoss if no peer has an intact copy.
+  virtual void read_slices(std::vector<LogSlice> slices, Callback<SharedBytes> callback) = 0;
+
+  // Deletes this replica's entries below the applied snapshot entry `snapshot_index`. Peers that still lack them
+  // skip to that snapshot, so every event in them must be published in a lower tier.
+  virtual void trim_prefix(LogIndex snapshot_index) = 0;
+
+  // The remaining methods are valid between start_leading and stop_leading only.
+
+  // Raises the partition clock to the cluster clock and returns it. The next entry's clock is at least this value.
+  virtual Timestamp advance_clock() = 0;
+  // Raises the partition clock by one nanosecond and returns it.
+  virtual Timestamp allocate_timestamp() = 0;
+
+  // Returns the index of the entry that the next take_entry_content call fills.
+  virtual LogIndex get_next_index() const = 0;
+  // Adds that entry soon: at the end of this loop iteration, or when the replication pipeline has room.
+  virtual void request_entry() = 0;
+  // Adds that entry now, calling take_entry_content before it returns.
+  virtual void flush_entry() = 0;
+
+  // Returns the payload bytes that are not committed yet or still wait for this keeper's disk, for back-pressure.
+  virtual size_t get_backlog_bytes() const = 0;
+};
+
+}  // namespace storylog

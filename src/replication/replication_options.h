@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/settings.h"
+#include "core/units.h"
+
+namespace storylog {
+
+struct ReplicationOptions {
+  Duration close_interval = 3ms;
+  Duration idle_interval = 40ms;
+  Duration failover_timeout = 200ms;
+  Duration follower_timeout = 2s;
+  Duration leader_return_delay = 5s;
+  uint64_t cache_bytes = 256 * kMiB;
+  uint64_t wal_file_bytes = 64 * kMiB;
+  uint64_t catch_up_bytes_per_second = 200 * kMiB;
+
+  std::vector<Setting> list_settings() {
+    return {
+        {"replication.close_interval", &close_interval, "Longest gap between log entries while a reader waits"},
+        {"replication.idle_interval", &idle_interval, "Longest gap between log entries otherwise"},
+        {"replication.failover_timeout", &failover_timeout, "Time without a commit after which a leader is replaced"},
+        {"replication.follower_timeout", &follower_timeout, "Time without progress after which a follower is removed"},
+        {"replication.leader_return_delay", &leader_return_delay,
+         "Time that the preferred leader must keep up before it leads again"},
+        {"replication.cache_bytes", &cache_bytes, "Memory for recent log entries"},
+        {"replication.wal_file_bytes", &wal_file_bytes, "Size at which the WAL starts a new file"},
+        {"replication.catch_up_bytes_per_second", &catch_up_bytes_per_second,
+         "Limit on the rate at which a keeper copies missing entries"},
+    };
+  }
+};
+
+}  // namespace storylog

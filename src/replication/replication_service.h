@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "metadata/node_context.h"
+#include "replication/replicated_log.h"
+#include "replication/replication_options.h"
+
+namespace storylog {
+
+// Owns the state machines of a keeper's replicas.
+class StateMachineHost {
+ public:
+  virtual ~StateMachineHost() = default;
+
+  // `log` and the result stay valid until remove_state_machine, or until the service is destroyed.
+  virtual StateMachine& create_state_machine(PartitionId partition, ReplicatedLog& log) = 0;
+  // The keeper no longer holds the partition.
+  virtual void remove_state_machine(PartitionId partition) = 0;
+};
+
+// Runs all replicas of one keeper: recovers the WAL, follows the keeper's assignments, replicates and fails over.
+// It makes no call to `host` or a state machine from its constructor or destructor.
+class ReplicationService {
+ public:
+  ReplicationService(const NodeContext& node, const ReplicationOptions& options, StateMachineHost& host);
+  ~ReplicationService();
+
+  // Hands over leadership and leaves every epoch if the peers allow it, then calls `on_stopped`.
+  void prepare_shutdown(Task on_stopped);
+
+  // Returns the size of the WAL's files.
+  uint64_t get_wal_bytes() const;
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+#include "core/serialization.h"
+#include "rpc/message.h"
+#include "runtime/runtime.h"
+
+namespace storylog {
+
+// Sends requests over one connection per address, opened on demand. Requests on a connection arrive in order, at
+// most once; nothing is retried. Destruction discards pending callbacks, and is allowed inside one.
+class RpcClient {
+ public:
+  explicit RpcClient(Runtime& runtime);
+  ~RpcClient();
+
+  // Calls `callback(Result<Request::Reply>)` or `callback(Result<Request::Reply>, SharedBytes attachment)` once,
+  // never inside this call. Besides the handler's own errors, it reports:
+  //   kUnavailable     the request was not sent and never will be (no connection, or a full send queue);
+  //   kOutcomeUnknown  the request may have been or may still be executed (timeout, or lost connection).
+  template <typename Request, typename Function>
+  void call(const Address& address, const Request& request, SharedBytes attachment, Duration timeout,
+            Function callback) {
+    using Reply = typename Request::Reply;
+    call_encoded(address, Request::kMethod, serialize(request), std::move(attachment), timeout,
+                 [callback = std::move(callback)](Result<EncodedMessage> message) mutable {
+                   if constexpr (std::is_invocable_v<Function, Result<Reply>, SharedBytes>) {
+                     callback(decode_reply<Reply>(message), message ? message->attachment : SharedBytes());
+                   } else {
+                     callback(decode_reply<Reply>(message));
+                   }
+                 });
+  }
+
+  template <typename Request, typename Function>
+  void call(const Address& address, const Request& request, Duration timeout, Function callback) {
+    call(address, request, SharedBytes(), timeout, std::move(callback));
+  }
+
+  // Sends a one-way request, which may be lost.
+  template <typename Request>
+  void notify(const Address& address, const Request& request) {
+    notify_encoded(address, Request::kMethod, serialize(request));
+  }
+
+ private:
+  class Implementation;
+
+  template <typename Reply>
+  static Result<Reply> decode_reply(const Result<EncodedMessage>& message) {
+    if (!message) return message.error();
+    Result<Reply> reply = deserialize<Reply>(message->body.view());
+    if (!reply) return Error{ErrorCode::kOutcomeUnknown, reply.error().message};
+    return reply;
+  }
+
+  void call_encoded(const Address& address, MethodId method, std::string_view body, SharedBytes attachment,
+                    Duration timeout, Callback<EncodedMessage> callback);
+  void notify_encoded(const Address& address, MethodId method, std::string_view body);
+
+  std::shared_ptr<Implementation> implementation_;
+};
+
+}  // namespace storylog

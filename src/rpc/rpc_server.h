@@ -1,0 +1,86 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <utility>
+
+#include "core/serialization.h"
+#include "rpc/message.h"
+#include "runtime/runtime.h"
+
+namespace storylog {
+
+class ServerConnection;
+
+// The destination of one request's reply. Copyable, and may outlive the connection and the server, in which case
+// sending does nothing. If no reply is sent, the caller times out.
+class ReplyChannel {
+ public:
+  ReplyChannel() = default;
+  ReplyChannel(std::weak_ptr<ServerConnection> connection, uint64_t call_id)
+      : connection_(std::move(connection)), call_id_(call_id) {}
+
+  void send_error(const Error& error) const;
+  bool is_connected() const;
+  // Returns the reply bytes that wait for this client to read them.
+  size_t get_queued_bytes() const;
+
+ protected:
+  void send_encoded(std::string_view body, SharedBytes attachment) const;
+
+ private:
+  std::weak_ptr<ServerConnection> connection_;
+  uint64_t call_id_ = 0;
+};
+
+template <typename Reply>
+class Responder : public ReplyChannel {
+ public:
+  Responder() = default;
+  explicit Responder(ReplyChannel channel) : ReplyChannel(std::move(channel)) {}
+
+  void send_reply(const Reply& reply, SharedBytes attachment = {}) const {
+    send_encoded(serialize(reply), std::move(attachment));
+  }
+  void send_result(const Result<Reply>& result) const { result ? send_reply(*result) : send_error(result.error()); }
+};
+
+// Dispatches requests to handlers. An unknown method or undecodable request gets an error reply; a malformed
+// frame gets an error and closes that connection only. Handlers must stay valid while the event loop runs.
+class RpcServer {
+ public:
+  explicit RpcServer(Runtime& runtime);
+  ~RpcServer();
+
+  // Returns the bound address.
+  Result<Address> listen(const Address& address);
+
+  // `handler` takes (Request, Responder<Request::Reply>) or (Request, SharedBytes attachment, Responder<...>);
+  // for a one-way request it takes (Request).
+  template <typename Request, typename Handler>
+  void register_handler(Handler handler) {
+    register_encoded_handler(
+        Request::kMethod, [handler = std::move(handler)](EncodedMessage&& message, ReplyChannel&& channel) mutable {
+          Result<Request> request = deserialize<Request>(message.body.view());
+          if (!request) return channel.send_error(request.error());
+          if constexpr (std::is_invocable_v<Handler, Request>) {
+            handler(std::move(*request));
+          } else if constexpr (std::is_invocable_v<Handler, Request, Responder<typename Request::Reply>>) {
+            handler(std::move(*request), Responder<typename Request::Reply>(std::move(channel)));
+          } else {
+            handler(std::move(*request), std::move(message.attachment),
+                    Responder<typename Request::Reply>(std::move(channel)));
+          }
+        });
+  }
+
+ private:
+  class Implementation;
+
+  void register_encoded_handler(MethodId method, std::function<void(EncodedMessage&&, ReplyChannel&&)> handler);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace storylog

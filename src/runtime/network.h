@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "core/bytes.h"
+#include "storylog/result.h"
+
+namespace storylog {
+
+// "HOST:PORT", where HOST is a name, an IPv4 address or a bracketed IPv6 address.
+using Address = std::string;
+
+// An ordered, reliable byte stream. Destruction closes it, and is allowed inside its own handlers.
+class Connection {
+ public:
+  struct Handlers {
+    std::function<void()> on_connected;             // Outgoing connections only. No byte is sent before it.
+    std::function<void(std::string_view)> on_data;  // The bytes are valid during the call only.
+    std::function<void(const Error&)> on_closed;    // The last call; also reports a failure to connect.
+  };
+
+  virtual ~Connection() = default;
+
+  // Must be called once, before control returns to the event loop.
+  virtual void set_handlers(Handlers handlers) = 0;
+
+  // Queues a copy of `header`, followed by `body`. The writes of one loop iteration share a system call.
+  virtual void write(std::string_view header, SharedBytes body) = 0;
+
+  // Returns the number of written bytes that the operating system has not accepted yet.
+  virtual size_t get_queued_bytes() const = 0;
+};
+
+// Accepts connections until destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Returns the bound address, with the assigned port if port 0 was requested.
+  virtual Address get_address() const = 0;
+};
+
+class Network {
+ public:
+  using AcceptHandler = std::function<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler on_accept) = 0;
+
+  // Returns at once. Writes are queued until the connection is established.
+  virtual std::unique_ptr<Connection> connect(const Address& address) = 0;
+};
+
+}  // namespace storylog

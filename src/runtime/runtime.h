@@ -1,0 +1,81 @@
+// The interfaces through which protocol logic reaches time, randomness, threads, the network and the disk.
+// Production uses runtime/linux; tests use the seeded simulator.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "core/units.h"
+#include "runtime/file_system.h"
+#include "runtime/network.h"
+#include "storylog/timestamp.h"
+
+namespace storylog {
+
+// Time since boot, including suspension. Not comparable between machines.
+using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+using Task = std::function<void()>;
+
+template <typename T>
+using Callback = std::function<void(Result<T>)>;
+
+// A reusable one-shot timer. Destruction cancels it. Its task may restart or destroy it.
+class Timer {
+ public:
+  virtual ~Timer() = default;
+
+  // Runs `task` on the event loop after `delay`, replacing any pending task.
+  virtual void start(Duration delay, Task task) = 0;
+  virtual void cancel() = 0;
+  virtual bool is_pending() const = 0;
+};
+
+// Background threads for blocking or CPU-intensive work. With one thread, jobs run and complete in order.
+// Destruction waits for running jobs, and discards queued jobs and undelivered completions.
+class WorkerPool {
+ public:
+  virtual ~WorkerPool() = default;
+
+  // Runs `job` on a background thread, then `on_complete` on the event loop. A job must not wait for another job
+  // or for the event loop, and must not use the Runtime, except for its FileSystem.
+  virtual void submit_job(Task job, Task on_complete) = 0;
+
+  // Like submit_job, and passes the result of `job` to `on_complete`.
+  template <typename Job, typename Completion>
+  void compute_result(Job job, Completion on_complete) {
+    auto result = std::make_shared<std::optional<decltype(job())>>();
+    submit_job([result, job = std::move(job)]() mutable { result->emplace(job()); },
+               [result, on_complete = std::move(on_complete)]() mutable { on_complete(std::move(**result)); });
+  }
+};
+
+// One single-threaded event loop. It outlives everything created from it. Every method, and every callback of the
+// objects that it creates, runs on the loop's thread, and no callback runs inside the call that registered it.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  virtual MonotonicTime get_monotonic_time() = 0;
+  // The host's wall clock, which may be wrong and may step. Only the cluster clock's reference uses it.
+  virtual Timestamp get_wall_time() = 0;
+  // Returns a uniformly distributed, non-zero value. Distinct runtimes yield independent sequences.
+  virtual uint64_t generate_random() = 0;
+
+  // Runs `task` after the I/O events that are ready now, before the loop sleeps. This is the batching point.
+  virtual void post_task(Task task) = 0;
+  virtual std::unique_ptr<Timer> create_timer() = 0;
+  virtual std::unique_ptr<WorkerPool> create_worker_pool(std::string_view name, size_t thread_count) = 0;
+
+  virtual Network& get_network() = 0;
+  virtual FileSystem& get_file_system() = 0;
+
+  // Ends the process after an unrecoverable error, such as a failed fsync. In the simulator the call returns,
+  // and no further callback of the process runs.
+  virtual void terminate_process(const Error& error) = 0;
+};
+
+}  // namespace storylog

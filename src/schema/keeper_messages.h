@@ -1,0 +1,146 @@
+// Requests from clients to keepers.
+//
+// A handler that cannot serve a request for a reason that the client resolves by retrying replies with a Rejection.
+// Other failures (kInvalidArgument, kDataLoss) are error replies.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/story_position.h"
+#include "rpc/message.h"
+#include "schema/story.h"
+#include "schema/topology.h"
+
+namespace storylog {
+
+constexpr size_t kMaxAppendRequestBytes = 2 * kMiB;
+constexpr size_t kMaxPageBytes = 4 * kMiB;
+constexpr Duration kMaxAppendTimeout = 5min;
+constexpr Duration kMaxReadWait = 10s;
+
+enum class RejectionReason : uint8_t {
+  kWrongKeeper = 1,    // This keeper does not lead the partition or, for a read, has no caught-up replica.
+  kShardNotOpen = 2,   // This replica has not applied the opening of the shard.
+  kShardEnded = 3,     // Not used for reads, which an ended shard still serves.
+  kOutOfSequence = 4,  // The request named by `previous_sequence` was not processed by this leader.
+  kOverloaded = 5,
+  kUnavailable = 6,  // A dependency of the request, such as an id run or the clock, is not ready.
+};
+
+// The request had no effect and will have none.
+struct Rejection {
+  RejectionReason reason = RejectionReason::kUnavailable;
+  std::string message;
+  Duration retry_delay{};
+  std::optional<PartitionRoute> route;  // With kWrongKeeper, if known.
+  std::optional<ShardEnd> shard_end;    // With kShardEnded.
+};
+
+enum class AppendStatus : uint8_t {
+  kStored = 1,
+  kDuplicate = 2,
+  kConflict = 3,
+  kTimestampTooEarly = 4,  // Excludes every other attempt with this timestamp too, since closed_through only rises.
+  kTimestampTooLate = 5,   // Does not exclude an unanswered earlier attempt whose deadline has not passed.
+  kDeadlinePassed = 6,     // Excludes every other attempt with this or an earlier deadline too.
+};
+
+// The outcome of `count` consecutive events. The timestamp of event i of the group is `timestamp` + i nanoseconds:
+// its own if stored, that of the original for a duplicate or conflict, and meaningless otherwise.
+struct AppendOutcome {
+  AppendStatus status = AppendStatus::kStored;
+  uint32_t count = 1;
+  Timestamp timestamp;
+};
+
+// Outcomes are sent only after an entry that was created after they were decided has committed in the same epoch.
+// A leader that is deposed before then sends the error kOutcomeUnknown.
+struct AppendReply {
+  std::optional<Rejection> rejection;
+  std::vector<AppendOutcome> outcomes;  // In request order.
+  Timestamp window_start;               // The inclusive bounds on supplied timestamps when the request was processed.
+  Timestamp window_end;
+  Timestamp cluster_time;
+};
+
+// The attachment holds event records whose routing hashes lie in the shard's range.
+struct AppendRequest {
+  static constexpr MethodId kMethod = 40;
+  using Reply = AppendReply;
+
+  PartitionId partition;
+  ShardId shard;
+  WriterId writer;
+  uint64_t sequence = 0;  // Non-zero, and higher for each request of this writer, including each retry.
+  // The writer's preceding unanswered request to this shard, or 0. If it is set, the request is processed only
+  // directly after that one, so a rejection also rejects everything pipelined behind it.
+  uint64_t previous_sequence = 0;
+  Timestamp deadline;              // No event of the request is stored once the partition clock has passed it.
+  Timestamp min_timestamp;         // Keeper stamps are above it.
+  bool allows_forwarding = false;  // A keeper that is not the leader relays the request to the leader.
+};
+
+struct ReadShardReply {
+  std::optional<Rejection> rejection;
+  // If the request's position is below it, the reply has no events, and the lower tiers hold the story below it.
+  Timestamp trimmed_through;
+  // The attachment holds, in order, every matching event of the shard in [request position, next_position).
+  StoryPosition next_position;
+  // The shard's events below it were final when the page was selected. Timestamp::max() for an ended shard.
+  Timestamp closed_through;
+  std::vector<ShardPredecessor> predecessors;  // Those whose highest timestamp is at or above the request's position.
+  std::optional<ShardEnd> shard_end;
+  Duration close_delay{};  // The recent delay from the end of a window until this replica reports it closed.
+  Epoch epoch;             // Of the replica's route; a client with an older route refreshes it.
+  Timestamp cluster_time;
+};
+
+// Reads one page of committed events from any caught-up replica. The keeper keeps no state between pages.
+struct ReadShardRequest {
+  static constexpr MethodId kMethod = 41;
+  using Reply = ReadShardReply;
+
+  PartitionId partition;
+  ShardId shard;
+  StoryPosition position;
+  Timestamp end;
+  EventFilter filter;
+  uint32_t max_bytes = kMiB;  // At most kMaxPageBytes. A page exceeds it only to hold a single event.
+  // Without it, the page stops at closed_through. With it, the page includes committed events up to `end`.
+  bool includes_provisional = false;
+  // While the page would be empty and closed_through is below min(`wait_through`, `end`), the reply is delayed
+  // by up to `max_wait`.
+  Timestamp wait_through;
+  Duration max_wait{};
+};
+
+struct ResolveNowReply {
+  std::optional<Rejection> rejection;
+  Timestamp now;  // Above every keeper stamp that the shard had acknowledged when the request was sent.
+  Timestamp cluster_time;
+};
+
+// The leader replies after an entry that it created after receiving the request has committed.
+struct ResolveNowRequest {
+  static constexpr MethodId kMethod = 42;
+  using Reply = ResolveNowReply;
+
+  PartitionId partition;
+  ShardId shard;
+};
+
+// Returns the keeper's route as soon as its epoch is above `known_epoch`, or after `max_wait`.
+// A keeper without a replica of the partition replies kNotFound. Coordinators serve it too, without waiting.
+struct GetRouteRequest {
+  static constexpr MethodId kMethod = 43;
+  using Reply = PartitionRoute;
+
+  PartitionId partition;
+  Epoch known_epoch;
+  Duration max_wait{};
+};
+
+}  // namespace storylog

@@ -1,0 +1,63 @@
+// Stories and their shards.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/identifiers.h"
+#include "core/operation_id.h"
+#include "schema/topology.h"
+
+namespace storylog {
+
+// The properties of a story that are fixed at creation.
+struct StoryDescriptor {
+  StoryId id;
+  std::string path;  // "CHRONICLE/STORY", or "CHRONICLE/" for the chronicle's internal registry story.
+  Duration acceptance_window{};
+  Timestamp created_at;  // The floor of the first shards: no event is earlier.
+};
+
+// One hash range of one story, stored in one partition. Immutable.
+struct ShardDescriptor {
+  ShardId id;
+  PartitionId partition;
+  HashRange hash_range;
+
+  bool operator==(const ShardDescriptor&) const = default;
+};
+
+// An ended shard from which a shard took over some of its hash range.
+struct ShardPredecessor {
+  ShardDescriptor shard;
+  Timestamp highest_timestamp;  // No event of that shard or of its ancestors is later.
+};
+
+// The end of a shard. It accepts no more events, though some that it holds may lie above `handoff_time`.
+struct ShardEnd {
+  Timestamp handoff_time;                   // No event of a successor is earlier, even if it is not open yet.
+  std::vector<ShardDescriptor> successors;  // They cover the shard's hash range. Empty if the story was deleted.
+};
+
+// What a client needs to use a story. It may be stale: a listed shard may have ended, and then names its successors.
+struct StoryLayout {
+  StoryDescriptor story;
+  std::vector<ShardDescriptor> shards;  // They cover the hash space.
+  std::vector<PartitionRoute> routes;   // Of the shards' partitions.
+  // Reads that start below it are kExpired, through retention or because an earlier story had this path.
+  Timestamp expired_through;
+  std::vector<NodeEndpoint> mergers;  // Entry points to the lower tiers, in order of preference.
+};
+
+// The payload of an event in a chronicle's registry story, encoded with serialize_versioned. The timestamp of a
+// creation is the story's `created_at`; that of a deletion is above all of the story's events.
+struct RegistryEntry {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  StoryId story;
+  std::string path;
+  Duration acceptance_window{};
+  bool is_deletion = false;
+};
+
+}  // namespace storylog

@@ -1,0 +1,71 @@
+// Nodes and partitions, as stored in the metadata store and as shown to clients.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/identifiers.h"
+#include "runtime/network.h"
+
+namespace storylog {
+
+enum class NodeRole : uint8_t { kKeeper = 1, kMerger = 2, kCoordinator = 3 };
+
+struct NodeEndpoint {
+  std::string name;  // Unique in the cluster.
+  Address address;
+
+  bool operator==(const NodeEndpoint&) const = default;
+};
+
+// One start of one node. The node writes it at start-up.
+struct NodeRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::string name;
+  Address address;
+  NodeRole role = NodeRole::kKeeper;
+  std::string zone;     // Empty if unlabelled.
+  std::string machine;  // Nodes with the same value fail together.
+  uint32_t core_count = 1;
+  IncarnationId incarnation;
+  DiskId disk;
+};
+
+struct EpochMember {
+  NodeEndpoint node;
+  IncarnationId incarnation;
+  DiskId disk;
+};
+
+// An activated epoch. It holds the entries after `base_index`, up to the next epoch's `base_index`.
+struct EpochRecord {
+  Epoch number;
+  LogIndex base_index = 0;
+  LogIndex checkpoint_index = 0;     // The entry that follows the carried-over ones. Committed before activation.
+  std::vector<EpochMember> members;  // The first is the leader.
+};
+
+// The balancer creates the record and changes the placement fields; keepers change the epoch fields.
+// Every change is a compare-and-swap.
+struct PartitionRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  PartitionId id;
+  std::vector<NodeEndpoint> homes;      // Three, or two in a cluster of two keepers. The first is the preferred leader.
+  std::vector<NodeEndpoint> spares;     // Keepers that join an epoch when only one home is available.
+  std::vector<std::string> lost_nodes;  // Declared lost by an operator; each counts as an empty fence reply.
+  Epoch last_claimed_epoch;
+  std::vector<EpochRecord> epochs;  // The last is active. Empty until the first activation.
+};
+
+// Where to find a partition. A stale route is always safe.
+struct PartitionRoute {
+  PartitionId partition;
+  Epoch epoch;                        // Of two routes, the one with the higher epoch is newer.
+  std::vector<NodeEndpoint> keepers;  // The leader, the other members, then the homes that are not members.
+  uint32_t member_count = 0;
+};
+
+}  // namespace storylog

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storylog/result.h"
+
+namespace storylog {
+
+struct ObjectInfo {
+  std::string key;
+  uint64_t size_bytes = 0;
+};
+
+// The archive's storage: S3 or a shared directory. Objects are immutable, and a key is never reused for other bytes.
+// Keys consist of ASCII letters, digits, '-', '_', '.' and '/'.
+//
+// Blocking and thread-safe; call it from WorkerPool jobs. Every call returns within a bounded time. kNotFound means
+// that the store itself is reachable and has no such object; an outage or a missing bucket or mount is kUnavailable.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // On success the object is durable and was verified against `content`. It appears atomically.
+  virtual Result<void> put_object(const std::string& key, std::string_view content) = 0;
+  // Returns exactly `size_bytes`, or kDataLoss if the object is shorter.
+  virtual Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) = 0;
+  // Succeeds if the object is already absent.
+  virtual Result<void> delete_object(const std::string& key) = 0;
+  // Returns the objects directly under `prefix`, which ends with '/', sorted by key.
+  virtual Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) = 0;
+};
+
+}  // namespace storylog
