@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "core/operation_id.h"
+#include "core/units.h"
+
+namespace storylog {
+
+// What a retry needs to know about the event that holds an operation id.
+struct IdRecord {
+  IdFingerprint fingerprint;
+  Timestamp timestamp;
+  uint64_t content_checksum = 0;
+
+  bool operator==(const IdRecord&) const = default;
+};
+
+// The event of a generated id nearly always lies within these distances of the id's own time, and is then found
+// by reading that part of the story, so it needs no index.
+constexpr Duration kMaxIdLead = 50ms;
+constexpr Duration kMaxIdLag = 2s;
+
+// Returns whether an event must be listed in an id run, because its id does not imply its timestamp.
+inline bool needs_id_record(std::string_view operation_id, Timestamp timestamp) {
+  const std::optional<GeneratedId> id = parse_generated_id(operation_id);
+  return !id || id->time > timestamp + kMaxIdLead || id->time <= timestamp - kMaxIdLag;
+}
+
+}  // namespace storylog
