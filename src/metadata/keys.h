@@ -10,6 +10,7 @@ namespace storylog {
 
 constexpr std::string_view kNodePrefix = "nodes/";
 constexpr std::string_view kPartitionPrefix = "partitions/";
+constexpr std::string_view kStoryPrefix = "stories/";
 
 // The value is a NodeRecord.
 inline std::string make_node_key(std::string_view node_name) { return fmt::format("{}{}", kNodePrefix, node_name); }
@@ -28,5 +29,11 @@ inline std::string make_assignment_prefix(std::string_view keeper_name) {
 inline std::string make_assignment_key(std::string_view keeper_name, PartitionId partition) {
   return fmt::format("{}{:08}", make_assignment_prefix(keeper_name), partition);
 }
+
+// The value is a StoryRecord.
+inline std::string make_story_key(std::string_view story_path) { return fmt::format("{}{}", kStoryPrefix, story_path); }
+
+// The value is a StoryPathRecord.
+inline std::string make_story_path_key(StoryId story) { return fmt::format("story_paths/{:016x}", story); }
 
 }  // namespace storylog

@@ -34,4 +34,57 @@ struct ResolveStoryRequest {
   StoryId expected_story;           // If set, and that story was deleted, the reply is kExpired.
 };
 
+// What may be discarded of a story.
+struct StoryStatus {
+  StoryId story;
+  bool is_deleted = false;    // Final: all of the story's data may be discarded.
+  Timestamp expired_through;  // Events below it have outlived the retention.
+};
+
+struct GetStoryReply {
+  StoryStatus status;
+  std::optional<StoryLayout> layout;  // Absent if the story was deleted.
+};
+
+// An id that never named a story is kNotFound.
+struct GetStoryRequest {
+  static constexpr MethodId kMethod = 81;
+  using Reply = GetStoryReply;
+
+  StoryId story;
+};
+
+struct GetStoryStatusesReply {
+  std::vector<StoryStatus> statuses;  // In any order. Omits stories whose status could not be determined.
+};
+
+struct GetStoryStatusesRequest {
+  static constexpr MethodId kMethod = 82;
+  static constexpr size_t kMaxStoryCount = 1000;
+  using Reply = GetStoryStatusesReply;
+
+  std::vector<StoryId> stories;
+};
+
+enum class NodeState : uint8_t {
+  kActive = 1,
+  kDraining = 2,  // Gets no new data, and its data is copied to other nodes.
+};
+
+struct NodeStatus {
+  NodeRecord node;
+  NodeState state = NodeState::kActive;
+  bool is_live = false;   // It answered this coordinator, or registered, within the last few seconds.
+  Duration absent_for{};  // How long this coordinator has been without an answer.
+};
+
+struct ListMergersReply {
+  std::vector<NodeStatus> mergers;  // Sorted by name. A merger that was removed is not listed.
+};
+
+struct ListMergersRequest {
+  static constexpr MethodId kMethod = 83;
+  using Reply = ListMergersReply;
+};
+
 }  // namespace storylog

@@ -1,6 +1,8 @@
 // Stories and their shards.
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -47,6 +49,33 @@ struct StoryLayout {
   // Reads that start below it are kExpired, through retention or because an earlier story had this path.
   Timestamp expired_through;
   std::vector<NodeEndpoint> mergers;  // Entry points to the lower tiers, in order of preference.
+};
+
+// A story passes through these states in order.
+enum class StoryState : uint8_t {
+  kCreating = 1,  // `created_at` is unknown, and the first shards may not be open.
+  kActive = 2,
+  kDeleting = 3,  // Some shards may still accept events.
+  kDeleted = 4,   // Every shard has ended, and the registry has the tombstone.
+};
+
+// The stored state of the newest story with one path. Only coordinators change it, by compare-and-swap.
+struct StoryRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  StoryDescriptor story;
+  StoryState state = StoryState::kCreating;
+  std::vector<ShardDescriptor> shards;  // They cover the hash space, in order.
+  std::optional<Duration> retention;    // Absent if events never expire.
+  Timestamp previous_deleted_at;        // The `deleted_at` of the previous story with this path, if any.
+  Timestamp deleted_at;                 // With kDeleted, the timestamp of the tombstone.
+};
+
+// Finds a story by its id. Immutable: if the path's StoryRecord has another id, this story was deleted.
+struct StoryPathRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::string path;
 };
 
 // The payload of an event in a chronicle's registry story, encoded with serialize_versioned. The timestamp of a

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "metadata/metadata_store.h"
+#include "runtime/callback_scope.h"
+
+namespace storylog {
+
+// Lists the keys with one prefix and then watches them; after an error, it starts over. The handlers must not
+// destroy the watcher.
+class PrefixWatcher {
+ public:
+  struct Handlers {
+    std::function<void(const KeyListing&)> on_listing;  // Replaces everything that was reported before.
+    std::function<void(const std::vector<KeyChange>&)> on_changes;
+  };
+
+  PrefixWatcher(Runtime& runtime, MetadataStore& store, std::string prefix, Handlers handlers);
+
+ private:
+  void list_keys();
+  void watch_keys(Revision revision);
+  void schedule_restart(const Error& error);
+
+  Runtime& runtime_;
+  MetadataStore& store_;
+  std::string prefix_;
+  Handlers handlers_;
+  std::unique_ptr<Timer> restart_timer_;
+  std::unique_ptr<MetadataWatch> watch_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/logging.h"
+#include "metadata/prefix_watcher.h"
+#include "metadata/records.h"
+
+namespace storylog {
+
+// A copy of the records with one key prefix. It may lag behind the store, but a key never returns to an older state.
+// An undecodable value is logged and ignored.
+template <typename Record>
+class RecordCache {
+ public:
+  struct Entry {
+    Record record;
+    Revision revision;
+  };
+  using EntryMap = std::map<std::string, Entry, std::less<>>;  // By whole key, prefix included.
+
+  // Runs after each change of the cache, and must not change or destroy it. `previous` is null for a new key, and
+  // `current` for a deleted one.
+  using ChangeHandler = std::function<void(const Record* previous, const Record* current)>;
+
+  RecordCache(Runtime& runtime, MetadataStore& store, std::string_view prefix, ChangeHandler on_change = {})
+      : on_change_(std::move(on_change)),
+        watcher_(runtime, store, std::string(prefix),
+                 {.on_listing = [this](const KeyListing& listing) { apply_listing(listing); },
+                  .on_changes = [this](const std::vector<KeyChange>& changes) { apply_changes(changes); }}) {}
+
+  // Returns false until the first listing has been applied.
+  bool is_loaded() const { return is_loaded_; }
+  const EntryMap& get_entries() const { return entries_; }
+
+  // The pointer is valid until the cache changes.
+  const Record* find_record(std::string_view key) const {
+    const auto entry = entries_.find(key);
+    return entry == entries_.end() ? nullptr : &entry->second.record;
+  }
+
+  StoredRecord<Record> get_stored_record(std::string_view key) const {
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end()) return {};
+    return {entry->second.record, entry->second.revision};
+  }
+
+  // Takes a record that the caller has read or written, unless the cache is newer, without waiting for the watch.
+  void observe_record(const std::string& key, const StoredRecord<Record>& stored) {
+    if (stored.record && stored.revision > revision_ && is_newer(key, stored.revision)) {
+      put_record(key, *stored.record, stored.revision);
+    }
+  }
+
+ private:
+  bool is_newer(const std::string& key, Revision revision) const {
+    const auto entry = entries_.find(key);
+    return entry == entries_.end() || entry->second.revision < revision;
+  }
+
+  void apply_listing(const KeyListing& listing) {
+    std::vector<std::string> deleted_keys;
+    for (const auto& [key, entry] : entries_) {
+      const bool is_listed = std::ranges::binary_search(listing.entries, key, {}, &KeyValue::key);
+      if (!is_listed && entry.revision <= listing.revision) deleted_keys.push_back(key);
+    }
+    for (const std::string& key : deleted_keys) erase_record(key);
+    for (const KeyValue& entry : listing.entries) {
+      if (is_newer(entry.key, entry.revision)) put_value(entry.key, entry.value, entry.revision);
+    }
+    revision_ = listing.revision;
+    is_loaded_ = true;
+  }
+
+  void apply_changes(const std::vector<KeyChange>& changes) {
+    for (const KeyChange& change : changes) {
+      revision_ = change.revision;
+      if (!is_newer(change.key, change.revision)) continue;
+      change.value ? put_value(change.key, *change.value, change.revision) : erase_record(change.key);
+    }
+  }
+
+  void put_value(const std::string& key, std::string_view value, Revision revision) {
+    Result<Record> record = decode_record<Record>(key, value);
+    if (!record) return STORYLOG_LOG(kError, "{}", record.error());
+    put_record(key, std::move(*record), revision);
+  }
+
+  void put_record(const std::string& key, Record record, Revision revision) {
+    const auto [entry, is_new] = entries_.try_emplace(key);
+    const Entry previous = std::exchange(entry->second, Entry{std::move(record), revision});
+    if (on_change_) on_change_(is_new ? nullptr : &previous.record, &entry->second.record);
+  }
+
+  void erase_record(const std::string& key) {
+    const auto node = entries_.extract(key);
+    if (node && on_change_) on_change_(&node.mapped().record, nullptr);
+  }
+
+  ChangeHandler on_change_;
+  EntryMap entries_;
+  Revision revision_;  // Every change through it has been applied.
+  bool is_loaded_ = false;
+  PrefixWatcher watcher_;
+};
+
+}  // namespace storylog
