@@ -1,0 +1,191 @@
+// The storylog client. Every class here is a cheap, copyable handle, and is thread-safe unless it says otherwise.
+//
+// A client does its I/O on one background thread. A callback runs exactly once, on that thread or, if the result is
+// already known, inside the call. It must not block or throw. A client does not survive fork: in the child, every
+// call fails with kUnavailable, and connect makes a new client.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storylog/event.h"
+#include "storylog/read.h"
+
+namespace storylog {
+
+class ClientThread;
+class ReaderState;
+class WriteBuffer;
+template <typename T>
+class Completion;
+
+constexpr Duration kDefaultTimeout = std::chrono::seconds(10);
+
+struct ClientOptions {
+  Duration connect_timeout = kDefaultTimeout;
+  // Runs every 50 ms on a thread that is blocked in a call. An exception that it throws leaves that call, while the
+  // operation continues in the background.
+  std::function<void()> check_interrupt;
+};
+
+struct WriterOptions {
+  bool is_ordered = true;                      // Keeps the call order of each run id's keeper-stamped events.
+  Duration timeout = std::chrono::minutes(2);  // From each append until its deadline. At most 5 minutes.
+  size_t max_buffered_bytes = size_t{32} << 20;
+};
+
+// An event that a Writer could not confirm, with everything needed to append it again.
+struct FailedEvent {
+  AppendError error;
+  std::string payload;
+  std::string kind;
+  std::string run_id;
+  std::optional<Timestamp> timestamp;
+};
+
+// The code is kOutcomeUnknown if that of any event is, and otherwise that of the first event.
+struct WriterError : Error {
+  std::vector<FailedEvent> failed_events;
+};
+
+using FlushResult = Result<void, WriterError>;
+
+// The eventual result of a buffered append.
+class AppendFuture {
+ public:
+  bool is_ready() const;
+  AppendResult wait_for_result() const;
+  void add_callback(AppendCallback callback) const;
+
+ private:
+  friend class Writer;
+  AppendFuture(std::shared_ptr<ClientThread> thread, std::shared_ptr<Completion<AppendResult>> completion);
+
+  std::shared_ptr<ClientThread> thread_;
+  std::shared_ptr<Completion<AppendResult>> completion_;
+};
+
+// Appends to one story in pipelined batches. Buffered events are still sent after the last handle is destroyed, and
+// Client::close reports their failures.
+class Writer {
+ public:
+  // Buffers `event`, first blocking while the buffer is full. If earlier events have failed, returns those instead
+  // and does not buffer `event`. Each failed event is returned once, by this function, flush or Client::close.
+  Result<AppendFuture, WriterError> append(const NewEvent& event) const;
+  // Buffers `event`, first blocking while the buffer is full. Only `callback` learns of a failure.
+  void append(const NewEvent& event, AppendCallback callback) const;
+
+  // Waits for the results of all events that were buffered before the call.
+  FlushResult flush() const;
+  // Runs `callback` once all events that were buffered before the call have results.
+  void notify_when_flushed(std::function<void()> callback) const;
+  // Returns the failed events that have not been returned yet, without blocking.
+  FlushResult take_failures() const;
+
+  // Returns whether append would not block.
+  bool has_capacity() const;
+  void notify_on_capacity(std::function<void()> callback) const;
+
+ private:
+  friend class Story;
+  Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<WriteBuffer> buffer);
+
+  std::shared_ptr<ClientThread> thread_;
+  std::shared_ptr<WriteBuffer> buffer_;
+};
+
+// Streams a scan or a follow in bounded memory. Only one read_batch call may be pending.
+class Reader {
+ public:
+  // A scan ends with a batch that has a verdict. A follow never ends, and yields a batch, possibly without events,
+  // at least every 100 ms while complete_through advances. An error ends the read. An interrupted call loses nothing.
+  Result<EventBatch> read_batch() const;
+  void read_batch(std::function<void(Result<EventBatch>)> callback) const;
+
+  // Makes a pending call and all later ones fail with kUnavailable.
+  void cancel() const;
+
+ private:
+  friend class EventSource;
+  explicit Reader(std::shared_ptr<ReaderState> state);
+
+  std::shared_ptr<ReaderState> state_;
+};
+
+// A whole range in memory.
+struct ReplayResult {
+  std::vector<Event> events;              // Final: those below the verdict's complete_through.
+  std::vector<Event> provisional_events;  // Other events may still be stored between these.
+  Verdict verdict;
+  std::vector<std::shared_ptr<const void>> buffers;  // Own the bytes of the events.
+};
+
+// One or more stories or chronicles, read in the global order with one verdict.
+class EventSource {
+ public:
+  Result<ReplayResult> replay(ReplayOptions options = {}) const;
+  // The streaming form of replay. Like follow, it resolves `Now` at the first read_batch call.
+  Reader scan(ReplayOptions options = {}) const;
+  Reader follow(FollowOptions options = {}) const;
+
+ private:
+  friend class Client;
+  friend class Story;
+  EventSource(std::shared_ptr<ClientThread> thread, std::vector<std::string> paths);
+
+  std::shared_ptr<ClientThread> thread_;
+  std::vector<std::string> paths_;
+};
+
+// The first append creates the story and its chronicle.
+class Story : public EventSource {
+ public:
+  // Concurrent appends share requests.
+  AppendResult append(const NewEvent& event, Duration timeout = kDefaultTimeout) const;
+  void append(const NewEvent& event, Duration timeout, AppendCallback callback) const;
+
+  // Appends an event of kind "claim" that is unique to this call, so that one call per `operation_id` wins. Fails
+  // with kOperationIdConflict if the id belongs to an event that is not a claim.
+  ClaimResult claim(std::string operation_id, std::string owner, Duration timeout = kDefaultTimeout) const;
+  void claim(std::string operation_id, std::string owner, Duration timeout, ClaimCallback callback) const;
+
+  Writer writer(const WriterOptions& options = {}) const;
+
+ private:
+  friend class Client;
+  Story(std::shared_ptr<ClientThread> thread, std::string path);
+};
+
+// Invalid names are reported by the first operation that uses them.
+class Client {
+ public:
+  explicit Client(std::shared_ptr<ClientThread> thread);
+
+  // `path` is "CHRONICLE/STORY".
+  Story story(std::string path) const;
+  EventSource chronicle(std::string name) const;
+  // Each path is "CHRONICLE/STORY" or "CHRONICLE".
+  EventSource stories(std::vector<std::string> paths) const;
+
+  // Waits for pending appends, ends pending reads with kUnavailable, and returns the failed events that no writer
+  // has returned. Later calls fail with kUnavailable. Destroying the last handle of a client, including its stories,
+  // writers, futures and readers, closes it and prints any failure to standard error.
+  FlushResult close() const;
+
+  // For components of storylog that run on the client's event loop.
+  const std::shared_ptr<ClientThread>& get_thread() const { return thread_; }
+
+ private:
+  std::shared_ptr<ClientThread> thread_;
+};
+
+// `endpoint` is "HOST:PORT[,HOST:PORT...]" and names coordinators. Returns once one of them has replied.
+Result<Client> connect(std::string_view endpoint, ClientOptions options = {});
+
+}  // namespace storylog
