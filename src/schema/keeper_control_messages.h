@@ -1,25 +1,182 @@
-// Requests from coordinators, mergers and other keepers to keepers.
+// Requests that coordinators and mergers send to keepers. All are idempotent. Those that name a partition go to its
+// leader; another keeper rejects them with kWrongKeeper, and a leader that is deposed meanwhile sends kOutcomeUnknown.
+//
+// A partition forgets an ended shard `keeper.tombstone_retention` after its events were published and its successors
+// were opened. An unknown shard is rejected with kShardNotOpen.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "schema/keeper_messages.h"
 
 namespace storylog {
 
+constexpr size_t kMaxHandoffShardCount = 256;  // Of the successors of a handoff, and of the sources of a merge.
+constexpr size_t kMaxListedShardCount = 2048;  // Of one listing page, and of the watermarks in one request.
+constexpr Duration kShardOpenTimeout = 1min;
+
 struct ControlReply {
   std::optional<Rejection> rejection;  // Absent once the requested change is committed.
 };
 
-// Opens one of a story's first shards, with the story's `created_at` as its floor. Sent to the leader. Idempotent.
+// Opens one of a story's first shards, with the story's `created_at` as its floor. Also succeeds if it has ended.
 struct CreateShardRequest {
   static constexpr MethodId kMethod = 50;
   using Reply = ControlReply;
 
   StoryDescriptor story;
   ShardDescriptor shard;
+  // kShardOpenTimeout after a cluster time at which the creation was known to be unfinished. A later request is
+  // rejected with kUnavailable, so that it cannot revive a forgotten shard.
+  Timestamp deadline = Timestamp::max();
+};
+
+enum class ShardState : uint8_t {
+  kImporting = 1,   // Receives the ids of its predecessor, and is not open yet.
+  kOpen = 2,        // Accepts events.
+  kHandingOff = 3,  // Still open, while its successors prefetch ids.
+  kEnding = 4,      // Ended; some successor may not be open yet.
+  kEnded = 5,       // Ended; every successor is open.
+};
+
+struct ShardDescription {
+  StoryDescriptor story;
+  ShardDescriptor shard;
+  ShardState state = ShardState::kOpen;
+  std::optional<ShardEnd> end;
+  Timestamp closed_through;     // The handoff time if the shard has ended, and the epoch while it is importing.
+  Timestamp trimmed_through;    // At most the published watermark, and at most highest_timestamp + 1 ns.
+  Timestamp highest_timestamp;  // No event of the shard or of its ancestors is later. The epoch if there is none.
+  // Of the shard's own unpublished events. Without any, the oldest timestamp equals the highest.
+  Timestamp oldest_timestamp;
+  uint64_t event_count = 0;
+  uint64_t size_bytes = 0;
+};
+
+struct DescribeShardReply {
+  std::optional<Rejection> rejection;
+  ShardDescription description;  // Committed state.
+};
+
+struct DescribeShardRequest {
+  static constexpr MethodId kMethod = 51;
+  using Reply = DescribeShardReply;
+
+  PartitionId partition;
+  ShardId shard;
+};
+
+// Splits or moves an open shard. Once accepted, the handoff continues under every later leader, and only
+// EndShardRequest cancels it. The reply is sent when all successors are open; repeat the request until then, and do
+// not hand off or merge a successor earlier. If the shard has other successors, the rejection is kShardEnded, or
+// kUnavailable while it is still open.
+struct HandOffShardRequest {
+  static constexpr MethodId kMethod = 52;
+  using Reply = ControlReply;
+
+  PartitionId partition;
+  ShardId shard;
+  std::vector<ShardDescriptor> successors;  // New ids, in any partitions, in hash order, covering the range exactly.
+};
+
+// Ends adjacent open shards of one story and opens their successor, all in one entry of one partition.
+// Rejections are as for HandOffShardRequest.
+struct MergeShardsRequest {
+  static constexpr MethodId kMethod = 53;
+  using Reply = ControlReply;
+
+  std::vector<ShardId> sources;  // In hash order, covering the successor's range exactly.
+  ShardDescriptor successor;
+};
+
+// Ends a shard without successors, to delete its story, and cancels a handoff that has not ended it yet. If it
+// already ended with successors, the description names them, and the caller ends those too. No reader was told that a
+// time above end->handoff_time is closed. The events stay readable until a StoryWatermark with `is_deleted` arrives.
+struct EndShardRequest {
+  static constexpr MethodId kMethod = 54;
+  using Reply = DescribeShardReply;
+
+  PartitionId partition;
+  ShardId shard;
+};
+
+struct ListUnpublishedShardsReply {
+  std::optional<Rejection> rejection;
+  std::vector<ShardDescription> shards;  // Ordered by shard id.
+  bool has_more = false;
+};
+
+// Lists the shards that wait for a watermark above their highest timestamp. That includes a successor without events
+// of its own, which holds its predecessors' ids.
+struct ListUnpublishedShardsRequest {
+  static constexpr MethodId kMethod = 55;
+  using Reply = ListUnpublishedShardsReply;
+
+  PartitionId partition;
+  ShardId start_after;  // The last shard of the previous page.
+};
+
+struct StoryWatermark {
+  StoryId story;
+  Timestamp published_through;  // The lower tiers hold all events below it, and their id runs.
+  bool is_deleted = false;      // Instead, ends all of the story's shards in the partition and discards their events.
+};
+
+// Lets the partition's shards of these stories trim. Stories without a shard in the partition are ignored.
+struct TrimStoriesRequest {
+  static constexpr MethodId kMethod = 56;
+  using Reply = ControlReply;
+
+  PartitionId partition;
+  std::vector<StoryWatermark> watermarks;
+};
+
+// Measured at the leader over the last few hundred milliseconds.
+struct AppendLoad {
+  uint64_t events_per_second = 0;  // Stored.
+  uint64_t bytes_per_second = 0;
+  uint64_t requests_per_second = 0;
+  uint64_t offered_events_per_second = 0;  // Reported by writers; at least events_per_second.
+  uint64_t backlog_event_count = 0;        // Reported by writers as not sent yet.
+  uint64_t shed_requests_per_second = 0;   // Rejected by admission control.
+};
+
+struct ShardLoad {
+  StoryId story;
+  ShardDescriptor shard;
+  AppendLoad load;
+  bool is_overloaded = false;  // Its offered rate exceeds the request's limit, or admission control sheds its load.
+};
+
+struct PartitionLoad {
+  PartitionId partition;
+  Epoch epoch;
+  bool is_leader = false;
+  bool is_caught_up = false;  // The replica answers reads.
+  uint64_t shard_count = 0;
+  AppendLoad load;                        // Zero unless leading.
+  std::vector<ShardLoad> busiest_shards;  // Up to 32 open shards with traffic, by descending offered rate.
+};
+
+struct KeeperLoad {
+  double loop_utilization = 0;  // The share of time that the event loop was busy, from 0 to 1.
+  uint64_t wal_bytes = 0;
+  uint64_t index_bytes = 0;
+  std::string back_pressure_cause;  // Not empty while appends are rejected for lack of disk space or memory.
+  std::vector<PartitionLoad> partitions;
+};
+
+// A long poll that the balancer keeps open to each keeper. The reply is sent after `max_wait`, or at the end of the
+// first 100 ms measurement interval in which a shard is overloaded.
+struct GetKeeperLoadRequest {
+  static constexpr MethodId kMethod = 57;
+  using Reply = KeeperLoad;
+
+  Duration max_wait{};
+  uint64_t max_shard_events_per_second = UINT64_MAX;
 };
 
 }  // namespace storylog

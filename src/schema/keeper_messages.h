@@ -23,7 +23,7 @@ constexpr Duration kMaxReadWait = 10s;
 
 enum class RejectionReason : uint8_t {
   kWrongKeeper = 1,    // This keeper does not lead the partition or, for a read, has no caught-up replica.
-  kShardNotOpen = 2,   // This replica has not applied the opening of the shard.
+  kShardNotOpen = 2,   // This replica has not applied the opening of the shard, or forgot it long after its end.
   kShardEnded = 3,     // Not used for reads, which an ended shard still serves.
   kOutOfSequence = 4,  // The request named by `previous_sequence` was not processed by this leader.
   kOverloaded = 5,
@@ -81,6 +81,10 @@ struct AppendRequest {
   Timestamp deadline;              // No event of the request is stored once the partition clock has passed it.
   Timestamp min_timestamp;         // Keeper stamps are above it.
   bool allows_forwarding = false;  // A keeper that is not the leader relays the request to the leader.
+  // For the balancer, since back-pressure hides the offered rate: the events that the application submitted for
+  // this shard since the writer's previous request to it, and those that still wait to be sent.
+  uint32_t offered_event_count = 0;
+  uint32_t backlog_event_count = 0;
 };
 
 struct ReadShardReply {

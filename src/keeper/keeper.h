@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "keeper/keeper_options.h"
+#include "metadata/node_context.h"
+
+namespace storylog {
+
+// The role that stamps, replicates and closes events, and serves them until a lower tier has published them.
+// It handles the requests of schema/keeper_messages.h and schema/keeper_control_messages.h.
+class Keeper : public Role {
+ public:
+  Keeper(const NodeContext& node, const KeeperOptions& options);
+  ~Keeper() override;
+
+  void prepare_shutdown(Task on_stopped) override;
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace storylog

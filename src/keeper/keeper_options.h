@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/settings.h"
+#include "core/units.h"
+#include "replication/replication_options.h"
+
+namespace storylog {
+
+struct KeeperOptions {
+  ReplicationOptions replication;
+  uint64_t index_bytes = kGiB;
+  uint64_t disk_reserve_bytes = 512 * kMiB;
+  uint64_t append_queue_bytes = 64 * kMiB;
+  Duration max_queue_delay = 100ms;
+  Duration snapshot_interval = 10s;
+  uint64_t snapshot_interval_bytes = 32 * kMiB;
+  Duration tombstone_retention = 1h;
+
+  std::vector<Setting> list_settings() {
+    std::vector<Setting> settings = {
+        {"keeper.index_bytes", &index_bytes,
+         "Memory for the index and ids of unpublished events; appends are refused above it"},
+        {"keeper.disk_reserve_bytes", &disk_reserve_bytes, "Free disk space below which appends are refused"},
+        {"keeper.append_queue_bytes", &append_queue_bytes, "Memory for append requests that wait to be processed"},
+        {"keeper.max_queue_delay", &max_queue_delay, "Queueing delay above which a story's appends are rejected"},
+        {"keeper.snapshot_interval", &snapshot_interval, "Time between snapshots of a partition with little traffic"},
+        {"keeper.snapshot_interval_bytes", &snapshot_interval_bytes, "Log size between snapshots of a busy partition"},
+        {"keeper.tombstone_retention", &tombstone_retention,
+         "Time for which an ended and published shard still names its successors"},
+    };
+    for (const Setting& setting : replication.list_settings()) settings.push_back(setting);
+    return settings;
+  }
+};
+
+}  // namespace storylog
