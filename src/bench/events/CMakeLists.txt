@@ -1,0 +1,1 @@
+storylog_add_library(bench_events storylog_core)

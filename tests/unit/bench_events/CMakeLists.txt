@@ -1,0 +1,1 @@
+storylog_add_test(bench_events storylog_bench_events lz4 zstd)
