@@ -3,6 +3,7 @@
 #include <memory>
 #include <string_view>
 #include <type_traits>
+#include <unordered_map>
 #include <utility>
 
 #include "core/serialization.h"
@@ -10,6 +11,9 @@
 #include "runtime/runtime.h"
 
 namespace storylog {
+namespace rpc {
+class ClientChannel;
+}
 
 // Sends requests over one connection per address, opened on demand. Requests on a connection arrive in order, at
 // most once; nothing is retried. Destruction discards pending callbacks, and is allowed inside one.
@@ -22,6 +26,7 @@ class RpcClient {
   // never inside this call. Besides the handler's own errors, it reports:
   //   kUnavailable     the request was not sent and never will be (no connection, or a full send queue);
   //   kOutcomeUnknown  the request may have been or may still be executed (timeout, or lost connection).
+  // A request above kMaxMessageBytes is not sent, and gets kInvalidArgument.
   template <typename Request, typename Function>
   void call(const Address& address, const Request& request, SharedBytes attachment, Duration timeout,
             Function callback) {
@@ -48,8 +53,6 @@ class RpcClient {
   }
 
  private:
-  class Implementation;
-
   template <typename Reply>
   static Result<Reply> decode_reply(const Result<EncodedMessage>& message) {
     if (!message) return message.error();
@@ -61,8 +64,10 @@ class RpcClient {
   void call_encoded(const Address& address, MethodId method, std::string_view body, SharedBytes attachment,
                     Duration timeout, Callback<EncodedMessage> callback);
   void notify_encoded(const Address& address, MethodId method, std::string_view body);
+  rpc::ClientChannel& get_channel(const Address& address);
 
-  std::shared_ptr<Implementation> implementation_;
+  Runtime& runtime_;
+  std::unordered_map<Address, std::unique_ptr<rpc::ClientChannel>> channels_;
 };
 
 }  // namespace storylog

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <utility>
@@ -50,10 +51,11 @@ class Responder : public ReplyChannel {
 // frame gets an error and closes that connection only. Handlers must stay valid while the event loop runs.
 class RpcServer {
  public:
-  explicit RpcServer(Runtime& runtime);
-  ~RpcServer();
+  explicit RpcServer(Runtime& runtime) : runtime_(runtime) {}
+  RpcServer(const RpcServer&) = delete;
+  RpcServer& operator=(const RpcServer&) = delete;
 
-  // Returns the bound address.
+  // Returns the bound address. A server has one listener.
   Result<Address> listen(const Address& address);
 
   // `handler` takes (Request, Responder<Request::Reply>) or (Request, SharedBytes attachment, Responder<...>);
@@ -76,11 +78,17 @@ class RpcServer {
   }
 
  private:
-  class Implementation;
+  using EncodedHandler = std::function<void(EncodedMessage&&, ReplyChannel&&)>;
 
-  void register_encoded_handler(MethodId method, std::function<void(EncodedMessage&&, ReplyChannel&&)> handler);
+  void register_encoded_handler(MethodId method, EncodedHandler handler);
+  void accept_connection(std::unique_ptr<Connection> connection);
+  void dispatch_request(MethodId method, EncodedMessage&& message, ReplyChannel&& channel);
 
-  std::unique_ptr<Implementation> implementation_;
+  Runtime& runtime_;
+  std::map<MethodId, EncodedHandler> handlers_;
+  uint64_t last_connection_id_ = 0;
+  std::map<uint64_t, std::shared_ptr<ServerConnection>> connections_;
+  std::unique_ptr<Listener> listener_;
 };
 
 }  // namespace storylog

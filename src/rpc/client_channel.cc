@@ -1,0 +1,180 @@
+#include "rpc/client_channel.h"
+
+#include <algorithm>
+
+#include "core/serialization.h"
+
+namespace storylog::rpc {
+namespace {
+
+constexpr size_t kMaxQueuedRequestBytes = 2 * kMaxMessageBytes;
+constexpr Duration kConnectTimeout = 3s;
+constexpr Duration kMinReconnectInterval = 2ms;
+constexpr Duration kMaxReconnectInterval = 50ms;
+// TCP retransmission backs off exponentially, so after a network partition a new connection recovers sooner.
+constexpr Duration kMaxSilenceDuration = 2s;
+
+}  // namespace
+
+ClientChannel::ClientChannel(Runtime& runtime, Address address)
+    : runtime_(runtime),
+      address_(std::move(address)),
+      connection_timer_(runtime.create_timer()),
+      reconnect_interval_(kMinReconnectInterval),
+      deadline_timer_(runtime.create_timer()) {}
+
+void ClientChannel::start_call(MethodId method, std::string_view body, SharedBytes attachment, Duration timeout,
+                               Callback<EncodedMessage> callback) {
+  if (auto capacity = check_capacity(body.size() + attachment.size()); !capacity) {
+    runtime_.post_task(
+        [lifetime = std::weak_ptr(lifetime_token_), callback = std::move(callback), error = capacity.error()] {
+          if (!lifetime.expired()) callback(error);
+        });
+    return;
+  }
+  const uint64_t call_id = ++last_call_id_;
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  calls_.emplace_hint(calls_.end(), call_id, PendingCall{now, timeout, std::move(callback)});
+  deadlines_.emplace_hint(deadlines_.end(), now + timeout, call_id);
+  arm_deadline_timer();
+  send_request(call_id, method, body, std::move(attachment));
+}
+
+void ClientChannel::send_notification(MethodId method, std::string_view body) {
+  if (check_capacity(body.size())) send_request(kNoCallId, method, body, {});
+}
+
+Result<void> ClientChannel::check_capacity(size_t message_size_bytes) const {
+  const size_t queued_bytes = state_ == State::kConnected ? connection_->get_queued_bytes() : unsent_size_bytes_;
+  if (queued_bytes >= kMaxQueuedRequestBytes) {
+    return make_error(ErrorCode::kUnavailable, "send queue to {} is full with {} bytes", address_, queued_bytes);
+  }
+  return validate_message_size(message_size_bytes);
+}
+
+void ClientChannel::send_request(uint64_t call_id, MethodId method, std::string_view body, SharedBytes attachment) {
+  std::string prefix =
+      encode_frame_prefix({.type = FrameType::kRequest, .method = method, .call_id = call_id}, body, attachment.view());
+  if (state_ == State::kConnected) return connection_->write(prefix, std::move(attachment));
+  unsent_size_bytes_ += prefix.size() + attachment.size();
+  unsent_requests_.push_back({call_id, std::move(prefix), std::move(attachment)});
+  if (state_ == State::kIdle) schedule_connection();
+}
+
+void ClientChannel::schedule_connection() {
+  state_ = State::kConnecting;
+  const Duration delay = next_connection_time_ - runtime_.get_monotonic_time();
+  if (delay <= 0ns) return open_connection();
+  connection_timer_->start(delay, [this] { open_connection(); });
+}
+
+void ClientChannel::open_connection() {
+  next_connection_time_ = runtime_.get_monotonic_time() + reconnect_interval_;
+  reconnect_interval_ = std::min(2 * reconnect_interval_, kMaxReconnectInterval);
+  connection_timer_->start(kConnectTimeout,
+                           [this] { close_connection(fmt::format("timed out after {}", kConnectTimeout)); });
+  connection_ = runtime_.get_network().connect(address_);
+  connection_->set_handlers({
+      .on_connected = [this] { send_unsent_requests(); },
+      .on_data = [this](std::string_view bytes) { handle_data(bytes); },
+      .on_closed = [this](const Error& error) { close_connection(error.message); },
+  });
+}
+
+void ClientChannel::send_unsent_requests() {
+  state_ = State::kConnected;
+  last_receive_time_ = runtime_.get_monotonic_time();
+  connection_timer_->cancel();
+  unsent_size_bytes_ = 0;
+  for (UnsentRequest& request : std::exchange(unsent_requests_, {})) {
+    const bool has_timed_out = request.call_id != kNoCallId && !calls_.contains(request.call_id);
+    if (!has_timed_out) connection_->write(request.frame_prefix, std::move(request.attachment));
+  }
+}
+
+void ClientChannel::close_connection(const std::string& reason) {
+  const Error error = state_ == State::kConnected
+                          ? make_error(ErrorCode::kOutcomeUnknown, "lost the connection to {}: {}", address_, reason)
+                          : make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", address_, reason);
+  state_ = State::kIdle;
+  connection_.reset();
+  connection_timer_->cancel();
+  decoder_ = {};
+  silence_start_time_.reset();
+  unsent_requests_.clear();
+  unsent_size_bytes_ = 0;
+  deadlines_.clear();
+
+  const std::weak_ptr lifetime = lifetime_token_;
+  for (const auto& [call_id, call] : std::exchange(calls_, {})) {
+    call.callback(error);
+    if (lifetime.expired()) return;
+  }
+}
+
+void ClientChannel::handle_data(std::string_view bytes) {
+  last_receive_time_ = runtime_.get_monotonic_time();
+  silence_start_time_.reset();
+  const std::weak_ptr lifetime = lifetime_token_;
+  while (!bytes.empty() && !lifetime.expired()) {
+    Result<std::optional<Frame>> frame = decoder_.decode_frame(bytes);
+    if (!frame) return close_connection(frame.error().message);
+    if (!*frame) return;
+    if (auto result = handle_frame(std::move(**frame)); !result) return close_connection(result.error().message);
+  }
+}
+
+Result<void> ClientChannel::handle_frame(Frame frame) {
+  Result<EncodedMessage> reply = std::move(frame.message);
+  if (frame.header.type == FrameType::kError) {
+    const Result<ErrorBody> body = deserialize<ErrorBody>(reply->body.view());
+    if (!body) return body.error();
+    reply = Error{body->code, body->message};
+    if (frame.header.call_id == kNoCallId) return reply.error();
+  } else if (frame.header.type != FrameType::kReply) {
+    return make_error(ErrorCode::kInvalidArgument, "frame has type={}, expected a reply",
+                      static_cast<int>(frame.header.type));
+  }
+  reconnect_interval_ = kMinReconnectInterval;
+  if (const auto iterator = calls_.find(frame.header.call_id); iterator != calls_.end()) {
+    remove_call(iterator).callback(std::move(reply));
+  }
+  return {};
+}
+
+ClientChannel::PendingCall ClientChannel::remove_call(CallMap::iterator iterator) {
+  PendingCall call = std::move(iterator->second);
+  deadlines_.erase({call.start_time + call.timeout, iterator->first});
+  calls_.erase(iterator);
+  return call;
+}
+
+// A reply leaves the timer running, so steady traffic restarts it once per timeout period, not once per call.
+void ClientChannel::arm_deadline_timer() {
+  if (deadlines_.empty() || deadlines_.begin()->first >= deadline_timer_expiry_) return;
+  deadline_timer_expiry_ = deadlines_.begin()->first;
+  deadline_timer_->start(std::max(deadline_timer_expiry_ - runtime_.get_monotonic_time(), 0ns),
+                         [this] { expire_calls(); });
+}
+
+void ClientChannel::expire_calls() {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const std::weak_ptr lifetime = lifetime_token_;
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+    const PendingCall call = remove_call(calls_.find(deadlines_.begin()->second));
+    if (state_ == State::kConnected) {
+      if (!silence_start_time_) silence_start_time_ = std::max(call.start_time, last_receive_time_);
+      call.callback(make_error(ErrorCode::kOutcomeUnknown, "no reply from {} within {}", address_, call.timeout));
+    } else {
+      call.callback(make_error(ErrorCode::kUnavailable, "cannot connect to {} within {}", address_, call.timeout));
+    }
+    if (lifetime.expired()) return;
+  }
+  deadline_timer_expiry_ = MonotonicTime::max();
+  arm_deadline_timer();
+  if (silence_start_time_ && now - *silence_start_time_ >= kMaxSilenceDuration) {
+    close_connection(fmt::format("nothing was received for {}", kMaxSilenceDuration));
+  }
+}
+
+}  // namespace storylog::rpc

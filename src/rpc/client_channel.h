@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "rpc/frame.h"
+#include "runtime/runtime.h"
+
+namespace storylog::rpc {
+
+// The calls of one RpcClient to one address, and the connection that carries them. Implements the contract of
+// RpcClient, including destruction inside a callback.
+class ClientChannel {
+ public:
+  ClientChannel(Runtime& runtime, Address address);
+  ClientChannel(const ClientChannel&) = delete;
+  ClientChannel& operator=(const ClientChannel&) = delete;
+
+  void start_call(MethodId method, std::string_view body, SharedBytes attachment, Duration timeout,
+                  Callback<EncodedMessage> callback);
+  void send_notification(MethodId method, std::string_view body);
+
+ private:
+  enum class State { kIdle, kConnecting, kConnected };
+
+  struct PendingCall {
+    MonotonicTime start_time;
+    Duration timeout;
+    Callback<EncodedMessage> callback;
+  };
+  using CallMap = std::map<uint64_t, PendingCall>;
+
+  struct UnsentRequest {
+    uint64_t call_id;
+    std::string frame_prefix;
+    SharedBytes attachment;
+  };
+
+  Result<void> check_capacity(size_t message_size_bytes) const;
+  void send_request(uint64_t call_id, MethodId method, std::string_view body, SharedBytes attachment);
+
+  void schedule_connection();
+  void open_connection();
+  void send_unsent_requests();
+  void close_connection(const std::string& reason);
+
+  void handle_data(std::string_view bytes);
+  Result<void> handle_frame(Frame frame);
+
+  PendingCall remove_call(CallMap::iterator iterator);
+  void arm_deadline_timer();
+  void expire_calls();
+
+  Runtime& runtime_;
+  const Address address_;
+
+  State state_ = State::kIdle;
+  std::unique_ptr<Connection> connection_;
+  FrameDecoder decoder_;
+  std::unique_ptr<Timer> connection_timer_;  // The delay before connecting, then the connect timeout.
+  MonotonicTime next_connection_time_;
+  Duration reconnect_interval_;
+  MonotonicTime last_receive_time_;
+  std::optional<MonotonicTime> silence_start_time_;  // Set while calls time out and nothing is received.
+
+  // Requests are held here, not in the connection, until it is established, so that a timeout can withdraw them.
+  std::vector<UnsentRequest> unsent_requests_;
+  size_t unsent_size_bytes_ = 0;
+
+  uint64_t last_call_id_ = kNoCallId;
+  CallMap calls_;
+  std::set<std::pair<MonotonicTime, uint64_t>> deadlines_;  // The deadline and id of each call.
+  std::unique_ptr<Timer> deadline_timer_;
+  MonotonicTime deadline_timer_expiry_ = MonotonicTime::max();
+
+  // Observed through weak pointers, to detect that a callback destroyed the channel.
+  std::shared_ptr<char> lifetime_token_ = std::make_shared<char>();
+};
+
+}  // namespace storylog::rpc

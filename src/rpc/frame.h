@@ -1,0 +1,70 @@
+// The framing of messages on a connection; see docs/wire-protocol.md.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "rpc/message.h"
+#include "storylog/result.h"
+
+namespace storylog::rpc {
+
+constexpr std::array<char, 4> kFrameMagic = {'S', 'L', 'O', 'G'};
+constexpr uint8_t kProtocolVersion = 1;
+
+// The call id of a one-way request, and of an error that concerns the whole connection.
+constexpr uint64_t kNoCallId = 0;
+
+enum class FrameType : uint8_t { kRequest = 1, kReply = 2, kError = 3 };
+
+struct FrameHeader {
+  std::array<char, 4> magic = kFrameMagic;
+  uint8_t version = kProtocolVersion;
+  FrameType type = FrameType::kRequest;
+  MethodId method = 0;
+  uint64_t call_id = kNoCallId;
+  uint32_t body_size_bytes = 0;
+  uint32_t attachment_size_bytes = 0;
+  uint32_t payload_checksum = 0;
+  uint32_t header_checksum = 0;
+};
+
+struct Frame {
+  FrameHeader header;
+  EncodedMessage message;
+};
+
+// The body of a kError frame.
+struct ErrorBody {
+  ErrorCode code = ErrorCode::kOutcomeUnknown;
+  std::string message;
+};
+
+// Returns kInvalidArgument if a body and attachment of `size_bytes` in total do not fit in a frame.
+Result<void> validate_message_size(size_t size_bytes);
+
+// Sets the sizes and checksums of `header` and returns it followed by `body`. The frame is the result followed by
+// `attachment`, which is not copied.
+std::string encode_frame_prefix(FrameHeader header, std::string_view body, std::string_view attachment);
+
+// Splits an untrusted byte stream into frames. Memory use is proportional to the bytes received, whatever size a
+// header declares.
+class FrameDecoder {
+ public:
+  // Consumes `input` up to the end of the next frame and returns that frame, or consumes all of it and returns
+  // nullopt. After an error the decoder must not be used again.
+  Result<std::optional<Frame>> decode_frame(std::string_view& input);
+
+ private:
+  Result<void> consume_header(std::string_view& input);
+  void consume_payload(std::string_view& input, size_t payload_size_bytes);
+
+  std::array<char, sizeof(FrameHeader)> header_bytes_{};
+  size_t header_size_bytes_ = 0;
+  std::string payload_;
+};
+
+}  // namespace storylog::rpc

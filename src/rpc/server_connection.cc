@@ -1,0 +1,74 @@
+#include "rpc/server_connection.h"
+
+#include <utility>
+
+#include "core/logging.h"
+#include "core/serialization.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxQueuedReplyBytes = 4 * kMaxMessageBytes;
+// Closing a socket with unread input resets it, which would discard the error before the client reads it.
+constexpr Duration kCloseDelay = 200ms;
+
+}  // namespace
+
+ServerConnection::ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, Handlers handlers)
+    : runtime_(runtime), connection_(std::move(connection)), handlers_(std::move(handlers)) {
+  connection_->set_handlers({
+      .on_data = [this](std::string_view bytes) { handle_data(bytes); },
+      .on_closed = [this](const Error&) { close_connection(); },
+  });
+}
+
+void ServerConnection::send_reply(uint64_t call_id, std::string_view body, SharedBytes attachment) {
+  if (auto result = rpc::validate_message_size(body.size() + attachment.size()); !result) {
+    return send_error(call_id, make_error(ErrorCode::kOutcomeUnknown, "reply {}", result.error().message));
+  }
+  send_frame({.type = rpc::FrameType::kReply, .call_id = call_id}, body, std::move(attachment));
+}
+
+void ServerConnection::send_error(uint64_t call_id, const Error& error) {
+  send_frame({.type = rpc::FrameType::kError, .call_id = call_id}, serialize(rpc::ErrorBody{error.code, error.message}),
+             {});
+}
+
+void ServerConnection::handle_data(std::string_view bytes) {
+  const std::weak_ptr lifetime = weak_from_this();
+  while (!bytes.empty() && !lifetime.expired() && is_open()) {
+    Result<std::optional<rpc::Frame>> frame = decoder_.decode_frame(bytes);
+    if (!frame) return reject_stream(frame.error());
+    if (!*frame) return;
+    if (const rpc::FrameType type = (*frame)->header.type; type != rpc::FrameType::kRequest) {
+      return reject_stream(
+          make_error(ErrorCode::kInvalidArgument, "frame has type={}, expected a request", static_cast<int>(type)));
+    }
+    handlers_.on_request(*this, std::move(**frame));
+  }
+}
+
+void ServerConnection::send_frame(const rpc::FrameHeader& header, std::string_view body, SharedBytes attachment) {
+  if (!is_open()) return;
+  if (get_queued_bytes() > kMaxQueuedReplyBytes) {
+    STORYLOG_LOG(kWarning, "closing a connection whose client has not read {} reply bytes", get_queued_bytes());
+    return close_connection();
+  }
+  const std::string prefix = rpc::encode_frame_prefix(header, body, attachment.view());
+  connection_->write(prefix, std::move(attachment));
+}
+
+void ServerConnection::reject_stream(const Error& error) {
+  const std::shared_ptr self = shared_from_this();  // send_error may close the connection.
+  STORYLOG_LOG(kDebug, "closing a connection: {}", error.message);
+  send_error(rpc::kNoCallId, error);
+  close_timer_ = runtime_.create_timer();
+  close_timer_->start(kCloseDelay, [this] { close_connection(); });
+}
+
+void ServerConnection::close_connection() {
+  connection_.reset();
+  std::exchange(handlers_.on_closed, {})();
+}
+
+}  // namespace storylog
