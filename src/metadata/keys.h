@@ -11,9 +11,18 @@ namespace storylog {
 constexpr std::string_view kNodePrefix = "nodes/";
 constexpr std::string_view kPartitionPrefix = "partitions/";
 constexpr std::string_view kStoryPrefix = "stories/";
+constexpr std::string_view kNodeStatePrefix = "node_states/";
+
+// The value is a BalancerLease.
+constexpr std::string_view kBalancerKey = "balancer";
 
 // The value is a NodeRecord.
 inline std::string make_node_key(std::string_view node_name) { return fmt::format("{}{}", kNodePrefix, node_name); }
+
+// The value is a NodeStateRecord.
+inline std::string make_node_state_key(std::string_view node_name) {
+  return fmt::format("{}{}", kNodeStatePrefix, node_name);
+}
 
 // The value is a PartitionRecord.
 inline std::string make_partition_key(PartitionId partition) {

@@ -11,13 +11,6 @@
 
 namespace storylog {
 
-// Absent fields take the cluster's defaults.
-struct StorySettings {
-  std::optional<Duration> acceptance_window;
-  std::optional<uint64_t> expected_events_per_second;
-  std::optional<Duration> retention;
-};
-
 struct ResolveStoryReply {
   StoryLayout layout;
   std::vector<Address> coordinators;  // Lets a client survive the loss of the endpoint that it was given.
@@ -69,6 +62,16 @@ struct GetStoryStatusesRequest {
 enum class NodeState : uint8_t {
   kActive = 1,
   kDraining = 2,  // Gets no new data, and its data is copied to other nodes.
+  kRemoved = 3,
+  kLost = 4,  // Removed, and its disk declared lost.
+};
+
+// What an operator decided about a node. A node without this record is active, and so is a removed or lost node
+// that has registered again.
+struct NodeStateRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  NodeState state = NodeState::kActive;
 };
 
 struct NodeStatus {
@@ -79,7 +82,8 @@ struct NodeStatus {
 };
 
 struct ListMergersReply {
-  std::vector<NodeStatus> mergers;  // Sorted by name. A merger that was removed is not listed.
+  std::vector<NodeStatus> mergers;      // Sorted by name. A merger that was removed is not listed.
+  std::vector<PartitionId> partitions;  // All of them, sorted.
 };
 
 struct ListMergersRequest {

@@ -59,6 +59,15 @@ enum class StoryState : uint8_t {
   kDeleted = 4,   // Every shard has ended, and the registry has the tombstone.
 };
 
+// The intent to replace shards by others that cover the same hash range: a split or a move, which has one source, or a
+// merge of adjacent shards of one partition into one successor there. It is never cancelled.
+struct HandoffIntent {
+  std::vector<ShardDescriptor> sources;
+  std::vector<ShardDescriptor> successors;
+
+  bool operator==(const HandoffIntent&) const = default;
+};
+
 // The stored state of the newest story with one path. Only coordinators change it, by compare-and-swap.
 struct StoryRecord {
   static constexpr uint8_t kFormatVersion = 1;
@@ -67,8 +76,12 @@ struct StoryRecord {
   StoryState state = StoryState::kCreating;
   std::vector<ShardDescriptor> shards;  // They cover the hash space, in order.
   std::optional<Duration> retention;    // Absent if events never expire.
-  Timestamp previous_deleted_at;        // The `deleted_at` of the previous story with this path, if any.
-  Timestamp deleted_at;                 // With kDeleted, the timestamp of the tombstone.
+  Timestamp expired_through;  // Through the deletion of a previous story with this path, or a previous retention.
+  Timestamp deleted_at;       // With kDeleted, the timestamp of the tombstone.
+  std::vector<HandoffIntent> handoffs;  // Their sources are distinct elements of `shards`.
+  uint32_t target_shard_count = 1;      // Handoffs are planned until `shards` has this size.
+  uint32_t min_shard_count = 1;         // The balancer sets no lower target.
+  bool is_shard_count_pinned = false;   // The balancer does not change the target.
 };
 
 // Finds a story by its id. Immutable: if the path's StoryRecord has another id, this story was deleted.

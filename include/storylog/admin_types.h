@@ -1,0 +1,92 @@
+// The arguments and results of administrative operations. The order of the fields is part of the wire format.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storylog/timestamp.h"
+
+namespace storylog {
+
+constexpr uint32_t kMaxShardCount = 256;
+
+// Absent fields take the cluster's defaults.
+struct StorySettings {
+  std::optional<Duration> acceptance_window;           // Fixed at creation.
+  std::optional<uint64_t> expected_events_per_second;  // Starts the story with enough shards for this rate.
+  std::optional<Duration> retention;                   // Zero keeps events forever.
+};
+
+struct StorySummary {
+  std::string path;
+  std::string state;  // "creating", "active", "resharding" or "deleting".
+  Timestamp created_at;
+  Duration acceptance_window{};
+  std::optional<Duration> retention;  // Absent if events never expire.
+  uint32_t shard_count = 0;
+  bool is_shard_count_pinned = false;
+};
+
+struct ShardDescription {
+  uint64_t partition = 0;
+  uint32_t first_hash = 0;  // The inclusive range of routing hashes.
+  uint32_t last_hash = 0;
+  std::string leader;
+  std::vector<std::string> members;  // The leader is the first.
+};
+
+struct StoryDescription {
+  StorySummary summary;
+  std::vector<ShardDescription> shards;  // The open ones.
+  Timestamp retained_from;               // The oldest time that can be read.
+  // Each watermark is absent if the nodes that know it did not answer.
+  std::optional<Timestamp> complete_through;
+  std::optional<Timestamp> merged_through;
+  std::optional<Timestamp> archived_through;
+};
+
+struct ChronicleSummary {
+  std::string name;
+  uint64_t story_count = 0;
+};
+
+struct NodeDescription {
+  std::string name;
+  std::string role;   // "keeper", "merger" or "coordinator".
+  std::string state;  // "active", "draining" or "drained".
+  bool is_live = false;
+  std::string address;
+  std::string zone;
+  std::string machine;
+  // The remaining fields are zero unless the node is a keeper.
+  uint32_t partition_count = 0;  // Of which it is a home.
+  uint32_t led_partition_count = 0;
+  double utilization = 0;  // The busy fraction of its event loop.
+};
+
+struct RoleStatus {
+  uint32_t registered_count = 0;
+  uint32_t live_count = 0;
+};
+
+struct ClusterStatus {
+  bool is_ready = false;  // Every live keeper has a partition, and every partition runs on all of its live homes.
+  std::string balancer;   // The elected coordinator, or empty.
+  RoleStatus keepers;
+  RoleStatus mergers;
+  RoleStatus coordinators;
+  uint32_t partition_count = 0;
+  uint64_t story_count = 0;
+  std::vector<std::string> problems;  // Empty if the cluster is healthy.
+};
+
+// One part of a sorted list.
+template <typename Item>
+struct Page {
+  std::vector<Item> items;
+  std::optional<std::string> next_token;  // Requests the next page. Absent on the last page.
+};
+
+}  // namespace storylog

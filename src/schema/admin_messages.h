@@ -1,0 +1,112 @@
+// Administrative requests to coordinators. All are idempotent.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rpc/message.h"
+#include "schema/story.h"
+#include "storylog/admin_types.h"
+
+namespace storylog {
+
+struct GetClusterStatusRequest {
+  static constexpr MethodId kMethod = 90;
+  using Reply = ClusterStatus;
+};
+
+// Also reuses the path of a deleted story. If the story exists, a setting that contradicts it is kInvalidArgument.
+struct CreateStoryRequest {
+  static constexpr MethodId kMethod = 91;
+  using Reply = StorySummary;
+
+  std::string path;
+  StorySettings settings;
+};
+
+struct DescribeStoryReply {
+  StorySummary summary;
+  StoryLayout layout;
+};
+
+// Unlike ResolveStoryRequest, it also describes a story whose deletion is unfinished. A deleted story is kNotFound.
+struct DescribeStoryRequest {
+  static constexpr MethodId kMethod = 92;
+  using Reply = DescribeStoryReply;
+
+  std::string path;
+};
+
+// Replies once every shard has ended and the tombstone is registered.
+struct DeleteStoryRequest {
+  static constexpr MethodId kMethod = 93;
+  using Reply = EmptyReply;
+
+  std::string path;
+  StoryId story;  // Keeps a delayed request from deleting a later story with this path.
+};
+
+// Pins the number of shards, and replies once the story has that many.
+struct ReshardStoryRequest {
+  static constexpr MethodId kMethod = 94;
+  using Reply = StorySummary;
+
+  std::string path;
+  std::optional<uint32_t> shard_count;  // If absent, the balancer decides from now on.
+};
+
+struct SetRetentionRequest {
+  static constexpr MethodId kMethod = 95;
+  using Reply = StorySummary;
+
+  std::string path;
+  Duration retention{};  // Zero keeps events forever. What has expired stays expired.
+};
+
+struct ListStoriesRequest {
+  static constexpr MethodId kMethod = 96;
+  using Reply = Page<StorySummary>;
+
+  std::optional<std::string> chronicle;  // All chronicles if absent.
+  std::string page_token;
+};
+
+struct ListChroniclesRequest {
+  static constexpr MethodId kMethod = 97;
+  using Reply = Page<ChronicleSummary>;
+
+  std::string page_token;
+};
+
+struct ListNodesReply {
+  std::vector<NodeDescription> nodes;
+};
+
+struct ListNodesRequest {
+  static constexpr MethodId kMethod = 98;
+  using Reply = ListNodesReply;
+};
+
+enum class NodeChange : uint8_t {
+  kDrain = 1,
+  kCancelDrain = 2,
+  kRemove = 3,      // Drains the node, and unregisters it once it is drained.
+  kRemoveLost = 4,  // Unregisters a node that is down, and declares its disk lost.
+};
+
+struct ChangeNodeReply {
+  bool is_finished = false;  // Otherwise the node still holds data, and the client repeats the request.
+};
+
+// A node that never registered is kNotFound.
+struct ChangeNodeRequest {
+  static constexpr MethodId kMethod = 99;
+  using Reply = ChangeNodeReply;
+
+  std::string name;
+  NodeChange change = NodeChange::kDrain;
+};
+
+}  // namespace storylog
