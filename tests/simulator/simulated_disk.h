@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "runtime/file_system.h"
+#include "simulator/scheduler.h"
+
+namespace storylog {
+
+// A file's content in the page cache and on the medium.
+class SimulatedInode {
+ public:
+  const std::string& get_content() const { return content_; }
+  void write(uint64_t offset, std::string bytes);
+  void truncate();
+  void sync();
+  void flip_bit(uint64_t bit_index);
+  // Keeps none, all or random fragments of the unsynced changes.
+  void lose_power(SeededRandom& random);
+
+ private:
+  struct Change {
+    uint64_t offset = 0;
+    std::optional<std::string> bytes;  // Absent for a truncation.
+  };
+
+  std::string content_;
+  std::string durable_content_;
+  std::vector<Change> unsynced_changes_;
+};
+
+struct DiskImage {
+  std::map<std::string, std::string> files;  // Content by path.
+  std::set<std::string> directories;
+};
+
+struct DiskFaults {
+  DurationRange job_latency = {100us, 1ms};  // Of every WorkerPool job on the machine.
+  bool is_hung = false;                      // No WorkerPool job on the machine makes progress.
+  double error_probability = 0;              // Of each file operation.
+  uint64_t capacity_bytes = 1024 * kGiB;
+};
+
+// One machine's storage. Paths are absolute and normalized; "/" always exists.
+class SimulatedDisk {
+ public:
+  explicit SimulatedDisk(SeededRandom& random) : random_(random) {}
+
+  DiskFaults& get_faults() { return faults_; }
+  uint64_t get_used_bytes() const;
+  DiskSpace get_space() const;
+
+  // Includes unsynced data.
+  DiskImage take_snapshot() const;
+  // Replaces everything with `image`, durably. No process may be running on the machine.
+  void restore_snapshot(const DiskImage& image);
+  void wipe() { restore_snapshot({}); }
+  // Inverts one bit of a non-empty file whose path starts with `path_prefix`. Returns false if there is none.
+  bool flip_random_bit(std::string_view path_prefix = "/");
+  // Keeps a random subset of the unsynced bytes and directory entries. Tests call SimulatedMachine::cut_power.
+  void lose_power();
+
+  // Returns null if there is no such file.
+  std::shared_ptr<SimulatedInode> find_file(const std::string& path) const;
+  // Atomically unlinks `old_path` and links `inode` at `new_path`. Either path may be empty.
+  void relink_file(const std::string& old_path, const std::string& new_path, std::shared_ptr<SimulatedInode> inode);
+  bool has_directory(const std::string& path) const { return path == "/" || directories_.contains(path); }
+  bool has_parent_directory(const std::string& path) const;
+  void create_directories(const std::string& path);
+  std::vector<std::string> list_directory(const std::string& path) const;
+  void sync_directory(const std::string& path);
+
+ private:
+  using FileTable = std::map<std::string, std::shared_ptr<SimulatedInode>>;
+
+  struct LinkChange {
+    std::string old_path;
+    std::string new_path;
+    std::shared_ptr<SimulatedInode> inode;
+
+    void apply_to(FileTable& files) const;
+  };
+
+  SeededRandom& random_;
+  DiskFaults faults_;
+  std::set<std::string> directories_;
+  FileTable files_;
+  FileTable durable_files_;
+  std::vector<LinkChange> unsynced_changes_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,198 @@
+#include "simulator/simulated_metadata.h"
+
+#include <set>
+
+#include "runtime/callback_scope.h"
+
+namespace storylog {
+namespace {
+
+bool is_within_limits(const Transaction& transaction) {
+  std::set<std::string_view> written_keys;
+  size_t size_bytes = 0;
+  for (const Transaction::Condition& condition : transaction.conditions) size_bytes += condition.key.size();
+  for (const Transaction::Write& write : transaction.writes) {
+    if (!written_keys.insert(write.key).second) return false;
+    size_bytes += write.key.size() + (write.value ? write.value->size() : 0);
+  }
+  return size_bytes <= Transaction::kMaxSizeBytes &&
+         std::max(transaction.conditions.size(), transaction.writes.size()) <= Transaction::kMaxOperationCount;
+}
+
+Error make_unavailable_error() { return {ErrorCode::kUnavailable, "the simulated metadata store did not answer"}; }
+
+}  // namespace
+
+class SimulatedMetadata::Watch final : public MetadataWatch {
+ public:
+  Watch(SimulatedMetadata& store, const SimulatedLoop& loop, std::string prefix, Revision revision,
+        Callback<std::vector<KeyChange>> callback)
+      : store_(store), loop_(loop), prefix_(std::move(prefix)), revision_(revision), callback_(std::move(callback)) {
+    store_.watches_.push_back(this);
+    schedule_delivery();
+  }
+  ~Watch() override { std::erase(store_.watches_, this); }
+
+  void schedule_delivery(Duration extra_delay = {}) {
+    if (std::exchange(is_delivery_scheduled_, true)) return;
+    store_.scheduler_.schedule_task(store_.draw_latency() + extra_delay, scope_.bind([this] { deliver_changes(); }),
+                                    &loop_);
+  }
+
+  void break_connection() {
+    is_broken_ = true;
+    schedule_delivery();
+  }
+
+ private:
+  void deliver_changes() {
+    const auto callback = callback_;  // The callback may destroy the watch.
+    if (is_broken_ || revision_ < store_.compacted_revision_) {
+      return callback(Error{ErrorCode::kUnavailable, "the simulated watch was disconnected or compacted"});
+    }
+    is_delivery_scheduled_ = false;
+    if (store_.faults_.is_stalled || !store_.network_.is_reachable(kMachineName, loop_.machine_name)) {
+      return schedule_delivery(20ms);
+    }
+    std::vector<KeyChange> changes;
+    for (; revision_ < store_.get_revision(); ++revision_.value) {
+      for (const KeyChange& change : store_.history_[revision_.value]) {
+        if (change.key.starts_with(prefix_)) changes.push_back(change);
+      }
+    }
+    if (!changes.empty()) callback(std::move(changes));
+  }
+
+  SimulatedMetadata& store_;
+  const SimulatedLoop& loop_;
+  std::string prefix_;
+  Revision revision_;
+  Callback<std::vector<KeyChange>> callback_;
+  bool is_delivery_scheduled_ = false;  // Stays set after an error, which ends the watch.
+  bool is_broken_ = false;
+  CallbackScope scope_;
+};
+
+class SimulatedMetadata::Client final : public MetadataStore {
+ public:
+  Client(SimulatedMetadata& store, const SimulatedLoop& loop)
+      : store_(store), scheduler_(store.scheduler_), random_(scheduler_.get_random()), loop_(loop) {}
+
+  void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
+    send_read(std::move(callback), [this, key] { return store_.get_key(key); });
+  }
+
+  void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
+    send_read(std::move(callback), [this, prefix] { return store_.list_keys(prefix); });
+  }
+
+  void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
+    send_request([this, transaction = std::move(transaction), callback = std::move(callback)](bool has_arrived) {
+      send_reply(callback, execute_transaction(transaction, has_arrived));
+    });
+  }
+
+  std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
+                                            Callback<std::vector<KeyChange>> callback) override {
+    return std::make_unique<Watch>(store_, loop_, prefix, revision, std::move(callback));
+  }
+
+ private:
+  using Request = std::function<void(bool has_arrived)>;
+
+  template <typename T, typename Read>
+  void send_read(Callback<T> callback, Read read) {
+    send_request([this, callback = std::move(callback), read = std::move(read)](bool has_arrived) {
+      send_reply(callback, has_arrived ? Result<T>(read()) : Result<T>(make_unavailable_error()));
+    });
+  }
+
+  // A request that was sent is executed even if its process pauses or ends.
+  void send_request(Request request, Duration waited = {}) {
+    const Duration delay = store_.draw_latency() + (waited > Duration::zero() ? 20ms : 0ms);
+    scheduler_.schedule_task(delay, [this, request = std::move(request), waited = waited + delay]() mutable {
+      if (!store_.faults_.is_stalled && store_.network_.is_reachable(loop_.machine_name, kMachineName)) {
+        return request(!random_.draw_bool(store_.faults_.error_probability));
+      }
+      if (waited >= store_.faults_.request_timeout || !loop_.is_alive) return request(false);
+      send_request(std::move(request), waited);
+    });
+  }
+
+  template <typename T>
+  void send_reply(const Callback<T>& callback, Result<T> result) {
+    Duration delay = store_.draw_latency();
+    if (result && !store_.network_.is_reachable(kMachineName, loop_.machine_name)) {
+      result = make_unavailable_error();
+      delay = store_.faults_.request_timeout;
+    }
+    scheduler_.schedule_task(
+        delay, [callback, result = std::move(result)]() mutable { callback(std::move(result)); }, &loop_);
+  }
+
+  Result<std::optional<Revision>> execute_transaction(const Transaction& transaction, bool has_arrived) {
+    if (!is_within_limits(transaction)) {
+      return Error{ErrorCode::kInvalidArgument, "the transaction exceeds a limit or writes a key twice"};
+    }
+    if (!has_arrived) {
+      if (random_.draw_bool(store_.faults_.late_commit_probability)) {
+        scheduler_.schedule_task(random_.draw_duration(store_.faults_.late_commit_delay),
+                                 [this, transaction] { store_.commit_transaction(transaction); });
+      }
+      return make_unavailable_error();
+    }
+    const std::optional<Revision> revision = store_.commit_transaction(transaction);
+    if (!random_.draw_bool(store_.faults_.lost_reply_probability)) return revision;
+    if (random_.draw_bool()) return make_unavailable_error();
+    return store_.commit_transaction(transaction);  // The reply to a repeated request.
+  }
+
+  SimulatedMetadata& store_;
+  Scheduler& scheduler_;
+  SeededRandom& random_;
+  const SimulatedLoop& loop_;
+};
+
+void SimulatedMetadata::break_watches() {
+  for (Watch* watch : watches_) watch->break_connection();
+}
+
+std::optional<KeyValue> SimulatedMetadata::get_key(const std::string& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+KeyListing SimulatedMetadata::list_keys(const std::string& prefix) const {
+  KeyListing listing{.revision = get_revision()};
+  for (auto entry = entries_.lower_bound(prefix); entry != entries_.end() && entry->first.starts_with(prefix);
+       ++entry) {
+    listing.entries.push_back(entry->second);
+  }
+  return listing;
+}
+
+std::optional<Revision> SimulatedMetadata::commit_transaction(const Transaction& transaction) {
+  for (const Transaction::Condition& condition : transaction.conditions) {
+    if (get_key(condition.key).value_or(KeyValue{}).revision != condition.revision) return std::nullopt;
+  }
+  const Revision revision{get_revision().value + 1};
+  std::vector<KeyChange> changes;
+  for (const Transaction::Write& write : transaction.writes) {
+    if (write.value) entries_[write.key] = {write.key, *write.value, revision};
+    if (write.value || entries_.erase(write.key) > 0) changes.push_back({write.key, write.value, revision});
+  }
+  if (changes.empty()) return get_revision();
+  history_.push_back(std::move(changes));
+  for (Watch* watch : watches_) watch->schedule_delivery();
+  return revision;
+}
+
+Revision SimulatedMetadata::put_key(const std::string& key, const std::string& value) {
+  return commit_transaction({.writes = {{key, value}}}).value();
+}
+
+std::unique_ptr<MetadataStore> SimulatedMetadata::create_client(const SimulatedLoop& loop) {
+  return std::make_unique<Client>(*this, loop);
+}
+
+}  // namespace storylog

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "metadata/metadata_store.h"
+#include "simulator/simulated_network.h"
+
+namespace storylog {
+
+struct MetadataFaults {
+  DurationRange latency = {200us, 2ms};  // One way.
+  bool is_stalled = false;               // Requests wait, and fail after `request_timeout`. Watches wait.
+  Duration request_timeout = 2s;
+  double error_probability = 0;  // That a request fails without being executed.
+  // That a committed transaction reports an error or nullopt.
+  double lost_reply_probability = 0;
+  // That a transaction that failed or timed out is executed after `late_commit_delay`.
+  double late_commit_probability = 0;
+  DurationRange late_commit_delay = {1ms, 3s};
+};
+
+// The cluster's etcd. Processes use it through SimulatedProcess::get_metadata; a test may also call the synchronous
+// methods here, which no fault affects.
+class SimulatedMetadata {
+ public:
+  // The store's name in SimulatedNetwork::cut_link.
+  static constexpr const char* kMachineName = "etcd";
+
+  SimulatedMetadata(Scheduler& scheduler, const SimulatedNetwork& network) : scheduler_(scheduler), network_(network) {}
+
+  MetadataFaults& get_faults() { return faults_; }
+  // Ends every watch with an error.
+  void break_watches();
+  // Makes every watch fail that has not reached the current revision, or that starts before it.
+  void compact_history() { compacted_revision_ = get_revision(); }
+
+  Revision get_revision() const { return {history_.size()}; }
+  std::optional<KeyValue> get_key(const std::string& key) const;
+  KeyListing list_keys(const std::string& prefix) const;
+  std::optional<Revision> commit_transaction(const Transaction& transaction);
+  Revision put_key(const std::string& key, const std::string& value);
+
+  std::unique_ptr<MetadataStore> create_client(const SimulatedLoop& loop);
+
+ private:
+  class Client;
+  class Watch;
+
+  Duration draw_latency() { return scheduler_.get_random().draw_duration(faults_.latency); }
+
+  Scheduler& scheduler_;
+  const SimulatedNetwork& network_;
+  MetadataFaults faults_;
+  std::map<std::string, KeyValue> entries_;
+  // Element i holds the changes of revision i + 1. As in etcd, an empty store has revision 1.
+  std::vector<std::vector<KeyChange>> history_{1};
+  Revision compacted_revision_;
+  std::vector<Watch*> watches_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "simulator/scheduler.h"
+
+namespace storylog {
+
+class SimulatedStream;
+
+struct NetworkFaults {
+  DurationRange latency = {50us, 250us};  // One way.
+  double delay_probability = 0;           // That a write, and so everything behind it, also takes `delay`.
+  DurationRange delay = {1ms, 300ms};
+  double split_probability = 0.05;  // That a write arrives in two on_data calls.
+  // TCP neither loses nor repeats a write, so these two test more than the contract of Connection requires.
+  double loss_probability = 0;
+  double duplication_probability = 0;
+};
+
+// The network between all machines. An address is "MACHINE_NAME:PORT"; listen ignores the host that it is given.
+// Bytes that cannot pass a cut are retransmitted until it heals.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  NetworkFaults& get_faults() { return faults_; }
+
+  // Blocks one direction. Arguments are machine names, or SimulatedMetadata::kMachineName.
+  void cut_link(const std::string& source, const std::string& target) { cut_links_.emplace(source, target); }
+  void heal_link(const std::string& source, const std::string& target) { cut_links_.erase({source, target}); }
+  // Blocks both directions between `machine` and all others, including the metadata store.
+  void isolate_machine(const std::string& machine) { isolated_machines_.insert(machine); }
+  void reconnect_machine(const std::string& machine) { isolated_machines_.erase(machine); }
+  void heal_all();
+  bool is_reachable(const std::string& source, const std::string& target) const;
+
+  // Closes each connection of `machine` with `probability`. Both ends get on_closed; bytes in flight are lost.
+  void reset_connections(const std::string& machine, double probability = 1);
+  // Each existing connection of `machine`, with `probability`, delivers nothing for `duration`, while new
+  // connections work. A long duration is a black hole.
+  void stall_connections(const std::string& machine, Duration duration, double probability = 1);
+
+  // The remaining methods are for the other parts of the simulator.
+  std::unique_ptr<Network> create_interface(const SimulatedLoop& loop);
+  // Closes the listeners and connections of an ended process. Peers are notified only if its machine has power.
+  void remove_process(const SimulatedLoop& loop);
+  void set_powered(const std::string& machine, bool is_powered);
+  Duration draw_latency();
+
+ private:
+  friend class SimulatedStream;
+  class Interface;
+  class Port;
+
+  std::vector<std::shared_ptr<SimulatedStream>> list_streams(const std::string& machine);
+
+  struct Binding {
+    const SimulatedLoop* loop = nullptr;
+    Network::AcceptHandler on_accept;
+  };
+
+  Scheduler& scheduler_;
+  NetworkFaults faults_;
+  std::set<std::pair<std::string, std::string>> cut_links_;
+  std::set<std::string> isolated_machines_;
+  std::set<std::string> unpowered_machines_;
+  std::map<Address, Binding> bindings_;
+  std::vector<std::weak_ptr<SimulatedStream>> streams_;
+  uint32_t next_port_ = 32768;
+};
+
+}  // namespace storylog

@@ -1,0 +1,1 @@
+storylog_add_test(simulator storylog_simulator)
