@@ -1,1 +1,2 @@
 storylog_add_library(runtime storylog_core)
+add_subdirectory(linux)

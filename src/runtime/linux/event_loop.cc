@@ -1,0 +1,172 @@
+#include "runtime/linux/event_loop.h"
+
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <iterator>
+
+#include "core/logging.h"
+
+namespace storylog::io {
+namespace {
+
+FileDescriptor require_descriptor(int value) {
+  if (value < 0) throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
+  return FileDescriptor(value);
+}
+
+}  // namespace
+
+MonotonicTime read_monotonic_clock() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return MonotonicTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+void LoopTimer::start(Duration delay, Task task) {
+  unlink();
+  const MonotonicTime now = read_monotonic_clock();
+  expiry_ = now + std::clamp(delay, 1ns, MonotonicTime::max() - now);
+  loop_.timers_.insert(*this);
+  task_.swap(task);
+}
+
+void LoopTimer::cancel() {
+  unlink();
+  Task().swap(task_);
+}
+
+EventLoop::EventLoop()
+    : epoll_descriptor_(require_descriptor(::epoll_create1(EPOLL_CLOEXEC))),
+      timer_descriptor_(require_descriptor(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC))),
+      wakeup_descriptor_(require_descriptor(::eventfd(0, EFD_CLOEXEC))),
+      wakeup_handler_([this](uint32_t) { collect_remote_tasks(); }) {
+  // Edge-triggered, so that neither descriptor has to be read.
+  control_epoll(EPOLL_CTL_ADD, timer_descriptor_, EPOLLIN | EPOLLET, nullptr);
+  watch_descriptor(wakeup_descriptor_, EPOLLIN | EPOLLET, wakeup_handler_);
+}
+
+// A discarded task may own objects whose destructors use the loop.
+EventLoop::~EventLoop() {
+  for (collect_remote_tasks(); !tasks_.empty(); collect_remote_tasks()) std::exchange(tasks_, {});
+}
+
+void EventLoop::run() {
+  is_running_ = true;
+  while (is_running_) {
+    // Only timers that expired before the poll run, so a timeout does not overtake a reply that arrived in time.
+    const MonotonicTime poll_time = wait_for_events();
+    dispatch_events();
+    run_timers(poll_time);
+    run_tasks();
+    run_flush_tasks();
+  }
+}
+
+void EventLoop::stop() {
+  post_from_any_thread([this] { is_running_ = false; });
+}
+
+void EventLoop::post_from_any_thread(Task task) {
+  // The lock covers the write, because the loop may be destroyed as soon as it has run the task.
+  const std::lock_guard lock(remote_mutex_);
+  remote_tasks_.push_back(std::move(task));
+  if (remote_tasks_.size() == 1) ::eventfd_write(wakeup_descriptor_.get(), 1);
+}
+
+void EventLoop::schedule_flush(FlushTask& flush_task) {
+  if (!flush_task.is_linked()) flush_tasks_.push_back(flush_task);
+}
+
+void EventLoop::watch_descriptor(const FileDescriptor& descriptor, uint32_t events, EventHandler& handler) {
+  control_epoll(EPOLL_CTL_ADD, descriptor, events, &handler);
+}
+
+void EventLoop::change_events(const FileDescriptor& descriptor, uint32_t events, EventHandler& handler) {
+  control_epoll(EPOLL_CTL_MOD, descriptor, events, &handler);
+}
+
+void EventLoop::unwatch_descriptor(const FileDescriptor& descriptor, EventHandler& handler) {
+  control_epoll(EPOLL_CTL_DEL, descriptor, 0, nullptr);
+  for (epoll_event& event : undelivered_events_) {
+    if (event.data.ptr == &handler) event.data.ptr = nullptr;
+  }
+}
+
+void EventLoop::control_epoll(int operation, const FileDescriptor& descriptor, uint32_t events, EventHandler* handler) {
+  epoll_event event{.events = events, .data = {.ptr = handler}};
+  const int status = ::epoll_ctl(epoll_descriptor_.get(), operation, descriptor.get(), &event);
+  STORYLOG_CHECK(status == 0, "epoll_ctl operation={}: {}", operation, describe_errno());
+}
+
+// Returns false if work is due. The kernel timer is reprogrammed only if it would otherwise fire too late.
+bool EventLoop::prepare_sleep(MonotonicTime now) {
+  if (!tasks_.empty() || !flush_tasks_.empty()) return false;
+  if (timers_.empty()) return true;
+  const MonotonicTime expiry = timers_.begin()->expiry_;
+  if (expiry <= now) return false;
+  if (timer_descriptor_expiry_ <= now || expiry < timer_descriptor_expiry_) {
+    const Duration delay = expiry - now;
+    const itimerspec setting{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()}};
+    ::timerfd_settime(timer_descriptor_.get(), 0, &setting, nullptr);
+    timer_descriptor_expiry_ = expiry;
+  }
+  return true;
+}
+
+// Returns the time at which the wait ended.
+MonotonicTime EventLoop::wait_for_events() {
+  while (true) {
+    const MonotonicTime start_time = read_monotonic_clock();
+    const bool may_sleep = prepare_sleep(start_time);
+    const int event_count =
+        ::epoll_wait(epoll_descriptor_.get(), event_buffer_.data(), kMaxEventCount, may_sleep ? -1 : 0);
+    STORYLOG_CHECK(event_count >= 0 || errno == EINTR, "epoll_wait: {}", describe_errno());
+    const MonotonicTime end_time = read_monotonic_clock();
+    if (may_sleep) sleep_time_ += end_time - start_time;
+    if (event_count < 0) continue;
+    undelivered_events_ = std::span(event_buffer_).first(event_count);
+    return end_time;
+  }
+}
+
+void EventLoop::dispatch_events() {
+  while (!undelivered_events_.empty()) {
+    const epoll_event event = undelivered_events_.front();
+    undelivered_events_ = undelivered_events_.subspan(1);
+    if (event.data.ptr != nullptr) (*static_cast<EventHandler*>(event.data.ptr))(event.events);
+  }
+}
+
+void EventLoop::run_timers(MonotonicTime now) {
+  while (!timers_.empty() && timers_.begin()->expiry_ <= now) {
+    LoopTimer& timer = *timers_.begin();
+    timer.unlink();
+    std::exchange(timer.task_, {})();
+  }
+}
+
+// Tasks that are posted meanwhile run in the next iteration, so a task that reposts itself cannot starve I/O.
+void EventLoop::run_tasks() {
+  running_tasks_.swap(tasks_);
+  for (Task& task : running_tasks_) std::exchange(task, {})();
+  running_tasks_.clear();
+}
+
+void EventLoop::run_flush_tasks() {
+  while (!flush_tasks_.empty()) {
+    const FlushTask& flush_task = flush_tasks_.front();
+    flush_tasks_.pop_front();
+    flush_task.task();
+  }
+}
+
+void EventLoop::collect_remote_tasks() {
+  const std::lock_guard lock(remote_mutex_);
+  std::move(remote_tasks_.begin(), remote_tasks_.end(), std::back_inserter(tasks_));
+  remote_tasks_.clear();
+}
+
+}  // namespace storylog::io

@@ -1,0 +1,141 @@
+#include "runtime/linux/linux_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+#include <filesystem>
+
+#include "runtime/linux/file_descriptor.h"
+
+namespace storylog {
+namespace {
+
+// The process's umask reduces both.
+constexpr mode_t kFilePermissions = 0666;
+constexpr mode_t kDirectoryPermissions = 0777;
+
+std::span<iovec> skip_bytes(std::span<iovec> buffers, size_t size_bytes) {
+  while (!buffers.empty() && size_bytes >= buffers.front().iov_len) {
+    size_bytes -= buffers.front().iov_len;
+    buffers = buffers.subspan(1);
+  }
+  if (size_bytes > 0) {
+    iovec& buffer = buffers.front();
+    buffer = {static_cast<char*>(buffer.iov_base) + size_bytes, buffer.iov_len - size_bytes};
+  }
+  return buffers;
+}
+
+class LinuxFile final : public File {
+ public:
+  LinuxFile(FileDescriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<void> read(uint64_t offset, std::span<char> output) override {
+    while (!output.empty()) {
+      const ssize_t size_bytes = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), output.data(), output.size(), offset));
+      if (size_bytes < 0) return make_errno_error("read", path_);
+      if (size_bytes == 0) return make_error(ErrorCode::kDataLoss, "{} has no data at offset={}", path_, offset);
+      output = output.subspan(size_bytes);
+      offset += size_bytes;
+    }
+    return {};
+  }
+
+  Result<void> write(uint64_t offset, std::span<const std::string_view> buffers) override {
+    std::vector<iovec> vectors;
+    vectors.reserve(buffers.size());
+    for (const std::string_view buffer : buffers) vectors.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+    for (std::span<iovec> remaining = vectors; !remaining.empty();) {
+      const int count = std::min<size_t>(remaining.size(), IOV_MAX);
+      const ssize_t size_bytes = TEMP_FAILURE_RETRY(::pwritev(descriptor_.get(), remaining.data(), count, offset));
+      if (size_bytes < 0) return make_errno_error("write", path_);
+      remaining = skip_bytes(remaining, size_bytes);
+      offset += size_bytes;
+    }
+    return {};
+  }
+
+  Result<void> sync() override {
+    if (::fdatasync(descriptor_.get()) != 0) return make_errno_error("sync", path_);
+    return {};
+  }
+
+  Result<uint64_t> get_size() override {
+    struct stat status {};
+    if (::fstat(descriptor_.get(), &status) != 0) return make_errno_error("get the size of", path_);
+    return status.st_size;
+  }
+
+  Result<void> try_lock() override {
+    if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return {};
+    if (errno != EWOULDBLOCK) return make_errno_error("lock", path_);
+    return make_error(ErrorCode::kUnavailable, "{} is locked by another process", path_);
+  }
+
+ private:
+  const FileDescriptor descriptor_;
+  const std::string path_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<File>> LinuxFileSystem::open_file(const std::string& path, OpenMode mode) {
+  int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT);
+  if (mode == OpenMode::kTruncate) flags |= O_TRUNC;
+  FileDescriptor descriptor(::open(path.c_str(), flags, kFilePermissions));
+  if (!descriptor) return make_errno_error("open", path);
+  return std::make_shared<LinuxFile>(std::move(descriptor), path);
+}
+
+Result<void> LinuxFileSystem::rename_file(const std::string& source_path, const std::string& target_path) {
+  if (::rename(source_path.c_str(), target_path.c_str()) != 0) return make_errno_error("rename", source_path);
+  return {};
+}
+
+Result<void> LinuxFileSystem::remove_file(const std::string& path) {
+  if (::unlink(path.c_str()) != 0) return make_errno_error("remove", path);
+  return {};
+}
+
+Result<void> LinuxFileSystem::create_directories(const std::string& path) {
+  const std::string parent_path = std::filesystem::path(path).parent_path();
+  if (!parent_path.empty() && ::access(parent_path.c_str(), F_OK) != 0 && errno == ENOENT) {
+    if (auto result = create_directories(parent_path); !result) return result;
+  }
+  if (::mkdir(path.c_str(), kDirectoryPermissions) != 0 && errno != EEXIST) {
+    return make_errno_error("create the directory", path);
+  }
+  // An existing directory is synced too, because its creator may have crashed before its own sync.
+  return sync_directory(path + "/..");
+}
+
+Result<std::vector<std::string>> LinuxFileSystem::list_directory(const std::string& path) {
+  std::vector<std::string> names;
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(path)) names.push_back(entry.path().filename());
+  } catch (const std::filesystem::filesystem_error& exception) {
+    errno = exception.code().value();
+    return make_errno_error("list the directory", path);
+  }
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
+Result<void> LinuxFileSystem::sync_directory(const std::string& path) {
+  const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor || ::fsync(descriptor.get()) != 0) return make_errno_error("sync the directory", path);
+  return {};
+}
+
+Result<DiskSpace> LinuxFileSystem::get_disk_space(const std::string& path) {
+  struct statvfs status {};
+  if (::statvfs(path.c_str(), &status) != 0) return make_errno_error("get the disk space of", path);
+  return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+}
+
+}  // namespace storylog

@@ -1,0 +1,82 @@
+#include "runtime/linux/linux_runtime.h"
+
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <random>
+
+#include "core/logging.h"
+#include "runtime/linux/linux_file_system.h"
+#include "runtime/linux/tcp_network.h"
+
+namespace storylog {
+namespace {
+
+std::mt19937_64 create_random_engine() {
+  std::random_device device("getentropy");
+  std::seed_seq seed{device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+struct LinuxRuntime::State {
+  LinuxFileSystem file_system;
+  std::mt19937_64 random_engine = create_random_engine();
+  io::EventLoop loop;
+  io::TcpNetwork network{loop};
+  FileDescriptor signal_descriptor;
+  io::EventHandler signal_handler;
+};
+
+LinuxRuntime::LinuxRuntime() : state_(std::make_unique<State>()) {}
+
+LinuxRuntime::~LinuxRuntime() = default;
+
+void LinuxRuntime::run() { state_->loop.run(); }
+
+void LinuxRuntime::stop() { state_->loop.stop(); }
+
+void LinuxRuntime::post_from_any_thread(Task task) { state_->loop.post_from_any_thread(std::move(task)); }
+
+void LinuxRuntime::handle_termination_signals(Task task) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  ::sigaddset(&signals, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  state_->signal_descriptor = FileDescriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  state_->signal_handler = [this, task = std::move(task)](uint32_t) {
+    signalfd_siginfo information{};
+    if (::read(state_->signal_descriptor.get(), &information, sizeof information) > 0) task();
+  };
+  state_->loop.watch_descriptor(state_->signal_descriptor, EPOLLIN, state_->signal_handler);
+}
+
+MonotonicTime LinuxRuntime::get_monotonic_time() { return io::read_monotonic_clock(); }
+
+Timestamp LinuxRuntime::get_wall_time() { return std::chrono::system_clock::now(); }
+
+Duration LinuxRuntime::get_busy_time() { return state_->loop.get_busy_time(); }
+
+uint64_t LinuxRuntime::generate_random() { return std::uniform_int_distribution<uint64_t>(1)(state_->random_engine); }
+
+void LinuxRuntime::post_task(Task task) { state_->loop.post_task(std::move(task)); }
+
+std::unique_ptr<Timer> LinuxRuntime::create_timer() { return std::make_unique<io::LoopTimer>(state_->loop); }
+
+std::unique_ptr<WorkerPool> LinuxRuntime::create_worker_pool(std::string_view name, size_t thread_count) {
+  return std::make_unique<io::ThreadPool>(state_->loop, name, thread_count);
+}
+
+Network& LinuxRuntime::get_network() { return state_->network; }
+
+FileSystem& LinuxRuntime::get_file_system() { return state_->file_system; }
+
+void LinuxRuntime::terminate_process(const Error& error) {
+  write_log(LogLevel::kError, fmt::format("terminating: {}", error));
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace storylog

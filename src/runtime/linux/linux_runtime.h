@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/runtime.h"
+
+namespace storylog {
+
+// The production Runtime. While run() is not executing, any one thread may use it and its objects.
+class LinuxRuntime final : public Runtime {
+ public:
+  // Throws std::system_error if the process has no file descriptors left.
+  LinuxRuntime();
+  ~LinuxRuntime() override;
+
+  // Runs the event loop on the calling thread until stop(). It may be called again afterwards.
+  void run();
+  // Ends the current or next run(), after the tasks posted so far. Thread-safe.
+  void stop();
+  // Like post_task, and thread-safe. The tasks of one thread run in order.
+  void post_from_any_thread(Task task);
+
+  // Runs `task` on each SIGTERM and SIGINT. Call it at most once, before the process starts any thread.
+  void handle_termination_signals(Task task);
+
+  MonotonicTime get_monotonic_time() override;
+  Timestamp get_wall_time() override;
+  Duration get_busy_time();
+  uint64_t generate_random() override;
+  void post_task(Task task) override;
+  std::unique_ptr<Timer> create_timer() override;
+  std::unique_ptr<WorkerPool> create_worker_pool(std::string_view name, size_t thread_count) override;
+  Network& get_network() override;
+  FileSystem& get_file_system() override;
+  [[noreturn]] void terminate_process(const Error& error) override;
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,106 @@
+#include "runtime/linux/tcp_connection.h"
+
+#include <tuple>
+
+namespace storylog::io {
+
+TcpConnection::TcpConnection(EventLoop& loop, std::span<char> receive_buffer)
+    : loop_(loop), receive_buffer_(receive_buffer), event_handler_([this](uint32_t events) { handle_events(events); }) {
+  flush_task_.task = [this] { flush_queue(); };
+}
+
+TcpConnection::~TcpConnection() {
+  if (state_ == State::kWritable) std::ignore = send_queue_.send_bytes(socket_);
+  close_socket();
+}
+
+void TcpConnection::adopt_socket(FileDescriptor socket) {
+  socket_ = std::move(socket);
+  state_ = State::kWritable;
+  loop_.watch_descriptor(socket_, EPOLLIN, event_handler_);
+}
+
+Callback<std::vector<SocketAddress>> TcpConnection::make_resolution_callback() {
+  return scope_.bind([this](Result<std::vector<SocketAddress>> addresses) {
+    if (!addresses) return report_closure(addresses.error().message);
+    untried_addresses_.assign(addresses->rbegin(), addresses->rend());
+    connect_to_next_address(0);
+  });
+}
+
+void TcpConnection::set_handlers(Handlers handlers) { handlers_ = std::make_shared<Handlers>(std::move(handlers)); }
+
+void TcpConnection::write(std::string_view header, SharedBytes body) {
+  if (state_ == State::kClosed) return;
+  send_queue_.append_bytes(header, std::move(body));
+  if (state_ == State::kWritable) loop_.schedule_flush(flush_task_);
+}
+
+// `error_number` is the failure of the previous address.
+void TcpConnection::connect_to_next_address(int error_number) {
+  close_socket();
+  while (!untried_addresses_.empty()) {
+    SocketAddress address = untried_addresses_.back();
+    untried_addresses_.pop_back();
+    FileDescriptor socket = open_tcp_socket(address);
+    if (socket && (::connect(socket.get(), address.get(), address.size_bytes) == 0 || errno == EINPROGRESS)) {
+      socket_ = std::move(socket);
+      return loop_.watch_descriptor(socket_, EPOLLOUT, event_handler_);
+    }
+    error_number = errno;
+  }
+  report_closure(describe_errno(error_number));
+}
+
+void TcpConnection::finish_connecting() {
+  int error_number = 0;
+  socklen_t size_bytes = sizeof error_number;
+  ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size_bytes);
+  if (error_number != 0) return connect_to_next_address(error_number);
+  set_connected_state(State::kWritable);
+  loop_.schedule_flush(flush_task_);
+  if (const auto handlers = handlers_; handlers->on_connected) handlers->on_connected();
+}
+
+void TcpConnection::handle_events(uint32_t events) {
+  if (state_ == State::kConnecting) return finish_connecting();
+  if ((events & EPOLLOUT) != 0) loop_.schedule_flush(flush_task_);
+  if ((events & ~EPOLLOUT) != 0) receive_bytes();
+}
+
+// Reads once. The socket is level-triggered, so any remainder is read after the other connections had their turn.
+void TcpConnection::receive_bytes() {
+  const ssize_t size_bytes = ::recv(socket_.get(), receive_buffer_.data(), receive_buffer_.size(), 0);
+  if (size_bytes < 0 && errno == EAGAIN) return;
+  if (size_bytes <= 0) return report_closure(size_bytes == 0 ? "closed by the peer" : describe_errno());
+  if (const auto handlers = handlers_; handlers->on_data) {
+    handlers->on_data({receive_buffer_.data(), static_cast<size_t>(size_bytes)});
+  }
+}
+
+void TcpConnection::flush_queue() {
+  if (auto result = send_queue_.send_bytes(socket_); !result) return report_closure(result.error().message);
+  set_connected_state(send_queue_.get_size_bytes() == 0 ? State::kWritable : State::kSendBufferFull);
+}
+
+void TcpConnection::set_connected_state(State state) {
+  if (std::exchange(state_, state) == state) return;
+  loop_.change_events(socket_, state == State::kWritable ? EPOLLIN : EPOLLIN | EPOLLOUT, event_handler_);
+}
+
+void TcpConnection::close_socket() {
+  if (socket_) loop_.unwatch_descriptor(socket_, event_handler_);
+  socket_ = {};
+  flush_task_.unlink();
+}
+
+void TcpConnection::report_closure(std::string reason) {
+  close_socket();
+  state_ = State::kClosed;
+  send_queue_ = {};
+  if (const auto handlers = handlers_; handlers->on_closed) {
+    handlers->on_closed({ErrorCode::kUnavailable, std::move(reason)});
+  }
+}
+
+}  // namespace storylog::io

@@ -1,0 +1,94 @@
+#include "runtime/linux/tcp_network.h"
+
+#include <limits>
+
+#include "core/logging.h"
+#include "runtime/linux/tcp_connection.h"
+
+namespace storylog::io {
+namespace {
+
+constexpr size_t kReceiveBufferBytes = 512 * kKiB;
+constexpr size_t kResolverThreadCount = 4;
+constexpr size_t kMaxAcceptsPerIteration = 64;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+class TcpListener final : public Listener {
+ public:
+  using SocketHandler = std::function<void(FileDescriptor)>;
+
+  TcpListener(EventLoop& loop, FileDescriptor socket, SocketHandler on_socket)
+      : loop_(loop),
+        socket_(std::move(socket)),
+        on_socket_(std::make_shared<SocketHandler>(std::move(on_socket))),
+        event_handler_([this](uint32_t) { accept_sockets(); }),
+        retry_timer_(loop) {
+    loop_.watch_descriptor(socket_, EPOLLIN, event_handler_);
+  }
+  ~TcpListener() override { loop_.unwatch_descriptor(socket_, event_handler_); }
+
+  Address get_address() const override { return get_local_address(socket_); }
+
+ private:
+  void accept_sockets() {
+    const std::weak_ptr on_socket = on_socket_;  // Expires if the handler destroys the listener.
+    for (size_t count = 0; count < kMaxAcceptsPerIteration && !on_socket.expired(); ++count) {
+      FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!socket) {
+        if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) pause_accepting();
+        return;
+      }
+      (*on_socket.lock())(std::move(socket));
+    }
+  }
+
+  // The socket stays readable while resources are exhausted, so the loop would spin without the pause.
+  void pause_accepting() {
+    STORYLOG_LOG(kWarning, "cannot accept a connection: {}", describe_errno());
+    loop_.change_events(socket_, 0, event_handler_);
+    retry_timer_.start(kAcceptRetryDelay, [this] { loop_.change_events(socket_, EPOLLIN, event_handler_); });
+  }
+
+  EventLoop& loop_;
+  FileDescriptor socket_;
+  std::shared_ptr<SocketHandler> on_socket_;
+  EventHandler event_handler_;
+  LoopTimer retry_timer_;
+};
+
+}  // namespace
+
+TcpNetwork::TcpNetwork(EventLoop& loop) : loop_(loop), receive_buffer_(kReceiveBufferBytes) {}
+
+Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, AcceptHandler on_accept) {
+  Result<std::vector<SocketAddress>> addresses = resolve_address(address, Resolution::kBlocking);
+  if (!addresses) return addresses.error();
+  SocketAddress& local_address = addresses->front();
+  FileDescriptor socket = open_tcp_socket(local_address);
+  constexpr int kBacklog = std::numeric_limits<int>::max();  // The kernel reduces it to net.core.somaxconn.
+  if (!socket || ::bind(socket.get(), local_address.get(), local_address.size_bytes) != 0 ||
+      ::listen(socket.get(), kBacklog) != 0) {
+    return make_errno_error("listen on", address);
+  }
+  return std::make_unique<TcpListener>(loop_, std::move(socket),
+                                       [this, on_accept = std::move(on_accept)](FileDescriptor accepted_socket) {
+                                         auto connection = std::make_unique<TcpConnection>(loop_, receive_buffer_);
+                                         connection->adopt_socket(std::move(accepted_socket));
+                                         on_accept(std::move(connection));
+                                       });
+}
+
+std::unique_ptr<Connection> TcpNetwork::connect(const Address& address) {
+  auto connection = std::make_unique<TcpConnection>(loop_, receive_buffer_);
+  auto on_resolved = connection->make_resolution_callback();
+  if (auto addresses = resolve_address(address, Resolution::kNumericOnly)) {
+    loop_.post_task(std::bind_front(std::move(on_resolved), std::move(addresses)));
+    return connection;
+  }
+  if (!resolver_pool_) resolver_pool_.emplace(loop_, "resolver", kResolverThreadCount);
+  resolver_pool_->compute_result([address] { return resolve_address(address, Resolution::kBlocking); },
+                                 std::move(on_resolved));
+  return connection;
+}
+
+}  // namespace storylog::io

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/linux/event_loop.h"
+#include "runtime/linux/thread_pool.h"
+
+namespace storylog::io {
+
+class TcpNetwork final : public Network {
+ public:
+  explicit TcpNetwork(EventLoop& loop);
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler on_accept) override;
+  std::unique_ptr<Connection> connect(const Address& address) override;
+
+ private:
+  EventLoop& loop_;
+  std::vector<char> receive_buffer_;
+  std::optional<ThreadPool> resolver_pool_;  // Started by the first host name.
+};
+
+}  // namespace storylog::io

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "runtime/callback_scope.h"
+#include "runtime/linux/event_loop.h"
+
+namespace storylog::io {
+
+class ThreadPool final : public WorkerPool {
+ public:
+  ThreadPool(EventLoop& loop, std::string_view name, size_t thread_count);
+  ~ThreadPool() override;
+
+  void submit_job(Task job, Task on_complete) override;
+
+ private:
+  struct QueuedJob {
+    Task job;
+    Task on_complete;
+  };
+
+  std::optional<QueuedJob> wait_for_job();
+  void run_jobs();
+
+  EventLoop& loop_;
+  CallbackScope completion_scope_;
+  std::mutex mutex_;
+  std::condition_variable queue_changed_;
+  std::deque<QueuedJob> queue_;
+  bool is_stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace storylog::io
