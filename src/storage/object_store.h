@@ -23,6 +23,10 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
+  // Marks an empty location as this cluster's archive. Idempotent. It must not be called once the cluster has
+  // recorded a success: it would accept an empty mount point or a wrong bucket, whose objects then look absent.
+  virtual Result<void> initialize_store() { return {}; }
+
   // On success the object is durable and was verified against `content`. It appears atomically.
   virtual Result<void> put_object(const std::string& key, std::string_view content) = 0;
   // Returns exactly `size_bytes`, or kDataLoss if the object is shorter.

@@ -1,0 +1,1 @@
+storylog_add_library(object_store storylog_core ssl crypto)

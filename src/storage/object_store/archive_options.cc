@@ -1,0 +1,75 @@
+#include "storage/object_store/archive_options.h"
+
+#include <algorithm>
+
+#include "storage/object_store/directory_object_store.h"
+#include "storage/object_store/partitioned_object_store.h"
+#include "storage/object_store/s3_object_store.h"
+
+namespace storylog {
+namespace {
+
+bool is_visible_ascii(std::string_view text) {
+  return !text.empty() && std::ranges::all_of(text, [](char character) { return character > ' ' && character <= '~'; });
+}
+
+Result<void> validate_s3_options(const S3Options& options) {
+  if (options.endpoints.empty() || options.buckets.empty()) {
+    return Error{ErrorCode::kInvalidArgument, "an S3 archive needs both archive.s3.endpoints and archive.s3.buckets"};
+  }
+  for (const auto& [name, value] : {std::pair{"region", &options.region},
+                                    {"access_key_id", &options.access_key_id},
+                                    {"secret_access_key", &options.secret_access_key}}) {
+    if (is_visible_ascii(*value)) continue;
+    return make_error(ErrorCode::kInvalidArgument, "archive.s3.{} must be non-empty ASCII without whitespace", name);
+  }
+  return {};
+}
+
+Result<std::vector<ArchiveMember>> create_s3_members(const S3Options& options) {
+  if (const Result<void> result = validate_s3_options(options); !result) return result.error();
+  std::vector<ArchiveMember> members;
+  for (const std::string& endpoint : options.endpoints) {
+    for (const std::string& bucket : options.buckets) {
+      Result<std::unique_ptr<ObjectStore>> store = create_s3_object_store(options, endpoint, bucket);
+      if (!store) return store.error();
+      members.push_back({fmt::format("{}/{}", endpoint, bucket), std::move(*store)});
+    }
+  }
+  return members;
+}
+
+}  // namespace
+
+std::vector<Setting> ArchiveOptions::list_settings() {
+  return {
+      {"archive.directory", &directory, "Archive in this directory, which all mergers must share"},
+      {"archive.s3.endpoints", &s3.endpoints,
+       "Archive on these independent S3 services (http[s]://HOST[:PORT]). Their count and order cannot change"},
+      {"archive.s3.buckets", &s3.buckets, "Buckets that exist on every endpoint. Their count and order cannot change"},
+      {"archive.s3.region", &s3.region, "Region for request signatures"},
+      {"archive.s3.access_key_id", &s3.access_key_id, "Access key that may get, put, delete and list objects"},
+      {"archive.s3.secret_access_key", &s3.secret_access_key, "Secret of the access key"},
+      {"archive.s3.ca_file", &s3.ca_file, "PEM certificates to trust for https, instead of the system's"},
+      {"archive.s3.timeout", &s3.timeout, "Timeout of one attempt of a request; each MiB transferred adds a second"},
+  };
+}
+
+Result<std::unique_ptr<ObjectStore>> create_archive_store(const ArchiveOptions& options, Runtime& runtime,
+                                                          ClusterId cluster) {
+  if (!options.s3.endpoints.empty() || !options.s3.buckets.empty()) {
+    if (!options.directory.empty()) {
+      return Error{ErrorCode::kInvalidArgument, "archive.directory and archive.s3.* are mutually exclusive"};
+    }
+    Result<std::vector<ArchiveMember>> members = create_s3_members(options.s3);
+    if (!members) return members.error();
+    return create_partitioned_object_store(std::move(*members), cluster);
+  }
+  if (options.directory.empty()) return nullptr;
+  std::vector<ArchiveMember> members;
+  members.push_back({options.directory, create_directory_object_store(runtime.get_file_system(), options.directory,
+                                                                      runtime.generate_random())});
+  return create_partitioned_object_store(std::move(members), cluster);
+}
+
+}  // namespace storylog

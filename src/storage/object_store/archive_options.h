@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/identifiers.h"
+#include "core/settings.h"
+#include "runtime/runtime.h"
+#include "storage/object_store.h"
+
+namespace storylog {
+
+struct S3Options {
+  std::vector<std::string> endpoints;
+  std::vector<std::string> buckets;
+  std::string region = "us-east-1";
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string ca_file;
+  Duration timeout = 10s;
+};
+
+struct ArchiveOptions {
+  std::string directory;
+  S3Options s3;
+
+  std::vector<Setting> list_settings();
+};
+
+// Returns the configured store, null if there is none, or kInvalidArgument. Contacts no server. The store is
+// kUnavailable until some process of `cluster` has called initialize_store.
+Result<std::unique_ptr<ObjectStore>> create_archive_store(const ArchiveOptions& options, Runtime& runtime,
+                                                          ClusterId cluster);
+
+}  // namespace storylog

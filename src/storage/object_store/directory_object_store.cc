@@ -1,0 +1,113 @@
+#include "storage/object_store/directory_object_store.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "core/format.h"
+#include "core/units.h"
+
+namespace storylog {
+namespace {
+
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
+std::string get_parent_path(const std::string& path) { return path.substr(0, path.rfind('/')); }
+
+template <typename T>
+bool is_not_found(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::kNotFound;
+}
+
+Result<void> verify_content(File& file, const std::string& path, std::string_view content) {
+  std::string chunk;
+  for (size_t offset = 0; offset < content.size(); offset += chunk.size()) {
+    chunk.resize(std::min(kMiB, content.size() - offset));
+    if (!file.read(offset, chunk) || chunk != content.substr(offset, chunk.size())) {
+      return make_error(ErrorCode::kUnavailable, "path={} does not hold the written bytes at offset={}", path, offset);
+    }
+  }
+  return {};
+}
+
+class DirectoryObjectStore final : public ObjectStore {
+ public:
+  DirectoryObjectStore(FileSystem& file_system, std::string root, uint64_t instance_id)
+      : file_system_(file_system), root_(std::move(root)), instance_id_(instance_id) {}
+
+  Result<void> initialize_store() override { return file_system_.create_directories(root_); }
+
+  Result<void> put_object(const std::string& key, std::string_view content) override {
+    const std::string path = get_path(key);
+    const std::string directory = get_parent_path(path);
+    const std::string temporary_path = fmt::format("{}.{:x}-{}{}", path, instance_id_, ++put_count_, kTemporarySuffix);
+    Result<void> result = file_system_.create_directories(directory);
+    if (result) result = write_file(temporary_path, content);
+    if (result) result = file_system_.rename_file(temporary_path, path);
+    if (result) return file_system_.sync_directory(directory);
+    std::ignore = file_system_.remove_file(temporary_path);
+    return make_error(ErrorCode::kUnavailable, "cannot store key={}: {}", key, result.error().message);
+  }
+
+  Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) override {
+    const Result<std::shared_ptr<File>> file = file_system_.open_file(get_path(key), OpenMode::kRead);
+    if (!file) return file.error();
+    std::string content(size_bytes, '\0');
+    if (const Result<void> result = (*file)->read(offset, content); !result) return result.error();
+    return content;
+  }
+
+  Result<void> delete_object(const std::string& key) override {
+    const std::string path = get_path(key);
+    Result<void> result = file_system_.remove_file(path);
+    if (is_not_found(result)) return {};
+    return result ? file_system_.sync_directory(get_parent_path(path)) : result;
+  }
+
+  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+    std::vector<ObjectInfo> objects;
+    const Result<std::vector<std::string>> names = file_system_.list_directory(get_parent_path(get_path(prefix)));
+    if (is_not_found(names)) return objects;
+    if (!names) return names.error();
+    for (const std::string& name : *names) {
+      const std::string key = prefix + name;
+      const bool is_directory = file_system_.list_directory(get_path(key)).has_value();
+      if (is_directory) continue;
+      const Result<uint64_t> size_bytes = get_file_size(get_path(key));
+      if (is_not_found(size_bytes)) continue;
+      if (!size_bytes) return size_bytes.error();
+      objects.push_back({key, *size_bytes});
+    }
+    return objects;
+  }
+
+ private:
+  std::string get_path(const std::string& key) const { return root_ + "/" + key; }
+
+  Result<uint64_t> get_file_size(const std::string& path) {
+    const Result<std::shared_ptr<File>> file = file_system_.open_file(path, OpenMode::kRead);
+    if (!file) return file.error();
+    return (*file)->get_size();
+  }
+
+  Result<void> write_file(const std::string& path, std::string_view content) {
+    const Result<std::shared_ptr<File>> file = file_system_.open_file(path, OpenMode::kTruncate);
+    if (!file) return file.error();
+    Result<void> result = (*file)->write(0, {&content, 1});
+    if (result) result = (*file)->sync();
+    return result ? verify_content(**file, path, content) : result;
+  }
+
+  FileSystem& file_system_;
+  const std::string root_;
+  const uint64_t instance_id_;
+  std::atomic<uint64_t> put_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> create_directory_object_store(FileSystem& file_system, std::string root,
+                                                           uint64_t instance_id) {
+  return std::make_unique<DirectoryObjectStore>(file_system, std::move(root), instance_id);
+}
+
+}  // namespace storylog

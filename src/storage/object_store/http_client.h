@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "storylog/timestamp.h"
+
+namespace storylog::s3 {
+
+// Names are lowercase.
+using HttpHeaders = std::map<std::string, std::string>;
+
+struct HttpRequest {
+  std::string method;
+  std::string path;   // Percent-encoded.
+  std::string query;  // Percent-encoded and sorted by name, without the '?'.
+  HttpHeaders headers;
+  std::string_view body;
+};
+
+struct HttpResponse {
+  unsigned status = 0;
+  HttpHeaders headers;
+  std::string body;
+};
+
+// A blocking, thread-safe HTTP/1.1 client for one origin. It reuses connections and follows no redirect.
+class HttpClient {
+ public:
+  virtual ~HttpClient() = default;
+
+  // Returns the value for the Host header, which the caller sets.
+  virtual const std::string& get_authority() const = 0;
+
+  // `request` must be idempotent. A failure to obtain a whole response is kUnavailable.
+  virtual Result<HttpResponse> send_request(const HttpRequest& request, uint64_t max_response_bytes,
+                                            Duration timeout) = 0;
+};
+
+// `origin` is "http://HOST[:PORT]" or "https://HOST[:PORT]". The latter verifies the server's certificate and name
+// against `ca_file`, or against the system's certificates if that is empty.
+Result<std::unique_ptr<HttpClient>> create_http_client(const std::string& origin, const std::string& ca_file);
+
+}  // namespace storylog::s3

@@ -1,0 +1,127 @@
+#include "storage/object_store/partitioned_object_store.h"
+
+#include <algorithm>
+
+#include "core/hash.h"
+
+namespace storylog {
+namespace {
+
+constexpr const char* kMarkerPrefix = "storylog-archive/";
+
+Result<void> validate_key(std::string_view key) {
+  constexpr std::string_view kAllowedCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_./";
+  const std::string path = fmt::format("/{}/", key);
+  const auto contains = [&path](std::string_view text) { return path.find(text) != std::string::npos; };
+  if (key.find_first_not_of(kAllowedCharacters) != std::string_view::npos || contains("//") || contains("/./") ||
+      contains("/../")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "object key={:?} must be a normalized relative path of letters, digits, '-', '_' and '.'", key);
+  }
+  return {};
+}
+
+class PartitionedObjectStore final : public ObjectStore {
+ public:
+  PartitionedObjectStore(std::vector<ArchiveMember> members, ClusterId cluster)
+      : members_(std::move(members)), cluster_(cluster) {}
+
+  Result<void> initialize_store() override {
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (Result<void> result = initialize_member(index); !result) return result;
+    }
+    return {};
+  }
+
+  Result<void> put_object(const std::string& key, std::string_view content) override {
+    return modify_object(key, [&](ObjectStore& store) { return store.put_object(key, content); });
+  }
+
+  Result<void> delete_object(const std::string& key) override {
+    return modify_object(key, [&](ObjectStore& store) { return store.delete_object(key); });
+  }
+
+  Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) override {
+    if (const Result<void> result = validate_key(key); !result) return result.error();
+    const size_t index = get_member_index(key);
+    const auto read = [&](ObjectStore& store) { return store.read_object(key, offset, size_bytes); };
+    // A key is never reused for other bytes, so a successful read needs no marker check.
+    Result<std::string> content = read(*members_[index].store);
+    if (content || content.error().code != ErrorCode::kNotFound) return content;
+    return call_between_marker_checks(index, read);
+  }
+
+  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+    if (!prefix.ends_with('/')) return make_error(ErrorCode::kInvalidArgument, "prefix={:?} must end with '/'", prefix);
+    if (const Result<void> result = validate_key(prefix.substr(0, prefix.size() - 1)); !result) return result.error();
+    std::vector<ObjectInfo> objects;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      const auto listing =
+          call_between_marker_checks(index, [&](ObjectStore& store) { return store.list_objects(prefix); });
+      if (!listing) return listing.error();
+      objects.insert(objects.end(), listing->begin(), listing->end());
+    }
+    std::ranges::sort(objects, {}, &ObjectInfo::key);
+    return objects;
+  }
+
+ private:
+  size_t get_member_index(const std::string& key) const { return compute_hash64(key) % members_.size(); }
+
+  std::string get_marker_key(size_t index) const {
+    return fmt::format("{}v1-cluster-{}-member-{}-of-{}", kMarkerPrefix, cluster_, index + 1, members_.size());
+  }
+
+  Result<void> initialize_member(size_t index) {
+    ObjectStore& store = *members_[index].store;
+    if (Result<void> result = store.initialize_store(); !result) return result;
+    const Result<std::vector<ObjectInfo>> markers = store.list_objects(kMarkerPrefix);
+    if (!markers) return markers.error();
+    const std::string marker_key = get_marker_key(index);
+    for (const ObjectInfo& marker : *markers) {
+      // An interrupted put of the marker leaves a key with a suffix after a dot.
+      if (marker.key.substr(0, marker.key.find('.')) == marker_key) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "archive location={} has marker={}, expected {}: it belongs to another cluster or member list",
+                        members_[index].location, marker.key, marker_key);
+    }
+    return store.put_object(marker_key, "This object identifies a storylog archive. Do not delete it.\n");
+  }
+
+  Result<void> check_marker(size_t index) {
+    const Result<std::string> marker = members_[index].store->read_object(get_marker_key(index), 0, 1);
+    if (marker) return {};
+    if (marker.error().code != ErrorCode::kNotFound) return Error{ErrorCode::kUnavailable, marker.error().message};
+    return make_error(ErrorCode::kUnavailable,
+                      "archive location={} lacks marker={}: it is not mounted, is not shared by all mergers, or the "
+                      "archive settings differ from those of the cluster's first start",
+                      members_[index].location, get_marker_key(index));
+  }
+
+  // The second check detects a member that vanished during `operation`.
+  template <typename Operation>
+  std::invoke_result_t<Operation, ObjectStore&> call_between_marker_checks(size_t index, const Operation& operation) {
+    if (const Result<void> check = check_marker(index); !check) return check.error();
+    auto result = operation(*members_[index].store);
+    if (!result && result.error().code == ErrorCode::kUnavailable) return result;
+    if (const Result<void> check = check_marker(index); !check) return check.error();
+    return result;
+  }
+
+  template <typename Operation>
+  Result<void> modify_object(const std::string& key, const Operation& operation) {
+    if (Result<void> result = validate_key(key); !result) return result;
+    return call_between_marker_checks(get_member_index(key), operation);
+  }
+
+  const std::vector<ArchiveMember> members_;
+  const ClusterId cluster_;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, ClusterId cluster) {
+  return std::make_unique<PartitionedObjectStore>(std::move(members), cluster);
+}
+
+}  // namespace storylog

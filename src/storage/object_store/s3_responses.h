@@ -1,0 +1,24 @@
+// Parsers of S3's XML documents. Safe on truncated and malformed input.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/object_store.h"
+
+namespace storylog::s3 {
+
+struct ListingPage {
+  std::vector<ObjectInfo> objects;
+  std::string continuation_token;  // Empty on the last page.
+};
+
+// Returns nothing unless `body` is a whole ListObjectsV2 result.
+std::optional<ListingPage> parse_listing_page(const std::string& body);
+
+// Returns the code of an error document, such as "NoSuchKey", or an empty string if `body` is not one.
+// The other fields are not exposed, because they can echo the request's credentials and signature.
+std::string parse_error_code(const std::string& body);
+
+}  // namespace storylog::s3

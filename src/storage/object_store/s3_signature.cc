@@ -1,0 +1,80 @@
+#include "storage/object_store/s3_signature.h"
+
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include <array>
+
+#include "core/logging.h"
+
+namespace storylog::s3 {
+namespace {
+
+using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
+
+std::string format_digest(const Digest& digest) { return fmt::format("{:02x}", fmt::join(digest, "")); }
+
+std::string compute_sha256_hex(std::string_view bytes) {
+  Digest digest{};
+  STORYLOG_CHECK(EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, EVP_sha256(), nullptr) == 1);
+  return format_digest(digest);
+}
+
+Digest compute_hmac(std::string_view key, std::string_view message) {
+  Digest digest{};
+  STORYLOG_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+                      reinterpret_cast<const unsigned char*>(message.data()), message.size(), digest.data(),
+                      nullptr) != nullptr);
+  return digest;
+}
+
+Digest derive_signing_key(const S3Options& options, std::string_view date) {
+  Digest key = compute_hmac("AWS4" + options.secret_access_key, date);
+  for (const char* scope_part : {options.region.c_str(), "s3", "aws4_request"}) {
+    key = compute_hmac(view_bytes(key), scope_part);
+  }
+  return key;
+}
+
+}  // namespace
+
+std::string encode_query_value(std::string_view value) {
+  constexpr std::string_view kUnreserved = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~";
+  std::string encoded;
+  for (const char character : value) {
+    if (kUnreserved.find(character) != std::string_view::npos) {
+      encoded += character;
+    } else {
+      encoded += fmt::format("%{:02X}", static_cast<unsigned char>(character));
+    }
+  }
+  return encoded;
+}
+
+HttpRequest sign_request(HttpRequest request, const S3Options& options, Timestamp now) {
+  std::string time = format_timestamp(now);
+  time.replace(time.find('.'), std::string::npos, "Z");
+  std::erase_if(time, [](char character) { return character == '-' || character == ':'; });
+  const std::string date = time.substr(0, time.find('T'));
+  const std::string body_hash = compute_sha256_hex(request.body);
+  request.headers["x-amz-date"] = time;
+  request.headers["x-amz-content-sha256"] = body_hash;
+
+  std::string header_lines;
+  std::string header_names;
+  for (const auto& [name, value] : request.headers) {
+    header_lines += fmt::format("{}:{}\n", name, value);
+    header_names += (header_names.empty() ? "" : ";") + name;
+  }
+  const std::string canonical_request = fmt::format("{}\n{}\n{}\n{}\n{}\n{}", request.method, request.path,
+                                                    request.query, header_lines, header_names, body_hash);
+  const std::string scope = fmt::format("{}/{}/s3/aws4_request", date, options.region);
+  const Digest signature =
+      compute_hmac(view_bytes(derive_signing_key(options, date)),
+                   fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, scope, compute_sha256_hex(canonical_request)));
+  request.headers["authorization"] = fmt::format("AWS4-HMAC-SHA256 Credential={}/{},SignedHeaders={},Signature={}",
+                                                 options.access_key_id, scope, header_names, format_digest(signature));
+  return request;
+}
+
+}  // namespace storylog::s3
