@@ -29,7 +29,7 @@ struct StorySummary {
   bool is_shard_count_pinned = false;
 };
 
-struct ShardDescription {
+struct ShardLocation {
   uint64_t partition = 0;
   uint32_t first_hash = 0;  // The inclusive range of routing hashes.
   uint32_t last_hash = 0;
@@ -39,8 +39,8 @@ struct ShardDescription {
 
 struct StoryDescription {
   StorySummary summary;
-  std::vector<ShardDescription> shards;  // The open ones.
-  Timestamp retained_from;               // The oldest time that can be read.
+  std::vector<ShardLocation> shards;  // The open ones.
+  Timestamp retained_from;            // The oldest time that can be read.
   // Each watermark is absent if the nodes that know it did not answer.
   std::optional<Timestamp> complete_through;
   std::optional<Timestamp> merged_through;
