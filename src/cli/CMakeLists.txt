@@ -1,0 +1,5 @@
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+add_executable(storylog ${sources})
+target_compile_definitions(storylog PRIVATE STORYLOG_VERSION="${PROJECT_VERSION}")
+target_link_libraries(storylog PRIVATE storylog_json storylog_linux_runtime)
+target_link_options(storylog PRIVATE -static-libgcc -static-libstdc++)

@@ -1,0 +1,1 @@
+storylog_add_library(json storylog_core)
