@@ -27,7 +27,6 @@ class ClaimOperation {
   ClaimOperation(Session& session, ClaimRequest request, ClaimCallback callback);
 
  private:
-  void append_claim();
   void handle_append_result(const AppendResult& result);
   void start_read();
   void read_next_batch();

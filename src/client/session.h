@@ -1,11 +1,19 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <vector>
 
+#include "client/read/node_health.h"
+#include "client/retried_call.h"
+#include "client/retry_policy.h"
+#include "client/route_table.h"
+#include "client/task_scheduler.h"
 #include "rpc/rpc_client.h"
+#include "runtime/callback_scope.h"
 #include "schema/coordinator_messages.h"
 #include "schema/keeper_messages.h"
 
@@ -15,43 +23,86 @@ namespace storylog {
 //
 // This is the asynchronous core of the client. It runs on the caller's event loop, so servers, the benchmark and
 // the simulator use it directly; the public Client runs it on a thread. It outlives its writers and readers.
+// No callback runs inside the call that registered it, and destruction discards pending callbacks. An idle session
+// has no timers and sends nothing.
 class Session {
  public:
+  // Requires at least one coordinator.
   Session(Runtime& runtime, std::vector<Address> coordinators);
-  ~Session();
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
 
-  Runtime& get_runtime();
-  RpcClient& get_rpc_client();
+  Runtime& get_runtime() { return runtime_; }
+  RpcClient& get_rpc_client() { return rpc_client_; }
+  NodeHealth& get_node_health() { return node_health_; }
+
+  client::TaskId schedule_task(Duration delay, Task task) { return scheduler_.schedule_task(delay, std::move(task)); }
+  void cancel_task(client::TaskId task) { scheduler_.cancel_task(task); }
+  // Returns zero if `time` has passed.
+  Duration get_time_until(MonotonicTime time) { return std::max<Duration>(time - runtime_.get_monotonic_time(), 0ms); }
 
   // Returns the cached layout of a story, or asks a coordinator. Concurrent calls share one request.
   void resolve_story(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback);
+  // Always asks a coordinator. The cached layout remains if that fails.
+  void fetch_story_layout(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback);
   void invalidate_story(const std::string& path);
 
   // Returns the newest known route, or null. The pointer is valid until control returns to the event loop.
-  const PartitionRoute* find_route(PartitionId partition) const;
+  const PartitionRoute* find_route(PartitionId partition) const { return routes_.find_route(partition); }
+  bool has_newer_route(PartitionId partition, Epoch known_epoch) const;
   // Keeps `route` unless a newer one is known.
-  void update_route(const PartitionRoute& route);
+  void update_route(const PartitionRoute& route) { routes_.update_route(route); }
   // Asks the partition's keepers, and a coordinator if they do not help, for a route above `known_epoch` (or any
   // route, if none is known). Runs `on_done` once there is one, or after `timeout`. Concurrent calls share requests.
-  void wait_for_newer_route(PartitionId partition, Epoch known_epoch, Duration timeout, Task on_done);
+  void wait_for_newer_route(PartitionId partition, Epoch known_epoch, Duration timeout, Task on_done) {
+    routes_.wait_for_newer_route(partition, known_epoch, timeout, std::move(on_done));
+  }
 
-  // Sends an idempotent request to any coordinator, retrying until `timeout`.
+  // Sends an idempotent request to any coordinator, retrying until `timeout`, when it reports kUnavailable.
   template <typename Request>
-  void call_coordinator(Request request, Duration timeout, Callback<typename Request::Reply> callback);
+  void call_coordinator(Request request, Duration timeout, Callback<typename Request::Reply> callback) {
+    client::start_coordinator_call(*this, coordinators_, {rpc_client_, std::move(request), std::move(callback)},
+                                   timeout);
+  }
 
   // Sends an idempotent request, whose reply has a `rejection` field, to the partition's leader. Follows failovers
   // and retries every rejection except kShardEnded until `timeout`.
   template <typename Request>
   void call_leader(PartitionId partition, Request request, Duration timeout,
-                   Callback<typename Request::Reply> callback);
+                   Callback<typename Request::Reply> callback) {
+    client::start_leader_call(*this, partition, {rpc_client_, std::move(request), std::move(callback)}, timeout);
+  }
 
   // Valid once a story has been resolved.
-  Timestamp estimate_cluster_time();
+  Timestamp estimate_cluster_time() { return convert_to_cluster_time(runtime_.get_monotonic_time()); }
+  Timestamp convert_to_cluster_time(MonotonicTime time) const;
+  // Takes the time in a reply as a lower bound, since the reply may have been delayed for any length of time.
   void observe_cluster_time(Timestamp cluster_time);
+  // Also corrects an estimate that is ahead, given when the reply's request was sent.
+  void observe_cluster_time(Timestamp cluster_time, MonotonicTime send_time);
 
   // The highest keeper stamp or complete_through that this client has seen. Its later appends are stamped above it.
-  Timestamp get_min_timestamp() const;
-  void raise_min_timestamp(Timestamp timestamp);
+  Timestamp get_min_timestamp() const { return min_timestamp_; }
+  void raise_min_timestamp(Timestamp timestamp) { min_timestamp_ = std::max(min_timestamp_, timestamp); }
+
+ private:
+  // The fields of a ResolveStoryRequest, and its timeout.
+  using ResolutionKey = std::tuple<std::string, bool, StoryId, Duration>;
+
+  void request_layout(const ResolveStoryRequest& request, Duration timeout, const ResolutionKey& key);
+  void cache_layout(const std::string& path, const StoryLayout& layout);
+
+  Runtime& runtime_;
+  RpcClient rpc_client_;
+  client::TaskScheduler scheduler_;
+  client::CoordinatorList coordinators_;
+  client::RouteTable routes_;
+  NodeHealth node_health_;
+  std::map<std::string, StoryLayout> layouts_;
+  std::map<ResolutionKey, std::vector<Callback<StoryLayout>>> resolutions_;
+  Duration clock_offset_ = Duration::min();  // Estimated cluster time minus monotonic time.
+  Timestamp min_timestamp_;
+  CallbackScope scope_;
 };
 
 }  // namespace storylog

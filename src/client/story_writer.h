@@ -11,21 +11,29 @@ namespace storylog {
 
 struct StoryWriterOptions {
   bool is_ordered = true;  // Keeps the call order of each run id across shards.
-  Duration timeout = 10s;  // From each append until its deadline.
+  Duration timeout = 10s;  // From each append until its deadline. At most 5 minutes.
 };
 
 // Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs.
-// Destruction discards pending callbacks. The caller bounds memory by watching get_pending_bytes.
+// Destruction discards pending callbacks, and is allowed inside one. The caller bounds memory by watching
+// get_pending_bytes.
 class StoryWriter {
  public:
   StoryWriter(Session& session, std::string story_path, StoryWriterOptions options);
   ~StoryWriter();
 
   // Calls `callback` once, never inside this call. The appends of one loop iteration share requests.
-  void append_event(const NewEvent& event, std::function<void(AppendResult)> callback);
+  void append_event(const NewEvent& event, AppendCallback callback);
+  // Overrides the timeout of the options for this event.
+  void append_event(const NewEvent& event, Duration timeout, AppendCallback callback);
 
   // Returns the size of the events whose callbacks have not run.
   size_t get_pending_bytes() const;
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace storylog

@@ -1,0 +1,76 @@
+// The forms that an event takes inside a StoryWriter.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/event_record.h"
+#include "runtime/runtime.h"
+
+namespace storylog::client {
+
+// An event with an unanswered attempt is retried for this long after its deadline, to obtain a definitive outcome.
+constexpr Duration kOutcomeGracePeriod = 250ms;
+
+// One instant on two clocks. Keepers enforce `cluster_time`; `local_time` only decides when to stop retrying.
+struct AppendDeadline {
+  MonotonicTime local_time;
+  Timestamp cluster_time;
+
+  bool operator==(const AppendDeadline&) const = default;
+};
+
+// What is known about the attempts to store an event. Events share a request only if they share this state, so one
+// event's deadline never decides another's outcome.
+struct DeliveryState {
+  AppendDeadline deadline;
+  uint32_t unanswered_attempt_count = 0;  // Attempts that may have stored the event, or may still do so.
+
+  bool has_expired(MonotonicTime now) const {
+    return now >= deadline.local_time + (unanswered_attempt_count > 0 ? kOutcomeGracePeriod : 0ms);
+  }
+  bool operator==(const DeliveryState&) const = default;
+};
+
+// The hash of a run id. A collision merely orders two runs as one.
+using RunKey = uint64_t;
+
+// What is needed to report an event's result.
+struct PendingAppend {
+  std::string operation_id;
+  AppendCallback callback;
+  std::optional<RunKey> run;  // Absent if the event needs no ordering.
+  uint32_t size_bytes = 0;
+  bool is_keeper_stamped = true;
+};
+
+// An event that waits outside a batch.
+struct HeldEvent {
+  std::string record;
+  PendingAppend append;
+  DeliveryState delivery;
+
+  EventView get_view() const { return decode_event_record(record.data()); }
+};
+
+inline HeldEvent make_held_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery) {
+  std::string record;
+  record.reserve(event.get_record_size());
+  append_event_record(record, event);
+  return {std::move(record), std::move(append), delivery};
+}
+
+// The events of one append request. It grows until its first attempt.
+struct AppendBatch {
+  uint64_t id = 0;
+  DeliveryState delivery;
+  std::vector<PendingAppend> appends;
+  std::string open_records;  // Before the first attempt.
+  SharedBytes sent_records;  // From the first attempt on.
+  uint64_t sequence = 0;     // Of the attempt in flight, or 0.
+
+  std::string_view get_records() const { return sent_records.empty() ? open_records : sent_records.view(); }
+};
+
+}  // namespace storylog::client

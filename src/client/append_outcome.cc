@@ -1,0 +1,44 @@
+#include "client/append_outcome.h"
+
+namespace storylog::client {
+
+AppendResult make_append_result(AppendStatus status, Timestamp timestamp, std::string operation_id,
+                                const AppendReply& reply) {
+  if (status == AppendStatus::kStored || status == AppendStatus::kDuplicate) {
+    return Acknowledgement{timestamp, std::move(operation_id), status == AppendStatus::kDuplicate};
+  }
+  if (status == AppendStatus::kConflict) {
+    return AppendError{make_error(ErrorCode::kOperationIdConflict,
+                                  "operation_id {:?} belongs to an event with different content, stored at {}",
+                                  operation_id, timestamp),
+                       operation_id, timestamp};
+  }
+  std::string_view cause = "the append's deadline passed before a keeper accepted it";
+  if (status == AppendStatus::kTimestampTooEarly) cause = "timestamp is too early";
+  if (status == AppendStatus::kTimestampTooLate) cause = "timestamp is too far in the future";
+  return AppendError{make_error(ErrorCode::kOutsideAcceptanceWindow, "{}; the acceptance window was [{}, {}]", cause,
+                                reply.window_start, reply.window_end),
+                     std::move(operation_id)};
+}
+
+AppendError make_append_error(const Error& cause, const DeliveryState& delivery, std::string operation_id) {
+  if (delivery.unanswered_attempt_count == 0) return {cause, std::move(operation_id)};
+  return {make_error(ErrorCode::kOutcomeUnknown, "{}; the event may be stored, so retry with operation_id {:?}",
+                     cause.message, operation_id),
+          operation_id};
+}
+
+Result<void> validate_append(const NewEvent& event, Duration timeout) {
+  if (timeout <= 0ms || timeout > kMaxAppendTimeout) {
+    return make_error(ErrorCode::kInvalidArgument, "timeout is {}; it must be positive and at most {}", timeout,
+                      kMaxAppendTimeout);
+  }
+  if (event.timestamp && *event.timestamp < Timestamp()) {
+    return make_error(ErrorCode::kInvalidArgument, "timestamp {} is before 1970", get_nanoseconds(*event.timestamp));
+  }
+  EventView view = make_event_view(event);
+  if (!event.operation_id) view.operation_id = "~";  // Stands for the generated id, which is always valid.
+  return validate_event(view);
+}
+
+}  // namespace storylog::client

@@ -1,0 +1,76 @@
+#include "client/append_target.h"
+
+namespace storylog::client {
+namespace {
+
+// Longer than a failover takes, so that forwarding is used only for a leader that its followers can reach.
+constexpr Duration kProbeTimeout = 400ms;
+
+}  // namespace
+
+AppendTarget::AppendTarget(Session& session, PartitionId partition, Task on_obsolete)
+    : session_(session), partition_(partition), on_obsolete_(std::move(on_obsolete)) {}
+
+bool AppendTarget::is_outdated() const {
+  return address_.empty() || next_keeper_index_ != keeper_index_ || session_.has_newer_route(partition_, epoch_);
+}
+
+bool AppendTarget::refresh_target() {
+  if (!is_outdated()) return true;
+  const PartitionRoute* route = session_.find_route(partition_);
+  if (route == nullptr) return false;
+  keeper_index_ = route->epoch == epoch_ ? next_keeper_index_ % route->keepers.size() : 0;
+  next_keeper_index_ = keeper_index_;
+  epoch_ = route->epoch;
+  address_ = route->keepers[keeper_index_].address;
+  ++progress_count_;
+  return true;
+}
+
+void AppendTarget::watch_route() {
+  if (std::exchange(is_watching_route_, true)) return;
+  session_.wait_for_newer_route(partition_, epoch_, kRouteWatchTimeout, scope_.bind([this] {
+    is_watching_route_ = false;
+    if (session_.has_newer_route(partition_, epoch_)) on_obsolete_();
+  }));
+}
+
+void AppendTarget::report_reply() {
+  ++progress_count_;
+  if (!is_forwarding()) return;
+  probe_keeper(session_.find_route(partition_)->keepers.front().address, [this](bool is_reachable) {
+    if (is_reachable) {
+      next_keeper_index_ = 0;
+    } else {
+      watch_route();
+    }
+  });
+}
+
+void AppendTarget::report_connection_failure() {
+  next_keeper_index_ = keeper_index_ + 1;
+  watch_route();
+}
+
+void AppendTarget::report_stall() {
+  watch_route();
+  probe_keeper(address_, [this, progress_count = progress_count_](bool is_reachable) {
+    if (is_reachable || progress_count != progress_count_) return;
+    report_connection_failure();
+    on_obsolete_();
+  });
+}
+
+void AppendTarget::probe_keeper(const Address& address, std::function<void(bool)> callback) {
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  if (now < next_probe_time_) return;
+  next_probe_time_ = now + kProbeTimeout;
+  session_.get_rpc_client().call(
+      address, GetRouteRequest{partition_, epoch_}, kProbeTimeout,
+      scope_.bind([this, callback = std::move(callback)](const Result<PartitionRoute>& route) {
+        if (route) session_.update_route(*route);
+        callback(route || !is_retryable(route.error().code));
+      }));
+}
+
+}  // namespace storylog::client

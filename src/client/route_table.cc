@@ -1,0 +1,84 @@
+#include "client/route_table.h"
+
+#include "client/session.h"
+
+namespace storylog::client {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kCoordinatorPollInterval = 250ms;
+
+}  // namespace
+
+const PartitionRoute* RouteTable::find_route(PartitionId partition) const {
+  const auto entry = entries_.find(partition);
+  return entry != entries_.end() && entry->second.route ? &*entry->second.route : nullptr;
+}
+
+void RouteTable::update_route(const PartitionRoute& route) {
+  if (route.keepers.empty()) return;
+  Entry& entry = entries_[route.partition];
+  if (entry.route && entry.route->epoch > route.epoch) return;
+  entry.route = route;
+  for (auto waiter = entry.waiters.begin(); waiter != entry.waiters.end(); ++waiter) {
+    if (!waiter->known_epoch || *waiter->known_epoch < route.epoch) finish_waiter_after(0ms, entry, waiter);
+  }
+}
+
+void RouteTable::wait_for_newer_route(PartitionId partition, Epoch known_epoch, Duration timeout, Task on_done) {
+  Entry& entry = entries_[partition];
+  if (entry.route && entry.route->epoch > known_epoch) {
+    session_.schedule_task(0ms, std::move(on_done));
+    return;
+  }
+  Runtime& runtime = session_.get_runtime();
+  entry.waiters.push_back(
+      {entry.route ? std::optional(known_epoch) : std::nullopt, std::move(on_done), runtime.create_timer()});
+  finish_waiter_after(timeout, entry, std::prev(entry.waiters.end()));
+  if (entry.poll_timer) return;
+  entry.poll_timer = runtime.create_timer();
+  entry.next_coordinator_poll_time = runtime.get_monotonic_time() + kCoordinatorPollInterval;
+  poll_for_route(partition, entry);
+}
+
+void RouteTable::finish_waiter_after(Duration delay, Entry& entry, std::list<Waiter>::iterator waiter) {
+  waiter->timer->start(delay, [&entry, waiter] {
+    const Waiter finished = std::move(*waiter);
+    entry.waiters.erase(waiter);
+    if (entry.waiters.empty()) entry.poll_timer.reset();
+    finished.on_done();
+  });
+}
+
+void RouteTable::poll_for_route(PartitionId partition, Entry& entry) {
+  if (entry.route) poll_keepers(*entry.route, entry);
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  if (!entry.route || now >= entry.next_coordinator_poll_time) {
+    entry.next_coordinator_poll_time = now + kCoordinatorPollInterval;
+    poll_coordinator(partition, entry);
+  }
+  entry.poll_timer->start(kPollInterval, [this, partition, &entry] { poll_for_route(partition, entry); });
+}
+
+void RouteTable::poll_keepers(const PartitionRoute& route, Entry& entry) {
+  const GetRouteRequest request{route.partition, route.epoch, kRouteWatchTimeout};
+  for (const NodeEndpoint& keeper : route.keepers) {
+    if (!entry.polled_keepers.insert(keeper.address).second) continue;
+    session_.get_rpc_client().call(keeper.address, request, 2 * kRouteWatchTimeout,
+                                   [this, &entry, address = keeper.address](const Result<PartitionRoute>& reply) {
+                                     entry.polled_keepers.erase(address);
+                                     if (reply) update_route(*reply);
+                                   });
+  }
+}
+
+void RouteTable::poll_coordinator(PartitionId partition, Entry& entry) {
+  if (std::exchange(entry.is_polling_coordinator, true)) return;
+  session_.call_coordinator(GetRouteRequest{partition}, kRouteWatchTimeout,
+                            [this, &entry](const Result<PartitionRoute>& reply) {
+                              entry.is_polling_coordinator = false;
+                              if (reply) update_route(*reply);
+                            });
+}
+
+}  // namespace storylog::client

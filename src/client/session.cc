@@ -1,0 +1,88 @@
+#include "client/session.h"
+
+#include <algorithm>
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxCachedLayoutCount = 65536;
+
+}  // namespace
+
+Session::Session(Runtime& runtime, std::vector<Address> coordinators)
+    : runtime_(runtime),
+      rpc_client_(runtime),
+      scheduler_(runtime),
+      coordinators_(std::move(coordinators), runtime.generate_random()),
+      routes_(*this) {}
+
+void Session::resolve_story(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback) {
+  const auto cached = layouts_.find(request.path);
+  if (cached != layouts_.end() && (!request.expected_story || request.expected_story == cached->second.story.id)) {
+    return runtime_.post_task(scope_.bind(
+        [callback = std::move(callback), layout = cached->second]() mutable { callback(std::move(layout)); }));
+  }
+  fetch_story_layout(request, timeout, std::move(callback));
+}
+
+void Session::fetch_story_layout(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback) {
+  const ResolutionKey key{request.path, request.creates_if_missing, request.expected_story, timeout};
+  std::vector<Callback<StoryLayout>>& callbacks = resolutions_[key];
+  if (callbacks.empty()) {
+    callbacks.push_back(std::move(callback));
+    return request_layout(request, timeout, key);
+  }
+  // The shared request started earlier, so it times out before this call does.
+  const MonotonicTime deadline = runtime_.get_monotonic_time() + timeout;
+  callbacks.emplace_back(
+      scope_.bind([this, request, deadline, callback = std::move(callback)](const Result<StoryLayout>& layout) {
+        const Duration remaining_time = get_time_until(deadline);
+        if (layout || !client::is_retryable(layout.error().code) || remaining_time == 0ms) return callback(layout);
+        fetch_story_layout(request, remaining_time, callback);
+      }));
+}
+
+void Session::request_layout(const ResolveStoryRequest& request, Duration timeout, const ResolutionKey& key) {
+  const MonotonicTime send_time = runtime_.get_monotonic_time();
+  call_coordinator(request, timeout, [this, key, send_time](const Result<ResolveStoryReply>& reply) {
+    if (reply) {
+      observe_cluster_time(reply->cluster_time, send_time);
+      coordinators_.add_addresses(reply->coordinators);
+      cache_layout(std::get<std::string>(key), reply->layout);
+    }
+    const auto resolution = resolutions_.extract(key);
+    for (const Callback<StoryLayout>& callback : resolution.mapped()) {
+      reply ? callback(reply->layout) : callback(reply.error());
+    }
+  });
+}
+
+void Session::cache_layout(const std::string& path, const StoryLayout& layout) {
+  for (const PartitionRoute& route : layout.routes) update_route(route);
+  if (layouts_.size() >= kMaxCachedLayoutCount) layouts_.clear();
+  layouts_[path] = layout;
+}
+
+void Session::invalidate_story(const std::string& path) { layouts_.erase(path); }
+
+bool Session::has_newer_route(PartitionId partition, Epoch known_epoch) const {
+  const PartitionRoute* route = find_route(partition);
+  return route != nullptr && route->epoch > known_epoch;
+}
+
+Timestamp Session::convert_to_cluster_time(MonotonicTime time) const {
+  return std::max(Timestamp(time.time_since_epoch() + clock_offset_), Timestamp());
+}
+
+void Session::observe_cluster_time(Timestamp cluster_time) {
+  clock_offset_ =
+      std::max(clock_offset_, cluster_time.time_since_epoch() - runtime_.get_monotonic_time().time_since_epoch());
+}
+
+void Session::observe_cluster_time(Timestamp cluster_time, MonotonicTime send_time) {
+  if (cluster_time == Timestamp()) return;  // The sender's clock was not ready.
+  clock_offset_ = std::min(clock_offset_, cluster_time.time_since_epoch() - send_time.time_since_epoch());
+  observe_cluster_time(cluster_time);
+}
+
+}  // namespace storylog

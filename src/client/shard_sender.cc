@@ -1,0 +1,221 @@
+#include "client/shard_sender.h"
+
+#include <algorithm>
+
+namespace storylog::client {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 256 * kKiB;
+constexpr size_t kMaxInFlightCount = 64;
+constexpr size_t kMaxInFlightBytes = 8 * kMiB;
+constexpr Duration kLayoutRefreshInterval = 1s;
+
+bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
+  size_t outcome_count = 0;
+  for (const AppendOutcome& outcome : reply.outcomes) {
+    if (outcome.status < AppendStatus::kStored || outcome.status > AppendStatus::kDeadlinePassed) return false;
+    outcome_count += outcome.count;
+  }
+  return outcome_count == event_count;
+}
+
+bool can_add_event(const AppendBatch& batch, const EventView& event, const DeliveryState& delivery) {
+  return batch.sent_records.empty() && batch.delivery == delivery &&
+         batch.open_records.size() + event.get_record_size() <= kMaxBatchBytes;
+}
+
+}  // namespace
+
+ShardSender::ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard)
+    : session_(session),
+      owner_(owner),
+      shard_(shard),
+      target_(session, shard.partition, [this] { resend_batches(); }),
+      window_size_(kMaxInFlightCount),
+      retry_timer_(session.get_runtime().create_timer()),
+      progress_timer_(session.get_runtime().create_timer()) {}
+
+void ShardSender::add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery) {
+  if (batches_.empty() || !can_add_event(batches_.back(), event, delivery)) {
+    // A batch that follows a nearly full, unsent one is likely to fill too.
+    const bool is_bulk = !batches_.empty() && batches_.back().open_records.size() > kMaxBatchBytes / 2;
+    batches_.push_back({++batch_count_, delivery});
+    batches_.back().open_records.reserve(std::max(event.get_record_size(), is_bulk ? kMaxBatchBytes : 0));
+    if (!progress_timer_->is_pending()) progress_timer_->start(kStallTimeout, [this] { check_progress(); });
+  }
+  append_event_record(batches_.back().open_records, event);
+  batches_.back().appends.push_back(std::move(append));
+  ++offered_event_count_;
+  ++backlog_event_count_;
+}
+
+void ShardSender::send_batches() {
+  if (is_recovering_) finish_recovery();
+  if (is_recovering_ || batches_.size() == in_flight_count_) return;
+  // Requests are ordered only on one connection, so the target changes only when none is in flight.
+  if (in_flight_count_ > 0 && target_.is_outdated()) return;
+  if (!target_.refresh_target()) {
+    last_error_ = make_error(ErrorCode::kUnavailable, "no route to partition {} is known", shard_.partition);
+    return target_.watch_route();
+  }
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  if (in_flight_count_ == 0) last_progress_time_ = now;
+  for (auto batch = batches_.begin(); batch != batches_.end() && has_window_space(); ++batch) {
+    if (batch->sequence == 0) send_batch(*batch, now);
+  }
+}
+
+void ShardSender::stop_sending() {
+  if (!reported_shard_end_) reported_shard_end_ = ShardEnd{.successors = {shard_}};
+  is_recovering_ = true;
+  finish_recovery();
+}
+
+bool ShardSender::has_window_space() const {
+  return in_flight_count_ < window_size_ && in_flight_bytes_ < kMaxInFlightBytes;
+}
+
+void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
+  AppendRequest request = owner_.create_request();
+  request.partition = shard_.partition;
+  request.shard = shard_.id;
+  request.previous_sequence = in_flight_count_ > 0 ? last_sequence_ : 0;
+  request.deadline = batch.delivery.deadline.cluster_time;
+  request.min_timestamp = session_.get_min_timestamp();
+  request.allows_forwarding = target_.is_forwarding();
+  backlog_event_count_ -= batch.appends.size();
+  request.backlog_event_count = backlog_event_count_;
+  request.offered_event_count = std::exchange(offered_event_count_, 0);
+
+  if (batch.sent_records.empty()) batch.sent_records = SharedBytes(std::exchange(batch.open_records, {}));
+  batch.sequence = last_sequence_ = request.sequence;
+  ++batch.delivery.unanswered_attempt_count;
+  ++in_flight_count_;
+  in_flight_bytes_ += batch.sent_records.size();
+
+  // The batch expires before the call times out, so slowness alone never causes a retry.
+  const Duration timeout = session_.get_time_until(batch.delivery.deadline.local_time) + 2 * kOutcomeGracePeriod;
+  session_.get_rpc_client().call(target_.get_address(), request, batch.sent_records, timeout,
+                                 scope_.bind([this, attempt = Attempt{batch.id, request.sequence, now}](
+                                                 const Result<AppendReply>& reply) { handle_reply(attempt, reply); }));
+}
+
+void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>& reply) {
+  const auto batch = std::ranges::find(batches_, attempt.batch_id, &AppendBatch::id);
+  if (batch == batches_.end()) return;
+  const bool had_no_effect = reply ? reply->rejection.has_value() : reply.error().code != ErrorCode::kOutcomeUnknown;
+  if (had_no_effect) --batch->delivery.unanswered_attempt_count;
+  if (batch->sequence != attempt.sequence) return;  // The attempt was superseded.
+
+  end_attempt(*batch);
+  last_progress_time_ = session_.get_runtime().get_monotonic_time();
+  if (reply) target_.report_reply();
+  if (!reply) {
+    handle_error(batch, reply.error());
+  } else if (reply->rejection) {
+    handle_rejection(*reply->rejection);
+  } else if (!has_valid_outcomes(*reply, batch->appends.size())) {
+    start_recovery({ErrorCode::kUnavailable, "the outcomes in the keeper's reply do not match the request"}, 0ms);
+  } else {
+    --batch->delivery.unanswered_attempt_count;
+    session_.observe_cluster_time(reply->cluster_time, attempt.send_time);
+    window_size_ = std::min(window_size_ + 1, kMaxInFlightCount);
+    backoff_ = {};
+    next_layout_refresh_time_.reset();
+    if (!is_recovering_) last_error_.reset();
+    owner_.handle_outcomes(remove_batch(batch), *reply);
+  }
+  send_batches();
+}
+
+void ShardSender::handle_error(BatchIterator batch, const Error& error) {
+  if (!is_retryable(error.code)) {
+    owner_.handle_failure(remove_batch(batch), error);
+    return;
+  }
+  if (error.code == ErrorCode::kOverloaded) return start_recovery(error, 0ms);
+  target_.report_connection_failure();
+  start_recovery({ErrorCode::kUnavailable, error.message}, 0ms);
+}
+
+void ShardSender::handle_rejection(const Rejection& rejection) {
+  if (rejection.route) session_.update_route(*rejection.route);
+  if (rejection.shard_end) reported_shard_end_ = rejection.shard_end;
+  // This rejection is the consequence of an earlier failure, whose error and delay are the ones that matter.
+  if (rejection.reason == RejectionReason::kOutOfSequence && is_recovering_) return;
+  // A deposed leader can give any reason, but watching under overload would add to the load.
+  if (rejection.reason != RejectionReason::kOverloaded && !rejection.shard_end) target_.watch_route();
+  start_recovery(convert_rejection(rejection), rejection.retry_delay);
+}
+
+void ShardSender::start_recovery(Error error, Duration min_delay) {
+  last_error_ = std::move(error);
+  if (std::exchange(is_recovering_, true)) return;
+  retry_timer_->start(backoff_.compute_next_delay(session_.get_runtime(), min_delay), [this] { send_batches(); });
+}
+
+void ShardSender::finish_recovery() {
+  if (in_flight_count_ > 0 || shard_end_) return;
+  if (reported_shard_end_) {
+    shard_end_ = reported_shard_end_;
+    owner_.handle_shard_end();
+  } else if (!retry_timer_->is_pending()) {
+    is_recovering_ = false;
+    window_size_ = 1;  // If the cause persists, only one batch is sent in vain.
+  }
+}
+
+void ShardSender::resend_batches() {
+  for (AppendBatch& batch : batches_) end_attempt(batch);
+  retry_timer_->cancel();
+  backoff_ = {};
+  is_recovering_ = reported_shard_end_.has_value();
+  window_size_ = kMaxInFlightCount;
+  send_batches();
+}
+
+void ShardSender::end_attempt(AppendBatch& batch) {
+  if (std::exchange(batch.sequence, 0) == 0) return;
+  backlog_event_count_ += batch.appends.size();
+  --in_flight_count_;
+  in_flight_bytes_ -= batch.sent_records.size();
+}
+
+AppendBatch ShardSender::remove_batch(BatchIterator batch) {
+  end_attempt(*batch);
+  backlog_event_count_ -= batch->appends.size();
+  AppendBatch removed_batch = std::move(*batch);
+  batches_.erase(batch);
+  return removed_batch;
+}
+
+void ShardSender::check_progress() {
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  expire_batches(now);
+  send_batches();
+  if (batches_.empty()) return;
+  check_layout(now);
+  const Duration silence = in_flight_count_ > 0 ? now - last_progress_time_ : 0ms;
+  const bool is_stalled = silence >= kStallTimeout;
+  if (is_stalled) target_.report_stall();
+  progress_timer_->start(is_stalled ? kStallTimeout : kStallTimeout - silence, [this] { check_progress(); });
+}
+
+void ShardSender::check_layout(MonotonicTime now) {
+  if (!last_error_ || last_error_->code == ErrorCode::kOverloaded) return;
+  if (next_layout_refresh_time_ && now < *next_layout_refresh_time_) return;
+  if (next_layout_refresh_time_) owner_.refresh_layout();
+  next_layout_refresh_time_ = now + kLayoutRefreshInterval;
+}
+
+void ShardSender::expire_batches(MonotonicTime now) {
+  for (auto next_batch = batches_.begin(); next_batch != batches_.end();) {
+    const auto batch = next_batch++;
+    if (!batch->delivery.has_expired(now)) continue;
+    const Error cause =
+        last_error_.value_or(make_error(ErrorCode::kUnavailable, "no reply from keeper {}", target_.get_address()));
+    owner_.handle_failure(remove_batch(batch), make_error(cause.code, "the append timed out: {}", cause.message));
+  }
+}
+
+}  // namespace storylog::client

@@ -1,0 +1,316 @@
+#include "client/story_writer.h"
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "client/append_outcome.h"
+#include "client/run_sequencer.h"
+#include "client/shard_map.h"
+#include "client/shard_sender.h"
+#include "core/names.h"
+
+namespace storylog {
+
+using client::AppendBatch;
+using client::AppendDeadline;
+using client::DeliveryState;
+using client::HeldEvent;
+using client::PendingAppend;
+using client::ShardSender;
+
+namespace {
+
+// An event reuses the previous event's deadline, and so can share its request, if that shortens its timeout by at
+// most one part in this many.
+constexpr int kDeadlineResolution = 64;
+// Keeper stamps are never this far ahead of a leader's clock, but supplied timestamps may be.
+constexpr Duration kMaxStampLead = 500ms;
+constexpr Duration kFutureTimestampRetryDelay = 100ms;
+constexpr Duration kLayoutWaitInterval = 50ms;
+constexpr Duration kLayoutRefreshTimeout = 2s;
+
+}  // namespace
+
+class StoryWriter::Implementation final : ShardSender::Owner {
+ public:
+  Implementation(Session& session, std::string story_path, StoryWriterOptions options)
+      : session_(session),
+        runtime_(session.get_runtime()),
+        story_path_(std::move(story_path)),
+        options_(options),
+        writer_id_{runtime_.generate_random()} {}
+
+  Duration get_timeout() const { return options_.timeout; }
+  size_t get_pending_bytes() const { return pending_bytes_; }
+
+  void append_event(const NewEvent& event, Duration timeout, AppendCallback&& callback) {
+    schedule_step();
+    const EventView view = client::make_event_view(event);
+    PendingAppend append{std::string(view.operation_id), std::move(callback)};
+    if (auto valid = client::validate_append(event, timeout); !valid) return fail_append(append, valid.error(), {});
+    append.size_bytes = view.get_record_size();
+    append.is_keeper_stamped = !event.timestamp;
+    pending_bytes_ += append.size_bytes;
+    const MonotonicTime deadline = runtime_.get_monotonic_time() + timeout;
+    if (shard_map_) return admit_event(view, std::move(append), deadline);
+    unresolved_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
+  }
+
+ private:
+  struct FinishedAppend {
+    AppendCallback callback;
+    AppendResult result;
+    uint32_t size_bytes = 0;
+  };
+
+  // Gives an event the parts that depend on the cluster time, which is known once the story is resolved.
+  void admit_event(EventView event, PendingAppend&& append, MonotonicTime local_deadline) {
+    if (event.operation_id.empty()) {
+      append.operation_id = format_generated_id({session_.estimate_cluster_time(), writer_id_, generated_id_count_++});
+      event.operation_id = append.operation_id;
+    }
+    if (local_deadline < deadline_.local_time || local_deadline > deadline_reuse_limit_) {
+      const Duration timeout = local_deadline - runtime_.get_monotonic_time();
+      deadline_ = {local_deadline, session_.convert_to_cluster_time(local_deadline)};
+      deadline_reuse_limit_ = local_deadline + timeout / kDeadlineResolution;
+    }
+    if (options_.is_ordered && append.is_keeper_stamped) append.run = compute_hash64(event.run_id);
+    const ShardDescriptor& shard = find_shard(event.operation_id);
+    if (append.run && !sequencer_.try_dispatch(*append.run, shard.id)) {
+      return sequencer_.hold_event(make_held_event(event, std::move(append), {deadline_}));
+    }
+    get_sender(shard).add_event(event, std::move(append), {deadline_});
+  }
+
+  const ShardDescriptor& find_shard(std::string_view operation_id) const {
+    return shard_map_->find_shard(shard_map_->has_single_shard() ? 0 : compute_routing_hash(operation_id));
+  }
+
+  ShardSender& get_sender(const ShardDescriptor& shard) {
+    return senders_.try_emplace(shard.id, session_, static_cast<Owner&>(*this), shard).first->second;
+  }
+
+  void dispatch_event(HeldEvent& event) {
+    if (event.delivery.has_expired(runtime_.get_monotonic_time())) {
+      return fail_append(event.append, {ErrorCode::kUnavailable, "the append timed out while it waited to be sent"},
+                         event.delivery);
+    }
+    get_sender(find_shard(event.append.operation_id))
+        .add_event(event.get_view(), std::move(event.append), event.delivery);
+  }
+
+  void schedule_step() {
+    if (!std::exchange(is_step_scheduled_, true)) runtime_.post_task(scope_.bind([this] { run_step(); }));
+  }
+
+  // Does the work that has accumulated in this loop iteration. Only this function destroys senders and calls back.
+  void run_step() {
+    is_step_scheduled_ = false;
+    if (!unresolved_events_.empty()) wait_for_layout();
+    remove_ended_senders();
+    const auto find_shard_id = [this](const HeldEvent& event) { return find_shard(event.append.operation_id).id; };
+    for (HeldEvent& event : sequencer_.release_events(find_shard_id)) dispatch_event(event);
+    for (auto& [shard, sender] : senders_) sender.send_batches();
+
+    auto deliver_result = scope_.bind([this](FinishedAppend& append) {
+      pending_bytes_ -= append.size_bytes;
+      append.callback(std::move(append.result));
+    });
+    for (FinishedAppend& append : std::exchange(finished_appends_, {})) deliver_result(append);
+  }
+
+  void wait_for_layout() {
+    if (auto valid = validate_story_path(story_path_); !valid) return handle_layout(valid.error());
+    if (!layout_timer_) layout_timer_ = runtime_.create_timer();
+    if (layout_timer_->is_pending()) return;
+    request_layout();
+    layout_timer_->start(kLayoutWaitInterval, [this] {
+      fail_unresolved_events(runtime_.get_monotonic_time(),
+                             make_error(ErrorCode::kUnavailable, "the append timed out while resolving story {:?}: {}",
+                                        story_path_, layout_error_message_));
+      schedule_step();
+    });
+  }
+
+  void request_layout() {
+    if (std::exchange(is_resolving_, true)) return;
+    session_.resolve_story({story_path_, true}, std::clamp<Duration>(options_.timeout / 2, 1s, 10s),
+                           scope_.bind([this](const Result<StoryLayout>& layout) { handle_layout(layout); }));
+  }
+
+  void refresh_layout() override {
+    if (std::exchange(is_resolving_, true)) return;
+    session_.fetch_story_layout({story_path_, true}, kLayoutRefreshTimeout,
+                                scope_.bind([this](const Result<StoryLayout>& layout) { handle_layout(layout); }));
+  }
+
+  void handle_layout(const Result<StoryLayout>& layout) {
+    is_resolving_ = false;
+    schedule_step();
+    if (!layout || layout->story.id == story_id_) fail_deleted_story_events();
+    if (layout) return adopt_layout(*layout);
+    layout_error_message_ = layout.error().message;
+    if (!client::is_retryable(layout.error().code)) fail_unresolved_events(MonotonicTime::max(), layout.error());
+  }
+
+  void adopt_layout(const StoryLayout& layout) {
+    story_id_ = layout.story.id;
+    shard_map_.emplace(layout.shards);
+    layout_timer_.reset();
+    for (auto& [shard, sender] : senders_) {
+      if (!shard_map_->contains_shard(shard)) sender.stop_sending();
+    }
+    for (HeldEvent& event : std::exchange(unresolved_events_, {})) {
+      admit_event(event.get_view(), std::move(event.append), event.delivery.deadline.local_time);
+    }
+  }
+
+  void fail_unresolved_events(MonotonicTime max_deadline, const Error& error) {
+    for (HeldEvent& event : std::exchange(unresolved_events_, {})) {
+      if (event.delivery.deadline.local_time <= max_deadline) {
+        fail_append(event.append, error, event.delivery);
+      } else {
+        unresolved_events_.push_back(std::move(event));
+      }
+    }
+  }
+
+  // A shard without successors was deleted with its story. While it is still mapped, its events wait for a
+  // coordinator to say whether the story was created again.
+  bool is_awaiting_new_story(ShardId shard, const ShardSender& sender) const {
+    return sender.get_shard_end() && sender.get_shard_end()->successors.empty() && shard_map_->contains_shard(shard);
+  }
+
+  void fail_deleted_story_events() {
+    const Error error = make_error(ErrorCode::kNotFound, "story {:?} was deleted", story_path_);
+    for (auto next_sender = senders_.begin(); next_sender != senders_.end();) {
+      const auto sender = next_sender++;
+      if (!is_awaiting_new_story(sender->first, sender->second)) continue;
+      for (AppendBatch& batch : sender->second.take_batches()) handle_failure(std::move(batch), error);
+      senders_.erase(sender);
+    }
+  }
+
+  void remove_ended_senders() {
+    for (auto next_sender = senders_.begin(); next_sender != senders_.end();) {
+      const auto current_sender = next_sender++;
+      auto& [shard, sender] = *current_sender;
+      if (!sender.get_shard_end()) continue;
+      if (!is_awaiting_new_story(shard, sender)) {
+        shard_map_->replace_shard(shard, sender.get_shard_end()->successors);
+        std::list<AppendBatch> batches = sender.take_batches();
+        senders_.erase(current_sender);
+        reroute_batches(batches);
+      } else {
+        refresh_layout();
+      }
+    }
+  }
+
+  void reroute_batches(std::list<AppendBatch>& batches) {
+    std::vector<HeldEvent> ordered_events;
+    for (AppendBatch& batch : batches) {
+      auto append = batch.appends.begin();
+      for (const EventView view : EventRecords(batch.get_records())) {
+        HeldEvent event = make_held_event(view, std::move(*append++), batch.delivery);
+        event.append.run ? ordered_events.push_back(std::move(event)) : dispatch_event(event);
+      }
+    }
+    for (; !ordered_events.empty(); ordered_events.pop_back()) {
+      sequencer_.return_event(std::move(ordered_events.back()));
+    }
+  }
+
+  AppendRequest create_request() override { return {.writer = writer_id_, .sequence = ++request_count_}; }
+
+  void handle_shard_end() override { schedule_step(); }
+
+  void handle_failure(AppendBatch batch, const Error& error) override {
+    for (PendingAppend& append : batch.appends) fail_append(append, error, batch.delivery);
+  }
+
+  void handle_outcomes(AppendBatch batch, const AppendReply& reply) override {
+    const bool has_unanswered_attempt = batch.delivery.unanswered_attempt_count > 0;
+    auto append = batch.appends.begin();
+    auto record = EventRecords(batch.get_records()).begin();
+    for (const AppendOutcome& outcome : reply.outcomes) {
+      for (uint32_t index = 0; index < outcome.count; ++index, ++append) {
+        if (outcome.status == AppendStatus::kTimestampTooLate && has_unanswered_attempt) {
+          retry_future_event(make_held_event(*record, std::move(*append), batch.delivery));
+        } else {
+          apply_outcome(*append, outcome.status, outcome.timestamp + Duration(index), reply);
+        }
+        if (has_unanswered_attempt) ++record;  // Otherwise no record is needed, which saves a cache miss per event.
+      }
+    }
+  }
+
+  void apply_outcome(PendingAppend& append, AppendStatus status, Timestamp timestamp, const AppendReply& reply) {
+    const bool names_original = status == AppendStatus::kDuplicate || status == AppendStatus::kConflict;
+    const bool may_be_keeper_stamp =
+        names_original ? timestamp <= reply.cluster_time + kMaxStampLead : status == AppendStatus::kStored;
+    if (append.is_keeper_stamped && may_be_keeper_stamp) session_.raise_min_timestamp(timestamp);
+    finish_append(append, client::make_append_result(status, timestamp, std::move(append.operation_id), reply));
+  }
+
+  // The unanswered attempt may be accepted once the window reaches the event's timestamp, so the refusal is not
+  // definitive. The event is retried until it is stored, or its timestamp or deadline has passed.
+  void retry_future_event(HeldEvent event) {
+    session_.schedule_task(kFutureTimestampRetryDelay, scope_.bind([this, event = std::move(event)]() mutable {
+      dispatch_event(event);
+      schedule_step();
+    }));
+  }
+
+  void fail_append(PendingAppend& append, const Error& error, const DeliveryState& delivery) {
+    finish_append(append, make_append_error(error, delivery, std::move(append.operation_id)));
+  }
+
+  void finish_append(PendingAppend& append, AppendResult&& result) {
+    if (append.run) sequencer_.finish_event(*append.run);
+    finished_appends_.push_back({std::move(append.callback), std::move(result), append.size_bytes});
+    schedule_step();
+  }
+
+  Session& session_;
+  Runtime& runtime_;
+  const std::string story_path_;
+  const StoryWriterOptions options_;
+  const WriterId writer_id_;
+  uint32_t generated_id_count_ = 0;
+  uint64_t request_count_ = 0;
+  size_t pending_bytes_ = 0;
+  AppendDeadline deadline_;  // Of the last admitted event.
+  MonotonicTime deadline_reuse_limit_;
+
+  StoryId story_id_;
+  std::optional<client::ShardMap> shard_map_;  // Absent until the story is resolved.
+  bool is_resolving_ = false;
+  std::string layout_error_message_ = "no reply from a coordinator";
+  std::unique_ptr<Timer> layout_timer_;
+  std::vector<HeldEvent> unresolved_events_;
+
+  client::RunSequencer sequencer_;
+  std::map<ShardId, ShardSender> senders_;
+  std::vector<FinishedAppend> finished_appends_;
+  bool is_step_scheduled_ = false;
+  CallbackScope scope_;
+};
+
+StoryWriter::StoryWriter(Session& session, std::string story_path, StoryWriterOptions options)
+    : implementation_(std::make_unique<Implementation>(session, std::move(story_path), options)) {}
+
+StoryWriter::~StoryWriter() = default;
+
+void StoryWriter::append_event(const NewEvent& event, AppendCallback callback) {
+  implementation_->append_event(event, implementation_->get_timeout(), std::move(callback));
+}
+
+void StoryWriter::append_event(const NewEvent& event, Duration timeout, AppendCallback callback) {
+  implementation_->append_event(event, timeout, std::move(callback));
+}
+
+size_t StoryWriter::get_pending_bytes() const { return implementation_->get_pending_bytes(); }
+
+}  // namespace storylog
