@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "core/settings.h"
+#include "core/units.h"
+
+namespace storylog {
+
+struct ClockOptions {
+  Duration max_offset = 250ms;
+  Duration max_reference_offset = 10s;
+
+  std::vector<Setting> list_settings() {
+    return {
+        {"clock.max_offset", &max_offset, "Largest difference between the cluster clocks of two healthy nodes"},
+        {"clock.max_reference_offset", &max_reference_offset,
+         "Difference from cluster time above which a coordinator's wall clock is ignored"},
+    };
+  }
+};
+
+}  // namespace storylog

@@ -1,0 +1,40 @@
+// Decides which of several nodes' clocks to follow. All offsets are relative to the local cluster clock.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "clock/clock_options.h"
+
+namespace storylog {
+
+struct ClockReading {
+  Duration offset{};  // Of the node's cluster clock.
+  Duration wall_offset{};
+  Duration error{};  // Bounds the measurement error of both offsets.
+  bool is_reference = false;
+  bool is_synchronized = false;
+  uint64_t jump_count = 0;
+};
+
+struct ClockTarget {
+  // The median of the references that agree with most nodes; without such references, the median of all nodes.
+  Duration offset{};
+  Duration error{};
+  // The median of the references' wall clocks, and of those within `max_reference_offset` of `offset`.
+  std::optional<Duration> wall_offset;
+  std::optional<Duration> plausible_wall_offset;
+};
+
+// Each function requires at least one reading.
+
+ClockTarget select_clock_target(const std::vector<ClockReading>& readings, const ClockOptions& options);
+
+// Returns the largest offset that at least half of `readings` certainly reach.
+Duration compute_majority_lead(const std::vector<ClockReading>& readings);
+
+// Returns the wall offset at which a stopped cluster starts: the references', unless most hosts contradict them.
+// One of `readings` must be a reference.
+Duration select_initial_wall_offset(std::vector<ClockReading> readings, const ClockOptions& options);
+
+}  // namespace storylog

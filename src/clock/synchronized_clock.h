@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "clock/clock_options.h"
+#include "clock/cluster_clock.h"
+#include "clock/slewed_clock.h"
+#include "clock/time_sampler.h"
+#include "metadata/metadata_store.h"
+#include "rpc/rpc_server.h"
+#include "runtime/callback_scope.h"
+#include "schema/topology.h"
+
+namespace storylog {
+
+// The production cluster clock. It serves schema/clock_messages.h and samples a few other nodes once a second.
+//
+// Every node follows the median of the coordinators' cluster clocks, unless most of its sources contradict them.
+// Coordinators also steer slowly towards the median of their wall clocks, ignoring any that is far from cluster
+// time. Wall clocks set the time only when a coordinator starts and finds no running node.
+class SynchronizedClock final : public ClusterClock {
+ public:
+  // Calls `on_synchronized` once; get_time is meaningless before. A node that is no coordinator waits for a running
+  // node without limit. The references must outlive the clock.
+  SynchronizedClock(Runtime& runtime, RpcServer& server, MetadataStore& metadata, ClusterId cluster, NodeRecord self,
+                    const ClockOptions& options, Task on_synchronized);
+
+  Timestamp get_time() override;
+  Duration get_error_bound() override;
+  Duration get_max_offset() const override { return options_.max_offset; }
+
+ private:
+  bool is_reference() const { return self_.role == NodeRole::kCoordinator; }
+  GetTimeReply handle_get_time(const GetTimeRequest& request);
+  Result<AcceptClockJumpReply> accept_jump();
+
+  void discover_sources();
+  void offer_registered_nodes(const KeyListing& listing);
+  void start_round();
+  void finish_round();
+
+  // Returns the readings of the synchronized sources with the highest jump count.
+  std::vector<ClockReading> list_current_readings(MonotonicTime now) const;
+  ClockReading read_own_clock(MonotonicTime now) const;
+  bool try_initialize(MonotonicTime now);
+  void adjust_clock(MonotonicTime now);
+  void step_forward(MonotonicTime now, Duration step);
+  Duration compute_wall_correction(const ClockTarget& target);
+
+  Runtime& runtime_;
+  MetadataStore& metadata_;
+  ClusterId cluster_;
+  NodeRecord self_;
+  ClockOptions options_;
+  Task on_synchronized_;
+  TimeSampler sampler_;
+  std::unique_ptr<Timer> round_timer_;
+  std::unique_ptr<Timer> discovery_timer_;
+  Duration discovery_delay_;
+  std::optional<MonotonicTime> first_round_time_;
+
+  SlewedClock clock_;
+  Timestamp last_time_;
+  bool is_synchronized_ = false;
+  uint64_t jump_count_ = 0;
+  bool is_absorbing_jump_ = false;
+  Duration ignored_wall_offset_{};  // Non-zero while the references' wall clocks are implausible.
+  Duration reference_error_{};      // As of `reference_time_`.
+  MonotonicTime reference_time_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,93 @@
+#include "clock/time_sampler.h"
+
+#include <algorithm>
+
+namespace storylog {
+namespace {
+
+constexpr ptrdiff_t kMaxReferenceCount = 5;
+constexpr ptrdiff_t kMaxPeerCount = 4;
+constexpr uint64_t kReplacementFailureCount = 3;
+constexpr Duration kSampleTimeout = 500ms;
+
+}  // namespace
+
+TimeSampler::TimeSampler(Runtime& runtime, ClusterId cluster, TimeSourceAddress self)
+    : runtime_(runtime), cluster_(cluster), self_(std::move(self)), client_(runtime) {}
+
+void TimeSampler::offer_sources(const std::vector<TimeSourceAddress>& candidates) {
+  for (const TimeSourceAddress& candidate : candidates) offer_source(candidate);
+}
+
+std::vector<TimeSourceAddress> TimeSampler::list_known_sources() const {
+  std::vector<TimeSourceAddress> known_sources = {self_};
+  for (const auto& [address, source] : sources_) {
+    if (source.last_reply) known_sources.push_back({address, source.is_reference});
+  }
+  return known_sources;
+}
+
+void TimeSampler::sample_sources(Task on_complete) {
+  if (sources_.empty()) return on_complete();
+  pending_reply_count_ = sources_.size();
+  const GetTimeRequest request{cluster_, list_known_sources()};
+  const MonotonicTime send_time = runtime_.get_monotonic_time();
+  for (const auto& entry : sources_) {
+    const Address& address = entry.first;
+    client_.call(address, request, kSampleTimeout, [this, address, send_time, on_complete](Result<GetTimeReply> reply) {
+      const auto source = sources_.find(address);
+      if (source != sources_.end()) record_reply(source->second, send_time, std::move(reply));
+      if (--pending_reply_count_ == 0) on_complete();
+    });
+  }
+}
+
+std::vector<ClockReading> TimeSampler::list_readings(MonotonicTime now, Timestamp local_time) const {
+  std::vector<ClockReading> readings;
+  for (const auto& [address, source] : sources_) {
+    if (!source.last_reply) continue;
+    const GetTimeReply& reply = *source.last_reply;
+    const Duration offset = source.best_sample.extrapolate_time(now) - local_time;
+    readings.push_back({.offset = offset,
+                        .wall_offset = offset + (reply.wall_time - reply.time),
+                        .error = source.best_sample.extrapolate_error(now),
+                        .is_reference = reply.is_reference,
+                        .is_synchronized = reply.is_synchronized,
+                        .jump_count = reply.jump_count});
+  }
+  return readings;
+}
+
+void TimeSampler::offer_source(const TimeSourceAddress& candidate) {
+  if (candidate.address == self_.address || sources_.contains(candidate.address)) return;
+  const auto has_same_kind = [&](const auto& entry) { return entry.second.is_reference == candidate.is_reference; };
+  if (std::ranges::count_if(sources_, has_same_kind) >= (candidate.is_reference ? kMaxReferenceCount : kMaxPeerCount)) {
+    const auto failed_source = std::ranges::find_if(sources_, [&](const auto& entry) {
+      return has_same_kind(entry) && entry.second.failure_count >= kReplacementFailureCount;
+    });
+    if (failed_source == sources_.end()) return;
+    sources_.erase(failed_source);
+  }
+  sources_[candidate.address].is_reference = candidate.is_reference;
+}
+
+void TimeSampler::record_reply(Source& source, MonotonicTime send_time, Result<GetTimeReply> reply) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const Duration round_trip = now - send_time;
+  // After a pause of this process, a reply can be delivered long after its timeout.
+  if (!reply || reply->cluster != cluster_ || round_trip > kSampleTimeout) {
+    ++source.failure_count;
+    source.last_reply.reset();
+    return;
+  }
+  const Sample sample{.local_time = now, .remote_time = reply->time + round_trip / 2, .error = round_trip / 2};
+  const Duration best_error = source.best_sample.extrapolate_error(now);
+  const Duration difference = std::chrono::abs(sample.remote_time - source.best_sample.extrapolate_time(now));
+  // Samples that contradict each other show that one of the two clocks was corrected or frozen in between.
+  if (sample.error <= best_error || difference > sample.error + best_error) source.best_sample = sample;
+  source.is_reference = reply->is_reference;
+  source.failure_count = 0;
+  source.last_reply = std::move(*reply);
+}
+
+}  // namespace storylog

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "clock/clock_selection.h"
+#include "rpc/rpc_client.h"
+#include "schema/clock_messages.h"
+
+namespace storylog {
+
+// Returns how far two clocks may drift apart in `elapsed`, at 200 ppm.
+constexpr Duration compute_max_drift(Duration elapsed) { return elapsed / 5000; }
+
+// Measures the clocks of a bounded set of references and peers.
+class TimeSampler {
+ public:
+  TimeSampler(Runtime& runtime, ClusterId cluster, TimeSourceAddress self);
+
+  // Adds each candidate for which there is a free slot, or a source that has stopped answering.
+  void offer_sources(const std::vector<TimeSourceAddress>& candidates);
+  // Returns this node and the sources that answer it, for other nodes to offer to their samplers.
+  std::vector<TimeSourceAddress> list_known_sources() const;
+  size_t get_source_count() const { return sources_.size(); }
+
+  // Samples every source once. Calls `on_complete` when all have answered or timed out; at once if there are none.
+  // Rounds must not overlap.
+  void sample_sources(Task on_complete);
+
+  // Returns a reading, relative to the `local_time` at `now`, for each source that answered its last request.
+  std::vector<ClockReading> list_readings(MonotonicTime now, Timestamp local_time) const;
+
+ private:
+  struct Sample {
+    MonotonicTime local_time;
+    Timestamp remote_time;
+    Duration error{};
+
+    Timestamp extrapolate_time(MonotonicTime now) const { return remote_time + (now - local_time); }
+    Duration extrapolate_error(MonotonicTime now) const { return error + compute_max_drift(now - local_time); }
+  };
+
+  struct Source {
+    bool is_reference = false;
+    uint64_t failure_count = 0;              // Consecutive.
+    std::optional<GetTimeReply> last_reply;  // Absent if the last request failed.
+    Sample best_sample;
+  };
+
+  void offer_source(const TimeSourceAddress& candidate);
+  void record_reply(Source& source, MonotonicTime send_time, Result<GetTimeReply> reply);
+
+  Runtime& runtime_;
+  ClusterId cluster_;
+  TimeSourceAddress self_;
+  std::map<Address, Source> sources_;
+  size_t pending_reply_count_ = 0;
+  RpcClient client_;
+};
+
+}  // namespace storylog

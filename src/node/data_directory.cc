@@ -1,0 +1,48 @@
+#include "node/data_directory.h"
+
+#include "core/hash.h"
+#include "core/serialization.h"
+#include "runtime/files.h"
+
+namespace storylog {
+namespace {
+
+std::string make_identity_path(const std::string& directory) { return directory + "/identity"; }
+
+std::string prepend_checksum(std::string_view record) {
+  return std::string(view_bytes(compute_hash64(record))).append(record);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<File>> lock_data_directory(FileSystem& file_system, const std::string& directory) {
+  if (Result<void> created = file_system.create_directories(directory); !created) return created.error();
+  Result<std::shared_ptr<File>> file = file_system.open_file(directory + "/lock", OpenMode::kReadWrite);
+  if (!file) return file;
+  if (Result<void> locked = (*file)->try_lock(); !locked) {
+    return make_error(locked.error().code, "data directory {:?} is in use: {}", directory, locked.error().message);
+  }
+  return file;
+}
+
+Result<std::optional<NodeIdentity>> read_node_identity(FileSystem& file_system, const std::string& directory) {
+  const std::string path = make_identity_path(directory);
+  const Result<std::string> content = read_file(file_system, path);
+  if (!content && content.error().code == ErrorCode::kNotFound) return std::nullopt;
+  if (!content) return content.error();
+  const std::string record = content->substr(std::min(content->size(), sizeof(uint64_t)));
+  if (prepend_checksum(record) != *content) {
+    return make_error(ErrorCode::kDataLoss,
+                      "identity file {:?} fails its checksum; start the node with an empty data directory", path);
+  }
+  Result<NodeIdentity> identity = deserialize_versioned<NodeIdentity>(record);
+  if (!identity) return make_error(identity.error().code, "identity file {:?}: {}", path, identity.error().message);
+  return std::move(*identity);
+}
+
+Result<void> write_node_identity(FileSystem& file_system, const std::string& directory, const NodeIdentity& identity) {
+  return write_file_atomically(file_system, make_identity_path(directory),
+                               prepend_checksum(serialize_versioned(identity)));
+}
+
+}  // namespace storylog

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "runtime/file_system.h"
+#include "schema/topology.h"
+
+namespace storylog {
+
+// The owner of a data directory. The file `identity` holds a 64-bit checksum, followed by the versioned record.
+struct NodeIdentity {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  ClusterId cluster;
+  std::string name;
+  NodeRole role = NodeRole::kKeeper;
+  DiskId disk;
+};
+
+// Creates `directory` if it is missing, and excludes other processes for as long as the returned file is open.
+Result<std::shared_ptr<File>> lock_data_directory(FileSystem& file_system, const std::string& directory);
+
+// Returns nullopt for an uninitialized directory, and kDataLoss for a damaged file.
+Result<std::optional<NodeIdentity>> read_node_identity(FileSystem& file_system, const std::string& directory);
+
+// The identity is durable on success.
+Result<void> write_node_identity(FileSystem& file_system, const std::string& directory, const NodeIdentity& identity);
+
+}  // namespace storylog

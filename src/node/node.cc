@@ -1,0 +1,161 @@
+#include "node/node.h"
+
+#include "core/logging.h"
+#include "core/names.h"
+#include "metadata/keys.h"
+#include "metadata/records.h"
+#include "node/roles.h"
+
+namespace storylog {
+namespace {
+
+constexpr const char* kClusterKey = "cluster";
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kProbeTimeout = 500ms;
+
+struct ClusterRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  ClusterId id;
+};
+
+}  // namespace
+
+Node::Node(Runtime& runtime, MetadataStore& metadata, ObjectStore* archive, NodeOptions options, Task on_started)
+    : runtime_(runtime),
+      metadata_(metadata),
+      archive_(archive),
+      options_(std::move(options)),
+      on_started_(std::move(on_started)),
+      retry_timer_(runtime.create_timer()),
+      server_(runtime),
+      client_(runtime) {
+  runtime_.post_task(startup_scope_.bind([this] {
+    const Result<void> opened = open_data_directory();
+    opened ? load_cluster_id() : runtime_.terminate_process(opened.error());
+  }));
+}
+
+void Node::prepare_shutdown(Task on_stopped) {
+  startup_scope_.cancel_callbacks();
+  if (role_) return role_->prepare_shutdown(std::move(on_stopped));
+  runtime_.post_task(std::move(on_stopped));
+}
+
+Result<void> Node::open_data_directory() {
+  if (Result<void> valid = validate_name("node.name", options_.name); !valid) return valid;
+  const std::string& directory = options_.data_directory;
+  if (directory.empty()) return Error{ErrorCode::kInvalidArgument, "node.data_directory is not set"};
+  Result<std::shared_ptr<File>> lock = lock_data_directory(runtime_.get_file_system(), directory);
+  if (!lock) return lock.error();
+  directory_lock_ = std::move(*lock);
+
+  const Result<std::optional<NodeIdentity>> stored = read_node_identity(runtime_.get_file_system(), directory);
+  if (!stored) return stored.error();
+  identity_ = stored->value_or(
+      NodeIdentity{.name = options_.name, .role = options_.role, .disk = {runtime_.generate_random()}});
+  if (identity_.name != options_.name || identity_.role != options_.role) {
+    return make_error(ErrorCode::kInvalidArgument, "data directory {:?} belongs to {} {:?}, not to {} {:?}", directory,
+                      get_role_name(identity_.role), identity_.name, get_role_name(options_.role), options_.name);
+  }
+  return {};
+}
+
+void Node::load_cluster_id() {
+  // A node that has data never creates a cluster: without its metadata, that data would look unreferenced.
+  const auto create_if_new = [this](std::optional<ClusterRecord>& record, Transaction&) {
+    if (record || identity_.cluster) return false;
+    record = ClusterRecord{{runtime_.generate_random()}};
+    return true;
+  };
+  update_record<ClusterRecord>(metadata_, startup_scope_, kClusterKey, create_if_new, [this](const auto& stored) {
+    if (!stored) return retry_step(&Node::load_cluster_id, stored.error());
+    Result<void> result = join_cluster(stored->record.value_or(ClusterRecord{}).id);
+    if (result) result = start_listening();
+    result ? check_previous_registration() : runtime_.terminate_process(result.error());
+  });
+}
+
+Result<void> Node::join_cluster(ClusterId cluster) {
+  if (identity_.cluster && identity_.cluster != cluster) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "data directory {:?} belongs to cluster {:016x}, but etcd holds {}; check the etcd endpoints and "
+                      "key prefix, or restore etcd",
+                      options_.data_directory, identity_.cluster,
+                      cluster ? fmt::format("cluster {:016x}", cluster) : "no cluster");
+  }
+  FileSystem& file_system = runtime_.get_file_system();
+  // The process that wrote the identity may have been killed before it synced the directory.
+  if (identity_.cluster) return file_system.sync_directory(options_.data_directory);
+  identity_.cluster = cluster;
+  return write_node_identity(file_system, options_.data_directory, identity_);
+}
+
+Result<void> Node::start_listening() {
+  const Result<Address> bound_address = server_.listen(options_.listen_address);
+  if (!bound_address) return bound_address.error();
+  self_ = {.name = options_.name,
+           .address = options_.advertise_address.empty() ? *bound_address : options_.advertise_address,
+           .role = options_.role,
+           .zone = options_.zone,
+           .machine = options_.machine.empty() ? options_.name : options_.machine,
+           .core_count = static_cast<uint32_t>(options_.core_count),
+           .incarnation = {runtime_.generate_random()},
+           .disk = identity_.disk};
+  if (self_.address.starts_with("0.0.0.0:") || self_.address.starts_with("[::]:")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "other nodes cannot connect to the wildcard address {}; set node.advertise_address",
+                      self_.address);
+  }
+  return {};
+}
+
+void Node::check_previous_registration() {
+  const auto on_read = [this](const Result<StoredRecord<NodeRecord>>& stored) {
+    if (!stored) return retry_step(&Node::check_previous_registration, stored.error());
+    const NodeRecord previous = stored->record.value_or(self_);
+    const Error conflict = make_error(ErrorCode::kInvalidArgument, "node.name={:?} is in use by the {} at {}",
+                                      self_.name, get_role_name(previous.role), previous.address);
+    if (previous.role != self_.role) return runtime_.terminate_process(conflict);
+    if (previous.address == self_.address) return start_clock();
+    client_.call(previous.address, GetTimeRequest{}, kProbeTimeout,
+                 startup_scope_.bind([this, previous, conflict](const Result<GetTimeReply>& reply) {
+                   const bool is_running = reply && reply->incarnation == previous.incarnation;
+                   is_running ? runtime_.terminate_process(conflict) : start_clock();
+                 }));
+  };
+  read_record<NodeRecord>(metadata_, make_node_key(self_.name), startup_scope_.bind(on_read));
+}
+
+void Node::start_clock() {
+  clock_ = std::make_unique<SynchronizedClock>(runtime_, server_, metadata_, identity_.cluster, self_, options_.clock,
+                                               startup_scope_.bind([this] { register_node(); }));
+}
+
+void Node::register_node() {
+  const auto replace_record = [this](std::optional<NodeRecord>& record, Transaction&) {
+    if (record && record->incarnation == self_.incarnation) return false;
+    record = self_;
+    return true;
+  };
+  update_record<NodeRecord>(
+      metadata_, startup_scope_, make_node_key(self_.name), replace_record,
+      [this](const auto& stored) { stored ? start_role() : retry_step(&Node::register_node, stored.error()); });
+}
+
+void Node::start_role() {
+  STORYLOG_LOG(kInfo, "{} {} serves address={} in cluster={:016x}", get_role_name(self_.role), self_.name,
+               self_.address, identity_.cluster);
+  context_ = std::make_unique<NodeContext>(
+      NodeContext{runtime_, server_, metadata_, *clock_, identity_.cluster, self_, options_.data_directory});
+  role_ = create_role(*context_, options_, archive_);
+  if (on_started_) runtime_.post_task(startup_scope_.bind(on_started_));
+}
+
+void Node::retry_step(void (Node::*step)(), const Error& error) {
+  if (error.code != ErrorCode::kUnavailable) return runtime_.terminate_process(error);
+  STORYLOG_LOG(kWarning, "waiting for etcd: {}", error.message);
+  retry_timer_->start(kRetryDelay, startup_scope_.bind([this, step] { (this->*step)(); }));
+}
+
+}  // namespace storylog

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "clock/synchronized_clock.h"
+#include "metadata/node_context.h"
+#include "node/data_directory.h"
+#include "node/node_options.h"
+#include "storage/object_store.h"
+
+namespace storylog {
+
+// One server process on any Runtime. It locks and verifies the data directory, joins or creates the cluster,
+// listens, waits for the cluster time, registers itself and constructs its role.
+//
+// Start-up waits without limit for the metadata store and for the cluster time. Any other failure ends the process
+// through Runtime::terminate_process. Destroy the node only when its event loop will run no further callback.
+class Node {
+ public:
+  // `archive` is null if none is configured. It and the references must outlive the node.
+  // Calls `on_started`, if given, once the role exists.
+  Node(Runtime& runtime, MetadataStore& metadata, ObjectStore* archive, NodeOptions options, Task on_started = {});
+
+  // Returns null until the role exists.
+  const NodeContext* get_context() const { return context_.get(); }
+
+  // Like Role::prepare_shutdown. During start-up it abandons the remaining steps.
+  void prepare_shutdown(Task on_stopped);
+
+ private:
+  // The steps of start-up, in order.
+  Result<void> open_data_directory();
+  void load_cluster_id();
+  Result<void> join_cluster(ClusterId cluster);
+  Result<void> start_listening();
+  void check_previous_registration();
+  void start_clock();
+  void register_node();
+  void start_role();
+
+  void retry_step(void (Node::*step)(), const Error& error);
+
+  Runtime& runtime_;
+  MetadataStore& metadata_;
+  ObjectStore* archive_;
+  NodeOptions options_;
+  Task on_started_;
+  std::shared_ptr<File> directory_lock_;
+  NodeIdentity identity_;  // The cluster id is zero while the directory is uninitialized.
+  NodeRecord self_;
+  std::unique_ptr<Timer> retry_timer_;
+  RpcServer server_;
+  RpcClient client_;
+  std::unique_ptr<SynchronizedClock> clock_;
+  std::unique_ptr<NodeContext> context_;
+  std::unique_ptr<Role> role_;
+  CallbackScope startup_scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,23 @@
+#include "node/node_options.h"
+
+namespace storylog {
+
+std::vector<Setting> NodeOptions::list_settings() {
+  std::vector<Setting> settings = {
+      {"node.name", &name, "Name of the node, unique in the cluster"},
+      {"node.data_directory", &data_directory, "Directory for the node's files"},
+      {"node.listen_address", &listen_address, "HOST:PORT on which the node accepts clients and other nodes"},
+      {"node.advertise_address", &advertise_address,
+       "HOST:PORT at which others reach the node; by default the listen address"},
+      {"node.zone", &zone, "Failure zone; replicas are placed in different zones"},
+      {"node.machine", &machine, "Label of the nodes that fail together; by default the node's name"},
+      {"node.core_count", &core_count, "Number of cores that the balancer assumes for the node"},
+  };
+  for (const std::vector<Setting>& group :
+       {clock.list_settings(), keeper.list_settings(), coordinator.list_settings()}) {
+    settings.insert(settings.end(), group.begin(), group.end());
+  }
+  return settings;
+}
+
+}  // namespace storylog

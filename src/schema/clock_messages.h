@@ -1,0 +1,52 @@
+// The requests that every node serves, from the moment that it listens.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/identifiers.h"
+#include "rpc/message.h"
+#include "runtime/network.h"
+
+namespace storylog {
+
+struct TimeSourceAddress {
+  Address address;
+  bool is_reference = false;
+};
+
+struct GetTimeReply {
+  ClusterId cluster;
+  std::string node_name;
+  IncarnationId incarnation;
+  bool is_reference = false;
+  bool is_synchronized = false;
+  Timestamp time;  // The cluster time if `is_synchronized`, otherwise the wall time.
+  Timestamp wall_time;
+  uint64_t jump_count = 0;  // Of the jumps that an operator accepted. Time with a higher count takes precedence.
+  std::vector<TimeSourceAddress> known_sources;
+};
+
+// With default fields, this serves as a liveness check.
+struct GetTimeRequest {
+  static constexpr MethodId kMethod = 1;
+  using Reply = GetTimeReply;
+
+  ClusterId cluster;
+  std::vector<TimeSourceAddress> known_sources;  // The sender, and the sources that answer it.
+};
+
+struct AcceptClockJumpReply {
+  // The references' wall time minus the cluster time; zero if there was no jump to accept. The cluster steps by a
+  // positive offset at once, and absorbs a negative one by running slower.
+  Duration offset{};
+};
+
+// Makes the cluster follow its references' wall clocks after a jump beyond `clock.max_reference_offset`.
+// Only a coordinator accepts it.
+struct AcceptClockJumpRequest {
+  static constexpr MethodId kMethod = 2;
+  using Reply = AcceptClockJumpReply;
+};
+
+}  // namespace storylog

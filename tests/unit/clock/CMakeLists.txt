@@ -1,0 +1,1 @@
+storylog_add_test(clock storylog_clock storylog_simulator)

@@ -1,0 +1,165 @@
+#include "clock/synchronized_clock.h"
+
+#include <gtest/gtest.h>
+
+#include "metadata/keys.h"
+#include "simulator/simulator.h"
+
+namespace storylog {
+namespace {
+
+// A cluster of one coordinator and three keepers whose host clocks differ and drift.
+struct SynchronizedClockTest : testing::Test {
+  SynchronizedClockTest() {
+    get_host_clock("keeper-0").step_wall_time(10ms);
+    get_host_clock("keeper-1").step_wall_time(-10ms);
+    get_host_clock("keeper-1").set_rate(1.0001);
+    start_all_nodes();
+  }
+
+  SimulatedClock& get_host_clock(const std::string& name) { return simulator.get_machine(name).get_clock(); }
+
+  void start_all_nodes() { start_nodes({"coordinator-0", "keeper-0", "keeper-1", "keeper-2"}); }
+
+  void start_nodes(const std::vector<std::string>& names) {
+    synchronized_count = 0;
+    for (const std::string& name : names) {
+      SimulatedProcess& process = simulator.start_process(name);
+      auto& server = process.emplace<RpcServer>(process);
+      const NodeRecord self{.name = name,
+                            .address = *server.listen(name + ":1"),
+                            .role = name.starts_with("keeper") ? NodeRole::kKeeper : NodeRole::kCoordinator};
+      const auto register_node = [this, self] {
+        simulator.get_metadata().put_key(make_node_key(self.name), serialize_versioned(self));
+        ++synchronized_count;
+      };
+      clocks[name] = &process.emplace<SynchronizedClock>(process, server, process.get_metadata(), ClusterId{1}, self,
+                                                         ClockOptions{}, register_node);
+    }
+    ASSERT_TRUE(simulator.run_until([&] { return synchronized_count == names.size(); }));
+    simulator.run_for(3s);
+  }
+
+  void stop_node(const std::string& name) {
+    simulator.get_machine(name).cut_power();
+    clocks.erase(name);
+  }
+
+  Duration accept_jump() {
+    RpcClient client(simulator.start_process("operator"));
+    std::optional<Duration> offset;
+    client.call("coordinator-0:1", AcceptClockJumpRequest{}, 1s,
+                [&](Result<AcceptClockJumpReply> reply) { offset = reply->offset; });
+    simulator.run_until([&] { return offset.has_value(); });
+    return offset.value_or(Duration::min());
+  }
+
+  // Returns the largest distance in milliseconds between a node's clock and the true time plus `expected_offset`.
+  double measure_error_ms(Duration expected_offset = {}) {
+    Duration error{};
+    for (const auto& [name, clock] : clocks) {
+      error = std::max(error, std::chrono::abs(clock->get_time() - simulator.get_time() - expected_offset));
+    }
+    return std::chrono::duration<double, std::milli>(error).count();
+  }
+
+  Simulator simulator;
+  std::map<std::string, SynchronizedClock*> clocks;
+  size_t synchronized_count = 0;
+};
+
+TEST_F(SynchronizedClockTest, FollowsReferenceWithinErrorBound) {
+  for (int index = 0; index < 100; ++index) {
+    simulator.run_for(700ms);
+    for (const auto& [name, clock] : clocks) {
+      EXPECT_LE(std::chrono::abs(clock->get_time() - simulator.get_time()), clock->get_error_bound()) << name;
+      EXPECT_LT(clock->get_error_bound(), 2ms) << name;
+    }
+  }
+}
+
+TEST_F(SynchronizedClockTest, FollowsMedianOfReferences) {
+  get_host_clock("coordinator-1").step_wall_time(10ms);
+  get_host_clock("coordinator-2").step_wall_time(900ms);
+  start_nodes({"coordinator-1", "coordinator-2"});
+  simulator.run_for(1min);
+  EXPECT_LT(measure_error_ms(10ms), 1);
+}
+
+TEST_F(SynchronizedClockTest, KeeperRestartsWithoutCoordinators) {
+  stop_node("coordinator-0");
+  stop_node("keeper-0");
+  start_nodes({"keeper-0"});
+  EXPECT_LT(measure_error_ms(), 2);
+}
+
+TEST_F(SynchronizedClockTest, FrozenNodeStepsForward) {
+  for (const char* name : {"keeper-0", "coordinator-0"}) {
+    get_host_clock(name).set_rate(0);
+    simulator.get_network().isolate_machine(name);  // A frozen machine answers nothing.
+    simulator.run_for(30s);
+    get_host_clock(name).set_rate(1);
+    simulator.get_network().heal_all();
+    simulator.run_for(4s);
+    EXPECT_LT(measure_error_ms(), 10) << name;
+  }
+}
+
+TEST_F(SynchronizedClockTest, KeepersIgnoreCoordinatorWhoseMonotonicClockJumps) {
+  get_host_clock("coordinator-0").set_rate(1e9);
+  simulator.run_for(10us);
+  get_host_clock("coordinator-0").set_rate(1);
+  clocks.erase("coordinator-0");
+  simulator.run_for(20s);
+  EXPECT_LT(measure_error_ms(), 5);
+}
+
+TEST_F(SynchronizedClockTest, StepsToAcceptedForwardJump) {
+  EXPECT_EQ(accept_jump(), 0s);
+  get_host_clock("coordinator-0").step_wall_time(8h);
+  simulator.run_for(3s);
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(accept_jump()), 8h);
+  simulator.run_for(3s);
+  EXPECT_LT(measure_error_ms(8h), 1);
+}
+
+TEST_F(SynchronizedClockTest, SlewsToAcceptedBackwardJump) {
+  get_host_clock("coordinator-0").step_wall_time(-20s);
+  simulator.run_for(3s);
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(accept_jump()), -20s);
+  for (int index = 0; index < 6000; ++index) {
+    const Timestamp previous_time = clocks["keeper-0"]->get_time();
+    simulator.run_for(100ms);
+    ASSERT_GE(clocks["keeper-0"]->get_time() - previous_time, 90ms);
+  }
+  EXPECT_LT(measure_error_ms(-20s), 1);
+}
+
+struct WallStepTest : SynchronizedClockTest, testing::WithParamInterface<std::tuple<std::string, int>> {
+  WallStepTest() { get_host_clock(stepped_node).step_wall_time(std::chrono::hours(std::get<1>(GetParam()))); }
+
+  std::string stepped_node = std::get<0>(GetParam());
+};
+
+TEST_P(WallStepTest, MovesNoClockWhileRunning) {
+  simulator.run_for(1min);
+  EXPECT_LT(measure_error_ms(), 1);
+}
+
+TEST_P(WallStepTest, MovesNoClockAcrossNodeRestart) {
+  stop_node(stepped_node);
+  start_nodes({stepped_node});
+  EXPECT_LT(measure_error_ms(), 1);
+}
+
+TEST_P(WallStepTest, IsOutvotedAcrossClusterRestart) {
+  while (!clocks.empty()) stop_node(std::string(clocks.begin()->first));
+  start_all_nodes();
+  EXPECT_LT(measure_error_ms(), 11);
+}
+
+INSTANTIATE_TEST_SUITE_P(EightHours, WallStepTest,
+                         testing::Combine(testing::Values("coordinator-0", "keeper-2"), testing::Values(-8, 8)));
+
+}  // namespace
+}  // namespace storylog
