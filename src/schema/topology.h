@@ -12,6 +12,11 @@ namespace storylog {
 
 enum class NodeRole : uint8_t { kKeeper = 1, kMerger = 2, kCoordinator = 3 };
 
+constexpr std::string_view get_role_name(NodeRole role) {
+  if (role == NodeRole::kKeeper) return "keeper";
+  return role == NodeRole::kMerger ? "merger" : "coordinator";
+}
+
 struct NodeEndpoint {
   std::string name;  // Unique in the cluster.
   Address address;

@@ -1,0 +1,1 @@
+storylog_add_test(node storylog_node storylog_simulator)
