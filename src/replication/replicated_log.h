@@ -70,8 +70,8 @@ class ReplicatedLog {
   virtual void request_frequent_closes() = 0;
 
   // Passes the concatenation of `slices` to `callback`: inside this call if all are in memory, otherwise after a
-  // disk read. The slices must not be trimmed at the time of the call. A slice that fails its checksum is fetched
-  // from a peer and repaired; failing that, the result is kUnavailable, or kDataLoss if no peer has an intact copy.
+  // disk read. The slices must not be trimmed at the time of the call. If a slice fails its checksum, the result is
+  // kUnavailable while the entry is copied from a peer, and kDataLoss once no peer turns out to have it intact.
   virtual void read_slices(std::vector<LogSlice> slices, Callback<SharedBytes> callback) = 0;
 
   // Deletes this replica's entries below the applied snapshot entry `snapshot_index`. Peers that still lack them

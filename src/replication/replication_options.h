@@ -9,6 +9,7 @@
 namespace storylog {
 
 struct ReplicationOptions {
+  Duration batch_interval = 1ms;
   Duration close_interval = 3ms;
   Duration idle_interval = 40ms;
   Duration failover_timeout = 200ms;
@@ -20,6 +21,7 @@ struct ReplicationOptions {
 
   std::vector<Setting> list_settings() {
     return {
+        {"replication.batch_interval", &batch_interval, "Shortest gap between log entries while one is uncommitted"},
         {"replication.close_interval", &close_interval, "Longest gap between log entries while a reader waits"},
         {"replication.idle_interval", &idle_interval, "Longest gap between log entries otherwise"},
         {"replication.failover_timeout", &failover_timeout, "Time without a commit after which a leader is replaced"},

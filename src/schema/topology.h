@@ -63,6 +63,8 @@ struct PartitionRecord {
   std::vector<std::string> lost_nodes;  // Declared lost by an operator; each counts as an empty fence reply.
   Epoch last_claimed_epoch;
   std::vector<EpochRecord> epochs;  // The last is active. Empty until the first activation.
+  IncarnationId claimant;           // Of `last_claimed_epoch`.
+  LogIndex trim_index = 0;  // A snapshot entry below which no entry is needed. Epochs that end below it are dropped.
 };
 
 // Where to find a partition. A stale route is always safe.

@@ -1,0 +1,104 @@
+#include "replication/catch_up.h"
+
+#include <algorithm>
+
+#include "core/coverage.h"
+#include "replication/entry_batch.h"
+#include "replication/membership.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kFetchTimeout = 1s;
+constexpr Duration kRetryDelay = 50ms;
+
+}  // namespace
+
+void fetch_entries(ReplicaState& state, const NodeEndpoint& source, Epoch epoch, LogIndex first_index,
+                   LogIndex last_index, Callback<FetchedEntries> callback) {
+  state.context.fetch_rpc.call(
+      source.address, FetchRequest{state.key.get_version(), epoch, first_index, last_index}, kFetchTimeout,
+      [first_index, callback = std::move(callback)](const Result<FetchReply>& reply, const SharedBytes& payloads) {
+        if (!reply) return callback(reply.error());
+        auto entries = decode_entries(first_index, reply->entries, payloads);
+        if (!entries) return callback(entries.error());
+        callback(FetchedEntries{std::move(*entries), reply->trim_index});
+      });
+}
+
+std::vector<NodeEndpoint> CatchUp::list_sources() const {
+  std::vector<NodeEndpoint> sources = list_entry_holders(state_.key.get_record());
+  std::erase_if(sources, [this](const NodeEndpoint& source) { return source.name == state_.get_node_name(); });
+  return sources;
+}
+
+void CatchUp::prefer_source(const std::string& node_name) {
+  const std::vector<NodeEndpoint> sources = list_sources();
+  source_index_ = std::ranges::find(sources, node_name, &NodeEndpoint::name) - sources.begin();
+  scope_.cancel_callbacks();
+  timer_->cancel();
+  is_fetching_ = false;
+  fetch_missing_entries();
+}
+
+void CatchUp::fetch_missing_entries() {
+  if (is_fetching_ || timer_->is_pending()) return;
+  EntryStore& store = state_.store;
+  const LogIndex recorded_trim_index = state_.key.get_record().trim_index;
+  if (store.find_first_missing() < recorded_trim_index) skip_to_snapshot(recorded_trim_index);
+
+  const LogIndex first_index = store.find_first_missing();
+  if (std::exchange(missing_index_, first_index) != first_index) sources_without_entry_.clear();
+  if (first_index > std::max(state_.catch_up_index, state_.applied_index) && !store.is_damaged(first_index)) return;
+  const std::vector<NodeEndpoint> sources = list_sources();
+  if (sources.empty()) return;
+  const NodeEndpoint& source = sources[source_index_ % sources.size()];
+  is_fetching_ = true;
+  const LogIndex last_index = std::max({first_index, state_.catch_up_index, state_.applied_index});
+  fetch_entries(state_, source, Epoch(), first_index, last_index,
+                scope_.bind([this, source_name = source.name](const Result<FetchedEntries>& fetched) {
+                  handle_reply(source_name, fetched);
+                }));
+}
+
+void CatchUp::skip_to_snapshot(LogIndex snapshot_index) {
+  STORYLOG_COVER("replication.skip_to_snapshot");
+  state_.store.raise_first_needed_index(snapshot_index);
+  state_.schedule_update();
+}
+
+void CatchUp::handle_reply(const std::string& source_name, const Result<FetchedEntries>& fetched) {
+  ReplicationContext& context = state_.context;
+  if (!fetched || (fetched->entries.empty() && fetched->trim_index <= missing_index_)) {
+    if (fetched) sources_without_entry_.insert(source_name);
+    const bool is_round_finished = ++source_index_ % std::max<size_t>(list_sources().size(), 1) == 0;
+    return resume_after(is_round_finished ? kRetryDelay : 0ms);
+  }
+  if (fetched->trim_index > missing_index_) skip_to_snapshot(fetched->trim_index);
+  size_t size_bytes = 0;
+  for (const LogEntry& entry : fetched->entries) {
+    state_.store.add_entry(Epoch(), entry);
+    size_bytes += entry.content.payload.size();
+  }
+  state_.schedule_update();
+  const Duration transfer_time(size_bytes * std::nano::den /
+                               std::max<uint64_t>(context.options.catch_up_bytes_per_second, 1));
+  context.next_catch_up_time = std::max(context.next_catch_up_time, context.get_monotonic_time()) + transfer_time;
+  context.wal.wait_for_sync(scope_.bind([this, resume_time = context.next_catch_up_time] {
+    resume_after(std::max(resume_time - state_.context.get_monotonic_time(), 0ns));
+  }));
+}
+
+void CatchUp::resume_after(Duration delay) {
+  is_fetching_ = false;
+  timer_->start(delay, [this] { fetch_missing_entries(); });
+}
+
+Result<void> CatchUp::check_recoverable() const {
+  const auto lacks_entry = [this](const NodeEndpoint& source) { return sources_without_entry_.contains(source.name); };
+  if (sources_without_entry_.empty() || !std::ranges::all_of(list_sources(), lacks_entry)) return {};
+  return make_error(ErrorCode::kDataLoss, "no keeper has an intact copy of entry {} of partition {}", missing_index_,
+                    state_.partition);
+}
+
+}  // namespace storylog

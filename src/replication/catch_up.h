@@ -1,0 +1,48 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "replication/replica_state.h"
+
+namespace storylog {
+
+struct FetchedEntries {
+  std::vector<LogEntry> entries;
+  LogIndex trim_index = 0;
+};
+
+// Sends a FetchRequest to `source` and decodes its reply.
+void fetch_entries(ReplicaState& state, const NodeEndpoint& source, Epoch epoch, LogIndex first_index,
+                   LogIndex last_index, Callback<FetchedEntries> callback);
+
+// Copies the committed entries that a replica lacks, or whose copy is damaged, from its peers.
+class CatchUp {
+ public:
+  explicit CatchUp(ReplicaState& state) : state_(state), timer_(state.context.node.runtime.create_timer()) {}
+
+  // Starts the next request if an entry is missing and none is in progress.
+  void fetch_missing_entries();
+
+  // Abandons the request in progress, and continues at once with a keeper that is known to be up.
+  void prefer_source(const std::string& node_name);
+
+  // Returns kDataLoss if every other holder has answered that it lacks the next missing entry.
+  Result<void> check_recoverable() const;
+
+ private:
+  std::vector<NodeEndpoint> list_sources() const;
+  void skip_to_snapshot(LogIndex snapshot_index);
+  void resume_after(Duration delay);
+  void handle_reply(const std::string& source_name, const Result<FetchedEntries>& fetched);
+
+  ReplicaState& state_;
+  size_t source_index_ = 0;
+  LogIndex missing_index_ = 0;
+  std::set<std::string> sources_without_entry_;
+  bool is_fetching_ = false;
+  std::unique_ptr<Timer> timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

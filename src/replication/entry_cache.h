@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "storage/wal/wal.h"
+
+namespace storylog {
+
+struct StoredEntry {
+  WalRecord record;
+  WalLocation location;
+  std::optional<SharedBytes> payload;  // An entry that this process wrote keeps it until it is synced and committed.
+  bool is_synced = false;
+  bool is_committed = false;
+};
+
+// Bounds the payload memory of all of a keeper's replicas by evicting the oldest entries.
+class EntryCache {
+ public:
+  explicit EntryCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // Makes the payload of `entry` evictable if the entry is synced and committed.
+  void offer_entry(const std::shared_ptr<StoredEntry>& entry) {
+    if (!entry->is_synced || !entry->is_committed || !entry->payload) return;
+    items_.push_back({entry, entry->record.payload_size + kOverheadBytes});
+    size_bytes_ += items_.back().size_bytes;
+    for (; size_bytes_ > capacity_bytes_; items_.pop_front()) {
+      size_bytes_ -= items_.front().size_bytes;
+      if (const auto oldest = items_.front().entry.lock()) oldest->payload.reset();
+    }
+  }
+
+ private:
+  static constexpr size_t kOverheadBytes = 4 * kKiB;  // Also bounds the number of items for empty entries.
+
+  struct Item {
+    std::weak_ptr<StoredEntry> entry;
+    size_t size_bytes = 0;
+  };
+
+  size_t capacity_bytes_;
+  size_t size_bytes_ = 0;
+  std::deque<Item> items_;
+};
+
+}  // namespace storylog

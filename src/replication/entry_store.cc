@@ -1,0 +1,233 @@
+#include "replication/entry_store.h"
+
+#include "core/coverage.h"
+#include "core/hash.h"
+#include "core/logging.h"
+#include "storage/wal/wal_range.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxReadBytes = kMiB;
+constexpr size_t kMaxReadEntryCount = 1024;
+
+}  // namespace
+
+EntryStore::EntryStore(PartitionId partition, Wal& wal, EntryCache& cache, WorkerPool& readers)
+    : partition_(partition), wal_(wal), cache_(cache), readers_(readers) {}
+
+void EntryStore::recover_record(const WalRecord& record, WalLocation location) {
+  if (record.type == WalRecordType::kTrim) {
+    if (record.index < trim_index_) return;
+    extract_entries_below(record.index);
+    trim_record_ = std::move(location);
+    return;
+  }
+  insert_entry(
+      std::make_shared<StoredEntry>(StoredEntry{.record = record, .location = std::move(location), .is_synced = true}));
+  if (record.epoch) commit_entries(record.epoch, record.commit_index);
+}
+
+void EntryStore::add_entry(Epoch epoch, const LogEntry& entry) {
+  const SharedBytes& payload = entry.content.payload;
+  const WalRecord record{.partition = partition_,
+                         .epoch = epoch,
+                         .index = entry.index,
+                         .clock = entry.clock,
+                         .commit_index = get_commit_index(epoch),
+                         .payload_checksum = compute_hash64(payload.view()),
+                         .payload_size = static_cast<uint32_t>(payload.size()),
+                         .type = entry.content.is_snapshot ? WalRecordType::kSnapshotEntry : WalRecordType::kEntry};
+  auto stored = std::make_shared<StoredEntry>(StoredEntry{record, wal_.append_record(record, payload), payload});
+  insert_entry(stored);
+  unsynced_bytes_ += payload.size();
+  wal_.wait_for_sync(scope_.bind([this, stored] {
+    unsynced_bytes_ -= stored->record.payload_size;
+    stored->is_synced = true;
+    cache_.offer_entry(stored);
+  }));
+}
+
+void EntryStore::insert_entry(const EntryPointer& entry) {
+  const WalRecord& record = entry->record;
+  if (!record.epoch) return insert_committed(entry);
+  if (uncommitted_.emplace(std::pair(record.epoch, record.index), entry).second)
+    uncommitted_bytes_ += record.payload_size;
+}
+
+void EntryStore::insert_committed(const EntryPointer& entry) {
+  const LogIndex index = entry->record.index;
+  if (index < trim_index_) return;
+  entry->is_committed = true;
+  committed_.insert_or_assign(committed_.end(), index, entry);
+  damaged_indexes_.erase(index);
+  superseded_indexes_.erase(index);
+  cache_.offer_entry(entry);
+}
+
+EntryStore::UncommittedEntries::iterator EntryStore::erase_uncommitted(UncommittedEntries::iterator iterator) {
+  uncommitted_bytes_ -= iterator->second->record.payload_size;
+  return uncommitted_.erase(iterator);
+}
+
+void EntryStore::commit_entries(Epoch epoch, LogIndex commit_index) {
+  commit_indexes_[epoch] = std::max(get_commit_index(epoch), commit_index);
+  const auto end = uncommitted_.upper_bound({epoch, commit_index});
+  for (auto iterator = uncommitted_.lower_bound({epoch, 0}); iterator != end; iterator = erase_uncommitted(iterator)) {
+    insert_committed(iterator->second);
+  }
+}
+
+void EntryStore::apply_epoch_chain(const std::vector<EpochRecord>& epochs) {
+  if (epochs.empty()) return;
+  for (size_t index = 1; index < epochs.size(); ++index)
+    commit_entries(epochs[index - 1].number, epochs[index].base_index);
+  const Epoch active_epoch = epochs.back().number;
+  while (!uncommitted_.empty() && uncommitted_.begin()->first.first < active_epoch)
+    erase_uncommitted(uncommitted_.begin());
+  commit_indexes_.erase(commit_indexes_.begin(), commit_indexes_.lower_bound(active_epoch));
+
+  for (const EpochRecord& epoch : epochs) {
+    const auto end = committed_.lower_bound(epoch.checkpoint_index);
+    for (auto iterator = committed_.upper_bound(epoch.base_index); iterator != end; ++iterator) {
+      const Epoch stored_epoch = iterator->second->record.epoch;
+      if (stored_epoch && stored_epoch < epoch.number) superseded_indexes_.insert(iterator->first);
+    }
+  }
+}
+
+void EntryStore::trim_entries(LogIndex snapshot_index) {
+  if (snapshot_index <= trim_index_) return;
+  const WalRecord record{.partition = partition_,
+                         .index = snapshot_index,
+                         .payload_checksum = compute_hash64(""),
+                         .type = WalRecordType::kTrim};
+  const WalLocation location = wal_.append_record(record, {});
+  // The entries keep their files until the trim record is durable; otherwise recovery could find an unexplained gap.
+  wal_.wait_for_sync(
+      scope_.bind([this, location, entries = extract_entries_below(snapshot_index)] { trim_record_ = location; }));
+}
+
+std::vector<EntryStore::EntryPointer> EntryStore::extract_entries_below(LogIndex index) {
+  trim_index_ = index;
+  std::vector<EntryPointer> entries;
+  while (!committed_.empty() && committed_.begin()->first < index) {
+    entries.push_back(std::move(committed_.extract(committed_.begin()).mapped()));
+  }
+  for (auto* indexes : {&damaged_indexes_, &superseded_indexes_})
+    indexes->erase(indexes->begin(), indexes->lower_bound(index));
+  raise_first_needed_index(index);
+  return entries;
+}
+
+void EntryStore::raise_first_needed_index(LogIndex snapshot_index) {
+  first_needed_index_ = std::max(first_needed_index_, snapshot_index);
+}
+
+LogIndex EntryStore::get_commit_index(Epoch epoch) const {
+  const auto iterator = commit_indexes_.find(epoch);
+  return iterator == commit_indexes_.end() ? 0 : iterator->second;
+}
+
+const WalRecord* EntryStore::find_last_uncommitted(Epoch epoch, LogIndex index) const {
+  const WalRecord* last_record = nullptr;
+  for (auto iterator = uncommitted_.upper_bound({epoch, index}); iterator != uncommitted_.end(); ++iterator) {
+    if (iterator->first != std::pair(epoch, ++index)) break;
+    last_record = &iterator->second->record;
+  }
+  return last_record;
+}
+
+LogIndex EntryStore::find_first_missing() {
+  first_absent_index_ = std::max(first_absent_index_, first_needed_index_);
+  while (committed_.contains(first_absent_index_)) ++first_absent_index_;
+  LogIndex index = first_absent_index_;
+  for (const auto* indexes : {&damaged_indexes_, &superseded_indexes_}) {
+    const auto iterator = indexes->lower_bound(first_needed_index_);
+    if (iterator != indexes->end()) index = std::min(index, *iterator);
+  }
+  return index;
+}
+
+const StoredEntry* EntryStore::find_entry(Epoch epoch, LogIndex index) const {
+  if (const auto iterator = uncommitted_.find({epoch, index}); iterator != uncommitted_.end())
+    return iterator->second.get();
+  const auto iterator = committed_.find(index);
+  return iterator == committed_.end() ? nullptr : iterator->second.get();
+}
+
+void EntryStore::read_entries(Epoch epoch, LogIndex first_index, LogIndex last_index,
+                              Callback<std::vector<LogEntry>> callback) {
+  std::vector<LogEntry> entries;
+  std::vector<LogSlice> evicted_slices;
+  size_t size_bytes = 0;
+  for (LogIndex index = first_index;
+       index <= last_index && size_bytes < kMaxReadBytes && entries.size() < kMaxReadEntryCount; ++index) {
+    const StoredEntry* entry = find_entry(epoch, index);
+    if (entry == nullptr || (entry->is_committed && is_damaged(index))) break;
+    const WalRecord& record = entry->record;
+    entries.push_back(
+        {index, record.clock, {entry->payload.value_or(SharedBytes()), record.type == WalRecordType::kSnapshotEntry}});
+    if (!entry->payload && record.payload_size > 0)
+      evicted_slices.push_back({index, 0, record.payload_size, static_cast<uint32_t>(record.payload_checksum)});
+    size_bytes += record.payload_size;
+  }
+  if (evicted_slices.empty()) return callback(std::move(entries));
+  read_slices(epoch, evicted_slices,
+              [first_index, evicted_slices, entries = std::move(entries),
+               callback = std::move(callback)](const Result<SharedBytes>& payloads) mutable {
+                if (!payloads) return callback(payloads.error());
+                size_t offset = 0;
+                for (const LogSlice& slice : evicted_slices) {
+                  entries[slice.index - first_index].content.payload = payloads->substr(offset, slice.size);
+                  offset += slice.size;
+                }
+                callback(std::move(entries));
+              });
+}
+
+void EntryStore::read_slices(Epoch epoch, const std::vector<LogSlice>& slices, Callback<SharedBytes> callback) {
+  size_t size_bytes = 0;
+  for (const LogSlice& slice : slices) size_bytes += slice.size;
+  auto output = std::make_shared<std::string>();
+  output->reserve(size_bytes);
+  std::vector<WalRange> ranges;
+  std::vector<LogIndex> range_indexes;
+  const StoredEntry* entry = nullptr;
+  for (const LogSlice& slice : slices) {
+    if (entry == nullptr || entry->record.index != slice.index) entry = find_entry(epoch, slice.index);
+    STORYLOG_CHECK(entry != nullptr && slice.offset + slice.size <= entry->record.payload_size,
+                   "partition={} index={} trim_index={}", partition_, slice.index, trim_index_);
+    if (entry->payload) {
+      output->append(entry->payload->data() + slice.offset, slice.size);
+      continue;
+    }
+    ranges.push_back({entry->location.file->file, entry->location.payload_offset + slice.offset, slice.size,
+                      slice.checksum, output->size()});
+    range_indexes.push_back(slice.index);
+    output->append(slice.size, '\0');
+  }
+  if (ranges.empty()) return callback(SharedBytes(output, *output));
+  readers_.compute_result(
+      [output, ranges = std::move(ranges)] { return read_wal_ranges(ranges, *output); },
+      scope_.bind([this, epoch, output, range_indexes = std::move(range_indexes),
+                   callback = std::move(callback)](const std::vector<size_t>& failed_ranges) {
+        if (failed_ranges.empty()) return callback(SharedBytes(output, *output));
+        for (const size_t range : failed_ranges) mark_damaged(epoch, range_indexes[range]);
+        callback(make_error(ErrorCode::kUnavailable,
+                            "entry {} of partition {} is damaged on this keeper and is being repaired",
+                            range_indexes[failed_ranges.front()], partition_));
+      }));
+}
+
+void EntryStore::mark_damaged(Epoch epoch, LogIndex index) {
+  STORYLOG_COVER("replication.damaged_entry");
+  // Only recovered uncommitted entries are read from disk, so this never shortens a continuous member's log.
+  if (const auto iterator = uncommitted_.find({epoch, index}); iterator != uncommitted_.end()) {
+    erase_uncommitted(iterator);
+  } else if (committed_.contains(index) && damaged_indexes_.insert(index).second) {
+    STORYLOG_LOG(kError, "partition={} index={} is unreadable or fails its checksum", partition_, index);
+  }
+}
+
+}  // namespace storylog

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "replication/entry_cache.h"
+#include "replication/replicated_log.h"
+
+namespace storylog {
+
+// One replica's log entries, in the WAL and in the cache.
+//
+// A committed entry is identified by its index alone. An uncommitted entry belongs to an epoch, and counts only in
+// that epoch. Either set may have gaps, after disk damage or while the replica catches up.
+class EntryStore {
+ public:
+  EntryStore(PartitionId partition, Wal& wal, EntryCache& cache, WorkerPool& readers);
+
+  void recover_record(const WalRecord& record, WalLocation location);
+
+  // Appends `entry` to the WAL. An `epoch` of zero means that the entry is known to be committed.
+  void add_entry(Epoch epoch, const LogEntry& entry);
+  // Requires that `epoch` was activated and has committed its log through `commit_index`.
+  void commit_entries(Epoch epoch, LogIndex commit_index);
+  // Commits the sealed part of every earlier epoch, and discards their other uncommitted entries.
+  void apply_epoch_chain(const std::vector<EpochRecord>& epochs);
+  // Deletes the entries below the snapshot entry `snapshot_index`, whether or not the store has that entry.
+  void trim_entries(LogIndex snapshot_index);
+  // Stops counting entries below `snapshot_index` as missing, because a peer has trimmed them. Deletes nothing.
+  void raise_first_needed_index(LogIndex snapshot_index);
+
+  // Returns 1, or a snapshot entry below which this replica or a peer has trimmed the log.
+  LogIndex get_first_needed_index() const { return first_needed_index_; }
+  // Returns the highest index known to be committed in `epoch` itself, or 0.
+  LogIndex get_commit_index(Epoch epoch) const;
+  // Returns the last record of the gap-free uncommitted entries of `epoch` that follow `index`, or null.
+  const WalRecord* find_last_uncommitted(Epoch epoch, LogIndex index) const;
+  // Returns the lowest needed index whose committed entry is absent or must be copied again.
+  LogIndex find_first_missing();
+  bool is_damaged(LogIndex index) const { return damaged_indexes_.contains(index); }
+  size_t get_backlog_bytes() const { return std::max(unsynced_bytes_, uncommitted_bytes_); }
+
+  // Yields a prefix of the range, of about 1 MiB at most: the committed entries, and the uncommitted ones of `epoch`.
+  // The prefix is empty if the first entry is absent. A checksum failure marks the entry as missing, and is
+  // kUnavailable. The callback runs inside this call unless a disk read is needed.
+  void read_entries(Epoch epoch, LogIndex first_index, LogIndex last_index, Callback<std::vector<LogEntry>> callback);
+  // Like read_entries, for parts of committed entries.
+  void read_slices(const std::vector<LogSlice>& slices, Callback<SharedBytes> callback) {
+    read_slices(Epoch(), slices, std::move(callback));
+  }
+
+ private:
+  using EntryPointer = std::shared_ptr<StoredEntry>;
+  using UncommittedEntries = std::map<std::pair<Epoch, LogIndex>, EntryPointer>;
+
+  void insert_entry(const EntryPointer& entry);
+  void insert_committed(const EntryPointer& entry);
+  UncommittedEntries::iterator erase_uncommitted(UncommittedEntries::iterator iterator);
+  std::vector<EntryPointer> extract_entries_below(LogIndex index);
+  const StoredEntry* find_entry(Epoch epoch, LogIndex index) const;
+  void read_slices(Epoch epoch, const std::vector<LogSlice>& slices, Callback<SharedBytes> callback);
+  void mark_damaged(Epoch epoch, LogIndex index);
+
+  const PartitionId partition_;
+  Wal& wal_;
+  EntryCache& cache_;
+  WorkerPool& readers_;
+  std::map<LogIndex, EntryPointer> committed_;
+  UncommittedEntries uncommitted_;
+  std::map<Epoch, LogIndex> commit_indexes_;
+  std::set<LogIndex> damaged_indexes_;
+  // Committed entries whose WAL record names an epoch that was sealed below them, so recovery might discard it.
+  std::set<LogIndex> superseded_indexes_;
+  LogIndex trim_index_ = 1;
+  LogIndex first_needed_index_ = 1;
+  LogIndex first_absent_index_ = 1;
+  WalLocation trim_record_;  // Keeps the file with the newest durable trim record.
+  size_t unsynced_bytes_ = 0;
+  size_t uncommitted_bytes_ = 0;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "replication/replica_state.h"
+
+namespace storylog {
+
+// Sends a leader's log to one follower, in order and with a bounded window. After an error it resends from the
+// last acknowledged entry.
+class FollowerStream {
+ public:
+  // `log_end` is the leader's, and outlives the stream. `on_acknowledged` must not destroy the stream.
+  FollowerStream(ReplicaState& state, const EpochRecord& epoch, EpochMember member, const LogIndex& log_end,
+                 Task on_acknowledged);
+
+  void send_entries();
+
+  const EpochMember& get_member() const { return member_; }
+  LogIndex get_synced_index() const { return synced_index_; }
+  // Returns the status in the last acknowledgement.
+  const ReplicaStatus& get_status() const { return status_; }
+
+  // Returns whether the follower should leave the epoch: it restarted, is stopping, or has stalled for seconds.
+  bool has_failed() const;
+  // Returns for how long the follower has been able to take over at once, or nullopt if it is not now.
+  std::optional<Duration> get_ready_duration() const;
+  // Returns whether the last acknowledgement proved that the leader's clock is too far behind the follower's.
+  bool is_clock_ahead() const { return is_clock_ahead_; }
+
+ private:
+  void send_request(const std::vector<LogEntry>& entries);
+  void handle_acknowledgement(LogIndex last_index, const ReplicaStatus& status);
+  void handle_error(const Error& error);
+
+  ReplicaState& state_;
+  const EpochRecord& epoch_;
+  const EpochMember member_;
+  const LogIndex& log_end_;
+  const Task on_acknowledged_;
+  LogIndex sent_index_;
+  LogIndex synced_index_;
+  Revision sent_revision_;
+  size_t in_flight_bytes_ = 0;
+  bool is_reading_ = false;
+  bool is_retrying_ = false;
+  bool has_restarted_ = false;
+  bool is_clock_ahead_ = false;
+  ReplicaStatus status_;
+  MonotonicTime last_acknowledgement_time_;
+  std::optional<MonotonicTime> ready_since_;
+  std::unique_ptr<Timer> retry_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,139 @@
+#include "replication/leader.h"
+
+#include <algorithm>
+
+#include "core/logging.h"
+#include "replication/membership.h"
+
+namespace storylog {
+namespace {
+
+constexpr LogIndex kMaxUncommittedEntries = 16;
+constexpr Duration kFrequentClosesDuration = 300ms;
+
+}  // namespace
+
+Leader::Leader(ReplicaState& state, EpochRecord epoch, const std::vector<LogEntry>& carried_entries)
+    : state_(state),
+      epoch_(std::move(epoch)),
+      log_end_(epoch_.base_index),
+      synced_index_(epoch_.base_index),
+      clock_(carried_entries.empty() ? state.applied_clock : carried_entries.back().clock),
+      entry_timer_(state.context.node.runtime.create_timer()) {
+  for (const LogEntry& entry : carried_entries) append_entry(entry);
+  for (size_t index = 1; index < epoch_.members.size(); ++index) {
+    followers_.push_back(std::make_unique<FollowerStream>(state_, epoch_, epoch_.members[index], log_end_,
+                                                          [this] { update_commit_index(); }));
+  }
+  append_entry({epoch_.checkpoint_index, advance_clock()});
+}
+
+void Leader::append_entry(const LogEntry& entry) {
+  STORYLOG_CHECK(entry.index == log_end_ + 1 && entry.content.payload.size() <= kMaxEntryBytes,
+                 "index={} log_end={} size_bytes={}", entry.index, log_end_, entry.content.payload.size());
+  log_end_ = entry.index;
+  last_entry_time_ = state_.context.get_monotonic_time();
+  state_.store.add_entry(epoch_.number, entry);
+  state_.context.wal.wait_for_sync(scope_.bind([this, index = entry.index] {
+    synced_index_ = index;
+    update_commit_index();
+  }));
+  for (const auto& follower : followers_) follower->send_entries();
+}
+
+LogIndex Leader::get_quorum_index() const {
+  LogIndex highest = synced_index_;
+  LogIndex second_highest = 0;
+  for (const auto& follower : followers_) {
+    second_highest = std::max(second_highest, std::min(highest, follower->get_synced_index()));
+    highest = std::max(highest, follower->get_synced_index());
+  }
+  return second_highest;
+}
+
+void Leader::update_commit_index() {
+  if (get_active_epoch(state_.key.get_record()).number != epoch_.number) return state_.schedule_update();
+  state_.advance_commit_index(epoch_.number, get_quorum_index());
+  schedule_entry();
+}
+
+void Leader::start_serving(StateMachine& state_machine) {
+  state_machine_ = &state_machine;
+  request_frequent_closes();  // Readers that waited through the failover do not know the new leader yet.
+  schedule_entry();
+}
+
+Timestamp Leader::advance_clock() {
+  clock_ = std::max(clock_, state_.context.node.clock.get_time());
+  return clock_;
+}
+
+void Leader::request_entry() {
+  if (!std::exchange(is_entry_requested_, true)) schedule_entry();
+}
+
+void Leader::request_frequent_closes() {
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  if (std::exchange(frequent_closes_end_, now + kFrequentClosesDuration) <= now) schedule_entry();
+}
+
+void Leader::flush_entry() {
+  is_entry_requested_ = false;
+  EntryContent content = state_machine_->take_entry_content();
+  append_entry({log_end_ + 1, advance_clock(), std::move(content)});
+  schedule_entry();
+}
+
+std::optional<MonotonicTime> Leader::get_next_entry_time() const {
+  const ReplicationOptions& options = state_.context.options;
+  const LogIndex uncommitted_count = log_end_ - get_quorum_index();
+  if (!is_serving() || uncommitted_count >= kMaxUncommittedEntries) return std::nullopt;
+  if (is_entry_requested_) return last_entry_time_ + (uncommitted_count == 0 ? 0ns : options.batch_interval);
+  return last_entry_time_ + (last_entry_time_ < frequent_closes_end_ ? options.close_interval : options.idle_interval);
+}
+
+void Leader::schedule_entry() {
+  const std::optional<MonotonicTime> due_time = get_next_entry_time();
+  if (!due_time || is_check_posted_) return;
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  if (*due_time <= now) {
+    is_check_posted_ = true;
+    state_.context.node.runtime.post_task(scope_.bind([this] {
+      is_check_posted_ = false;
+      add_entry_if_due();
+    }));
+  } else if (!entry_timer_->is_pending() || *due_time < timer_deadline_) {
+    timer_deadline_ = *due_time;
+    entry_timer_->start(*due_time - now, [this] { add_entry_if_due(); });
+  }
+}
+
+void Leader::add_entry_if_due() {
+  const std::optional<MonotonicTime> due_time = get_next_entry_time();
+  if (due_time && *due_time <= state_.context.get_monotonic_time()) return flush_entry();
+  schedule_entry();
+}
+
+bool Leader::has_failed_follower() const { return std::ranges::any_of(followers_, &FollowerStream::has_failed); }
+
+bool Leader::must_step_down() const {
+  const ReplicationContext& context = state_.context;
+  return context.is_stopping || context.wal.get_sync_delay() > context.options.failover_timeout ||
+         !is_home(state_.key.get_record(), state_.get_node_name()) ||
+         std::ranges::all_of(followers_, &FollowerStream::is_clock_ahead);
+}
+
+const EpochMember* Leader::select_successor() const {
+  const PartitionRecord& record = state_.key.get_record();
+  for (const auto& follower : followers_) {
+    const EpochMember& member = follower->get_member();
+    const std::optional<Duration> ready_duration = follower->get_ready_duration();
+    if (!ready_duration || !is_home(record, member.node.name)) continue;
+    const bool is_preferred = member.node.name == record.homes.front().name && !follower->is_clock_ahead();
+    if (must_step_down() || (is_preferred && *ready_duration >= state_.context.options.leader_return_delay))
+      return &member;
+  }
+  return nullptr;
+}
+
+}  // namespace storylog

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "replication/follower_stream.h"
+
+namespace storylog {
+
+// Leads one epoch, from its carry-over until this keeper is fenced: creates entries, replicates them and commits
+// each once any two members have synced it. Nothing commits before the epoch is activated.
+class Leader {
+ public:
+  // Starts the log with `carried_entries` and a checkpoint entry. Requires that `epoch.base_index` is applied.
+  Leader(ReplicaState& state, EpochRecord epoch, const std::vector<LogEntry>& carried_entries);
+
+  const EpochRecord& get_epoch() const { return epoch_; }
+  // Returns the highest index that two members have synced.
+  LogIndex get_quorum_index() const;
+  // Commits through the quorum index if the epoch is active.
+  void update_commit_index();
+
+  // Starts to create entries from `state_machine`. Requires that the checkpoint entry is applied.
+  void start_serving(StateMachine& state_machine);
+  bool is_serving() const { return state_machine_ != nullptr; }
+
+  // As in ReplicatedLog.
+  Timestamp advance_clock();
+  Timestamp allocate_timestamp() { return clock_ += 1ns; }
+  LogIndex get_next_index() const { return log_end_ + 1; }
+  void request_entry();
+  void flush_entry();
+  void request_frequent_closes();
+
+  bool has_failed_follower() const;
+  // Returns the follower that should take over now, or null.
+  const EpochMember* select_successor() const;
+
+ private:
+  void append_entry(const LogEntry& entry);
+  // Returns when the next entry is due, or nullopt while too many are uncommitted.
+  std::optional<MonotonicTime> get_next_entry_time() const;
+  void schedule_entry();
+  void add_entry_if_due();
+  bool must_step_down() const;
+
+  ReplicaState& state_;
+  const EpochRecord epoch_;
+  StateMachine* state_machine_ = nullptr;
+  LogIndex log_end_;
+  LogIndex synced_index_;
+  Timestamp clock_;
+  std::vector<std::unique_ptr<FollowerStream>> followers_;
+  bool is_entry_requested_ = false;
+  bool is_check_posted_ = false;
+  MonotonicTime last_entry_time_;
+  MonotonicTime frequent_closes_end_;
+  MonotonicTime timer_deadline_;
+  std::unique_ptr<Timer> entry_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,87 @@
+#include "replication/membership.h"
+
+#include <algorithm>
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxMemberCount = 3;
+
+const NodeEndpoint* find_node(const std::vector<NodeEndpoint>& nodes, std::string_view node_name) {
+  const auto iterator = std::ranges::find(nodes, node_name, &NodeEndpoint::name);
+  return iterator == nodes.end() ? nullptr : &*iterator;
+}
+
+// An epoch keeps the addresses that its members had; the balancer updates those of homes and spares.
+void add_keeper(std::vector<NodeEndpoint>& keepers, const PartitionRecord& record, const NodeEndpoint& node) {
+  if (find_node(keepers, node.name) != nullptr) return;
+  const NodeEndpoint* spare = find_node(record.spares, node.name);
+  keepers.push_back(spare != nullptr ? *spare : node);
+}
+
+}  // namespace
+
+const EpochRecord& get_active_epoch(const PartitionRecord& record) {
+  static const EpochRecord kNoEpoch;
+  return record.epochs.empty() ? kNoEpoch : record.epochs.back();
+}
+
+const EpochMember* find_member(const EpochRecord& epoch, std::string_view node_name) {
+  const auto iterator =
+      std::ranges::find_if(epoch.members, [&](const EpochMember& member) { return member.node.name == node_name; });
+  return iterator == epoch.members.end() ? nullptr : &*iterator;
+}
+
+bool is_home(const PartitionRecord& record, std::string_view node_name) {
+  return find_node(record.homes, node_name) != nullptr;
+}
+
+bool is_declared_lost(const PartitionRecord& record, std::string_view node_name) {
+  return std::ranges::count(record.lost_nodes, node_name) > 0;
+}
+
+bool has_home_members(const PartitionRecord& record) {
+  const std::vector<EpochMember>& members = get_active_epoch(record).members;
+  return members.size() == record.homes.size() &&
+         std::ranges::all_of(members, [&](const EpochMember& member) { return is_home(record, member.node.name); });
+}
+
+std::vector<NodeEndpoint> list_eligible_keepers(const PartitionRecord& record) {
+  std::vector<NodeEndpoint> keepers = record.homes;
+  for (const EpochMember& member : get_active_epoch(record).members) add_keeper(keepers, record, member.node);
+  for (const NodeEndpoint& spare : record.spares) add_keeper(keepers, record, spare);
+  return keepers;
+}
+
+std::vector<NodeEndpoint> list_entry_holders(const PartitionRecord& record) {
+  std::vector<NodeEndpoint> keepers = record.homes;
+  for (const EpochRecord& epoch : record.epochs) {
+    for (const EpochMember& member : epoch.members) {
+      if (!is_declared_lost(record, member.node.name)) add_keeper(keepers, record, member.node);
+    }
+  }
+  return keepers;
+}
+
+std::vector<EpochMember> select_members(const PartitionRecord& record, const EpochMember& leader,
+                                        const std::vector<EpochMember>& available) {
+  std::vector<EpochMember> members = {leader};
+  for (const EpochMember& keeper : available) {
+    if (keeper.node.name == leader.node.name || members.size() == kMaxMemberCount) continue;
+    if (is_home(record, keeper.node.name) || members.size() == 1) members.push_back(keeper);
+  }
+  return members;
+}
+
+size_t get_candidate_rank(const PartitionRecord& record, std::string_view node_name) {
+  const std::vector<EpochMember>& members = get_active_epoch(record).members;
+  size_t rank = 0;
+  for (const NodeEndpoint& home : record.homes) {
+    if (!members.empty() && members.front().node.name == home.name) continue;
+    if (home.name == node_name) break;
+    ++rank;
+  }
+  return rank;
+}
+
+}  // namespace storylog

@@ -1,0 +1,35 @@
+// Decisions about who belongs to a partition's epochs. No I/O.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "schema/topology.h"
+
+namespace storylog {
+
+// Returns the active epoch, or one with number zero and no members before the first activation.
+const EpochRecord& get_active_epoch(const PartitionRecord& record);
+
+const EpochMember* find_member(const EpochRecord& epoch, std::string_view node_name);
+bool is_home(const PartitionRecord& record, std::string_view node_name);
+bool is_declared_lost(const PartitionRecord& record, std::string_view node_name);
+
+// Returns whether the active epoch's members are exactly the homes.
+bool has_home_members(const PartitionRecord& record);
+
+// Returns each keeper once, in order of preference for membership: homes, members of the active epoch, spares.
+std::vector<NodeEndpoint> list_eligible_keepers(const PartitionRecord& record);
+
+// Returns each keeper that may hold entries once: the homes, and the members of all epochs unless declared lost.
+std::vector<NodeEndpoint> list_entry_holders(const PartitionRecord& record);
+
+// Returns the members of a new epoch: `leader`, the available homes up to three members in all, and one other
+// keeper if that leaves the leader alone. `available` is in order of preference, and may include the leader.
+std::vector<EpochMember> select_members(const PartitionRecord& record, const EpochMember& leader,
+                                        const std::vector<EpochMember>& available);
+
+// Returns how many candidates start a failover before `node_name`. The suspected leader and non-homes are last.
+size_t get_candidate_rank(const PartitionRecord& record, std::string_view node_name);
+
+}  // namespace storylog

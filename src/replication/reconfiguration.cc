@@ -1,0 +1,206 @@
+#include "replication/reconfiguration.h"
+
+#include <algorithm>
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "replication/membership.h"
+
+namespace storylog {
+namespace {
+
+// How long a failover waits for silent keepers once the others suffice.
+constexpr Duration kProbeGracePeriod = 10ms;
+constexpr Duration kStepTimeout = 2s;
+// A candidate that is further behind catches up first, so that it does not keep the partition fenced meanwhile.
+constexpr LogIndex kMaxCandidateLag = 256;
+
+bool have_same_incarnations(const std::vector<EpochMember>& left, const std::vector<EpochMember>& right) {
+  return std::ranges::is_permutation(left, right, {}, &EpochMember::incarnation, &EpochMember::incarnation);
+}
+
+}  // namespace
+
+Reconfiguration::Reconfiguration(ReplicaState& state, CatchUp& catch_up, ReconfigurationCause cause)
+    : state_(state),
+      catch_up_(catch_up),
+      cause_(cause),
+      initial_version_(state.key.get_version()),
+      keepers_(list_eligible_keepers(initial_version_.record)),
+      probe_(state, keepers_),
+      quorum_(initial_version_.record),
+      step_start_time_(state.context.get_monotonic_time()),
+      epoch_{.number = {initial_version_.record.last_claimed_epoch.value + 1}} {}
+
+void Reconfiguration::enter_step(Step step) {
+  step_ = step;
+  step_start_time_ = state_.context.get_monotonic_time();
+  scope_.cancel_callbacks();
+  state_.schedule_update();
+}
+
+void Reconfiguration::fail_attempt(Error error) {
+  if (step_ > Step::kProbe)
+    STORYLOG_LOG(kInfo, "partition={} abandoned epoch={}: {}", state_.partition, epoch_.number, error.message);
+  error_ = std::move(error);
+  enter_step(Step::kFinished);
+}
+
+Result<std::unique_ptr<Leader>> Reconfiguration::take_result() {
+  if (error_) return *error_;
+  return std::move(leader_);
+}
+
+bool Reconfiguration::holds_last_claim() const {
+  const PartitionRecord& record = state_.key.get_record();
+  return record.last_claimed_epoch == epoch_.number && record.claimant == state_.context.node.self.incarnation;
+}
+
+void Reconfiguration::advance_steps() {
+  if (is_finished()) return;
+  if (has_claim() && !holds_last_claim()) {
+    STORYLOG_COVER("replication.claim_superseded");
+    return abandon_attempt("another keeper claimed a later epoch");
+  }
+  if (step_ == Step::kActivate && get_active_epoch(state_.key.get_record()).number == epoch_.number)
+    return enter_step(Step::kFinished);
+  if (state_.context.get_monotonic_time() - step_start_time_ > kStepTimeout) {
+    return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
+  }
+  if (step_ == Step::kProbe) return evaluate_probe();
+  if (step_ == Step::kFetch && state_.applied_index >= plan_.seal_index &&
+      plan_.seal_index + carried_entries_.size() == plan_.log_end) {
+    enter_step(Step::kCarryOver);
+    leader_ = std::make_unique<Leader>(state_, epoch_, std::exchange(carried_entries_, {}));
+  }
+  if (step_ == Step::kCarryOver && leader_->get_quorum_index() >= epoch_.checkpoint_index) {
+    enter_step(Step::kActivate);
+    activate_epoch();
+  }
+}
+
+void Reconfiguration::evaluate_probe() {
+  if (state_.key.get_version().revision != initial_version_.revision)
+    return abandon_attempt("the partition record changed");
+  const ReplicationContext& context = state_.context;
+  FenceQuorum expected_quorum(initial_version_.record);
+  std::vector<EpochMember> available;
+  for (const auto& [node, reply] : probe_.get_peers()) {
+    if (!reply) continue;
+    const ReplicaStatus& status = reply->status;
+    if (cause_ == ReconfigurationCause::kLeaderSuspected && reply->has_leader)
+      return abandon_attempt("a peer has a leader");
+    if (status.durable_index > state_.applied_index + kMaxCandidateLag) {
+      state_.catch_up_index = std::max(state_.catch_up_index, status.durable_index);
+      return abandon_attempt("this keeper must catch up first");
+    }
+    expected_quorum.add_reply(node.name, {.incarnation = status.incarnation});
+    // A keeper whose clock is far behind would refuse this keeper's entries.
+    const Duration clock_offset = std::chrono::abs(status.cluster_time - context.node.clock.get_time());
+    const Duration probe_duration = context.get_monotonic_time() - step_start_time_;
+    if (context.is_available(status) && clock_offset <= context.node.clock.get_max_offset() + probe_duration) {
+      available.push_back({node, status.incarnation, status.disk});
+    }
+  }
+  const NodeRecord& self = context.node.self;
+  epoch_.members =
+      select_members(initial_version_.record, {{self.name, self.address}, self.incarnation, self.disk}, available);
+  const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached();
+  const bool is_urgent = cause_ == ReconfigurationCause::kLeaderSuspected || cause_ == ReconfigurationCause::kHandover;
+  if (!probe_.is_finished() &&
+      !(can_proceed && is_urgent && context.get_monotonic_time() - step_start_time_ >= kProbeGracePeriod))
+    return;
+  if (!can_proceed) return abandon_attempt("too few keepers are reachable");
+  if (cause_ == ReconfigurationCause::kHomesDiffer &&
+      have_same_incarnations(epoch_.members, get_active_epoch(initial_version_.record).members)) {
+    return abandon_attempt("the members would not change");
+  }
+  claim_epoch();
+}
+
+void Reconfiguration::claim_epoch() {
+  enter_step(Step::kClaim);
+  PartitionRecord record = initial_version_.record;
+  record.last_claimed_epoch = epoch_.number;
+  record.claimant = state_.context.node.self.incarnation;
+  state_.key.compare_and_swap(record, scope_.bind([this] {
+    if (!holds_last_claim()) return abandon_attempt("the claim failed");
+    enter_step(Step::kFence);
+    for (const NodeEndpoint& node : keepers_) {
+      if (find_member(get_active_epoch(initial_version_.record), node.name) != nullptr) send_fence(node);
+    }
+    evaluate_fence_replies();  // The first epoch has no predecessor to fence.
+  }));
+}
+
+void Reconfiguration::send_fence(const NodeEndpoint& node) {
+  ++pending_fence_count_;
+  state_.context.control_rpc.call(node.address, FenceRequest{state_.key.get_version()},
+                                  state_.context.options.failover_timeout * 2,
+                                  scope_.bind([this, node](const Result<FenceReply>& reply) {
+                                    --pending_fence_count_;
+                                    if (reply) handle_fence_reply(node, *reply);
+                                    evaluate_fence_replies();
+                                  }));
+}
+
+void Reconfiguration::handle_fence_reply(const NodeEndpoint& node, const FenceReply& reply) {
+  ClusterClock& clock = state_.context.node.clock;
+  // The new members would refuse entries from the future, so the quorum must do without this reply.
+  if (reply.last_clock > clock.get_time() + clock.get_max_offset()) {
+    STORYLOG_COVER("replication.fence_reply_clock_ahead");
+    STORYLOG_LOG(kWarning, "partition={} ignores the log of {}, whose clock {} is in the future", state_.partition,
+                 node.name, reply.last_clock);
+  } else if (reply.node_name == node.name) {
+    quorum_.add_reply(node.name, reply);
+  }
+}
+
+void Reconfiguration::evaluate_fence_replies() {
+  if (!quorum_.is_reached()) {
+    if (pending_fence_count_ == 0) abandon_attempt("too few members were fenced");
+    return;
+  }
+  auto plan = quorum_.plan_carry_over();
+  if (!plan) return fail_attempt(plan.error());
+  enter_step(Step::kFetch);
+  plan_ = std::move(*plan);
+  epoch_.base_index = plan_.seal_index;
+  epoch_.checkpoint_index = plan_.log_end + 1;
+  state_.store.commit_entries(get_active_epoch(initial_version_.record).number, plan_.seal_index);
+  state_.catch_up_index = std::max(state_.catch_up_index, plan_.seal_index);
+  catch_up_.prefer_source(plan_.source_name);
+  fetch_carried_entries();
+}
+
+void Reconfiguration::fetch_carried_entries() {
+  const LogIndex first_index = plan_.seal_index + carried_entries_.size() + 1;
+  if (first_index > plan_.log_end) return state_.schedule_update();
+  STORYLOG_COVER("replication.carry_over");
+  const NodeEndpoint& source = *std::ranges::find(keepers_, plan_.source_name, &NodeEndpoint::name);
+  fetch_entries(
+      state_, source, get_active_epoch(initial_version_.record).number, first_index, plan_.log_end,
+      scope_.bind([this](const Result<FetchedEntries>& fetched) {
+        if (!fetched || fetched->entries.empty()) {
+          STORYLOG_COVER("replication.carry_over_fetch_failed");
+          return abandon_attempt(fmt::format("cannot fetch the uncommitted entries from {}", plan_.source_name));
+        }
+        carried_entries_.insert(carried_entries_.end(), fetched->entries.begin(), fetched->entries.end());
+        step_start_time_ = state_.context.get_monotonic_time();
+        fetch_carried_entries();
+      }));
+}
+
+void Reconfiguration::activate_epoch() {
+  PartitionRecord record = state_.key.get_record();
+  if (!holds_last_claim() || get_active_epoch(record).number == epoch_.number) return state_.schedule_update();
+  record.epochs.push_back(epoch_);
+  record.trim_index = std::max(record.trim_index, state_.store.get_first_needed_index());
+  while (record.epochs.size() > 1 && record.epochs[1].base_index < record.trim_index)
+    record.epochs.erase(record.epochs.begin());
+  std::erase_if(record.lost_nodes, [this](const std::string& name) { return find_member(epoch_, name) != nullptr; });
+  // A change by the balancer fails the swap but leaves the claim valid, so the next call repeats it.
+  state_.key.compare_and_swap(record, scope_.bind([this] { activate_epoch(); }));
+}
+
+}  // namespace storylog

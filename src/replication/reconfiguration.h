@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replication/catch_up.h"
+#include "replication/fence_quorum.h"
+#include "replication/leader.h"
+#include "replication/peer_probe.h"
+
+namespace storylog {
+
+enum class ReconfigurationCause {
+  kLeaderSuspected,  // Proceeds only if no peer sees a working leader.
+  kHandover,         // The leader asked this keeper to take over.
+  kFollowerFailed,   // This keeper leads, and removes the follower or admits it anew.
+  kHomesDiffer,      // This keeper leads, and proceeds only if the members would change.
+};
+
+// One attempt to start a new epoch that this keeper leads: probe, claim, fence, carry over, activate.
+// It is safe to destroy at any step; an activation that is already on its way may still commit.
+class Reconfiguration {
+ public:
+  Reconfiguration(ReplicaState& state, CatchUp& catch_up, ReconfigurationCause cause);
+
+  // Takes the steps that have become possible. The replica calls it on every update.
+  void advance_steps();
+
+  bool has_claim() const { return step_ > Step::kClaim && step_ < Step::kFinished; }
+  bool is_finished() const { return step_ == Step::kFinished; }
+
+  // Requires is_finished(). Returns the leader of the activated epoch, or why the attempt ended: kDataLoss, or
+  // kUnavailable if another attempt may succeed or none is needed.
+  Result<std::unique_ptr<Leader>> take_result();
+
+ private:
+  enum class Step { kProbe, kClaim, kFence, kFetch, kCarryOver, kActivate, kFinished };
+
+  void enter_step(Step step);
+  void fail_attempt(Error error);
+  void abandon_attempt(std::string reason) { fail_attempt({ErrorCode::kUnavailable, std::move(reason)}); }
+  bool holds_last_claim() const;
+
+  void evaluate_probe();
+  void claim_epoch();
+  void send_fence(const NodeEndpoint& node);
+  void handle_fence_reply(const NodeEndpoint& node, const FenceReply& reply);
+  void evaluate_fence_replies();
+  void fetch_carried_entries();
+  void activate_epoch();
+
+  ReplicaState& state_;
+  CatchUp& catch_up_;
+  const ReconfigurationCause cause_;
+  const PartitionVersion initial_version_;
+  const std::vector<NodeEndpoint> keepers_;
+  PeerProbe probe_;
+  FenceQuorum quorum_;
+  size_t pending_fence_count_ = 0;
+  Step step_ = Step::kProbe;
+  MonotonicTime step_start_time_;
+  EpochRecord epoch_;
+  CarryOverPlan plan_;
+  std::vector<LogEntry> carried_entries_;
+  std::unique_ptr<Leader> leader_;
+  std::optional<Error> error_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,257 @@
+#include "replication/replica.h"
+
+#include <limits>
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "metadata/partition_route.h"
+#include "replication/entry_batch.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 100ms;
+constexpr Duration kPlannedChangeInterval = 200ms;
+constexpr Duration kCloseRequestInterval = 100ms;
+
+}  // namespace
+
+Replica::Replica(ReplicationContext& context, PartitionId partition, StateMachineHost& host)
+    : state_(context, partition, [this] { schedule_update(); }),
+      follower_(state_),
+      catch_up_(state_),
+      failure_detector_(state_),
+      state_machine_(host.create_state_machine(partition, *this)) {}
+
+void Replica::schedule_update() {
+  if (std::exchange(is_update_scheduled_, true)) return;
+  state_.context.node.runtime.post_task(scope_.bind([this] {
+    is_update_scheduled_ = false;
+    update_role();
+    catch_up_.fetch_missing_entries();
+    apply_committed_entries();
+  }));
+}
+
+void Replica::update_role() {
+  const Epoch active_epoch = get_active_epoch(state_.key.get_record()).number;
+  if (leader_ && leader_->get_epoch().number != active_epoch) stop_leading();
+  if (reconfiguration_) reconfiguration_->advance_steps();
+  if (reconfiguration_ && reconfiguration_->is_finished()) finish_reconfiguration();
+  if (leader_ && !leader_->is_serving()) {
+    // Clients learn the new route only when this keeper accepts their requests.
+    if (state_.applied_index != leader_->get_epoch().checkpoint_index) return;
+    leader_->start_serving(state_machine_);
+    state_machine_.start_leading();
+  }
+  if (std::exchange(route_epoch_, active_epoch) != active_epoch) {
+    data_loss_.reset();
+    state_machine_.handle_route_change();
+  }
+}
+
+void Replica::finish_reconfiguration() {
+  auto leader = std::exchange(reconfiguration_, nullptr)->take_result();
+  const ReplicationContext& context = state_.context;
+  // The random part separates candidates that keep superseding each other.
+  const Duration base_delay = context.options.failover_timeout / 4;
+  failure_detector_.postpone_failover(base_delay +
+                                      base_delay * static_cast<int>(context.node.runtime.generate_random() % 16) / 16);
+  if (leader) {
+    leader_ = std::move(*leader);
+    const EpochRecord& epoch = leader_->get_epoch();
+    STORYLOG_LOG(kInfo, "partition={} leads epoch={} with {} members from base_index={}", state_.partition,
+                 epoch.number, epoch.members.size(), epoch.base_index);
+    leader_->update_commit_index();
+  } else if (leader.error().code == ErrorCode::kDataLoss) {
+    constexpr Duration kDataLossRetryDelay = 10s;
+    STORYLOG_LOG(kError, "{}", leader.error());
+    data_loss_ = leader.error();
+    failure_detector_.postpone_failover(kDataLossRetryDelay);
+  }
+}
+
+void Replica::stop_leading() {
+  if (std::exchange(leader_, nullptr)->is_serving()) state_machine_.stop_leading();
+}
+
+void Replica::apply_committed_entries() {
+  if (std::exchange(is_applying_, true)) return;
+  const LogIndex first_index = std::max(state_.applied_index + 1, state_.store.get_first_needed_index());
+  state_.store.read_entries(Epoch(), first_index, std::numeric_limits<LogIndex>::max(),
+                            [this](const Result<std::vector<LogEntry>>& entries) {
+                              is_applying_ = false;
+                              if (entries && entries->empty()) return;
+                              if (entries) apply_entries(*entries);
+                              schedule_update();
+                            });
+}
+
+void Replica::apply_entries(const std::vector<LogEntry>& entries) {
+  for (const LogEntry& entry : entries) {
+    const bool is_skip = entry.index != state_.applied_index + 1;
+    STORYLOG_CHECK((!is_skip || entry.content.is_snapshot) && entry.clock >= state_.applied_clock,
+                   "partition={} index={} applied_index={}", state_.partition, entry.index, state_.applied_index);
+    // A deposed leader can copy a successor's entries, which its state machine must not take for its own.
+    if (leader_ && (is_skip || entry.index > state_.store.get_commit_index(leader_->get_epoch().number)))
+      stop_leading();
+    state_.applied_index = entry.index;
+    state_.applied_clock = entry.clock;
+    if (is_skip) state_.store.trim_entries(entry.index);
+    state_machine_.apply_entry(entry);
+  }
+}
+
+void Replica::handle_tick() {
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  state_.key.refresh_version();
+  const bool is_leader_suspected = failure_detector_.check_leader();
+  if (now >= next_maintenance_time_) {
+    next_maintenance_time_ = now + kMaintenanceInterval;
+    run_maintenance();
+  }
+  if (reconfiguration_) return schedule_update();
+  if (is_leader_suspected && has_role() && is_caught_up())
+    return start_reconfiguration(ReconfigurationCause::kLeaderSuspected);
+  if (leader_ && now >= next_planned_change_time_) check_leadership();
+}
+
+void Replica::run_maintenance() {
+  const LogIndex held_index = std::min(state_.applied_index, state_.store.find_first_missing() - 1);
+  if (held_index != state_.durable_index) {
+    state_.context.wal.wait_for_sync(scope_.bind([this, held_index] { state_.durable_index = held_index; }));
+  }
+  if (has_role()) {
+    removal_probe_.reset();
+  } else if (!removal_probe_ || removal_probe_->is_finished()) {
+    removal_probe_ = std::make_unique<PeerProbe>(state_, state_.key.get_record().homes);
+  }
+}
+
+void Replica::check_leadership() {
+  if (const EpochMember* successor = leader_->select_successor()) {
+    STORYLOG_COVER("replication.handover");
+    state_.context.control_rpc.notify(successor->node.address, HandoverRequest{state_.key.get_version()});
+  } else if (leader_->has_failed_follower()) {
+    start_reconfiguration(ReconfigurationCause::kFollowerFailed);
+  } else if (!has_home_members(state_.key.get_record())) {
+    start_reconfiguration(ReconfigurationCause::kHomesDiffer);
+  } else {
+    return;
+  }
+  next_planned_change_time_ = state_.context.get_monotonic_time() + kPlannedChangeInterval;
+}
+
+void Replica::start_reconfiguration(ReconfigurationCause cause) {
+  if (!reconfiguration_ && !state_.context.is_stopping)
+    reconfiguration_ = std::make_unique<Reconfiguration>(state_, catch_up_, cause);
+}
+
+bool Replica::is_caught_up() const {
+  return state_.applied_index >= get_active_epoch(state_.key.get_record()).base_index;
+}
+
+bool Replica::has_role() const {
+  const PartitionRecord& record = state_.key.get_record();
+  const bool is_proposed_member = follower_.get_epoch() && follower_.get_epoch() >= record.last_claimed_epoch;
+  return is_proposed_member || is_home(record, state_.get_node_name()) ||
+         find_member(get_active_epoch(record), state_.get_node_name()) != nullptr ||
+         record.claimant == state_.context.node.self.incarnation;
+}
+
+bool Replica::is_obsolete() const {
+  if (!removal_probe_ || reconfiguration_ || has_role()) return false;
+  const LogIndex needed_index = get_active_epoch(state_.key.get_record()).checkpoint_index;
+  const auto holds_entries = [&](const PeerProbe::Peer& peer) {
+    return peer.reply && peer.reply->status.durable_index >= needed_index;
+  };
+  return std::ranges::count_if(removal_probe_->get_peers(), holds_entries) >= 2;
+}
+
+void Replica::handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,
+                               const Responder<ReplicaStatus>& responder) {
+  if (request.version) state_.key.adopt_version(*request.version);
+  if (request.epoch > follower_.get_epoch())
+    failure_detector_.postpone_failover(state_.context.options.failover_timeout);
+  follower_.handle_replicate(request, payloads, responder);
+}
+
+ProbeReply Replica::handle_probe(const ProbeRequest& request) {
+  state_.key.adopt_version(request.version);
+  const bool has_leader = failure_detector_.has_recent_commit() || (reconfiguration_ && reconfiguration_->has_claim());
+  return {state_.get_node_name(), state_.get_status(), has_leader, state_.key.get_version()};
+}
+
+Result<FenceReply> Replica::handle_fence(const FenceRequest& request) {
+  state_.key.adopt_version(request.version);
+  const EpochRecord& epoch = get_active_epoch(request.version.record);
+  if (epoch.number != get_active_epoch(state_.key.get_record()).number) {
+    return make_error(ErrorCode::kUnavailable, "epoch {} of partition {} is not active", epoch.number,
+                      state_.partition);
+  }
+  // An attempt of this keeper whose epoch is being fenced sees the later claim and ends before it commits anything.
+  update_role();
+  if (leader_) {
+    apply_committed_entries();  // Spares clients a retry of the appends that are already committed.
+    if (leader_) stop_leading();
+  }
+  failure_detector_.postpone_failover(state_.context.options.failover_timeout);
+  return follower_.fence_epoch(epoch);
+}
+
+void Replica::handle_fetch(const FetchRequest& request, const Responder<FetchReply>& responder) {
+  state_.key.adopt_version(request.version);
+  state_.store.read_entries(
+      request.epoch, request.first_index, request.last_index,
+      [this, responder](const Result<std::vector<LogEntry>>& entries) {
+        if (!entries) return responder.send_error(entries.error());
+        EntryBatch batch = encode_entries(*entries);
+        responder.send_reply({std::move(batch.headers), state_.store.get_first_needed_index()}, batch.payloads);
+      });
+}
+
+void Replica::handle_handover(const HandoverRequest& request) {
+  state_.key.adopt_version(request.version);
+  if (request.version.revision == state_.key.get_version().revision)
+    start_reconfiguration(ReconfigurationCause::kHandover);
+}
+
+void Replica::handle_frequent_closes() {
+  if (leader_) leader_->request_frequent_closes();
+}
+
+PartitionRoute Replica::get_route() const { return make_partition_route(state_.key.get_record()); }
+
+Result<void> Replica::check_readable() const {
+  if (data_loss_) return *data_loss_;
+  if (is_caught_up() && state_.is_member()) return {};
+  if (auto recoverable = catch_up_.check_recoverable(); !recoverable && !is_caught_up()) return recoverable;
+  return make_error(ErrorCode::kUnavailable, "{} is catching up on partition {}", state_.get_node_name(),
+                    state_.partition);
+}
+
+void Replica::request_frequent_closes() {
+  if (leader_) return leader_->request_frequent_closes();
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  const std::vector<EpochMember>& members = get_active_epoch(state_.key.get_record()).members;
+  if (members.empty() || now < next_close_request_time_) return;
+  next_close_request_time_ = now + kCloseRequestInterval;
+  state_.context.control_rpc.notify(members.front().node.address, FrequentClosesRequest{state_.partition});
+}
+
+void Replica::read_slices(std::vector<LogSlice> slices, Callback<SharedBytes> callback) {
+  state_.store.read_slices(slices, [this, callback = std::move(callback)](Result<SharedBytes> bytes) {
+    if (bytes) return callback(std::move(bytes));
+    schedule_update();
+    const Result<void> recoverable = catch_up_.check_recoverable();
+    callback(recoverable ? bytes.error() : recoverable.error());
+  });
+}
+
+void Replica::trim_prefix(LogIndex snapshot_index) {
+  STORYLOG_CHECK(snapshot_index <= state_.applied_index, "snapshot_index={} applied_index={}", snapshot_index,
+                 state_.applied_index);
+  state_.store.trim_entries(snapshot_index);
+}
+
+}  // namespace storylog

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/failure_detector.h"
+#include "replication/follower.h"
+#include "replication/reconfiguration.h"
+#include "replication/replication_service.h"
+
+namespace storylog {
+
+// One keeper's replica of one partition. It applies committed entries, and switches between following,
+// reconfiguring and leading. Its parts only schedule updates, so none is destroyed inside its own callback.
+class Replica final : public ReplicatedLog {
+ public:
+  Replica(ReplicationContext& context, PartitionId partition, StateMachineHost& host);
+
+  ReplicaState& get_state() { return state_; }
+
+  // Call it every FailureDetector::kCheckInterval.
+  void handle_tick();
+  // Returns whether this keeper has no role in the partition and two members hold all entries that it may have.
+  bool is_obsolete() const;
+
+  void handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,
+                        const Responder<ReplicaStatus>& responder);
+  ProbeReply handle_probe(const ProbeRequest& request);
+  Result<FenceReply> handle_fence(const FenceRequest& request);
+  void handle_fetch(const FetchRequest& request, const Responder<FetchReply>& responder);
+  void handle_handover(const HandoverRequest& request);
+  void handle_frequent_closes();
+
+  PartitionRoute get_route() const override;
+  Result<void> check_readable() const override;
+  void request_frequent_closes() override;
+  void read_slices(std::vector<LogSlice> slices, Callback<SharedBytes> callback) override;
+  void trim_prefix(LogIndex snapshot_index) override;
+  Timestamp advance_clock() override { return leader_->advance_clock(); }
+  Timestamp allocate_timestamp() override { return leader_->allocate_timestamp(); }
+  LogIndex get_next_index() const override { return leader_->get_next_index(); }
+  void request_entry() override { leader_->request_entry(); }
+  void flush_entry() override { leader_->flush_entry(); }
+  size_t get_backlog_bytes() const override { return state_.store.get_backlog_bytes(); }
+
+ private:
+  void schedule_update();
+  void update_role();
+  void finish_reconfiguration();
+  void stop_leading();
+  void apply_committed_entries();
+  void apply_entries(const std::vector<LogEntry>& entries);
+  void run_maintenance();
+  void check_leadership();
+  void start_reconfiguration(ReconfigurationCause cause);
+  bool is_caught_up() const;
+  bool has_role() const;
+
+  ReplicaState state_;
+  Follower follower_;
+  CatchUp catch_up_;
+  FailureDetector failure_detector_;
+  std::unique_ptr<Leader> leader_;  // Of an activated epoch.
+  std::unique_ptr<Reconfiguration> reconfiguration_;
+  std::unique_ptr<PeerProbe> removal_probe_;
+  std::optional<Error> data_loss_;
+  Epoch route_epoch_;
+  bool is_update_scheduled_ = false;
+  bool is_applying_ = false;
+  MonotonicTime next_maintenance_time_;
+  MonotonicTime next_planned_change_time_;
+  MonotonicTime next_close_request_time_;
+  CallbackScope scope_;
+  StateMachine& state_machine_;
+};
+
+}  // namespace storylog

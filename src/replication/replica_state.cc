@@ -1,0 +1,104 @@
+#include "replication/replica_state.h"
+
+#include <utility>
+
+#include "core/logging.h"
+#include "metadata/keys.h"
+#include "replication/membership.h"
+
+namespace storylog {
+
+ReplicationContext::ReplicationContext(NodeContext node_context, const ReplicationOptions& replication_options)
+    : node(std::move(node_context)),
+      options(replication_options),
+      wal(node.runtime, node.data_directory + "/wal", node.cluster, options.wal_file_bytes),
+      cache(options.cache_bytes),
+      readers(node.runtime.create_worker_pool("wal-read", 2)),
+      control_rpc(node.runtime),
+      replicate_rpc(node.runtime),
+      fetch_rpc(node.runtime) {}
+
+ReplicaStatus ReplicationContext::get_node_status() const {
+  return {.incarnation = node.self.incarnation,
+          .disk = node.self.disk,
+          .is_stopping = is_stopping,
+          .sync_delay = wal.get_sync_delay(),
+          .cluster_time = node.clock.get_time()};
+}
+
+PartitionKey::PartitionKey(const NodeContext& node, PartitionId partition, Task on_change)
+    : metadata_(node.metadata),
+      key_(make_partition_key(partition)),
+      on_change_(std::move(on_change)),
+      version_{.cluster = node.cluster, .record = {.id = partition}} {}
+
+void PartitionKey::adopt_version(const PartitionVersion& version) {
+  if (version.revision <= version_.revision || version.record.last_claimed_epoch < version_.record.last_claimed_epoch)
+    return;
+  version_ = version;
+  on_change_();
+}
+
+void PartitionKey::refresh_version() {
+  if (!is_stale_ || std::exchange(is_refreshing_, true)) return;
+  is_stale_ = false;
+  read_key([this] { is_refreshing_ = false; });
+}
+
+void PartitionKey::read_key(Task on_done) {
+  metadata_.get_key(key_,
+                    scope_.bind([this, on_done = std::move(on_done)](const Result<std::optional<KeyValue>>& entry) {
+                      if (!entry) is_stale_ = true;
+                      if (entry && *entry) {
+                        const auto record = deserialize_versioned<PartitionRecord>((*entry)->value);
+                        if (record) {
+                          adopt_version({version_.cluster, (*entry)->revision, *record});
+                        } else {
+                          STORYLOG_LOG(kError, "cannot decode metadata key {}: {}", key_, record.error());
+                        }
+                      }
+                      on_done();
+                    }));
+}
+
+void PartitionKey::compare_and_swap(const PartitionRecord& record, Task on_done) {
+  metadata_.commit_transaction(
+      {{{key_, version_.revision}}, {{key_, serialize_versioned(record)}}},
+      scope_.bind([this, record, on_done = std::move(on_done)](const Result<std::optional<Revision>>& revision) {
+        if (!revision || !*revision) return read_key(on_done);
+        adopt_version({version_.cluster, **revision, record});
+        on_done();
+      }));
+}
+
+ReplicaState::ReplicaState(ReplicationContext& replication_context, PartitionId partition_id, Task schedule)
+    : context(replication_context),
+      partition(partition_id),
+      schedule_update(std::move(schedule)),
+      store(partition, context.wal, context.cache, *context.readers),
+      key(context.node, partition, [this] {
+        store.apply_epoch_chain(key.get_record().epochs);
+        catch_up_index = std::max(catch_up_index, get_active_epoch(key.get_record()).base_index);
+        schedule_update();
+      }) {}
+
+ReplicaStatus ReplicaState::get_status() const {
+  ReplicaStatus status = context.get_node_status();
+  status.revision = key.get_version().revision;
+  status.durable_index = durable_index;
+  return status;
+}
+
+bool ReplicaState::is_member() const {
+  const EpochMember* member = find_member(get_active_epoch(key.get_record()), get_node_name());
+  return member != nullptr && member->incarnation == context.node.self.incarnation;
+}
+
+void ReplicaState::advance_commit_index(Epoch epoch, LogIndex commit_index) {
+  if (commit_index <= store.get_commit_index(epoch)) return;
+  store.commit_entries(epoch, commit_index);
+  last_commit_time = context.get_monotonic_time();
+  schedule_update();
+}
+
+}  // namespace storylog

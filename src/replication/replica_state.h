@@ -1,0 +1,95 @@
+// The state that the parts of a replica (follower, leader, reconfiguration, catch-up) share.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "metadata/node_context.h"
+#include "replication/entry_store.h"
+#include "replication/replication_options.h"
+#include "rpc/rpc_client.h"
+#include "schema/replication_messages.h"
+
+namespace storylog {
+
+// The resources of one keeper, used by all of its replicas.
+struct ReplicationContext {
+  ReplicationContext(NodeContext node_context, const ReplicationOptions& replication_options);
+
+  // Returns the status of a replica that has no record and no entries.
+  ReplicaStatus get_node_status() const;
+  // Returns whether a keeper in this state should join an epoch or start to lead.
+  bool is_available(const ReplicaStatus& status) const {
+    return !status.is_stopping && status.sync_delay < options.failover_timeout / 2;
+  }
+  MonotonicTime get_monotonic_time() const { return node.runtime.get_monotonic_time(); }
+
+  const NodeContext node;
+  const ReplicationOptions options;
+  Wal wal;
+  EntryCache cache;
+  std::unique_ptr<WorkerPool> readers;
+  // Separate connections, so that a fence never queues behind entries, nor new entries behind a catch-up.
+  RpcClient control_rpc;
+  RpcClient replicate_rpc;
+  RpcClient fetch_rpc;
+  MonotonicTime next_catch_up_time;
+  bool is_stopping = false;
+};
+
+// Keeps the newest known value of a partition's metadata key.
+class PartitionKey {
+ public:
+  // Calls `on_change` inside the call that learns a newer value.
+  PartitionKey(const NodeContext& node, PartitionId partition, Task on_change);
+
+  // The revision is zero until a value is known.
+  const PartitionVersion& get_version() const { return version_; }
+  const PartitionRecord& get_record() const { return version_.record; }
+
+  // Ignores a value that is not newer.
+  void adopt_version(const PartitionVersion& version);
+  // Notes that the key may have changed.
+  void invalidate_version() { is_stale_ = true; }
+  // Starts to read the key if it may have changed and no refresh is in progress.
+  void refresh_version();
+  // Writes `record` if the key still has the known revision. When `on_done` runs, the known value shows whether the
+  // write succeeded, except that a write that seems to have failed may commit until the key changes.
+  void compare_and_swap(const PartitionRecord& record, Task on_done);
+
+ private:
+  void read_key(Task on_done);
+
+  MetadataStore& metadata_;
+  const std::string key_;
+  const Task on_change_;
+  PartitionVersion version_;
+  bool is_stale_ = true;
+  bool is_refreshing_ = false;
+  CallbackScope scope_;
+};
+
+struct ReplicaState {
+  // `schedule` makes the replica apply entries and update its role soon, outside the current call.
+  ReplicaState(ReplicationContext& replication_context, PartitionId partition_id, Task schedule);
+
+  ReplicaStatus get_status() const;
+  const std::string& get_node_name() const { return context.node.self.name; }
+  // Returns whether this incarnation is a member of the active epoch.
+  bool is_member() const;
+  // Commits the log of `epoch` through `commit_index`, and records progress if that is news.
+  void advance_commit_index(Epoch epoch, LogIndex commit_index);
+
+  ReplicationContext& context;
+  const PartitionId partition;
+  const Task schedule_update;
+  EntryStore store;
+  PartitionKey key;
+  LogIndex applied_index = 0;
+  Timestamp applied_clock;
+  LogIndex durable_index = 0;
+  LogIndex catch_up_index = 0;  // Entries through it are committed, and are copied from peers if they are missing.
+  std::optional<MonotonicTime> last_commit_time;
+};
+
+}  // namespace storylog

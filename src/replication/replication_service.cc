@@ -1,0 +1,146 @@
+#include "replication/replication_service.h"
+
+#include <map>
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "metadata/keys.h"
+#include "metadata/record_cache.h"
+#include "replication/replica.h"
+#include "runtime/periodic_timer.h"
+
+namespace storylog {
+
+class ReplicationService::Implementation {
+ public:
+  Implementation(const NodeContext& node, const ReplicationOptions& options, StateMachineHost& host)
+      : context_(node, options), host_(host) {
+    context_.wal.recover_records(
+        [this](const WalRecord& record, WalLocation location) {
+          get_replica(record.partition).get_state().store.recover_record(record, std::move(location));
+        },
+        [this] { start_serving(); });
+  }
+
+  void prepare_shutdown(Task on_stopped) {
+    constexpr Duration kShutdownTimeout = 1500ms;
+    context_.is_stopping = true;
+    shutdown_deadline_ = context_.get_monotonic_time() + kShutdownTimeout;
+    on_stopped_ = std::move(on_stopped);
+    if (!tick_timer_) context_.node.runtime.post_task(std::exchange(on_stopped_, nullptr));
+  }
+
+  uint64_t get_wal_bytes() const { return context_.wal.get_size_bytes(); }
+
+ private:
+  void start_serving() {
+    const NodeContext& node = context_.node;
+    register_handlers(node.server);
+    assignments_.emplace(node.runtime, node.metadata, make_assignment_prefix(node.self.name),
+                         [this](const PartitionRecord* previous, const PartitionRecord* current) {
+                           Replica* replica =
+                               current != nullptr ? &get_replica(current->id) : find_replica(previous->id);
+                           if (replica != nullptr) replica->get_state().key.invalidate_version();
+                         });
+    tick_timer_.emplace(node.runtime, FailureDetector::kCheckInterval, [this] { handle_tick(); });
+  }
+
+  void register_handlers(RpcServer& server) {
+    server.register_handler<ReplicateRequest>([this](const ReplicateRequest& request, const SharedBytes& payloads,
+                                                     const Responder<ReplicaStatus>& responder) {
+      if (request.member != context_.node.self.incarnation) {
+        return responder.send_error(make_error(ErrorCode::kNotFound, "{} has restarted since epoch {} began",
+                                               context_.node.self.name, request.epoch));
+      }
+      get_replica(request.partition).handle_replicate(request, payloads, responder);
+    });
+    server.register_handler<ProbeRequest>([this](const ProbeRequest& request, const Responder<ProbeReply>& responder) {
+      if (!check_cluster(request.version, responder)) return;
+      Replica* replica = find_replica(request.version.record.id);
+      responder.send_reply(replica != nullptr ? replica->handle_probe(request)
+                                              : ProbeReply{context_.node.self.name, context_.get_node_status()});
+    });
+    server.register_handler<FenceRequest>([this](const FenceRequest& request, const Responder<FenceReply>& responder) {
+      if (check_cluster(request.version, responder))
+        responder.send_result(get_replica(request.version.record.id).handle_fence(request));
+    });
+    server.register_handler<FetchRequest>([this](const FetchRequest& request, const Responder<FetchReply>& responder) {
+      if (!check_cluster(request.version, responder)) return;
+      Replica* replica = find_replica(request.version.record.id);
+      replica != nullptr ? replica->handle_fetch(request, responder) : responder.send_reply({});
+    });
+    server.register_handler<HandoverRequest>([this](const HandoverRequest& request) {
+      Replica* replica = find_replica(request.version.record.id);
+      if (replica != nullptr && check_cluster(request.version, ReplyChannel())) replica->handle_handover(request);
+    });
+    server.register_handler<FrequentClosesRequest>([this](const FrequentClosesRequest& request) {
+      if (Replica* replica = find_replica(request.partition)) replica->handle_frequent_closes();
+    });
+  }
+
+  // A keeper of another cluster can reuse a peer's former address, name and partition numbers.
+  bool check_cluster(const PartitionVersion& version, const ReplyChannel& channel) const {
+    if (version.cluster == context_.node.cluster) return true;
+    channel.send_error(make_error(ErrorCode::kUnavailable, "this keeper belongs to cluster {}, not {}",
+                                  context_.node.cluster, version.cluster));
+    return false;
+  }
+
+  Replica* find_replica(PartitionId partition) {
+    const auto iterator = replicas_.find(partition);
+    return iterator == replicas_.end() ? nullptr : &iterator->second;
+  }
+
+  // Creates the replica if there is none.
+  Replica& get_replica(PartitionId partition) {
+    Replica& replica = replicas_.try_emplace(partition, context_, partition, host_).first->second;
+    if (const auto removed = removed_versions_.extract(partition))
+      replica.get_state().key.adopt_version(removed.mapped());
+    return replica;
+  }
+
+  void handle_tick() {
+    for (auto iterator = replicas_.begin(); iterator != replicas_.end();) {
+      auto& [partition, replica] = *iterator;
+      if (!replica.is_obsolete()) {
+        replica.handle_tick();
+        ++iterator;
+        continue;
+      }
+      STORYLOG_COVER("replication.replica_removed");
+      STORYLOG_LOG(kInfo, "partition={} is no longer stored on this keeper", partition);
+      removed_versions_[partition] = replica.get_state().key.get_version();
+      host_.remove_state_machine(partition);
+      iterator = replicas_.erase(iterator);
+    }
+    context_.wal.delete_unreferenced_files();
+    if (on_stopped_ && is_ready_to_stop()) std::exchange(on_stopped_, nullptr)();
+  }
+
+  bool is_ready_to_stop() {
+    return context_.get_monotonic_time() >= shutdown_deadline_ ||
+           std::ranges::none_of(replicas_, [](auto& entry) { return entry.second.get_state().is_member(); });
+  }
+
+  ReplicationContext context_;
+  StateMachineHost& host_;
+  std::map<PartitionId, Replica> replicas_;
+  // Keeps the epochs of a removed replica fenced against delayed requests.
+  std::map<PartitionId, PartitionVersion> removed_versions_;
+  std::optional<RecordCache<PartitionRecord>> assignments_;
+  std::optional<PeriodicTimer> tick_timer_;
+  Task on_stopped_;
+  MonotonicTime shutdown_deadline_;
+};
+
+ReplicationService::ReplicationService(const NodeContext& node, const ReplicationOptions& options,
+                                       StateMachineHost& host)
+    : implementation_(std::make_unique<Implementation>(node, options, host)) {}
+
+ReplicationService::~ReplicationService() = default;
+
+void ReplicationService::prepare_shutdown(Task on_stopped) { implementation_->prepare_shutdown(std::move(on_stopped)); }
+
+uint64_t ReplicationService::get_wal_bytes() const { return implementation_->get_wal_bytes(); }
+
+}  // namespace storylog

@@ -1,0 +1,115 @@
+// Requests between the keepers of a partition.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "rpc/message.h"
+#include "schema/topology.h"
+
+namespace storylog {
+
+// A value that the partition's metadata key has had. Keepers pass on the newest that they know.
+struct PartitionVersion {
+  ClusterId cluster;
+  Revision revision;
+  PartitionRecord record;
+};
+
+// Describes one of several consecutive entries, whose payloads are concatenated in the attachment.
+struct EntryHeader {
+  Timestamp clock;
+  uint32_t payload_size = 0;
+  bool is_snapshot = false;
+};
+
+struct ReplicaStatus {
+  IncarnationId incarnation;
+  DiskId disk;
+  Revision revision;           // Of the newest partition record that the keeper knows.
+  bool is_stopping = false;    // The process is shutting down.
+  Duration sync_delay{};       // For how long the keeper's current fsync has been running.
+  LogIndex durable_index = 0;  // The replica has applied and synced every untrimmed entry through this index.
+  Timestamp cluster_time;
+};
+
+// Sends entries to a member. The reply means that the member has synced the epoch's log through the last of them.
+struct ReplicateRequest {
+  static constexpr MethodId kMethod = 20;
+  using Reply = ReplicaStatus;
+
+  PartitionId partition;
+  Epoch epoch;
+  IncarnationId member;  // Any other incarnation refuses the request with kNotFound.
+  LogIndex base_index = 0;
+  LogIndex commit_index = 0;  // Zero until the epoch is activated.
+  LogIndex first_index = 0;
+  std::vector<EntryHeader> entries;
+  std::optional<PartitionVersion> version;  // Unless the member is known to have it.
+};
+
+struct ProbeReply {
+  std::string node_name;  // Another keeper may have taken over the address.
+  ReplicaStatus status;
+  bool has_leader = false;  // The keeper saw a commit recently, or is activating an epoch that it has claimed.
+  PartitionVersion version;
+};
+
+// Serves as the pre-vote, and finds the incarnations for a new epoch.
+struct ProbeRequest {
+  static constexpr MethodId kMethod = 21;
+  using Reply = ProbeReply;
+
+  PartitionVersion version;
+};
+
+// All indexes refer to the fenced epoch alone.
+struct FenceReply {
+  std::string node_name;
+  IncarnationId incarnation;
+  DiskId disk;
+  LogIndex commit_index = 0;
+  LogIndex log_end = 0;  // The keeper has every entry in (commit_index, log_end].
+  Timestamp last_clock;  // Of the last of those entries, if any.
+};
+
+// Stops the active epoch of `version` on a member, permanently.
+struct FenceRequest {
+  static constexpr MethodId kMethod = 22;
+  using Reply = FenceReply;
+
+  PartitionVersion version;
+};
+
+struct FetchReply {
+  std::vector<EntryHeader> entries;  // A prefix of the requested range. Empty if the keeper lacks the first entry.
+  LogIndex trim_index = 0;           // The snapshot entry below which the keeper has deleted its log, or 1.
+};
+
+// Reads committed entries and, if `epoch` is set, that epoch's uncommitted entries too.
+struct FetchRequest {
+  static constexpr MethodId kMethod = 23;
+  using Reply = FetchReply;
+
+  PartitionVersion version;
+  Epoch epoch;
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+};
+
+// One-way. Tells the leader that a reader waits on a follower.
+struct FrequentClosesRequest {
+  static constexpr MethodId kMethod = 24;
+
+  PartitionId partition;
+};
+
+// One-way. The leader asks a follower to start a new epoch without a pre-vote.
+struct HandoverRequest {
+  static constexpr MethodId kMethod = 25;
+
+  PartitionVersion version;
+};
+
+}  // namespace storylog

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/bytes.h"
+#include "runtime/callback_scope.h"
+#include "runtime/runtime.h"
+#include "storage/wal/wal_format.h"
+
+namespace storylog {
+
+struct WalFile {
+  std::string path;
+  uint64_t size_bytes = 0;     // Including records that are not written yet.
+  std::shared_ptr<File> file;  // Set by the writer thread. The event loop may use it once a record is synced.
+};
+
+// Where a record's payload is stored. A file is kept for as long as a location refers to it.
+struct WalLocation {
+  std::shared_ptr<WalFile> file;
+  uint64_t payload_offset = 0;
+};
+
+// The write-ahead log that all partitions of a keeper share. Records appended while a sync is in progress are
+// written and synced together. A full disk delays syncs; any other write or sync error ends the process.
+class Wal {
+ public:
+  using RecordHandler = std::function<void(const WalRecord&, WalLocation)>;
+
+  Wal(Runtime& runtime, std::string directory, ClusterId cluster, uint64_t file_size_bytes);
+
+  // Syncs the existing files and reports their intact records in order, then calls `on_recovered`. No other method
+  // may be called before that.
+  void recover_records(RecordHandler on_record, Task on_recovered);
+
+  // Requires that the payload fields of `record` describe `payload`.
+  WalLocation append_record(const WalRecord& record, SharedBytes payload);
+
+  // Calls `on_synced`, never inside this call, once every record appended so far is durable. Calls keep their order.
+  void wait_for_sync(Task on_synced);
+
+  // Returns for how long the sync in progress has been running, or zero.
+  Duration get_sync_delay() const;
+  uint64_t get_size_bytes() const;
+
+  // Deletes the files that no location refers to, except the one being written.
+  void delete_unreferenced_files();
+
+ private:
+  struct FileWrite {
+    std::shared_ptr<WalFile> file;
+    uint64_t offset = 0;
+    std::vector<SharedBytes> buffers;
+  };
+  struct Batch {
+    std::vector<FileWrite> writes;
+    std::vector<Task> waiters;
+  };
+  enum class WriteOutcome { kSynced, kDiskFull };
+
+  void recover_file(size_t file_index, RecordHandler on_record, Task on_recovered);
+  void append_bytes(SharedBytes bytes);
+  void schedule_batch();
+  void submit_active_batch();
+  void finish_active_batch(const Result<WriteOutcome>& outcome);
+  // Runs on the writer thread.
+  Result<WriteOutcome> write_and_sync(const FileWrite& write) const;
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  const std::string directory_;
+  const ClusterId cluster_;
+  const uint64_t file_size_bytes_;
+  std::vector<std::shared_ptr<WalFile>> files_;
+  std::shared_ptr<WalFile> current_file_;
+  uint64_t last_file_number_ = 0;
+  Batch queued_batch_;
+  Batch active_batch_;  // Read by the writer thread while a job is submitted.
+  bool is_batch_scheduled_ = false;
+  std::optional<MonotonicTime> sync_start_time_;
+  std::unique_ptr<Timer> retry_timer_;
+  CallbackScope scope_;
+  std::unique_ptr<WorkerPool> deleter_;
+  std::unique_ptr<WorkerPool> writer_;
+};
+
+}  // namespace storylog

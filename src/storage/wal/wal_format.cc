@@ -1,0 +1,73 @@
+#include "storage/wal/wal_format.h"
+
+#include <optional>
+
+#include "core/bytes.h"
+#include "core/hash.h"
+
+namespace storylog {
+namespace {
+
+constexpr std::string_view kFileMagic = "storylog wal";
+constexpr uint32_t kFormatVersion = 1;
+constexpr std::string_view kRecordMagic = "\xf5record\xfa";
+
+static_assert(kFileMagic.size() + sizeof kFormatVersion + sizeof(uint64_t) == kWalFileHeaderBytes);
+static_assert(kRecordMagic.size() + sizeof(WalRecord) + sizeof(uint64_t) == kWalRecordHeaderBytes);
+
+std::string encode_header(std::string_view magic, std::string_view fields, uint64_t seed) {
+  std::string header;
+  header.reserve(kWalRecordHeaderBytes);
+  header.append(magic).append(fields);
+  header.append(view_bytes(compute_hash64(header, seed)));
+  return header;
+}
+
+template <typename Fields>
+std::optional<Fields> decode_header(std::string_view bytes, std::string_view magic, uint64_t seed) {
+  const size_t checksum_offset = magic.size() + sizeof(Fields);
+  if (bytes.size() < checksum_offset + sizeof(uint64_t)) return std::nullopt;
+  if (compute_hash64(bytes.substr(0, checksum_offset), seed) != load_value<uint64_t>(&bytes[checksum_offset]))
+    return std::nullopt;
+  return load_value<Fields>(&bytes[magic.size()]);
+}
+
+std::optional<WalRecord> decode_record(std::string_view content, ClusterId cluster, uint64_t offset) {
+  const auto record = decode_header<WalRecord>(content.substr(offset), kRecordMagic, cluster.value ^ offset);
+  if (!record) return std::nullopt;
+  const std::string_view payload = content.substr(offset + kWalRecordHeaderBytes, record->payload_size);
+  if (payload.size() != record->payload_size || compute_hash64(payload) != record->payload_checksum)
+    return std::nullopt;
+  return record;
+}
+
+}  // namespace
+
+std::string encode_wal_file_header() { return encode_header(kFileMagic, view_bytes(kFormatVersion), 0); }
+
+std::string encode_wal_record_header(const WalRecord& record, ClusterId cluster, uint64_t file_offset) {
+  return encode_header(kRecordMagic, view_bytes(record), cluster.value ^ file_offset);
+}
+
+Result<WalFileScan> scan_wal_file(std::string_view content, ClusterId cluster) {
+  const auto version = decode_header<uint32_t>(content, kFileMagic, 0);
+  if (version && *version != kFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "WAL file has format_version={}, expected {}", *version,
+                      kFormatVersion);
+  }
+  WalFileScan scan{.invalid_bytes = content.size() - (version ? kWalFileHeaderBytes : 0)};
+  for (size_t offset = content.find(kRecordMagic); offset != std::string_view::npos;
+       offset = content.find(kRecordMagic, offset)) {
+    const std::optional<WalRecord> record = decode_record(content, cluster, offset);
+    if (!record) {
+      ++offset;
+      continue;
+    }
+    scan.records.push_back({*record, offset + kWalRecordHeaderBytes});
+    offset += kWalRecordHeaderBytes + record->payload_size;
+    scan.invalid_bytes -= kWalRecordHeaderBytes + record->payload_size;
+  }
+  return scan;
+}
+
+}  // namespace storylog

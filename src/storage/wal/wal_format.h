@@ -1,0 +1,54 @@
+// The bytes of a WAL file. docs/formats/wal.md is the specification.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/identifiers.h"
+#include "storylog/result.h"
+
+namespace storylog {
+
+constexpr size_t kWalFileHeaderBytes = 24;
+constexpr size_t kWalRecordHeaderBytes = 72;
+
+enum class WalRecordType : uint32_t {
+  kEntry = 1,
+  kSnapshotEntry = 2,
+  kTrim = 3,  // The partition's entries below `index` are deleted.
+};
+
+// Stored as is, so the layout is part of the format.
+struct WalRecord {
+  PartitionId partition;
+  Epoch epoch;  // Zero for a copy of an entry that is known to be committed.
+  LogIndex index = 0;
+  Timestamp clock;
+  LogIndex commit_index = 0;  // Of `epoch`, when the record was written.
+  uint64_t payload_checksum = 0;
+  uint32_t payload_size = 0;
+  WalRecordType type = WalRecordType::kEntry;
+};
+
+struct ScannedWalRecord {
+  WalRecord record;
+  uint64_t payload_offset = 0;
+};
+
+struct WalFileScan {
+  std::vector<ScannedWalRecord> records;
+  uint64_t invalid_bytes = 0;  // Torn or corrupted.
+};
+
+std::string encode_wal_file_header();
+
+// The checksum covers `cluster` and `file_offset`, so that bytes inside a payload are never taken for a record.
+std::string encode_wal_record_header(const WalRecord& record, ClusterId cluster, uint64_t file_offset);
+
+// Returns every intact record, including those after a damaged one. Safe on arbitrary input. Fails only if the
+// file has an intact header with an unsupported version.
+Result<WalFileScan> scan_wal_file(std::string_view content, ClusterId cluster);
+
+}  // namespace storylog

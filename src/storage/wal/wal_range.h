@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "runtime/file_system.h"
+
+namespace storylog {
+
+// Synced bytes of a WAL file to copy into a buffer.
+struct WalRange {
+  std::shared_ptr<File> file;
+  uint64_t file_offset = 0;
+  uint32_t size = 0;
+  uint32_t checksum = 0;  // compute_hash32 of the bytes.
+  size_t output_offset = 0;
+};
+
+// Copies each range into `output`, with one read for ranges that are close together. Blocks. Returns the indexes of
+// the ranges that are unreadable or fail their checksum.
+std::vector<size_t> read_wal_ranges(std::span<const WalRange> ranges, std::string& output);
+
+}  // namespace storylog
