@@ -1,0 +1,1 @@
+storylog_add_library(process_statistics storylog_rpc)

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+#include "rpc/message.h"
+#include "storylog/timestamp.h"
+
+namespace storylog {
+
+struct ProcessStatistics {
+  uint64_t instance_id = 0;  // Random; changes when the process restarts.
+  Duration cpu_time{};       // User and system time of all threads since the process started.
+  uint64_t peak_resident_bytes = 0;
+  Duration monotonic_time{};  // Since the machine booted. Unaffected by steps of any wall clock.
+};
+
+// Served by every server process.
+struct GetProcessStatisticsRequest {
+  static constexpr MethodId kMethod = 10;
+  using Reply = ProcessStatistics;
+};
+
+}  // namespace storylog
