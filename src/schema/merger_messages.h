@@ -1,9 +1,8 @@
-// Requests from clients to mergers.
+// Requests from clients and coordinators to mergers. Any merger can answer for any story.
 #pragma once
 
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "core/story_position.h"
 #include "rpc/message.h"
@@ -13,15 +12,15 @@ namespace storylog {
 
 struct ReadTierReply {
   // The attachment holds, in order, every matching event of the story in [request position, next_position).
-  // All are final. No progress means that other mergers hold the position, or that it is not published yet.
+  // All are final. No progress means that the position is not published yet.
   StoryPosition next_position;
-  std::vector<NodeEndpoint> next_sources;  // If not empty, the mergers to ask for `next_position`.
-  Timestamp merged_through;                // The lower tiers hold everything below it, as far as this merger knows.
+  Timestamp merged_through;  // The lower tiers hold everything below it, as far as this merger knows.
   Timestamp archived_through;
 };
 
-// Reads one page of a whole story (all shards) from the merged or archive tier. The merger keeps no state between
-// pages. Errors: kExpired; kDataLoss if no copy is intact; kNotFound if `tier` does not hold the position;
+// Reads one page of a whole story (all shards) from the merged or archive tier. The merger reads ahead for a
+// request that continues at `next_position`, but correctness never depends on that state.
+// Errors: kExpired; kDataLoss if no copy is intact; kNotFound if `tier` does not hold the position;
 // kUnavailable or kOverloaded if another merger or a later attempt may succeed.
 struct ReadTierRequest {
   static constexpr MethodId kMethod = 120;
@@ -32,7 +31,32 @@ struct ReadTierRequest {
   Timestamp end;
   EventFilter filter;
   uint32_t max_bytes = kMiB;
-  std::optional<Tier> tier;  // Reads from that tier alone.
+  std::optional<Tier> tier;  // Reads from that tier alone. Every tier holds a closed range without events.
+};
+
+struct TierWatermarks {
+  Timestamp merged_through;    // Every event below it is in the merged tier or the archive.
+  Timestamp archived_through;  // Every event below it is in the archive. The epoch if no archive is configured.
+};
+
+// The watermarks include the closed range without events that follows an idle story's last segment.
+struct GetWatermarksRequest {
+  static constexpr MethodId kMethod = 121;
+  using Reply = TierWatermarks;
+
+  StoryDescriptor story;
+};
+
+struct MergerStatus {
+  uint64_t file_count = 0;  // Zero once a draining merger can be removed.
+  uint64_t stored_bytes = 0;
+  uint64_t unpublished_bytes = 0;      // On keepers, of the stories that this merger owns.
+  std::optional<Error> archive_error;  // Why the configured archive is not in use.
+};
+
+struct GetMergerStatusRequest {
+  static constexpr MethodId kMethod = 122;
+  using Reply = MergerStatus;
 };
 
 }  // namespace storylog

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "merger/lru_cache.h"
+#include "metadata/metadata_store.h"
+#include "schema/catalog.h"
+
+namespace storylog {
+
+using CatalogRecordPointer = std::shared_ptr<const CatalogRecord>;
+using CatalogRecords = std::map<StoryId, CatalogRecordPointer>;
+
+enum class Freshness {
+  kCached,   // Any earlier state of the record will do.
+  kCurrent,  // The state at some time during the call.
+};
+
+// The value is a sealed CatalogRecord.
+std::string make_catalog_key(StoryId story);
+
+// Reads, caches and updates catalog records. A story without a key has a default-constructed record.
+// Callbacks may run inside the call.
+class Catalog {
+ public:
+  // Returns whether it changed the record. It runs again after a conflict or an unconfirmed commit, so it must
+  // return false for a record that already has its effect.
+  using Mutation = std::function<bool(StoryId, CatalogRecord&)>;
+  // Omits the stories for which the operation failed.
+  using RecordsCallback = std::function<void(const CatalogRecords&)>;
+
+  explicit Catalog(MetadataStore& metadata);
+
+  void read_record(StoryId story, Freshness freshness, const Callback<CatalogRecordPointer>& callback);
+  void read_records(const std::set<StoryId>& stories, Freshness freshness, const RecordsCallback& callback);
+
+  // Updates each record atomically, many to a transaction, and yields their current states. The update of an
+  // omitted story may still commit later.
+  void update_records(std::set<StoryId> stories, Mutation mutation, RecordsCallback callback);
+
+ private:
+  struct Version {
+    CatalogRecordPointer record;
+    Revision revision;
+  };
+  using Versions = std::map<StoryId, Version>;
+  struct Update {
+    std::set<StoryId> remaining_stories;
+    Mutation mutation;
+    RecordsCallback callback;
+    CatalogRecords results;
+    int attempt_count = 0;
+  };
+  struct Batch;
+
+  void read_version(StoryId story, Freshness freshness, const Callback<Version>& callback);
+  void read_versions(const std::set<StoryId>& stories, Freshness freshness,
+                     const std::function<void(const Versions&)>& callback);
+  void cache_version(StoryId story, const Version& version);
+
+  // These work on the first of `updates_`.
+  void attempt_update();
+  std::vector<Batch> apply_mutation(const Versions& versions, Freshness freshness);
+  void commit_batch(Batch batch, const Task& on_done);
+  void complete_story(StoryId story, const CatalogRecordPointer& record);
+  void finish_update();
+
+  MetadataStore& metadata_;
+  LruCache<StoryId, Version> cache_;
+  // They run one at a time, so that a merger does not conflict with itself. Each component has at most one queued.
+  std::deque<Update> updates_;
+};
+
+}  // namespace storylog

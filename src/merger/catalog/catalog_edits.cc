@@ -1,0 +1,101 @@
+#include "merger/catalog/catalog_edits.h"
+
+#include <algorithm>
+
+namespace storylog {
+namespace {
+
+using ExtentIterator = std::vector<Extent>::const_iterator;
+
+void replace_extents(CatalogRecord& record, ExtentIterator first, ExtentIterator last, const Extent& replacement) {
+  record.extents.insert(record.extents.erase(first, last), replacement);
+}
+
+// A run also takes in extents of lower levels, which remain between pages when slices are archived out of order.
+std::vector<ManifestPage> plan_pages_of_level(StoryId story, const std::vector<Extent>& extents, int level) {
+  std::vector<ManifestPage> pages;
+  auto run_start = extents.begin();
+  size_t level_count = 0;
+  for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
+    if (extent->is_archived() && extent->level <= level) {
+      if (extent->level < level || ++level_count < kManifestFanOut) continue;
+      pages.push_back({story, {run_start, extent + 1}});
+    }
+    run_start = extent + 1;
+    level_count = 0;
+  }
+  return pages;
+}
+
+}  // namespace
+
+std::span<const Extent> find_extents_from(std::span<const Extent> extents, Timestamp timestamp) {
+  const auto extent = std::ranges::upper_bound(extents, timestamp, {}, &Extent::end);
+  if (extent == extents.end() || extent->start > timestamp) return {};
+  return {extent, extents.end()};
+}
+
+Timestamp get_archived_through(const CatalogRecord& record) {
+  for (const Extent& extent : record.extents) {
+    if (!extent.is_archived() && extent.empty_through < extent.end) return extent.empty_through;
+  }
+  return record.merged_through;
+}
+
+bool append_extent(CatalogRecord& record, const Extent& extent) {
+  if (extent.start != record.merged_through || extent.end <= extent.start) return false;
+  if (record.extents.size() >= kMaxCatalogExtentCount) return false;
+  record.extents.push_back(extent);
+  record.merged_through = extent.end;
+  return true;
+}
+
+bool replace_with_copy(CatalogRecord& record, const SegmentFileEntry& copy) {
+  const auto first = std::ranges::find(record.extents, copy.extent.start, &Extent::start);
+  const auto last = std::ranges::find(first, record.extents.end(), copy.extent.end, &Extent::end);
+  if (last == record.extents.end() || first->file != copy.source_file) return false;
+  if (std::ranges::any_of(first, last + 1, &Extent::is_archived)) return false;
+  replace_extents(record, first, last + 1, copy.extent);
+  return true;
+}
+
+std::vector<ManifestPage> plan_manifest_pages(StoryId story, const CatalogRecord& record) {
+  if (record.extents.size() < kManifestFanOut) return {};
+  const int max_level = std::ranges::max_element(record.extents, {}, &Extent::level)->level;
+  std::vector<ManifestPage> pages;
+  for (int level = 0; level <= max_level && pages.empty(); ++level) {
+    pages = plan_pages_of_level(story, record.extents, level);
+  }
+  return pages;
+}
+
+bool replace_with_page(CatalogRecord& record, const ManifestPage& page, const Extent& page_extent) {
+  const auto first =
+      std::search(record.extents.begin(), record.extents.end(), page.extents.begin(), page.extents.end());
+  if (first == record.extents.end()) return false;
+  replace_extents(record, first, first + std::ssize(page.extents), page_extent);
+  return true;
+}
+
+bool expire_extents(CatalogRecord& record, Timestamp timestamp) {
+  if (timestamp != Timestamp::max()) timestamp = std::min(timestamp, record.merged_through);
+  if (timestamp <= record.expired_through) return false;
+  record.expired_through = timestamp;
+  record.merged_through = std::max(record.merged_through, timestamp);
+  std::erase_if(record.extents, [&](const Extent& extent) { return extent.end <= timestamp; });
+  return true;
+}
+
+Timestamp get_lookup_timestamp(const SegmentFileEntry& entry, const CatalogRecord& record) {
+  return std::max(entry.extent.start, record.expired_through);
+}
+
+SegmentState classify_segment(const SegmentFileEntry& entry, const CatalogRecord& record,
+                              std::span<const Extent> extents) {
+  if (entry.extent.end <= record.expired_through) return SegmentState::kObsolete;
+  extents = find_extents_from(extents, get_lookup_timestamp(entry, record));
+  if (extents.empty() || extents.front().file == entry.source_file) return SegmentState::kPending;
+  return extents.front() == entry.extent ? SegmentState::kLive : SegmentState::kObsolete;
+}
+
+}  // namespace storylog

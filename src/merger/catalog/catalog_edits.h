@@ -1,0 +1,51 @@
+// The rules for reading and changing a CatalogRecord. Each edit returns false, and changes nothing, if it does not
+// apply, which includes the case that it was applied before.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "storage/segment/segment_file.h"
+
+namespace storylog {
+
+// A full record accepts no further segment, so the story's events wait on the keepers.
+constexpr size_t kMaxCatalogExtentCount = 4096;
+// This many archived extents of one level become one manifest page.
+constexpr size_t kManifestFanOut = 16;
+
+// Returns the suffix of contiguous `extents` that starts with the one containing `timestamp`; empty if none does.
+std::span<const Extent> find_extents_from(std::span<const Extent> extents, Timestamp timestamp);
+
+// Returns the timestamp below which all published events are in the archive.
+Timestamp get_archived_through(const CatalogRecord& record);
+
+// Publishes a segment that starts exactly at record.merged_through.
+bool append_extent(CatalogRecord& record, const Extent& extent);
+
+// Publishes a copy in place of the merged extents with the same range, of which the first is in copy.source_file.
+bool replace_with_copy(CatalogRecord& record, const SegmentFileEntry& copy);
+
+// Returns disjoint runs of archived extents that are due to become pages.
+std::vector<ManifestPage> plan_manifest_pages(StoryId story, const CatalogRecord& record);
+// Publishes `page`, stored at `page_extent`, in place of its extents.
+bool replace_with_page(CatalogRecord& record, const ManifestPage& page, const Extent& page_extent);
+
+// Expires published data below `timestamp`. Timestamp::max() deletes the story, which then accepts no segment.
+bool expire_extents(CatalogRecord& record, Timestamp timestamp);
+
+enum class SegmentState {
+  kLive,      // The catalog refers to it.
+  kPending,   // It may still be published.
+  kObsolete,  // It is expired or superseded, and can never be published. This state is final.
+};
+
+// Returns the timestamp at which classify_segment looks `entry` up.
+Timestamp get_lookup_timestamp(const SegmentFileEntry& entry, const CatalogRecord& record);
+
+// `extents` are those of `record`, or, for an archived segment, of the page that covers the lookup timestamp.
+// kObsolete is proof only if `record` was current at some time after the segment's file was written.
+SegmentState classify_segment(const SegmentFileEntry& entry, const CatalogRecord& record,
+                              std::span<const Extent> extents);
+
+}  // namespace storylog

@@ -1,0 +1,49 @@
+#include "merger/catalog/manifest_writer.h"
+
+#include "core/coverage.h"
+#include "merger/catalog/catalog_edits.h"
+
+namespace storylog {
+
+ManifestWriter::ManifestWriter(Runtime& runtime, Catalog& catalog, Archive& archive)
+    : catalog_(catalog), archive_(archive), timer_(runtime, 5s, [this] { write_pages(); }) {}
+
+void ManifestWriter::schedule_pages(const CatalogRecords& records) {
+  for (const auto& [story, record] : records) {
+    due_pages_.erase(story);
+    std::vector<ManifestPage> pages = plan_manifest_pages(story, *record);
+    if (!pages.empty()) due_pages_.emplace(story, std::move(pages));
+  }
+}
+
+void ManifestWriter::write_pages() {
+  if (is_writing_ || due_pages_.empty() || !archive_.get_status()) return;
+  is_writing_ = true;
+  SegmentFileDraft draft;
+  for (const auto& [story, pages] : due_pages_) {
+    for (const ManifestPage& page : pages) draft.add_page(page);
+  }
+  draft.finish_content();
+  archive_.store_file(std::move(draft),
+                      [this, pages = std::exchange(due_pages_, {})](const Result<SegmentFileTable>& table) {
+                        if (table) return publish_pages(pages, *table);
+                        is_writing_ = false;
+                      });
+}
+
+void ManifestWriter::publish_pages(const PagesByStory& pages, const SegmentFileTable& table) {
+  STORYLOG_COVER("merger.manifest_stored");
+  const auto mutation = [pages, entries = table.entries](StoryId story, CatalogRecord& record) {
+    // The table lists the pages in the order of `pages`.
+    auto entry = std::ranges::lower_bound(entries, story, {}, &SegmentFileEntry::story);
+    bool is_changed = false;
+    for (const ManifestPage& page : pages.at(story)) is_changed |= replace_with_page(record, page, (entry++)->extent);
+    return is_changed;
+  };
+  catalog_.update_records(list_stories(table.entries), mutation, [this](const CatalogRecords& records) {
+    is_writing_ = false;
+    schedule_pages(records);
+  });
+}
+
+}  // namespace storylog

@@ -1,0 +1,77 @@
+#include "merger/catalog/segment_locator.h"
+
+#include "core/coverage.h"
+#include "merger/catalog/catalog_edits.h"
+#include "merger/files/archive.h"
+#include "storage/segment/sealed_record.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kCachedExtentCount = 250'000;
+constexpr size_t kMaxListedSegmentCount = 64;
+
+}  // namespace
+
+struct SegmentLocator::Lookup {
+  StoryId story;
+  Timestamp timestamp;
+  CatalogRecordPointer record;
+  Callback<SegmentListing> callback;
+};
+
+SegmentLocator::SegmentLocator(Catalog& catalog, Archive& archive)
+    : catalog_(catalog), archive_(archive), pages_(kCachedExtentCount) {}
+
+void SegmentLocator::list_segments(StoryId story, Timestamp timestamp, Freshness freshness,
+                                   const Callback<SegmentListing>& callback) {
+  catalog_.read_record(story, freshness, [=, this](const Result<CatalogRecordPointer>& result) {
+    if (!result) return callback(result.error());
+    const CatalogRecordPointer& record = *result;
+    if (record->is_deleted()) return callback(Error{ErrorCode::kExpired, "the story was deleted"});
+    if (timestamp < record->expired_through) {
+      return callback(make_error(ErrorCode::kExpired, "events before {} have expired", record->expired_through));
+    }
+    if (timestamp < record->merged_through)
+      return search_extents({story, timestamp, record, callback}, record->extents);
+    if (freshness == Freshness::kCached) return list_segments(story, timestamp, Freshness::kCurrent, callback);
+    callback(SegmentListing{record});
+  });
+}
+
+void SegmentLocator::search_extents(const Lookup& lookup, std::span<const Extent> extents) {
+  extents = find_extents_from(extents, lookup.timestamp);
+  if (extents.empty()) {
+    return lookup.callback(make_error(ErrorCode::kDataLoss, "the catalog has a gap at {}", lookup.timestamp));
+  }
+  if (extents.front().level > 0) {
+    return load_page(lookup.story, extents.front(), [this, lookup](const Result<PagePointer>& page) {
+      page ? search_extents(lookup, (*page)->extents) : lookup.callback(page.error());
+    });
+  }
+  SegmentListing listing{lookup.record};
+  for (const Extent& extent : extents) {
+    if (extent.level > 0 || listing.segments.size() == kMaxListedSegmentCount) break;
+    listing.segments.push_back(extent);
+  }
+  lookup.callback(std::move(listing));
+}
+
+void SegmentLocator::load_page(StoryId story, const Extent& extent, const Callback<PagePointer>& callback) {
+  const std::pair key(extent.file, extent.bytes.offset);
+  if (const PagePointer* page = pages_.find(key)) return callback(*page);
+  archive_.read_ranges(extent.file, {extent.bytes}, [this, story, key, callback](const Result<std::string>& bytes) {
+    Result<ManifestPage> page = bytes ? unseal_record<ManifestPage>(*bytes) : bytes.error();
+    if (page && page->story != story) page = Error{ErrorCode::kDataLoss, "it belongs to another story"};
+    if (!page) {
+      return callback(make_error(page.error().code, "cannot read a manifest page in archive object {:016x}: {}",
+                                 key.first, page.error().message));
+    }
+    STORYLOG_COVER("merger.manifest_page_read");
+    const PagePointer pointer = std::make_shared<ManifestPage>(std::move(*page));
+    pages_.insert(key, pointer, pointer->extents.size());
+    callback(pointer);
+  });
+}
+
+}  // namespace storylog

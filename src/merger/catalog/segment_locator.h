@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "merger/catalog/catalog.h"
+
+namespace storylog {
+
+class Archive;
+
+struct SegmentListing {
+  CatalogRecordPointer record;
+  // Some contiguous segments, of which the first contains the requested timestamp. List again from the end of the
+  // last to continue. Empty if the timestamp is not below record->merged_through, and the record is then current.
+  std::vector<Extent> segments;
+};
+
+// Finds a story's segments through its catalog record and manifest pages.
+class SegmentLocator {
+ public:
+  SegmentLocator(Catalog& catalog, Archive& archive);
+
+  // Yields kExpired below the record's expired_through. A segment may move after it was listed, so a failure to
+  // read it proves a loss only if a later kCurrent listing names the same file. `callback` may run inside the call.
+  void list_segments(StoryId story, Timestamp timestamp, Freshness freshness, const Callback<SegmentListing>& callback);
+
+ private:
+  using PagePointer = std::shared_ptr<const ManifestPage>;
+  struct Lookup;
+
+  void search_extents(const Lookup& lookup, std::span<const Extent> extents);
+  void load_page(StoryId story, const Extent& extent, const Callback<PagePointer>& callback);
+
+  Catalog& catalog_;
+  Archive& archive_;
+  LruCache<std::pair<SegmentFileId, uint64_t>, PagePointer> pages_;  // By file and offset.
+};
+
+}  // namespace storylog

@@ -1,0 +1,160 @@
+#include "merger/files/archive.h"
+
+#include "core/logging.h"
+#include "metadata/records.h"
+
+namespace storylog {
+namespace {
+
+constexpr const char* kArchiveKey = "archive";
+constexpr std::string_view kMarkerContent = "storylog archive\n";
+constexpr size_t kReadThreadCount = 16;
+constexpr size_t kWriteThreadCount = 4;
+
+struct ArchiveRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::string marker_key;
+};
+
+}  // namespace
+
+Archive::Archive(Runtime& runtime, MetadataStore& metadata, ClusterId cluster, ObjectStore* store)
+    : runtime_(runtime),
+      metadata_(metadata),
+      cluster_(cluster),
+      store_(store),
+      status_(Error{ErrorCode::kUnavailable,
+                    is_configured() ? "the archive is not verified yet" : "this merger has no archive configured"}),
+      needs_check_(is_configured()),
+      check_timer_(runtime, 500ms, [this] { check_access(); }),
+      read_pool_(runtime.create_worker_pool("archive-read", kReadThreadCount)),
+      write_pool_(runtime.create_worker_pool("archive-write", kWriteThreadCount)) {
+  check_access();
+}
+
+template <typename T, typename Job>
+void Archive::run_job(WorkerPool& pool, Job job, const Callback<T>& callback) {
+  if (!status_) return runtime_.post_task([callback, error = status_.error()] { callback(error); });
+  pool.compute_result(std::move(job), [this, callback](Result<T> result) {
+    needs_check_ |= !result;
+    callback(std::move(result));
+  });
+}
+
+void Archive::store_file(SegmentFileDraft draft, const Callback<SegmentFileTable>& callback) {
+  assign_location(draft.table, SegmentFileId{runtime_.generate_random()}, {});
+  auto job = [this, draft = std::move(draft)]() mutable -> Result<SegmentFileTable> {
+    const std::string content = std::move(draft.content) + encode_file_trailer(draft.table);
+    if (auto stored = store_->put_object(make_object_key(draft.table.file), content); !stored) return stored.error();
+    // A directory whose mount has disappeared accepts writes too.
+    if (auto verified = verify_marker(); !verified) return verified.error();
+    return std::move(draft.table);
+  };
+  run_job(*write_pool_, std::move(job), callback);
+}
+
+void Archive::read_ranges(SegmentFileId file, std::vector<ByteRange> ranges, const Callback<std::string>& callback) {
+  auto job = [this, file, ranges = std::move(ranges)] {
+    return read_byte_ranges(ranges, [&](ByteRange range) { return read_range(file, range); });
+  };
+  run_job(*read_pool_, std::move(job), callback);
+}
+
+void Archive::list_files(size_t directory_index, const Callback<std::vector<ArchivedFile>>& callback) {
+  const auto job = [this, directory_index]() -> Result<std::vector<ArchivedFile>> {
+    const Result<std::vector<ObjectInfo>> objects = store_->list_objects(make_directory_prefix(directory_index));
+    if (!objects) return objects.error();
+    std::vector<ArchivedFile> files;
+    for (const ObjectInfo& object : *objects) {
+      const SegmentFileId file = parse_segment_file_name(object.key.substr(object.key.rfind('/') + 1));
+      if (file) files.push_back({file, object.size_bytes});
+    }
+    return files;
+  };
+  run_job(*write_pool_, job, callback);
+}
+
+void Archive::read_table(ArchivedFile file, const Callback<SegmentFileTable>& callback) {
+  const auto job = [this, file] {
+    return read_file_table(file.file, file.size_bytes, [&](ByteRange range) { return read_range(file.file, range); });
+  };
+  run_job(*read_pool_, job, callback);
+}
+
+void Archive::delete_file(SegmentFileId file, const Callback<void>& callback) {
+  const auto job = [this, file] { return store_->delete_object(make_object_key(file)); };
+  run_job(*write_pool_, job, callback);
+}
+
+void Archive::check_access() {
+  if (!needs_check_ || std::exchange(is_checking_, true)) return;
+  if (!marker_key_.empty()) return verify_access(marker_key_);
+  read_record<ArchiveRecord>(metadata_, kArchiveKey, [this](const Result<StoredRecord<ArchiveRecord>>& stored) {
+    if (!stored) return set_status(stored.error());
+    stored->record ? verify_access(stored->record->marker_key) : create_marker();
+  });
+}
+
+void Archive::create_marker() {
+  // The name is random, so mergers that race with separate directories do not each find a marker.
+  const std::string key = fmt::format("{:016x}/marker-{:016x}", cluster_, runtime_.generate_random());
+  const auto register_marker = [key](std::optional<ArchiveRecord>& record, Transaction& /*transaction*/) {
+    if (record) return false;
+    record = ArchiveRecord{key};
+    return true;
+  };
+  const auto on_registered = [this](const Result<StoredRecord<ArchiveRecord>>& stored) {
+    stored ? verify_access(stored->record->marker_key) : set_status(stored.error());
+  };
+  write_pool_->compute_result([this, key] { return store_->put_object(key, kMarkerContent); },
+                              [=, this](const Result<void>& stored) {
+                                if (!stored) return set_status(stored);
+                                update_record<ArchiveRecord>(metadata_, scope_, kArchiveKey, register_marker,
+                                                             on_registered);
+                              });
+}
+
+void Archive::verify_access(const std::string& marker_key) {
+  if (marker_key_.empty()) marker_key_ = marker_key;
+  write_pool_->compute_result([this] { return verify_marker(); },
+                              [this](Result<void> status) { set_status(std::move(status)); });
+}
+
+void Archive::set_status(Result<void> status) {
+  if (!status) status = make_error(ErrorCode::kUnavailable, "the archive is unavailable: {}", status.error().message);
+  if (status && !status_) STORYLOG_LOG(kInfo, "the archive is available");
+  if (!status && (status_ || status_.error().message != status.error().message)) {
+    STORYLOG_LOG(kError, "{}", status.error().message);
+  }
+  status_ = std::move(status);
+  needs_check_ = !status_;
+  is_checking_ = false;
+}
+
+std::string Archive::make_directory_prefix(size_t directory_index) const {
+  return fmt::format("{:016x}/segments/{:02x}/", cluster_, directory_index);
+}
+
+std::string Archive::make_object_key(SegmentFileId file) const {
+  return make_directory_prefix(file.value % kDirectoryCount) + format_segment_file_name(file);
+}
+
+Result<void> Archive::verify_marker() const {
+  const Result<std::string> content = store_->read_object(marker_key_, 0, kMarkerContent.size());
+  // Only the name is evidence, so a truncated marker counts too.
+  if (content || content.error().code == ErrorCode::kDataLoss) return {};
+  if (content.error().code != ErrorCode::kNotFound) return content.error();
+  return make_error(ErrorCode::kUnavailable,
+                    "the cluster's marker object {} is missing; all mergers must share one directory or bucket",
+                    marker_key_);
+}
+
+Result<std::string> Archive::read_range(SegmentFileId file, ByteRange range) const {
+  Result<std::string> bytes = store_->read_object(make_object_key(file), range.offset, range.size_bytes);
+  if (bytes || bytes.error().code != ErrorCode::kNotFound) return bytes;
+  if (auto verified = verify_marker(); !verified) return verified.error();
+  return make_error(ErrorCode::kDataLoss, "archive object {} is missing", make_object_key(file));
+}
+
+}  // namespace storylog

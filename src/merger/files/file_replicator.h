@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "merger/files/archive.h"
+#include "merger/files/local_file_store.h"
+#include "merger/merger_directory.h"
+
+namespace storylog {
+
+// Makes new segment files durable, and removes all copies of obsolete ones.
+class FileReplicator {
+ public:
+  FileReplicator(const MergerContext& context, MergerDirectory& directory, LocalFileStore& local_files,
+                 Archive& archive)
+      : context_(context), directory_(directory), local_files_(local_files), archive_(archive) {}
+
+  bool can_store_file() const { return !choose_holders().empty() || archive_.get_status(); }
+
+  // On success the file is verified and fsynced on two mergers, preferably including this one. If two are not
+  // available, it is stored in the archive instead.
+  void store_file(SegmentFileDraft draft, const Callback<SegmentFileTable>& callback);
+
+  // Requires that no segment of the file is published or can ever be. A holder that misses the request later
+  // reaches the same conclusion from the catalog.
+  void discard_file(SegmentFileId file, const std::vector<DiskId>& holders);
+
+ private:
+  struct Transfer;
+
+  // Returns two mergers or none.
+  std::vector<NodeRecord> choose_holders() const;
+  void send_parts(const std::shared_ptr<Transfer>& transfer, const NodeRecord& holder, uint64_t offset,
+                  const Task& on_done);
+
+  const MergerContext& context_;
+  MergerDirectory& directory_;
+  LocalFileStore& local_files_;
+  Archive& archive_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,148 @@
+#include "merger/files/local_file_store.h"
+
+#include "core/coverage.h"
+#include "core/logging.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kDiskThreadCount = 4;
+constexpr Duration kTransferTimeout = 1min;
+constexpr uint64_t kLowSpaceReserveMultiple = 4;
+
+}  // namespace
+
+LocalFileStore::LocalFileStore(const MergerContext& context)
+    : context_(context),
+      directory_(context.runtime.get_file_system(), context.data_directory + "/segments"),
+      poll_timer_(context.runtime, 250ms, [this] { poll_disk(); }),
+      read_pool_(context.runtime.create_worker_pool("segment-read", kDiskThreadCount)),
+      write_pool_(context.runtime.create_worker_pool("segment-write", kDiskThreadCount)) {
+  Result<std::vector<SegmentFileTable>> tables = directory_.recover_files();
+  if (!tables) {
+    context.runtime.terminate_process(tables.error());
+    return;
+  }
+  for (SegmentFileTable& table : *tables) add_file(std::move(table));
+  register_handlers();
+}
+
+LocalFile* LocalFileStore::find_file(SegmentFileId file) {
+  const auto entry = files_.find(file);
+  return entry == files_.end() ? nullptr : &entry->second;
+}
+
+void LocalFileStore::mark_degraded(SegmentFileId file, std::string_view cause) {
+  LocalFile* local_file = find_file(file);
+  if (local_file == nullptr || std::exchange(local_file->is_degraded, true)) return;
+  STORYLOG_COVER("merger.file_degraded");
+  STORYLOG_LOG(kWarning, "segment file {:016x} has lost a copy: {}", file, cause);
+}
+
+bool LocalFileStore::is_low_on_space() const {
+  return available_bytes_ / kLowSpaceReserveMultiple < context_.options.disk_reserve_bytes;
+}
+
+void LocalFileStore::read_ranges(SegmentFileId file, std::vector<ByteRange> ranges,
+                                 const Callback<std::string>& callback) {
+  read_pool_->compute_result([this, file, ranges = std::move(ranges)] { return directory_.read_ranges(file, ranges); },
+                             callback);
+}
+
+void LocalFileStore::verify_file(SegmentFileId file, const Callback<SegmentFileTable>& callback) {
+  read_pool_->compute_result([this, file] { return directory_.verify_file(file); }, callback);
+}
+
+void LocalFileStore::remove_file(SegmentFileId file) {
+  files_.erase(file);
+  write_pool_->submit_job([this, file] { directory_.remove_file(file); }, [] {});
+}
+
+void LocalFileStore::register_handlers() {
+  RpcServer& server = context_.server;
+  server.register_handler<WriteFilePartRequest>(std::bind_front(&LocalFileStore::write_part, this));
+  server.register_handler<ReadFileRangesRequest>(std::bind_front(&LocalFileStore::serve_ranges, this));
+  server.register_handler<DiscardFileRequest>([this](const DiscardFileRequest& request) { remove_file(request.file); });
+  server.register_handler<FindMissingFilesRequest>(
+      [this](FindMissingFilesRequest request, const Responder<FindMissingFilesReply>& responder) {
+        std::erase_if(request.files, [this](SegmentFileId file) { return files_.contains(file); });
+        responder.send_reply({std::move(request.files)});
+      });
+}
+
+void LocalFileStore::add_file(SegmentFileTable table) {
+  const MonotonicTime now = context_.get_monotonic_time();
+  const SegmentFileId file = table.file;
+  files_[file] = {.table = std::move(table), .opened_at = now, .scrubbed_at = now, .reviewed_at = now};
+}
+
+Result<void> LocalFileStore::validate_disk(DiskId disk) const {
+  if (disk == context_.self.disk) return {};
+  return make_error(ErrorCode::kUnavailable, "{} has disk={}, expected {}", context_.self.name, context_.self.disk,
+                    disk);
+}
+
+void LocalFileStore::write_part(const WriteFilePartRequest& request, const SharedBytes& bytes,
+                                const Responder<EmptyReply>& responder) {
+  if (auto valid = validate_disk(request.disk); !valid) return responder.send_error(valid.error());
+  if (available_bytes_ < context_.options.disk_reserve_bytes + bytes.size()) {
+    STORYLOG_COVER("merger.disk_full");
+    return responder.send_error(make_error(ErrorCode::kOverloaded,
+                                           "the disk of {} is full: available_bytes={}, merger.disk_reserve_bytes={}",
+                                           context_.self.name, available_bytes_, context_.options.disk_reserve_bytes));
+  }
+  available_bytes_ -= bytes.size();
+  last_part_times_[request.file] = context_.get_monotonic_time();
+  write_pool_->compute_result([=, this] { return directory_.write_part(request.file, request.offset, bytes.view()); },
+                              [=, this](const Result<void>& written) {
+                                if (!written) return responder.send_error(written.error());
+                                request.is_last ? commit_file(request.file, responder) : responder.send_reply({});
+                              });
+}
+
+void LocalFileStore::commit_file(SegmentFileId file, const Responder<EmptyReply>& responder) {
+  STORYLOG_COVER("merger.copy_written");
+  write_pool_->compute_result([this, file] { return directory_.commit_file(file); },
+                              [this, file, responder](Result<SegmentFileTable> table) {
+                                if (!table) return responder.send_error(table.error());
+                                STORYLOG_COVER("merger.copy_synced");
+                                last_part_times_.erase(file);
+                                add_file(std::move(*table));
+                                responder.send_reply({});
+                              });
+}
+
+void LocalFileStore::serve_ranges(const ReadFileRangesRequest& request, const Responder<EmptyReply>& responder) {
+  if (auto valid = validate_disk(request.disk); !valid) return responder.send_error(valid.error());
+  uint64_t remaining_bytes = kMaxFileTransferBytes;
+  for (const ByteRange range : request.ranges) {
+    if (range.size_bytes > remaining_bytes) {
+      return responder.send_error(
+          make_error(ErrorCode::kInvalidArgument, "the ranges exceed {} bytes", kMaxFileTransferBytes));
+    }
+    remaining_bytes -= range.size_bytes;
+  }
+  read_ranges(request.file, request.ranges, [responder](Result<std::string> bytes) {
+    bytes ? responder.send_reply({}, SharedBytes(std::move(*bytes))) : responder.send_error(bytes.error());
+  });
+}
+
+void LocalFileStore::poll_disk() {
+  if (std::exchange(is_polling_disk_, true)) return;
+  std::vector<SegmentFileId> abandoned_files;
+  for (const auto& [file, last_part_time] : last_part_times_) {
+    if (context_.get_monotonic_time() - last_part_time > kTransferTimeout) abandoned_files.push_back(file);
+  }
+  for (const SegmentFileId file : abandoned_files) last_part_times_.erase(file);
+  write_pool_->compute_result(
+      [this, abandoned_files] {
+        for (const SegmentFileId file : abandoned_files) directory_.remove_parts(file);
+        return directory_.get_disk_space();
+      },
+      [this](const Result<DiskSpace>& space) {
+        is_polling_disk_ = false;
+        if (space) available_bytes_ = space->available_bytes;
+      });
+}
+
+}  // namespace storylog

@@ -1,0 +1,106 @@
+#include "merger/files/segment_directory.h"
+
+#include "core/logging.h"
+
+namespace storylog {
+namespace {
+
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
+ByteRangeReader make_reader(File& handle) {
+  return [&handle](ByteRange range) -> Result<std::string> {
+    std::string bytes(range.size_bytes, '\0');
+    if (auto read = handle.read(range.offset, bytes); !read) return read.error();
+    return bytes;
+  };
+}
+
+Result<SegmentFileTable> read_table(SegmentFileId file, File& handle) {
+  const Result<uint64_t> size_bytes = handle.get_size();
+  if (!size_bytes) return size_bytes.error();
+  return read_file_table(file, *size_bytes, make_reader(handle));
+}
+
+Result<SegmentFileTable> read_verified_table(SegmentFileId file, File& handle) {
+  Result<SegmentFileTable> table = read_table(file, handle);
+  if (!table) return table;
+  if (auto valid = verify_file_content(*table, make_reader(handle)); !valid) return valid.error();
+  return table;
+}
+
+}  // namespace
+
+Result<std::vector<SegmentFileTable>> SegmentDirectory::recover_files() const {
+  if (auto created = file_system_.create_directories(path_); !created) return created.error();
+  const Result<std::vector<std::string>> names = file_system_.list_directory(path_);
+  if (!names) return names.error();
+  std::vector<SegmentFileTable> tables;
+  for (const std::string& name : *names) {
+    if (name.ends_with(kTemporarySuffix)) remove_path(fmt::format("{}/{}", path_, name));
+    const SegmentFileId file = parse_segment_file_name(name);
+    if (!file) continue;
+    const Result<std::shared_ptr<File>> handle = open_file(file);
+    Result<SegmentFileTable> table = handle ? read_table(file, **handle) : handle.error();
+    if (table) {
+      tables.push_back(std::move(*table));
+    } else {
+      STORYLOG_LOG(kError, "cannot read the table of {}: {}", get_file_path(file), table.error());
+    }
+  }
+  return tables;
+}
+
+Result<void> SegmentDirectory::write_part(SegmentFileId file, uint64_t offset, std::string_view bytes) const {
+  const Result<std::shared_ptr<File>> handle = file_system_.open_file(get_temporary_path(file), OpenMode::kReadWrite);
+  const Result<uint64_t> size_bytes = handle ? (*handle)->get_size() : handle.error();
+  if (!size_bytes) return size_bytes.error();
+  if (offset != *size_bytes) {
+    return make_error(ErrorCode::kUnavailable, "file part has offset={}, expected {}", offset, *size_bytes);
+  }
+  return (*handle)->write(offset, {&bytes, 1});
+}
+
+Result<SegmentFileTable> SegmentDirectory::commit_file(SegmentFileId file) const {
+  const std::string temporary_path = get_temporary_path(file);
+  const Result<std::shared_ptr<File>> handle = file_system_.open_file(temporary_path, OpenMode::kReadWrite);
+  if (!handle) return handle.error();
+  if (auto synced = (*handle)->sync(); !synced) return synced.error();
+  Result<SegmentFileTable> table = read_verified_table(file, **handle);
+  if (!table) return table;
+  if (auto renamed = file_system_.rename_file(temporary_path, get_file_path(file)); !renamed) return renamed.error();
+  if (auto synced = file_system_.sync_directory(path_); !synced) return synced.error();
+  return table;
+}
+
+Result<std::string> SegmentDirectory::read_ranges(SegmentFileId file, const std::vector<ByteRange>& ranges) const {
+  const Result<std::shared_ptr<File>> handle = open_file(file);
+  return handle ? read_byte_ranges(ranges, make_reader(**handle)) : handle.error();
+}
+
+Result<SegmentFileTable> SegmentDirectory::verify_file(SegmentFileId file) const {
+  const Result<std::shared_ptr<File>> handle = open_file(file);
+  return handle ? read_verified_table(file, **handle) : handle.error();
+}
+
+std::string SegmentDirectory::get_file_path(SegmentFileId file) const {
+  return fmt::format("{}/{}", path_, format_segment_file_name(file));
+}
+
+std::string SegmentDirectory::get_temporary_path(SegmentFileId file) const {
+  return get_file_path(file).append(kTemporarySuffix);
+}
+
+Result<std::shared_ptr<File>> SegmentDirectory::open_file(SegmentFileId file) const {
+  Result<std::shared_ptr<File>> handle = file_system_.open_file(get_file_path(file), OpenMode::kRead);
+  if (handle || handle.error().code != ErrorCode::kNotFound) return handle;
+  return make_error(ErrorCode::kDataLoss, "{} is missing", format_segment_file_name(file));
+}
+
+void SegmentDirectory::remove_path(const std::string& path) const {
+  const Result<void> removed = file_system_.remove_file(path);
+  if (!removed && removed.error().code != ErrorCode::kNotFound) {
+    STORYLOG_LOG(kWarning, "cannot remove {}: {}", path, removed.error());
+  }
+}
+
+}  // namespace storylog

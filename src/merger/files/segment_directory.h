@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/file_system.h"
+#include "storage/segment/segment_file.h"
+
+namespace storylog {
+
+// The segment files on a merger's disk. Blocking and thread-safe, like FileSystem.
+class SegmentDirectory {
+ public:
+  SegmentDirectory(FileSystem& file_system, std::string path) : file_system_(file_system), path_(std::move(path)) {}
+
+  // Creates the directory, removes unfinished files, and returns the table of each file that has an intact one.
+  Result<std::vector<SegmentFileTable>> recover_files() const;
+
+  Result<void> write_part(SegmentFileId file, uint64_t offset, std::string_view bytes) const;
+  // Verifies the written parts, and makes them durable under the file's name.
+  Result<SegmentFileTable> commit_file(SegmentFileId file) const;
+
+  // Returns the concatenation of `ranges`. A missing or truncated file is kDataLoss.
+  Result<std::string> read_ranges(SegmentFileId file, const std::vector<ByteRange>& ranges) const;
+  Result<SegmentFileTable> verify_file(SegmentFileId file) const;
+
+  // Both log a failure and leave the file to the next recovery.
+  void remove_file(SegmentFileId file) const { remove_path(get_file_path(file)); }
+  void remove_parts(SegmentFileId file) const { remove_path(get_temporary_path(file)); }
+
+  Result<DiskSpace> get_disk_space() const { return file_system_.get_disk_space(path_); }
+
+ private:
+  std::string get_file_path(SegmentFileId file) const;
+  std::string get_temporary_path(SegmentFileId file) const;
+  Result<std::shared_ptr<File>> open_file(SegmentFileId file) const;
+  void remove_path(const std::string& path) const;
+
+  FileSystem& file_system_;
+  std::string path_;
+};
+
+}  // namespace storylog

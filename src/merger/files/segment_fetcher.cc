@@ -1,0 +1,113 @@
+#include "merger/files/segment_fetcher.h"
+
+#include "core/coverage.h"
+#include "merger/concurrent_loop.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kPeerReadTimeout = 2s;
+constexpr DiskId kArchiveSource;
+
+// Divides `ranges` into consecutive groups that each fit one reply.
+std::vector<std::vector<ByteRange>> split_for_transfer(const std::vector<ByteRange>& ranges) {
+  std::vector<std::vector<ByteRange>> groups;
+  uint64_t free_bytes = 0;
+  for (ByteRange range : ranges) {
+    while (range.size_bytes > 0) {
+      if (free_bytes == 0) {
+        groups.emplace_back();
+        free_bytes = kMaxFileTransferBytes;
+      }
+      const uint64_t size_bytes = std::min(range.size_bytes, free_bytes);
+      groups.back().push_back({range.offset, size_bytes});
+      range = {range.offset + size_bytes, range.size_bytes - size_bytes};
+      free_bytes -= size_bytes;
+    }
+  }
+  return groups;
+}
+
+}  // namespace
+
+struct SegmentFetcher::Fetch {
+  SegmentFileId file;
+  std::vector<ByteRange> ranges;  // Relative to the file.
+  std::vector<DiskId> sources;    // Those that have not failed. The last is being read.
+  Decoder decode;
+  Callback<void> callback;
+  std::string causes;
+  bool is_any_copy_unreachable = false;
+};
+
+SegmentFetcher::SegmentFetcher(const MergerContext& context, MergerDirectory& directory, LocalFileStore& local_files,
+                               Archive& archive)
+    : context_(context),
+      directory_(directory),
+      local_files_(local_files),
+      archive_(archive),
+      decode_pool_(context.runtime.create_worker_pool("segment-decode", context.get_thread_count())) {}
+
+void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode,
+                                 Callback<void> callback) {
+  for (ByteRange& range : ranges) range.offset += extent.bytes.offset;
+  std::vector<DiskId> sources = extent.is_archived() ? std::vector{kArchiveSource} : extent.holders;
+  std::ranges::sort(sources, {}, [this](DiskId disk) {
+    return std::tuple(disk == context_.self.disk, directory_.is_live(disk), disk);
+  });
+  read_next_copy(std::make_shared<Fetch>(
+      Fetch{extent.file, std::move(ranges), std::move(sources), std::move(decode), std::move(callback)}));
+}
+
+void SegmentFetcher::read_next_copy(const FetchPointer& fetch) {
+  const auto on_read = [this, fetch](Result<std::string> bytes) {
+    if (!bytes) return handle_copy_failure(fetch, bytes.error());
+    // The job copies the decoder, so that the callback's state is never released on a worker thread.
+    decode_pool_->compute_result(
+        [decode = fetch->decode, bytes = std::move(*bytes)]() mutable { return decode(std::move(bytes)); },
+        [this, fetch](const Result<void>& decoded) {
+          decoded ? fetch->callback({}) : handle_copy_failure(fetch, decoded.error());
+        });
+  };
+  const DiskId source = fetch->sources.back();
+  if (source == kArchiveSource) return archive_.read_ranges(fetch->file, fetch->ranges, on_read);
+  if (source == context_.self.disk) return local_files_.read_ranges(fetch->file, fetch->ranges, on_read);
+  if (directory_.find_merger(source) != nullptr) return read_from_peer(fetch, source, on_read);
+  // Only a current listing proves that the disk is gone.
+  directory_.refresh_listing([=, this](const Result<void>& refreshed) {
+    refreshed ? read_from_peer(fetch, source, on_read) : on_read(refreshed.error());
+  });
+}
+
+void SegmentFetcher::read_from_peer(const FetchPointer& fetch, DiskId disk, const Callback<std::string>& callback) {
+  const NodeStatus* holder = directory_.find_merger(disk);
+  if (holder == nullptr) return callback(make_error(ErrorCode::kDataLoss, "disk={} was wiped or removed", disk));
+  const std::vector<std::vector<ByteRange>> groups = split_for_transfer(fetch->ranges);
+  const auto result = std::make_shared<Result<std::string>>(std::string());
+  const auto read_group = [=, this, address = holder->node.address](size_t index, const Task& on_done) {
+    if (!*result) return on_done();
+    context_.get_rpc_client().call(address, ReadFileRangesRequest{disk, fetch->file, groups[index]}, kPeerReadTimeout,
+                                   [result, on_done](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
+                                     (*result)->append(bytes.view());
+                                     if (!reply) *result = reply.error();
+                                     on_done();
+                                   });
+  };
+  run_concurrent_loop(groups.size(), 1, read_group, [result, callback] { callback(std::move(*result)); });
+}
+
+void SegmentFetcher::handle_copy_failure(const FetchPointer& fetch, const Error& error) {
+  const bool is_lost = error.code == ErrorCode::kDataLoss;
+  if (is_lost) local_files_.mark_degraded(fetch->file, error.message);
+  fetch->is_any_copy_unreachable |= !is_lost;
+  fetch->causes += (fetch->causes.empty() ? "" : "; ") + error.message;
+  fetch->sources.pop_back();
+  if (!fetch->sources.empty()) {
+    STORYLOG_COVER("merger.read_other_copy");
+    return read_next_copy(fetch);
+  }
+  fetch->callback(make_error(fetch->is_any_copy_unreachable ? ErrorCode::kUnavailable : ErrorCode::kDataLoss,
+                             "no copy of segment file {:016x} is readable: {}", fetch->file, fetch->causes));
+}
+
+}  // namespace storylog

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "merger/files/archive.h"
+#include "merger/files/local_file_store.h"
+#include "merger/merger_directory.h"
+
+namespace storylog {
+
+// Reads parts of a segment from whichever copy is intact: this merger's, another merger's, or the archive's.
+class SegmentFetcher {
+ public:
+  SegmentFetcher(const MergerContext& context, MergerDirectory& directory, LocalFileStore& local_files,
+                 Archive& archive);
+
+  // Reads `ranges`, which are relative to the segment, and passes their concatenation to `decode` on a worker thread.
+  // If `decode` fails, as it must for damaged bytes, the next copy is tried. Yields kDataLoss if every copy is damaged
+  // or missing, and kUnavailable if one could not be reached. `callback` never runs inside the call.
+  template <typename T>
+  void fetch_ranges(const Extent& extent, std::vector<ByteRange> ranges, std::function<Result<T>(std::string)> decode,
+                    Callback<T> callback) {
+    const auto value = std::make_shared<std::optional<T>>();
+    auto store_value = [value, decode = std::move(decode)](std::string bytes) -> Result<void> {
+      Result<T> decoded = decode(std::move(bytes));
+      if (!decoded) return decoded.error();
+      *value = std::move(*decoded);
+      return {};
+    };
+    start_fetch(extent, std::move(ranges), std::move(store_value),
+                [value, callback = std::move(callback)](const Result<void>& result) {
+                  result ? callback(std::move(**value)) : callback(result.error());
+                });
+  }
+
+ private:
+  using Decoder = std::function<Result<void>(std::string)>;
+  struct Fetch;
+  using FetchPointer = std::shared_ptr<Fetch>;
+
+  void start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode, Callback<void> callback);
+  void read_next_copy(const FetchPointer& fetch);
+  void read_from_peer(const FetchPointer& fetch, DiskId disk, const Callback<std::string>& callback);
+  void handle_copy_failure(const FetchPointer& fetch, const Error& error);
+
+  const MergerContext& context_;
+  MergerDirectory& directory_;
+  LocalFileStore& local_files_;
+  Archive& archive_;
+  std::unique_ptr<WorkerPool> decode_pool_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+
+#include "client/session.h"
+#include "merger/merger_options.h"
+#include "metadata/node_context.h"
+
+namespace storylog {
+
+constexpr Duration kMergerCallTimeout = 5s;
+
+// What all components of a merger share. They live as long as the role, so their callbacks may capture `this`.
+struct MergerContext : NodeContext {
+  MergerOptions options;
+  Session& session;
+
+  MonotonicTime get_monotonic_time() const { return runtime.get_monotonic_time(); }
+  RpcClient& get_rpc_client() const { return session.get_rpc_client(); }
+
+  // Returns the size of each CPU-bound worker pool. One event loop cannot feed more than eight threads.
+  size_t get_thread_count() const { return std::clamp<size_t>(self.core_count, 1, 8); }
+};
+
+}  // namespace storylog

@@ -1,0 +1,69 @@
+#include "merger/merger_directory.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kRefreshInterval = 500ms;
+
+void ignore_result(const Result<void>& /*result*/) {}
+
+}  // namespace
+
+MergerDirectory::MergerDirectory(const MergerContext& context)
+    : context_(context), refresh_timer_(context.runtime, kRefreshInterval, [this] { refresh_listing(ignore_result); }) {
+  refresh_listing(ignore_result);
+}
+
+void MergerDirectory::refresh_listing(const Callback<void>& callback) {
+  context_.session.call_coordinator(ListMergersRequest{}, 2s, [this, callback](Result<ListMergersReply> reply) {
+    if (!reply) return callback(reply.error());
+    listing_ = std::move(*reply);
+    merger_indexes_.clear();
+    for (size_t index = 0; index < listing_.mergers.size(); ++index) {
+      merger_indexes_[listing_.mergers[index].node.disk] = index;
+    }
+    callback({});
+  });
+}
+
+const NodeStatus* MergerDirectory::find_merger(DiskId disk) const {
+  const auto entry = merger_indexes_.find(disk);
+  return entry == merger_indexes_.end() ? nullptr : &listing_.mergers[entry->second];
+}
+
+bool MergerDirectory::is_live(DiskId disk) const {
+  const NodeStatus* merger = find_merger(disk);
+  return merger != nullptr && merger->is_live;
+}
+
+bool MergerDirectory::is_assigned_to_self(size_t duty_index) const {
+  std::optional<size_t> own_rank;
+  size_t live_count = 0;
+  for (const NodeStatus& merger : listing_.mergers) {
+    if (!merger.is_live) continue;
+    if (merger.node.disk == context_.self.disk) own_rank = live_count;
+    ++live_count;
+  }
+  return live_count > 0 && duty_index % live_count == own_rank;
+}
+
+std::vector<const NodeRecord*> MergerDirectory::list_available_mergers() const {
+  const MonotonicTime now = context_.get_monotonic_time();
+  std::vector<const NodeRecord*> mergers;
+  for (const NodeStatus& merger : listing_.mergers) {
+    const auto suspension = suspended_until_.find(merger.node.disk);
+    const bool is_suspended = suspension != suspended_until_.end() && now < suspension->second;
+    if (merger.is_live && merger.state == NodeState::kActive && !is_suspended) mergers.push_back(&merger.node);
+  }
+  const auto own_position = std::ranges::lower_bound(mergers, context_.self.name, {}, &NodeRecord::name);
+  std::rotate(mergers.begin(), own_position, mergers.end());
+  return mergers;
+}
+
+void MergerDirectory::suspend_merger(DiskId disk, Duration duration) {
+  const MonotonicTime now = context_.get_monotonic_time();
+  std::erase_if(suspended_until_, [&](const auto& entry) { return entry.second <= now; });
+  suspended_until_[disk] = now + duration;
+}
+
+}  // namespace storylog

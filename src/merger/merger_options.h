@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/settings.h"
+#include "core/units.h"
+
+namespace storylog {
+
+struct MergerOptions {
+  Duration merge_after = 5s;
+  Duration archive_after = 30s;
+  Duration repair_after = 30s;
+  Duration collect_interval = 1min;
+  Duration scrub_interval = 1h;
+  uint64_t disk_reserve_bytes = 512 * kMiB;
+
+  std::vector<Setting> list_settings() {
+    return {
+        {"tiers.merge_after", &merge_after, "Age of its oldest event at which a range moves to the merged tier"},
+        {"tiers.archive_after", &archive_after, "Time in the merged tier after which a range moves to the archive"},
+        {"tiers.repair_after", &repair_after, "Absence of a merger after which its files are copied elsewhere"},
+        {"tiers.collect_interval", &collect_interval, "Interval between searches for expired and superseded files"},
+        {"tiers.scrub_interval", &scrub_interval, "Interval at which a merger verifies each of its files"},
+        {"merger.disk_reserve_bytes", &disk_reserve_bytes,
+         "Free space below which a merger refuses files; it archives early below four times as much"},
+    };
+  }
+};
+
+}  // namespace storylog

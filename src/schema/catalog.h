@@ -1,0 +1,55 @@
+// The catalog, which says where the merged and archive tiers hold each story. See docs/formats/catalog.md.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/identifiers.h"
+
+namespace storylog {
+
+// Names a segment file: a file on mergers, or an archive object. Random; never reused.
+using SegmentFileId = Identifier<struct SegmentFileTag>;
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;
+
+  bool operator==(const ByteRange&) const = default;
+};
+
+// The location of one story's range [start, end): a segment, or a manifest page that lists shorter extents.
+struct Extent {
+  Timestamp start;
+  Timestamp end;
+  Timestamp empty_through;  // No event of the range is earlier. Equals `end` if there is none.
+  SegmentFileId file;
+  ByteRange bytes;                // Within the file.
+  uint32_t index_size_bytes = 0;  // Of a segment, whose last bytes are its index.
+  uint8_t level = 0;              // 0 for a segment. The extents in a page have lower levels than the page.
+  std::vector<DiskId> holders;    // The mergers' disks that store the file. Empty if it is in the archive.
+
+  bool is_archived() const { return holders.empty(); }
+  bool operator==(const Extent&) const = default;
+};
+
+// Immutable, and stored in the archive. Its extents are contiguous and archived.
+struct ManifestPage {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  StoryId story;
+  std::vector<Extent> extents;
+};
+
+// One story's key in the metadata store. Changed only by compare-and-swap; neither timestamp ever decreases.
+struct CatalogRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  Timestamp expired_through;    // Files below it may have been deleted. Timestamp::max() once the story is deleted.
+  Timestamp merged_through;     // The published watermark.
+  std::vector<Extent> extents;  // Contiguous. They cover [expired_through, merged_through).
+
+  bool is_deleted() const { return expired_through == Timestamp::max(); }
+};
+
+}  // namespace storylog

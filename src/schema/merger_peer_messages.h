@@ -1,0 +1,85 @@
+// Requests between mergers.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "schema/catalog.h"
+#include "schema/keeper_control_messages.h"
+
+namespace storylog {
+
+constexpr size_t kMaxFileTransferBytes = 2 * kMiB;  // Of one request or reply.
+
+// One-way. Passes a keeper's listing on to the owner of the shards' stories.
+struct ReportShardsRequest {
+  static constexpr MethodId kMethod = 130;
+
+  std::vector<ShardDescription> shards;
+};
+
+// The range [start, end) of a story, which becomes one segment.
+struct StorySlice {
+  StoryDescriptor story;
+  Timestamp start;
+  Timestamp end;
+};
+
+// Has neither field if the file became full before the slice was read.
+struct SliceOutcome {
+  std::optional<Extent> extent;  // Durable but not published. It may end before the slice does.
+  std::optional<Error> error;
+};
+
+struct BuildSegmentsReply {
+  std::vector<SliceOutcome> outcomes;  // In request order.
+};
+
+// Reads the slices from the keepers and stores them as one segment file.
+struct BuildSegmentsRequest {
+  static constexpr MethodId kMethod = 131;
+  using Reply = BuildSegmentsReply;
+
+  std::vector<StorySlice> slices;
+};
+
+// Writes the attachment. The reply to the last part confirms that the whole file is verified and fsynced.
+struct WriteFilePartRequest {
+  static constexpr MethodId kMethod = 132;
+  using Reply = EmptyReply;
+
+  DiskId disk;
+  SegmentFileId file;
+  uint64_t offset = 0;
+  bool is_last = false;
+};
+
+// The reply's attachment is the concatenation of the ranges.
+struct ReadFileRangesRequest {
+  static constexpr MethodId kMethod = 133;
+  using Reply = EmptyReply;
+
+  DiskId disk;
+  SegmentFileId file;
+  std::vector<ByteRange> ranges;
+};
+
+struct FindMissingFilesReply {
+  std::vector<SegmentFileId> files;
+};
+
+struct FindMissingFilesRequest {
+  static constexpr MethodId kMethod = 134;
+  using Reply = FindMissingFilesReply;
+
+  std::vector<SegmentFileId> files;
+};
+
+// One-way. The sender has proof that no segment of the file is published or can ever be.
+struct DiscardFileRequest {
+  static constexpr MethodId kMethod = 135;
+
+  SegmentFileId file;
+};
+
+}  // namespace storylog

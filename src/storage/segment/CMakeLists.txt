@@ -1,0 +1,1 @@
+storylog_add_library(segment storylog_core libzstd.a)

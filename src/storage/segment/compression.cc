@@ -1,0 +1,48 @@
+#include "storage/segment/compression.h"
+
+#include <zstd.h>
+
+#include <memory>
+
+#include "core/logging.h"
+#include "core/units.h"
+
+namespace storylog {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+constexpr size_t kMaxContentBytes = 256 * kMiB;
+
+}  // namespace
+
+void append_zstd_frame(std::string& output, std::string_view content) {
+  // A context only holds scratch memory, so reusing it does not affect the output.
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  const size_t offset = output.size();
+  output.resize(offset + ZSTD_compressBound(content.size()));
+  const size_t frame_size = ZSTD_compressCCtx(context.get(), output.data() + offset, output.size() - offset,
+                                              content.data(), content.size(), kCompressionLevel);
+  STORYLOG_CHECK(ZSTD_isError(frame_size) == 0, "zstd: {}", ZSTD_getErrorName(frame_size));
+  output.resize(offset + frame_size);
+}
+
+Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> output) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const size_t size_bytes =
+      ZSTD_decompressDCtx(context.get(), output.data(), output.size(), frame.data(), frame.size());
+  if (ZSTD_isError(size_bytes) != 0) {
+    return make_error(ErrorCode::kDataLoss, "malformed zstd frame: {}", ZSTD_getErrorName(size_bytes));
+  }
+  return size_bytes;
+}
+
+Result<std::string> decompress_zstd_frame(std::string_view frame) {
+  // The values that report a malformed frame or an unknown size exceed the limit too.
+  const uint64_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size_bytes > kMaxContentBytes) return Error{ErrorCode::kDataLoss, "zstd frame has an invalid content size"};
+  std::string content(size_bytes, '\0');
+  if (auto size = decompress_zstd_frame(frame, content); !size) return size.error();
+  return content;
+}
+
+}  // namespace storylog

@@ -1,0 +1,31 @@
+#include "storage/segment/sealed_record.h"
+
+#include "core/bytes.h"
+#include "core/hash.h"
+#include "storage/segment/compression.h"
+
+namespace storylog {
+
+Result<void> verify_checksum(std::string_view subject, std::string_view bytes, uint64_t expected_checksum) {
+  const uint64_t checksum = compute_hash64(bytes);
+  if (checksum == expected_checksum) return {};
+  return make_error(ErrorCode::kDataLoss, "{} of {} bytes has checksum={:016x}, expected {:016x}", subject,
+                    bytes.size(), checksum, expected_checksum);
+}
+
+std::string seal_bytes(std::string_view content) {
+  std::string frame;
+  append_zstd_frame(frame, content);
+  return std::string(view_bytes(compute_hash64(frame))) + frame;
+}
+
+Result<std::string> unseal_bytes(std::string_view sealed) {
+  if (sealed.size() < sizeof(uint64_t)) {
+    return make_error(ErrorCode::kDataLoss, "sealed record is truncated to {} bytes", sealed.size());
+  }
+  const std::string_view frame = sealed.substr(sizeof(uint64_t));
+  if (auto valid = verify_checksum("record", frame, load_value<uint64_t>(sealed.data())); !valid) return valid.error();
+  return decompress_zstd_frame(frame);
+}
+
+}  // namespace storylog

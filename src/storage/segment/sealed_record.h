@@ -1,0 +1,32 @@
+// A sealed record is a uint64 checksum, followed by a zstd frame that holds the output of serialize_versioned.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "core/serialization.h"
+
+namespace storylog {
+
+// Returns kDataLoss, naming `subject`, unless compute_hash64(bytes) equals `expected_checksum`.
+Result<void> verify_checksum(std::string_view subject, std::string_view bytes, uint64_t expected_checksum);
+
+std::string seal_bytes(std::string_view content);
+Result<std::string> unseal_bytes(std::string_view sealed);
+
+template <typename Record>
+std::string seal_record(const Record& record) {
+  return seal_bytes(serialize_versioned(record));
+}
+
+// Returns kDataLoss if `sealed` is damaged or has another format version.
+template <typename Record>
+Result<Record> unseal_record(std::string_view sealed) {
+  const Result<std::string> content = unseal_bytes(sealed);
+  if (!content) return content.error();
+  Result<Record> record = deserialize_versioned<Record>(*content);
+  if (!record) return Error{ErrorCode::kDataLoss, record.error().message};
+  return record;
+}
+
+}  // namespace storylog

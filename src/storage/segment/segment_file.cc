@@ -1,0 +1,104 @@
+#include "storage/segment/segment_file.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "core/bytes.h"
+#include "core/hash.h"
+#include "storage/segment/sealed_record.h"
+
+namespace storylog {
+
+void SegmentFileDraft::add_segment(const EncodedSegment& segment, SegmentFileId source_file) {
+  const Extent extent{.start = segment.index.start,
+                      .end = segment.index.end,
+                      .empty_through = segment.index.empty_through,
+                      .bytes = {content.size(), segment.bytes.size()},
+                      .index_size_bytes = segment.index_size_bytes};
+  table.entries.push_back({segment.index.story, extent, source_file});
+  content.append(segment.bytes);
+}
+
+void SegmentFileDraft::add_page(const ManifestPage& page) {
+  const std::string sealed_page = seal_record(page);
+  const Extent extent{.start = page.extents.front().start,
+                      .end = page.extents.back().end,
+                      .empty_through = page.extents.front().start,
+                      .bytes = {content.size(), sealed_page.size()},
+                      .level = static_cast<uint8_t>(std::ranges::max(page.extents, {}, &Extent::level).level + 1)};
+  table.entries.push_back({page.story, extent});
+  content.append(sealed_page);
+}
+
+void SegmentFileDraft::finish_content() {
+  table.content_size_bytes = content.size();
+  table.content_checksum = compute_hash64(content);
+}
+
+std::set<StoryId> list_stories(std::span<const SegmentFileEntry> entries) {
+  std::set<StoryId> stories;
+  for (const SegmentFileEntry& entry : entries) stories.insert(entry.story);
+  return stories;
+}
+
+void assign_location(SegmentFileTable& table, SegmentFileId file, const std::vector<DiskId>& holders) {
+  table.file = file;
+  table.holders = holders;
+  for (SegmentFileEntry& entry : table.entries) {
+    entry.extent.file = file;
+    entry.extent.holders = holders;
+  }
+}
+
+std::string encode_file_trailer(const SegmentFileTable& table) {
+  std::string trailer = seal_record(table);
+  const uint64_t table_size_bytes = trailer.size();
+  trailer.append(view_bytes(table_size_bytes));
+  return trailer;
+}
+
+Result<std::string> read_byte_ranges(std::span<const ByteRange> ranges, const ByteRangeReader& read) {
+  if (ranges.size() == 1) return read(ranges.front());
+  std::string concatenation;
+  for (const ByteRange range : ranges) {
+    const Result<std::string> bytes = read(range);
+    if (!bytes) return bytes.error();
+    concatenation.append(*bytes);
+  }
+  return concatenation;
+}
+
+Result<SegmentFileTable> read_file_table(SegmentFileId file, uint64_t file_size_bytes, const ByteRangeReader& read) {
+  const Error invalid_trailer =
+      make_error(ErrorCode::kDataLoss, "file={:016x} of {} bytes has an invalid trailer", file, file_size_bytes);
+  if (file_size_bytes <= sizeof(uint64_t)) return invalid_trailer;
+  const uint64_t table_end = file_size_bytes - sizeof(uint64_t);
+  const Result<std::string> size_field = read({table_end, sizeof(uint64_t)});
+  if (!size_field) return size_field.error();
+  const auto table_size_bytes = load_value<uint64_t>(size_field->data());
+  if (table_size_bytes == 0 || table_size_bytes > table_end) return invalid_trailer;
+
+  const Result<std::string> sealed_table = read({table_end - table_size_bytes, table_size_bytes});
+  if (!sealed_table) return sealed_table.error();
+  Result<SegmentFileTable> table = unseal_record<SegmentFileTable>(*sealed_table);
+  if (table && (table->file != file || table->content_size_bytes != table_end - table_size_bytes)) {
+    return invalid_trailer;
+  }
+  return table;
+}
+
+Result<void> verify_file_content(const SegmentFileTable& table, const ByteRangeReader& read) {
+  const Result<std::string> content = read({0, table.content_size_bytes});
+  if (!content) return content.error();
+  return verify_checksum(format_segment_file_name(table.file), *content, table.content_checksum);
+}
+
+std::string format_segment_file_name(SegmentFileId file) { return fmt::format("{:016x}.segments", file); }
+
+SegmentFileId parse_segment_file_name(std::string_view name) {
+  SegmentFileId file;
+  std::from_chars(name.begin(), name.end(), file.value, 16);
+  return name == format_segment_file_name(file) ? file : SegmentFileId{};
+}
+
+}  // namespace storylog

@@ -1,0 +1,69 @@
+// A segment file holds segments or manifest pages of any number of stories, then a sealed SegmentFileTable, then the
+// table's size as a uint64. Files on mergers and archive objects have this one format.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "schema/catalog.h"
+#include "storage/segment/segment_index.h"
+
+namespace storylog {
+
+struct SegmentFileEntry {
+  StoryId story;
+  Extent extent;
+  // If the segment is a copy, the file of its first source. It can be published only in place of that source.
+  SegmentFileId source_file;
+};
+
+struct SegmentFileTable {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  SegmentFileId file;
+  std::vector<DiskId> holders;  // Empty in the archive.
+  Timestamp merged_at;          // When the oldest of the segments left the keepers.
+  uint32_t compaction_count = 0;
+  uint64_t content_size_bytes = 0;  // Of everything before the table.
+  uint64_t content_checksum = 0;
+  std::vector<SegmentFileEntry> entries;
+};
+
+// The content of a file whose id and holders are not chosen yet.
+struct SegmentFileDraft {
+  std::string content;
+  SegmentFileTable table;
+
+  void add_segment(const EncodedSegment& segment, SegmentFileId source_file = {});
+  void add_page(const ManifestPage& page);
+  // Records the size and checksum of the content. Call it after the last addition.
+  void finish_content();
+};
+
+std::set<StoryId> list_stories(std::span<const SegmentFileEntry> entries);
+
+// Sets the id and holders of `table` and of its extents.
+void assign_location(SegmentFileTable& table, SegmentFileId file, const std::vector<DiskId>& holders);
+
+// Returns the bytes that follow the content.
+std::string encode_file_trailer(const SegmentFileTable& table);
+
+// Returns exactly the requested bytes of a file.
+using ByteRangeReader = std::function<Result<std::string>(ByteRange)>;
+
+// Returns the concatenation of `ranges`.
+Result<std::string> read_byte_ranges(std::span<const ByteRange> ranges, const ByteRangeReader& read);
+
+// Both return kDataLoss if the file is damaged, truncated, or not the one that `file` names.
+Result<SegmentFileTable> read_file_table(SegmentFileId file, uint64_t file_size_bytes, const ByteRangeReader& read);
+Result<void> verify_file_content(const SegmentFileTable& table, const ByteRangeReader& read);
+
+// The name is the id as 16 hexadecimal digits, followed by ".segments". Parsing any other name yields zero.
+std::string format_segment_file_name(SegmentFileId file);
+SegmentFileId parse_segment_file_name(std::string_view name);
+
+}  // namespace storylog

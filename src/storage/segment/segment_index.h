@@ -1,0 +1,61 @@
+// A segment holds the events of one story's range [start, end): blocks, id sections, then a sealed SegmentIndex.
+// Offsets are relative to the segment, so it can be copied between files. See docs/formats/segment.md.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "schema/catalog.h"
+
+namespace storylog {
+
+// The smallest and largest value of a field.
+struct ValueBounds {
+  std::string min;
+  std::string max;
+};
+
+struct SegmentBlock {
+  ByteRange bytes;
+  uint64_t checksum = 0;
+  uint32_t header_size_bytes = 0;  // Of the header frame, which precedes the payload frame.
+  uint32_t event_count = 0;
+  uint32_t record_bytes = 0;  // The size of the events as event records.
+  ValueBounds kinds;
+  ValueBounds run_ids;
+};
+
+// The events from the previous chunk's end up to `end`, sorted by kind and run id and cut into blocks.
+struct SegmentChunk {
+  Timestamp end;
+  std::vector<SegmentBlock> blocks;
+};
+
+// Opaque bytes that index the operation ids of the events in [start, end).
+struct IdSection {
+  Timestamp start;
+  Timestamp end;
+  ByteRange bytes;
+  uint64_t checksum = 0;
+};
+
+struct SegmentIndex {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  StoryId story;
+  Timestamp start;
+  Timestamp end;
+  Timestamp empty_through;  // The timestamp of the first event, or `end` if there is none.
+  std::vector<SegmentChunk> chunks;
+  // In time order. A concatenation keeps the section of each original segment. Empty sections are omitted.
+  std::vector<IdSection> id_sections;
+};
+
+struct EncodedSegment {
+  std::string bytes;
+  uint32_t index_size_bytes = 0;
+  SegmentIndex index;
+};
+
+}  // namespace storylog

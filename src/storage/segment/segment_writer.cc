@@ -1,0 +1,129 @@
+#include "storage/segment/segment_writer.h"
+
+#include <algorithm>
+
+#include "core/hash.h"
+#include "core/logging.h"
+#include "core/story_position.h"
+#include "core/units.h"
+#include "storage/segment/block_codec.h"
+#include "storage/segment/sealed_record.h"
+
+namespace storylog {
+namespace {
+
+// All three count event record bytes.
+constexpr size_t kChunkBytes = 4 * kMiB;
+constexpr size_t kBlockBytes = 128 * kKiB;
+constexpr size_t kMinBlockBytes = 16 * kKiB;  // Kinds with less than this in a chunk share blocks.
+
+using EventPointers = std::span<const EventView* const>;
+
+// Events with equal timestamps stay together, so that a timestamp delimits each chunk.
+size_t count_chunk_events(std::span<const EventView> events) {
+  size_t count = 0;
+  for (size_t size_bytes = 0; count < events.size(); size_bytes += events[count++].get_record_size()) {
+    if (size_bytes >= kChunkBytes && events[count].timestamp != events[count - 1].timestamp) break;
+  }
+  return count;
+}
+
+bool starts_with_large_kind(EventPointers events) {
+  size_t size_bytes = 0;
+  for (const EventView* event : events) {
+    if (size_bytes >= kMinBlockBytes || event->kind != events.front()->kind) break;
+    size_bytes += event->get_record_size();
+  }
+  return size_bytes >= kMinBlockBytes;
+}
+
+size_t count_block_events(EventPointers events) {
+  size_t count = 1;
+  for (size_t size_bytes = events.front()->get_record_size(); count < events.size() && size_bytes < kBlockBytes;
+       size_bytes += events[count++]->get_record_size()) {
+    const bool starts_kind = events[count]->kind != events[count - 1]->kind;
+    if (starts_kind && (size_bytes >= kMinBlockBytes || starts_with_large_kind(events.subspan(count)))) break;
+  }
+  return count;
+}
+
+std::vector<SegmentBlock> append_chunk(std::string& segment, std::span<const EventView> events) {
+  std::vector<const EventView*> sorted_events;
+  sorted_events.reserve(events.size());
+  for (const EventView& event : events) sorted_events.push_back(&event);
+  std::stable_sort(sorted_events.begin(), sorted_events.end(), [](const EventView* left, const EventView* right) {
+    const int kind_order = left->kind.compare(right->kind);
+    return kind_order != 0 ? kind_order < 0 : left->run_id < right->run_id;
+  });
+  std::vector<SegmentBlock> blocks;
+  for (EventPointers remaining = sorted_events; !remaining.empty();) {
+    blocks.push_back(append_block(segment, remaining.first(count_block_events(remaining))));
+    remaining = remaining.subspan(blocks.back().event_count);
+  }
+  return blocks;
+}
+
+ByteRange append_section(std::string& segment, std::string_view bytes) {
+  segment.append(bytes);
+  return {segment.size() - bytes.size(), bytes.size()};
+}
+
+// Appends `range` of `source` to `target`, and returns its new position.
+ByteRange copy_section(std::string& target, std::string_view source, ByteRange range) {
+  return append_section(target, source.substr(range.offset, range.size_bytes));
+}
+
+void append_index(EncodedSegment& segment) {
+  segment.index_size_bytes = append_section(segment.bytes, seal_record(segment.index)).size_bytes;
+}
+
+}  // namespace
+
+EncodedSegment encode_segment(StoryId story, Timestamp start, Timestamp end, std::span<const EventView> events,
+                              std::string_view id_section) {
+  STORYLOG_CHECK(events.empty() || (start <= events.front().timestamp && events.back().timestamp < end));
+  for (size_t index = 1; index < events.size(); ++index) STORYLOG_CHECK(is_before(events[index - 1], events[index]));
+
+  EncodedSegment segment{.index = {story, start, end, events.empty() ? end : events.front().timestamp}};
+  while (!events.empty()) {
+    const std::span<const EventView> chunk_events = events.first(count_chunk_events(events));
+    events = events.subspan(chunk_events.size());
+    segment.index.chunks.push_back(
+        {events.empty() ? end : events.front().timestamp, append_chunk(segment.bytes, chunk_events)});
+  }
+  if (!id_section.empty()) {
+    segment.index.id_sections.push_back(
+        {start, end, append_section(segment.bytes, id_section), compute_hash64(id_section)});
+  }
+  append_index(segment);
+  return segment;
+}
+
+EncodedSegment concatenate_segments(std::span<const EncodedSegment> segments) {
+  const SegmentIndex& first = segments.front().index;
+  EncodedSegment result{.index = {first.story, first.start, first.start}};
+  size_t size_bytes = 0;
+  for (const EncodedSegment& segment : segments) size_bytes += segment.bytes.size();
+  result.bytes.reserve(size_bytes);
+
+  for (const EncodedSegment& segment : segments) {
+    STORYLOG_CHECK(segment.index.story == first.story && segment.index.start == result.index.end);
+    result.index.end = segment.index.end;
+    if (result.index.chunks.empty()) result.index.empty_through = segment.index.empty_through;
+    for (SegmentChunk chunk : segment.index.chunks) {
+      for (SegmentBlock& block : chunk.blocks) block.bytes = copy_section(result.bytes, segment.bytes, block.bytes);
+      result.index.chunks.push_back(std::move(chunk));
+    }
+  }
+  // The id sections come last, so that an unfiltered read is one contiguous range.
+  for (const EncodedSegment& segment : segments) {
+    for (IdSection section : segment.index.id_sections) {
+      section.bytes = copy_section(result.bytes, segment.bytes, section.bytes);
+      result.index.id_sections.push_back(section);
+    }
+  }
+  append_index(result);
+  return result;
+}
+
+}  // namespace storylog
