@@ -153,13 +153,15 @@ class Story : public EventSource {
   // Appends an event of kind "claim" that is unique to this call, so that one call per `operation_id` wins. Fails
   // with kOperationIdConflict if the id belongs to an event that is not a claim.
   ClaimResult claim(std::string operation_id, std::string owner, Duration timeout = kDefaultTimeout) const;
-  void claim(std::string operation_id, std::string owner, Duration timeout, ClaimCallback callback) const;
+  void claim(std::string operation_id, std::string owner, Duration timeout, const ClaimCallback& callback) const;
 
   Writer writer(const WriterOptions& options = {}) const;
 
  private:
   friend class Client;
   Story(std::shared_ptr<ClientThread> thread, std::string path);
+
+  std::shared_ptr<WriteBuffer> buffer_;
 };
 
 // Invalid names are reported by the first operation that uses them.

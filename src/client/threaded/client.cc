@@ -1,0 +1,54 @@
+#include "storylog/client.h"
+
+#include <boost/algorithm/string/split.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
+#include "client/threaded/client_thread.h"
+
+namespace storylog {
+namespace {
+
+Result<std::vector<Address>> parse_endpoint(std::string_view endpoint) {
+  std::vector<Address> addresses;
+  boost::split(addresses, endpoint, [](char character) { return character == ','; });
+  for (Address& address : addresses) {
+    boost::trim(address);
+    if (auto parsed = parse_address(address); !parsed) return parsed.error();
+  }
+  return addresses;
+}
+
+}  // namespace
+
+Client::Client(std::shared_ptr<ClientThread> thread) : thread_(std::move(thread)) {}
+
+Story Client::story(std::string path) const { return {thread_, std::move(path)}; }
+
+EventSource Client::chronicle(std::string name) const { return stories({std::move(name)}); }
+
+EventSource Client::stories(std::vector<std::string> paths) const { return {thread_, std::move(paths)}; }
+
+FlushResult Client::close() const {
+  client::ClientLoop& loop = *thread_->get_loop();
+  if (!loop.check_process()) return {};  // The parent process sends the buffered events.
+  if (auto allowed = thread_->check_can_block(); !allowed) return WriterError{allowed.error()};
+  loop.begin_close();
+  std::ignore = thread_->wait_for_value(loop.get_close_completion());
+  return loop.get_failure_log().take_all_failures();
+}
+
+Result<Client> connect(std::string_view endpoint, ClientOptions options) {
+  Result<std::vector<Address>> coordinators = parse_endpoint(endpoint);
+  if (!coordinators) return coordinators.error();
+  const Duration timeout = options.connect_timeout;
+  auto thread = std::make_shared<ClientThread>(std::move(*coordinators), std::move(options));
+  // Any cheap request that only coordinators serve would do.
+  using Reply = ListMergersRequest::Reply;
+  const Result<Reply> reply = thread->run_operation<Reply>([timeout](Session& session, Callback<Reply> callback) {
+    session.call_coordinator(ListMergersRequest{}, timeout, std::move(callback));
+  });
+  if (!reply) return make_error(reply.error().code, "cannot connect to {}: {}", endpoint, reply.error().message);
+  return Client(std::move(thread));
+}
+
+}  // namespace storylog

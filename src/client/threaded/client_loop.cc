@@ -1,0 +1,65 @@
+#include "client/threaded/client_loop.h"
+
+#include <pthread.h>
+
+#include "runtime/linux/linux_runtime.h"
+
+namespace storylog::client {
+namespace {
+
+// Distinguishes a forked child from its parent, without the system call that getpid would cost each append.
+uint64_t get_fork_count() {
+  static std::atomic<uint64_t> fork_count = 0;
+  [[maybe_unused]] static const int kRegistration = pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
+  return fork_count.load(std::memory_order_relaxed);
+}
+
+}  // namespace
+
+ClientLoop::ClientLoop(std::vector<Address> coordinators)
+    : fork_count_(get_fork_count()),
+      runtime_(std::make_unique<LinuxRuntime>()),
+      session_(std::make_unique<Session>(*runtime_, std::move(coordinators))) {}
+
+ClientLoop::~ClientLoop() = default;
+
+Result<void> ClientLoop::check_process() const {
+  if (fork_count_ == get_fork_count()) return {};
+  return Error{ErrorCode::kUnavailable, "the client was created before fork; call connect in the child process"};
+}
+
+Result<void> ClientLoop::post_task(Task task) {
+  if (auto usable = check_process(); !usable) return usable;
+  const std::lock_guard lock(mutex_);
+  if (is_closing_) return Error{ErrorCode::kUnavailable, "the client is closed"};
+  runtime_->post_from_any_thread(std::move(task));
+  return {};
+}
+
+void ClientLoop::begin_close() {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(is_closing_, true)) runtime_->post_from_any_thread([this] { end_write(); });
+}
+
+void ClientLoop::release_object(uint64_t id) {
+  // If the task is refused, run_until_closed destroys the object.
+  std::ignore = post_task([this, id] { const auto object = objects_.extract(id); });
+}
+
+void ClientLoop::run_until_closed() {
+  runtime_->run();
+  objects_.clear();
+  session_.reset();
+  {
+    // Waits until begin_close has stopped using the runtime.
+    const std::lock_guard lock(mutex_);
+  }
+  runtime_.reset();
+  close_completion_.set_value({});
+}
+
+void ClientLoop::end_write() {
+  if (--pending_write_count_ == 0) runtime_->stop();
+}
+
+}  // namespace storylog::client

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "client/session.h"
+#include "client/threaded/completion.h"
+#include "client/threaded/failure_log.h"
+
+namespace storylog {
+
+class LinuxRuntime;
+
+namespace client {
+
+// A client's event loop and the objects that live on it. It is shared by the loop's thread and by the handles.
+class ClientLoop {
+ public:
+  explicit ClientLoop(std::vector<Address> coordinators);
+  ~ClientLoop();
+
+  // These functions may be called from any thread.
+
+  // Fails in a forked child, where the loop's thread does not exist and any of the client's locks may be held.
+  Result<void> check_process() const;
+  // Unless it fails, `task` will run on the loop.
+  Result<void> post_task(Task task);
+  // Refuses further tasks, and ends run_until_closed once no write is pending.
+  void begin_close();
+  Completion<Result<void>>& get_close_completion() { return close_completion_; }
+  FailureLog& get_failure_log() { return failure_log_; }
+  uint64_t allocate_object_id() { return ++object_count_; }
+  // Destroys the object on the loop, if it exists.
+  void release_object(uint64_t id);
+
+  // These functions are for the loop's thread.
+
+  void run_until_closed();
+  Session& get_session() { return *session_; }
+  void begin_write() { ++pending_write_count_; }
+  void end_write();
+
+  // Returns the object with `id`, first constructing it from the session and `arguments` if it does not exist.
+  template <typename T, typename... Arguments>
+  T& get_or_create_object(uint64_t id, Arguments&&... arguments) {
+    std::shared_ptr<void>& object = objects_[id];
+    if (!object) object = std::make_shared<T>(*session_, std::forward<Arguments>(arguments)...);
+    return *static_cast<T*>(object.get());
+  }
+
+ private:
+  const uint64_t fork_count_;
+  std::atomic<uint64_t> object_count_ = 0;
+  FailureLog failure_log_;
+  Completion<Result<void>> close_completion_;
+  std::mutex mutex_;
+  bool is_closing_ = false;  // Guarded by `mutex_`.
+
+  std::unique_ptr<LinuxRuntime> runtime_;
+  std::unique_ptr<Session> session_;
+  std::map<uint64_t, std::shared_ptr<void>> objects_;
+  size_t pending_write_count_ = 1;  // The open client counts as one.
+};
+
+}  // namespace client
+}  // namespace storylog

@@ -1,0 +1,26 @@
+#include "client/threaded/client_thread.h"
+
+namespace storylog {
+
+ClientThread::ClientThread(std::vector<Address> coordinators, ClientOptions options)
+    : options_(std::move(options)),
+      loop_(std::make_shared<client::ClientLoop>(std::move(coordinators))),
+      thread_(std::make_unique<std::thread>([loop = loop_] { loop->run_until_closed(); })) {}
+
+ClientThread::~ClientThread() {
+  if (!loop_->check_process()) {
+    // The thread does not exist in a forked child. Its reference keeps the loop, and the parent's sockets, untouched.
+    std::ignore = thread_.release();
+    return;
+  }
+  loop_->begin_close();
+  check_can_block() ? thread_->join() : thread_->detach();
+}
+
+Result<void> ClientThread::check_can_block() const {
+  if (auto usable = loop_->check_process(); !usable) return usable;
+  if (thread_->get_id() != std::this_thread::get_id()) return {};
+  return Error{ErrorCode::kInvalidArgument, "a blocking call is not allowed inside a callback of the same client"};
+}
+
+}  // namespace storylog

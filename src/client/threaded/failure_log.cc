@@ -1,0 +1,52 @@
+#include "client/threaded/failure_log.h"
+
+#include <algorithm>
+#include <iostream>
+#include <iterator>
+#include <utility>
+
+#include "core/format.h"
+
+namespace storylog::client {
+
+WriterError make_writer_error(std::vector<FailedEvent> events) {
+  const auto unknown_event =
+      std::ranges::find(events, ErrorCode::kOutcomeUnknown, [](const FailedEvent& event) { return event.error.code; });
+  Error error = (unknown_event != events.end() ? *unknown_event : events.front()).error;
+  if (events.size() > 1) error.message = fmt::format("{} events failed, including: {}", events.size(), error.message);
+  return {std::move(error), std::move(events)};
+}
+
+FailureLog::~FailureLog() {
+  if (const FlushResult result = take_all_failures(); !result) {
+    std::cerr << "storylog: a buffered append failed: " << get_error_name(result.error().code) << ": "
+              << result.error().message << '\n';
+  }
+}
+
+void FailureLog::add_failure(uint64_t writer_id, FailedEvent event) {
+  const std::lock_guard lock(mutex_);
+  events_[writer_id].push_back(std::move(event));
+  has_failures_ = true;
+}
+
+FlushResult FailureLog::take_failures(uint64_t writer_id) {
+  if (!has_failures_) return {};
+  const std::lock_guard lock(mutex_);
+  auto entry = events_.extract(writer_id);
+  if (!entry) return {};
+  has_failures_ = !events_.empty();
+  return make_writer_error(std::move(entry.mapped()));
+}
+
+FlushResult FailureLog::take_all_failures() {
+  const std::lock_guard lock(mutex_);
+  if (!has_failures_.exchange(false)) return {};
+  std::vector<FailedEvent> all_events;
+  for (auto& [writer_id, events] : std::exchange(events_, {})) {
+    std::ranges::move(events, std::back_inserter(all_events));
+  }
+  return make_writer_error(std::move(all_events));
+}
+
+}  // namespace storylog::client

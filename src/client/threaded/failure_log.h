@@ -1,0 +1,32 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "storylog/client.h"
+
+namespace storylog::client {
+
+// Requires at least one event.
+WriterError make_writer_error(std::vector<FailedEvent> events);
+
+// Keeps the failed events of a client's writers until the application takes them. Thread-safe.
+class FailureLog {
+ public:
+  // Reports the remaining events on standard error, so that no failure is silent.
+  ~FailureLog();
+
+  void add_failure(uint64_t writer_id, FailedEvent event);
+  FlushResult take_failures(uint64_t writer_id);
+  FlushResult take_all_failures();
+
+ private:
+  std::mutex mutex_;
+  std::atomic<bool> has_failures_ = false;  // Keeps the lock off the path of successful appends.
+  std::map<uint64_t, std::vector<FailedEvent>> events_;
+};
+
+}  // namespace storylog::client

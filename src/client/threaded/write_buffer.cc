@@ -1,0 +1,134 @@
+#include "client/threaded/write_buffer.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "client/append_outcome.h"
+#include "client/story_writer.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxChunkBytes = kMiB;
+// Approximates the bookkeeping of one event, so that empty events fill the buffer too.
+constexpr size_t kEventOverheadBytes = 256;
+
+}  // namespace
+
+AppendError make_refusal(const NewEvent& event, const Error& error) {
+  return {error, std::string(event.operation_id.value_or(""))};
+}
+
+FailedEvent make_failed_event(const NewEvent& event, AppendError error) {
+  return {std::move(error), std::string(event.payload), std::string(event.kind), std::string(event.run_id),
+          event.timestamp};
+}
+
+NewEvent WriteBuffer::Chunk::get_event(const BufferedAppend& append) const {
+  const EventView view = decode_event_record(records.data() + append.record_offset);
+  NewEvent event{view.payload, view.kind, view.run_id};
+  if (!view.operation_id.empty()) event.operation_id = view.operation_id;
+  if (view.timestamp != kUnstamped) event.timestamp = view.timestamp;
+  return event;
+}
+
+WriteBuffer::WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, const WriterOptions& options)
+    : loop_(std::move(loop)), id_(loop_->allocate_object_id()), story_path_(std::move(story_path)), options_(options) {}
+
+WriteBuffer::~WriteBuffer() { loop_->release_object(id_); }
+
+Result<void> WriteBuffer::add_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver) {
+  if (auto usable = loop_->check_process(); !usable) return usable;
+  if (auto valid = client::validate_append(event, timeout); !valid) return valid;
+  const EventView view = client::make_event_view(event);
+  const size_t size_bytes = view.get_record_size() + kEventOverheadBytes;
+
+  const std::lock_guard lock(mutex_);
+  if (chunks_.empty() || chunks_.back().is_sealed || chunks_.back().size_bytes >= kMaxChunkBytes) {
+    if (auto opened = open_chunk(); !opened) return opened;
+  }
+  Chunk& chunk = chunks_.back();
+  chunk.appends.push_back({std::move(receiver), timeout, chunk.records.size()});
+  append_event_record(chunk.records, view);
+  chunk.size_bytes += size_bytes;
+  buffered_bytes_ += size_bytes;
+  return {};
+}
+
+void WriteBuffer::add_event(const NewEvent& event, Duration timeout, AppendCallback callback) {
+  ResultReceiver receiver = std::move(callback);
+  if (auto added = add_event(event, timeout, receiver); !added) {
+    std::get<AppendCallback>(receiver)(make_refusal(event, added.error()));
+  }
+}
+
+FlushResult WriteBuffer::take_failures() {
+  if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
+  return loop_->get_failure_log().take_failures(id_);
+}
+
+void WriteBuffer::notify_on_capacity(Task task) {
+  if (loop_->check_process()) {
+    const std::lock_guard lock(mutex_);
+    if (!has_capacity()) return capacity_waiters_.push_back(std::move(task));
+  }
+  task();
+}
+
+void WriteBuffer::notify_when_flushed(Task task) {
+  if (loop_->check_process()) {
+    const std::lock_guard lock(mutex_);
+    if (!chunks_.empty()) return chunks_.back().flush_waiters.push_back(std::move(task));
+  }
+  task();
+}
+
+Result<void> WriteBuffer::open_chunk() {
+  chunks_.push_back({shared_from_this()});
+  Result<void> posted = loop_->post_task([this, &chunk = chunks_.back()] { submit_chunk(chunk); });
+  if (!posted) chunks_.pop_back();
+  return posted;
+}
+
+void WriteBuffer::submit_chunk(Chunk& chunk) {
+  {
+    const std::lock_guard lock(mutex_);
+    chunk.is_sealed = true;
+  }
+  loop_->begin_write();
+  auto& writer = loop_->get_or_create_object<StoryWriter>(id_, story_path_, StoryWriterOptions{options_.is_ordered});
+  for (BufferedAppend& append : chunk.appends) {
+    // With only two captures, the callback needs no allocation.
+    writer.append_event(chunk.get_event(append), append.timeout, [&chunk, &append](AppendResult result) {
+      chunk.buffer->finish_append(chunk, append, std::move(result));
+    });
+  }
+}
+
+void WriteBuffer::finish_append(Chunk& chunk, BufferedAppend& append, AppendResult result) {
+  if (const auto* callback = std::get_if<AppendCallback>(&append.receiver)) {
+    (*callback)(std::move(result));
+  } else {
+    if (!result) loop_->get_failure_log().add_failure(id_, make_failed_event(chunk.get_event(append), result.error()));
+    std::get<1>(append.receiver)->set_value(std::move(result));
+  }
+  if (++chunk.finished_count == chunk.appends.size()) finish_chunk(chunk);
+}
+
+void WriteBuffer::finish_chunk(Chunk& chunk) {
+  std::list<Chunk> finished_chunk;  // Destroyed last, since it may hold the last reference to this buffer.
+  std::vector<Task> ready_waiters;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto position = std::ranges::find(chunks_, &chunk, [](const Chunk& candidate) { return &candidate; });
+    auto& flush_waiters = position == chunks_.begin() ? ready_waiters : std::prev(position)->flush_waiters;
+    std::ranges::move(chunk.flush_waiters, std::back_inserter(flush_waiters));
+    finished_chunk.splice(finished_chunk.end(), chunks_, position);
+    buffered_bytes_ -= chunk.size_bytes;
+    if (has_capacity()) std::ranges::move(std::exchange(capacity_waiters_, {}), std::back_inserter(ready_waiters));
+  }
+  for (const Task& waiter : ready_waiters) waiter();
+  loop_->end_write();
+}
+
+}  // namespace storylog

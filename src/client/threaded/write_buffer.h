@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "client/threaded/client_loop.h"
+
+namespace storylog {
+
+// Hands events from application threads to a StoryWriter on the client's loop, many per wake-up. Thread-safe.
+// It stays alive until its events have results.
+class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
+ public:
+  // The failure of an event that has a completion also goes to the client's failure log.
+  using ResultReceiver = std::variant<AppendCallback, std::shared_ptr<Completion<AppendResult>>>;
+
+  WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, const WriterOptions& options);
+  ~WriteBuffer();
+
+  const WriterOptions& get_options() const { return options_; }
+
+  // Buffers `event` regardless of capacity. Moves from `receiver` only on success.
+  Result<void> add_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver);
+  // Passes every failure to `callback`.
+  void add_event(const NewEvent& event, Duration timeout, AppendCallback callback);
+  FlushResult take_failures();
+
+  bool has_capacity() const { return buffered_bytes_ <= options_.max_buffered_bytes; }
+  // In a forked child, these run `task` at once.
+  void notify_on_capacity(Task task);
+  void notify_when_flushed(Task task);
+
+ private:
+  struct BufferedAppend {
+    ResultReceiver receiver;
+    Duration timeout{};
+    size_t record_offset = 0;
+  };
+
+  // The events of one hand-over. Once it is sealed, the loop uses its events without the lock.
+  struct Chunk {
+    std::shared_ptr<WriteBuffer> buffer;
+    std::string records;
+    std::vector<BufferedAppend> appends;
+    bool is_sealed = false;
+    size_t size_bytes = 0;
+    size_t finished_count = 0;
+    std::vector<Task> flush_waiters;  // They wait for this chunk and all earlier ones.
+
+    NewEvent get_event(const BufferedAppend& append) const;
+  };
+
+  Result<void> open_chunk();
+  void submit_chunk(Chunk& chunk);
+  void finish_append(Chunk& chunk, BufferedAppend& append, AppendResult result);
+  void finish_chunk(Chunk& chunk);
+
+  const std::shared_ptr<client::ClientLoop> loop_;
+  const uint64_t id_;
+  const std::string story_path_;
+  const WriterOptions options_;
+
+  std::mutex mutex_;
+  std::list<Chunk> chunks_;
+  std::atomic<size_t> buffered_bytes_ = 0;
+  std::vector<Task> capacity_waiters_;
+};
+
+// Describes the failure of an event that was never buffered.
+AppendError make_refusal(const NewEvent& event, const Error& error);
+FailedEvent make_failed_event(const NewEvent& event, AppendError error);
+
+}  // namespace storylog

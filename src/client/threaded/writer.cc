@@ -1,0 +1,72 @@
+#include "client/threaded/client_thread.h"
+#include "client/threaded/write_buffer.h"
+#include "storylog/client.h"
+
+namespace storylog {
+namespace {
+
+Result<void> wait_for_notification(ClientThread& thread, WriteBuffer& buffer, void (WriteBuffer::*subscribe)(Task)) {
+  return thread.wait_for_callback<void>(
+      [&](Callback<void> callback) { (buffer.*subscribe)([callback = std::move(callback)] { callback({}); }); });
+}
+
+Result<void> wait_for_capacity(ClientThread& thread, WriteBuffer& buffer) {
+  if (buffer.has_capacity()) return {};
+  return wait_for_notification(thread, buffer, &WriteBuffer::notify_on_capacity);
+}
+
+}  // namespace
+
+AppendFuture::AppendFuture(std::shared_ptr<ClientThread> thread, std::shared_ptr<Completion<AppendResult>> completion)
+    : thread_(std::move(thread)), completion_(std::move(completion)) {}
+
+bool AppendFuture::is_ready() const { return completion_->is_ready() || !thread_->get_loop()->check_process(); }
+
+AppendResult AppendFuture::wait_for_result() const {
+  if (completion_->is_ready()) return completion_->get_value();
+  if (auto allowed = thread_->check_can_block(); !allowed) {
+    return AppendError{{ErrorCode::kOutcomeUnknown, allowed.error().message}};
+  }
+  return thread_->wait_for_value(*completion_);
+}
+
+void AppendFuture::add_callback(AppendCallback callback) const {
+  is_ready() ? callback(wait_for_result()) : completion_->add_observer(std::move(callback));
+}
+
+Writer::Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<WriteBuffer> buffer)
+    : thread_(std::move(thread)), buffer_(std::move(buffer)) {}
+
+Result<AppendFuture, WriterError> Writer::append(const NewEvent& event) const {
+  Result<void> added = wait_for_capacity(*thread_, *buffer_);
+  if (auto earlier_result = take_failures(); !earlier_result) return earlier_result.error();
+  auto completion = std::make_shared<Completion<AppendResult>>();
+  WriteBuffer::ResultReceiver receiver = completion;
+  if (added) added = buffer_->add_event(event, buffer_->get_options().timeout, receiver);
+  if (!added) return client::make_writer_error({make_failed_event(event, make_refusal(event, added.error()))});
+  return AppendFuture(thread_, std::move(completion));
+}
+
+void Writer::append(const NewEvent& event, AppendCallback callback) const {
+  if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready) return callback(make_refusal(event, ready.error()));
+  buffer_->add_event(event, buffer_->get_options().timeout, std::move(callback));
+}
+
+FlushResult Writer::flush() const {
+  const Result<void> flushed = wait_for_notification(*thread_, *buffer_, &WriteBuffer::notify_when_flushed);
+  return flushed ? take_failures() : WriterError{flushed.error()};
+}
+
+void Writer::notify_when_flushed(std::function<void()> callback) const {
+  buffer_->notify_when_flushed(std::move(callback));
+}
+
+FlushResult Writer::take_failures() const { return buffer_->take_failures(); }
+
+bool Writer::has_capacity() const { return buffer_->has_capacity(); }
+
+void Writer::notify_on_capacity(std::function<void()> callback) const {
+  buffer_->notify_on_capacity(std::move(callback));
+}
+
+}  // namespace storylog
