@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "client/threaded/client_thread.h"
+#include "runtime/linux/socket_address.h"
 
 namespace storylog {
 namespace {
@@ -13,7 +14,7 @@ Result<std::vector<Address>> parse_endpoint(std::string_view endpoint) {
   boost::split(addresses, endpoint, [](char character) { return character == ','; });
   for (Address& address : addresses) {
     boost::trim(address);
-    if (auto parsed = parse_address(address); !parsed) return parsed.error();
+    if (auto parsed = io::split_address(address); !parsed) return parsed.error();
   }
   return addresses;
 }

@@ -1,0 +1,172 @@
+#include "unit/client_writer/fake_cluster.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace storylog {
+namespace {
+
+constexpr size_t kKeeperCount = 3;
+constexpr Duration kAcceptanceWindow = 15ms;
+
+RpcServer& start_server(SimulatedProcess& process) {
+  auto& server = process.emplace<RpcServer>(process);
+  EXPECT_TRUE(server.listen(process.get_name() + ":1"));
+  return server;
+}
+
+}  // namespace
+
+FakeCluster::FakeCluster(uint64_t seed) : simulator(seed) {
+  start_coordinator();
+  for (size_t index = 0; index < kKeeperCount; ++index) start_keeper(index);
+  reshard_story(1);
+}
+
+Session& FakeCluster::start_session(const std::string& machine_name) {
+  SimulatedProcess& process = simulator.start_process(machine_name);
+  return process.emplace<Session>(process, std::vector<Address>{"coordinator:1"});
+}
+
+void FakeCluster::elect_leader(size_t keeper_index) {
+  ++epoch_.value;
+  leader_index_ = keeper_index;
+  last_sequences_.clear();
+  for (auto& [index, reply] : std::exchange(route_polls_, {})) {
+    if (keepers[index]->is_alive()) keepers[index]->post_task(reply);
+  }
+}
+
+void FakeCluster::reshard_story(uint32_t shard_count) {
+  const std::vector<ShardDescriptor> predecessors = std::exchange(open_shards, {});
+  for (uint64_t index = 0; index < shard_count; ++index) {
+    const HashRange range{static_cast<RoutingHash>((index << 32) / shard_count),
+                          static_cast<RoutingHash>(((index + 1) << 32) / shard_count - 1)};
+    ++shard_count_;
+    open_shards.push_back({ShardId{shard_count_}, PartitionId{shard_count_}, range});
+  }
+  for (const ShardDescriptor& shard : predecessors) ended_shards[shard.id] = {get_cluster_time(), open_shards};
+}
+
+Timestamp FakeCluster::get_cluster_time() const { return Timestamp(1000h) + simulator.get_elapsed_time(); }
+
+PartitionRoute FakeCluster::get_route(PartitionId partition) const {
+  PartitionRoute route{partition, epoch_, {}, kKeeperCount};
+  for (size_t offset = 0; offset < kKeeperCount; ++offset) {
+    const std::string& name = keepers[(leader_index_ + offset) % kKeeperCount]->get_name();
+    route.keepers.push_back({name, name + ":1"});
+  }
+  return route;
+}
+
+void FakeCluster::start_coordinator() {
+  coordinator = &simulator.start_process("coordinator");
+  RpcServer& server = start_server(*coordinator);
+  server.register_handler<GetRouteRequest>([this](GetRouteRequest request, const Responder<PartitionRoute>& responder) {
+    responder.send_reply(get_route(request.partition));
+  });
+  server.register_handler<ResolveStoryRequest>(
+      [this](const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder) {
+        ++resolve_count;
+        if (open_shards.empty()) return responder.send_error({ErrorCode::kNotFound, "the story was deleted"});
+        StoryLayout layout{{story_id, request.path, kAcceptanceWindow}, open_shards};
+        for (const ShardDescriptor& shard : open_shards) layout.routes.push_back(get_route(shard.partition));
+        responder.send_reply({.layout = layout, .cluster_time = get_cluster_time()});
+      });
+}
+
+void FakeCluster::start_keeper(size_t keeper_index) {
+  SimulatedProcess& process = simulator.start_process(fmt::format("keeper-{}", keeper_index));
+  keepers.push_back(&process);
+  schedulers_.push_back(&process.emplace<client::TaskScheduler>(process));
+  RpcServer& server = start_server(process);
+  server.register_handler<AppendRequest>([this, keeper_index](const AppendRequest& request, const SharedBytes& records,
+                                                              const Responder<AppendReply>& responder) {
+    handle_append(keeper_index, request, records, responder);
+  });
+  server.register_handler<ReadShardRequest>(
+      [this](const ReadShardRequest& request, const Responder<ReadShardReply>& responder) {
+        handle_read(request, responder);
+      });
+  server.register_handler<GetRouteRequest>(
+      [this, keeper_index](GetRouteRequest request, const Responder<PartitionRoute>& responder) {
+        const Task reply = [this, request, responder] { responder.send_reply(get_route(request.partition)); };
+        schedulers_[keeper_index]->schedule_task(epoch_ > request.known_epoch ? 0ms : request.max_wait, reply);
+        route_polls_.emplace_back(keeper_index, reply);
+      });
+  server.register_handler<ResolveNowRequest>([this](ResolveNowRequest, const Responder<ResolveNowReply>& responder) {
+    responder.send_reply({.now = get_cluster_time(), .cluster_time = get_cluster_time()});
+  });
+}
+
+void FakeCluster::handle_append(size_t keeper_index, const AppendRequest& request, const SharedBytes& records,
+                                const Responder<AppendReply>& responder) {
+  if (keeper_index != leader_index_ && !(request.allows_forwarding && keepers[leader_index_]->is_alive())) {
+    return responder.send_reply(
+        {Rejection{RejectionReason::kWrongKeeper, "no leader", {}, get_route(request.partition)}});
+  }
+  const Error lost_reply_error{ErrorCode::kOutcomeUnknown, "the leader was deposed"};
+  if (drops_request && drops_request(request)) return responder.send_error(lost_reply_error);
+  requests.push_back(request);
+  EXPECT_LE(records.size(), kMaxAppendRequestBytes);
+  if (auto rejection = check_request(request)) return responder.send_reply({rejection});
+
+  const Timestamp now = get_cluster_time();
+  AppendReply reply{
+      .window_start = now - kAcceptanceWindow, .window_end = now + kAcceptanceWindow, .cluster_time = now};
+  for (const EventView event : EventRecords(records.view())) reply.outcomes.push_back(store_event(request, event));
+  if (loses_reply && loses_reply(request)) return responder.send_error(lost_reply_error);
+  schedulers_[keeper_index]->schedule_task(commit_delay, [responder, reply] { responder.send_reply(reply); });
+}
+
+std::optional<Rejection> FakeCluster::check_request(const AppendRequest& request) {
+  if (ended_shards.contains(request.shard)) {
+    return Rejection{.reason = RejectionReason::kShardEnded, .shard_end = ended_shards[request.shard]};
+  }
+  if (std::ranges::count(open_shards, request.shard, &ShardDescriptor::id) == 0) {
+    return Rejection{RejectionReason::kShardNotOpen};
+  }
+  uint64_t& last_sequence = last_sequences_[{request.writer, request.shard}];
+  if (request.previous_sequence != 0 && request.previous_sequence != last_sequence) {
+    return Rejection{RejectionReason::kOutOfSequence};
+  }
+  std::optional<Rejection> rejection = reject_request ? reject_request(request) : std::nullopt;
+  if (!rejection) last_sequence = request.sequence;
+  return rejection;
+}
+
+AppendOutcome FakeCluster::store_event(const AppendRequest& request, const EventView& event) {
+  EXPECT_TRUE(std::ranges::find(open_shards, request.shard, &ShardDescriptor::id)
+                  ->hash_range.contains(compute_routing_hash(event.operation_id)));
+  if (const auto index = event_indexes_.find(event.operation_id); index != event_indexes_.end()) {
+    const StoredEvent& original = events[index->second];
+    return {original.payload == event.payload ? AppendStatus::kDuplicate : AppendStatus::kConflict, 1,
+            original.timestamp};
+  }
+  const Timestamp now = get_cluster_time();
+  if (now > request.deadline) return {AppendStatus::kDeadlinePassed};
+  Timestamp timestamp = event.timestamp;
+  if (timestamp == kUnstamped) timestamp = last_stamp_ = std::max(now, last_stamp_ + 1ns);
+  if (timestamp < now - kAcceptanceWindow) return {AppendStatus::kTimestampTooEarly};
+  if (timestamp > now + kAcceptanceWindow) return {AppendStatus::kTimestampTooLate};
+  event_indexes_.emplace(event.operation_id, events.size());
+  events.push_back({timestamp, std::string(event.operation_id), std::string(event.kind), std::string(event.run_id),
+                    std::string(event.payload), request.shard});
+  return {AppendStatus::kStored, 1, timestamp};
+}
+
+void FakeCluster::handle_read(const ReadShardRequest& request, const Responder<ReadShardReply>& responder) const {
+  std::string records;
+  for (const StoredEvent& event : events) {
+    const EventView view{event.timestamp, event.operation_id, event.kind, event.run_id, event.payload};
+    if (!is_before(view, request.position) && event.timestamp < request.end) append_event_record(records, view);
+  }
+  responder.send_reply({.next_position = {request.end},
+                        .closed_through = request.end,
+                        .epoch = epoch_,
+                        .cluster_time = get_cluster_time()},
+                       SharedBytes(std::move(records)));
+}
+
+}  // namespace storylog

@@ -1,0 +1,83 @@
+#include "client/session.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/client_writer/fake_cluster.h"
+
+namespace storylog {
+namespace {
+
+struct SessionTest : ::testing::Test, FakeCluster {
+  template <typename T>
+  static Callback<T> store_result(std::optional<Result<T>>& slot) {
+    return [&slot](Result<T> result) {
+      EXPECT_FALSE(slot) << "the callback ran twice";
+      slot.emplace(std::move(result));
+    };
+  }
+
+  Session& session = start_session();
+  std::array<std::optional<Result<StoryLayout>>, 3> layouts;
+  std::optional<Result<ResolveNowReply>> leader_reply;
+};
+
+TEST_F(SessionTest, SharesAndCachesResolutions) {
+  session.resolve_story({"a/b"}, 1s, store_result(layouts[0]));
+  session.resolve_story({"a/b"}, 1s, store_result(layouts[1]));
+  simulator.run_for(1s);
+  session.resolve_story({"a/b"}, 1s, store_result(layouts[2]));
+  simulator.run_for(1s);
+  for (const auto& layout : layouts) EXPECT_EQ(layout.value()->story.path, "a/b");
+  EXPECT_EQ(resolve_count, 1);
+}
+
+TEST_F(SessionTest, GivesAResolutionThatJoinsAnotherItsWholeTimeout) {
+  coordinator->pause();
+  session.resolve_story({"a/b"}, 1s, store_result(layouts[0]));
+  simulator.run_for(900ms);
+  session.resolve_story({"a/b"}, 1s, store_result(layouts[1]));
+  simulator.run_for(500ms);
+  coordinator->resume();
+  simulator.run_for(1s);
+  EXPECT_EQ(layouts[0].value().error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(layouts[1].value());
+}
+
+TEST_F(SessionTest, SkipsUnresponsiveCoordinators) {
+  keepers[0]->pause();
+  keepers[1]->kill();
+  for (auto& layout : layouts) {
+    Session other_session(session.get_runtime(), {"keeper-0:1", "keeper-1:1", "coordinator:1"});
+    other_session.resolve_story({"a/b"}, 2s, store_result(layout));
+    simulator.run_for(2s);
+    EXPECT_TRUE(layout.value());
+  }
+}
+
+TEST_F(SessionTest, KeepsTheNewestRoute) {
+  session.update_route({PartitionId{1}, Epoch{5}, {{"new"}}});
+  session.update_route({PartitionId{1}, Epoch{4}, {{"old"}}});
+  EXPECT_EQ(session.find_route(PartitionId{1})->keepers.front().name, "new");
+}
+
+TEST_F(SessionTest, LeaderCallFollowsAFailoverFromAPausedLeader) {
+  keepers[0]->pause();
+  session.call_leader(PartitionId{1}, ResolveNowRequest{}, 5s, store_result(leader_reply));
+  simulator.run_for(200ms);
+  ASSERT_FALSE(leader_reply);
+  elect_leader(1);
+  simulator.run_for(5ms);
+  EXPECT_TRUE(leader_reply.value());
+  keepers[0]->resume();
+  simulator.run_for(10s);
+}
+
+TEST_F(SessionTest, LeaderCallTimesOutAsUnavailable) {
+  keepers[0]->pause();
+  session.call_leader(PartitionId{1}, ResolveNowRequest{}, 2s, store_result(leader_reply));
+  simulator.run_for(2100ms);
+  EXPECT_EQ(leader_reply.value().error().code, ErrorCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace storylog

@@ -1,0 +1,311 @@
+#include "client/story_writer.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "unit/client_writer/fake_cluster.h"
+
+namespace storylog {
+namespace {
+
+using ::testing::HasSubstr;
+
+struct WriterHarness : FakeCluster {
+  using FakeCluster::FakeCluster;
+
+  void append_event(const NewEvent& event, Duration timeout = 10s) {
+    writer->append_event(event, timeout, [&slot = results.emplace_back()](AppendResult result) {
+      EXPECT_FALSE(slot) << "the callback ran twice";
+      slot.emplace(std::move(result));
+    });
+  }
+
+  // The payload and the id are the event's index.
+  void append_numbered_events(size_t count, size_t run_count = 1) {
+    for (size_t index = 0; index < count; ++index) {
+      const std::string number = std::to_string(results.size());
+      append_event({.payload = number, .run_id = std::to_string(index % run_count), .operation_id = number});
+    }
+  }
+
+  void append_in_separate_requests(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      append_numbered_events(1);
+      simulator.run_for(10us);
+    }
+  }
+
+  // Returns how long it waited.
+  Duration wait_for_results() {
+    const Timestamp start_time = get_cluster_time();
+    EXPECT_TRUE(simulator.run_until([&] { return results.back() && writer->get_pending_bytes() == 0; }));
+    return get_cluster_time() - start_time;
+  }
+
+  AppendResult append_and_wait(const NewEvent& event, Duration timeout = 10s) {
+    append_event(event, timeout);
+    wait_for_results();
+    return results.back().value();
+  }
+
+  void open_story() {
+    append_numbered_events(1);
+    wait_for_results();
+  }
+
+  void expect_stored_once_in_run_order() {
+    ASSERT_EQ(events.size(), results.size());
+    std::map<std::string, size_t> next_indexes;
+    for (const StoredEvent& event : events) {
+      const size_t index = std::stoul(event.payload);
+      const AppendResult& result = results[index].value();
+      ASSERT_TRUE(result) << result.error().message;
+      ASSERT_EQ(result->timestamp, event.timestamp);
+      ASSERT_GE(index, std::exchange(next_indexes[event.run_id], index + 1));
+    }
+  }
+
+  Session& session = start_session();
+  std::optional<StoryWriter> writer{std::in_place, session, "chronicle/story", StoryWriterOptions{}};
+  std::deque<std::optional<AppendResult>> results;
+};
+
+struct StoryWriterTest : ::testing::Test, WriterHarness {};
+
+std::optional<Rejection> reject_as_overloaded(const AppendRequest& /*request*/) {
+  return Rejection{RejectionReason::kOverloaded, "the queue is full", 20ms};
+}
+
+TEST_F(StoryWriterTest, BatchesTheEventsOfOneIteration) {
+  append_numbered_events(1000);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  ASSERT_EQ(requests.size(), 1);
+  EXPECT_EQ(requests[0].offered_event_count, 1000);
+}
+
+TEST_F(StoryWriterTest, SplitsLargeEventsOverRequestsAndReportsBacklog) {
+  const std::string payload(kMaxPayloadBytes, 'x');
+  for (int index = 0; index < 20; ++index) append_event({payload});
+  wait_for_results();
+  EXPECT_EQ(events.size(), 20);
+  EXPECT_EQ(requests.front().backlog_event_count, 19);
+  EXPECT_EQ(requests.back().backlog_event_count, 0);
+}
+
+TEST_F(StoryWriterTest, GeneratesIdsFromClusterTimeAndRaisesMinTimestamp) {
+  const Acknowledgement first = *append_and_wait({"first"});
+  EXPECT_LE(first.timestamp - parse_generated_id(first.operation_id).value().time, 5ms);
+  EXPECT_NE(append_and_wait({"second"})->operation_id, first.operation_id);
+  EXPECT_EQ(requests.back().min_timestamp, first.timestamp);
+}
+
+TEST_F(StoryWriterTest, ReportsDuplicatesAndConflictsWithTheOriginalTimestamp) {
+  const Timestamp original = append_and_wait({.payload = "a", .operation_id = "id"})->timestamp;
+  const Acknowledgement retry = *append_and_wait({.payload = "a", .operation_id = "id"});
+  EXPECT_TRUE(retry.duplicate);
+  EXPECT_EQ(retry.timestamp, original);
+  const AppendError conflict = append_and_wait({.payload = "b", .operation_id = "id"}).error();
+  EXPECT_EQ(conflict.code, ErrorCode::kOperationIdConflict);
+  EXPECT_EQ(conflict.timestamp, original);
+}
+
+TEST_F(StoryWriterTest, RefusesInvalidInputWithoutSendingIt) {
+  EXPECT_EQ(append_and_wait({std::string(kMaxPayloadBytes + 1, 'x')}).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(append_and_wait({.operation_id = ""}).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(append_and_wait({.timestamp = Timestamp::min()}).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(append_and_wait({}, 6min).error().code, ErrorCode::kInvalidArgument);
+  writer.emplace(session, "no-story-name", StoryWriterOptions{});
+  EXPECT_EQ(append_and_wait({}).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(resolve_count, 0);
+}
+
+TEST_F(StoryWriterTest, KeepsOrderWhenAPipelinedRequestIsRejected) {
+  open_story();
+  reject_request = [](const AppendRequest& request) {
+    return request.sequence == 4 ? reject_as_overloaded(request) : std::nullopt;
+  };
+  append_in_separate_requests(10);
+  EXPECT_GE(wait_for_results(), 20ms);
+  expect_stored_once_in_run_order();
+  EXPECT_EQ(requests[4].previous_sequence, 4);
+}
+
+TEST_F(StoryWriterTest, ResendsAsSoonAsAPausedLeaderIsReplaced) {
+  open_story();
+  coordinator->kill();
+  keepers[0]->pause();
+  append_in_separate_requests(10);
+  simulator.run_for(200ms);
+  elect_leader(2);
+  EXPECT_LT(wait_for_results(), 10ms);
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(StoryWriterTest, FindsTheSuccessorOfAKilledLeader) {
+  open_story();
+  keepers[0]->kill();
+  append_in_separate_requests(10);
+  simulator.run_for(200ms);
+  elect_leader(1);
+  EXPECT_LT(wait_for_results(), 20ms);
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(StoryWriterTest, DoesNotResendToASlowLeader) {
+  commit_delay = 5s;
+  EXPECT_TRUE(append_and_wait({"slow"}));
+  EXPECT_EQ(requests.size(), 1);
+}
+
+TEST_F(StoryWriterTest, ForwardsOnlyWhileTheLeaderIsUnreachable) {
+  open_story();
+  simulator.get_network().cut_link("client", "keeper-0");
+  append_in_separate_requests(5);
+  EXPECT_LT(wait_for_results(), 500ms);
+  EXPECT_TRUE(requests.back().allows_forwarding);
+  simulator.get_network().heal_all();
+  for (int index = 0; index < 3; ++index) {
+    simulator.run_for(1s);
+    open_story();
+  }
+  EXPECT_FALSE(requests.back().allows_forwarding);
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(StoryWriterTest, ReportsOverloadedOnlyIfEveryAttemptWasRejected) {
+  reject_request = reject_as_overloaded;
+  EXPECT_EQ(append_and_wait({"rejected"}, 1s).error().code, ErrorCode::kOverloaded);
+  EXPECT_LT(requests.size(), 20);
+
+  drops_request = [count = 0](const AppendRequest&) mutable { return count++ == 0; };
+  const AppendError error = append_and_wait({"unanswered once"}, 1s).error();
+  EXPECT_EQ(error.code, ErrorCode::kOutcomeUnknown);
+  EXPECT_TRUE(parse_generated_id(error.operation_id));
+}
+
+TEST_F(StoryWriterTest, ReportsUnavailableIfNothingWasSent) {
+  coordinator->pause();
+  append_event({"unresolved"}, 300ms);
+  EXPECT_LT(wait_for_results(), 400ms);
+  EXPECT_EQ(results.back()->error().code, ErrorCode::kUnavailable);
+
+  coordinator->resume();
+  for (SimulatedProcess* keeper : keepers) keeper->kill();
+  EXPECT_EQ(append_and_wait({"unsent"}, 1s).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(StoryWriterTest, RefusesTimestampsOutsideTheWindow) {
+  for (const Duration offset : {-1s, 1s}) {
+    const AppendError error = append_and_wait({.timestamp = get_cluster_time() + offset}).error();
+    EXPECT_EQ(error.code, ErrorCode::kOutsideAcceptanceWindow);
+    EXPECT_THAT(error.message, HasSubstr("acceptance window was [1970-"));
+  }
+}
+
+TEST_F(StoryWriterTest, DoesNotRefuseAFutureTimestampWhileAnAttemptIsUnanswered) {
+  drops_request = [](const AppendRequest& request) { return request.sequence == 1; };
+  EXPECT_EQ(append_and_wait({.timestamp = get_cluster_time() + 1h}, 1s).error().code,
+            ErrorCode::kOutsideAcceptanceWindow);
+  EXPECT_GT(get_cluster_time(), requests.back().deadline);
+}
+
+TEST_F(StoryWriterTest, KeepsTheDeadlinesOfQueuedEventsApart) {
+  reject_request = reject_as_overloaded;
+  append_event({"old"}, 1s);
+  simulator.run_for(900ms);
+  append_event({"fresh"}, 1s);
+  simulator.run_for(300ms);
+  reject_request = nullptr;
+  wait_for_results();
+  EXPECT_EQ(results[0]->error().code, ErrorCode::kOverloaded);
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0].payload, "fresh");
+}
+
+TEST_F(StoryWriterTest, IgnoresTheStaleClockInAReplyThatWaitedDuringAPause) {
+  open_story();
+  append_numbered_events(1);
+  simulator.run_for(1ms);
+  auto& process = dynamic_cast<SimulatedProcess&>(session.get_runtime());
+  process.pause();
+  simulator.run_for(5s);
+  process.resume();
+  wait_for_results();
+  EXPECT_TRUE(append_and_wait({"after the pause"}, 1s));
+}
+
+TEST_F(StoryWriterTest, HoldsBackEventsOnlyInAnOrderedWriter) {
+  reshard_story(4);
+  append_numbered_events(100);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+
+  requests.clear();
+  writer.emplace(session, "chronicle/story", StoryWriterOptions{.is_ordered = false});
+  append_numbered_events(100);
+  wait_for_results();
+  EXPECT_EQ(requests.size(), 4);
+}
+
+TEST_F(StoryWriterTest, ExpiresHeldEventsAtTheirDeadline) {
+  reshard_story(4);
+  reject_request = reject_as_overloaded;
+  append_numbered_events(1000);
+  EXPECT_LT(wait_for_results(), 11s);
+}
+
+TEST_F(StoryWriterTest, RefreshesTheLayoutWhenItsShardIsForgotten) {
+  open_story();
+  reshard_story(2);
+  ended_shards.clear();
+  append_numbered_events(20);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(StoryWriterTest, FailsWhileTheStoryIsDeletedAndResumesWhenItIsCreatedAgain) {
+  open_story();
+  reshard_story(0);
+  EXPECT_EQ(append_and_wait({"deleted"}).error().code, ErrorCode::kNotFound);
+  story_id = StoryId{2};
+  reshard_story(1);
+  EXPECT_TRUE(append_and_wait({"created again"}));
+}
+
+TEST_F(StoryWriterTest, MayBeDestroyedInsideACallback) {
+  int callback_count = 0;
+  for (int index = 0; index < 3; ++index) {
+    writer->append_event({}, [&](const AppendResult&) {
+      ++callback_count;
+      writer.reset();
+    });
+  }
+  simulator.run_for(1s);
+  EXPECT_EQ(callback_count, 1);
+}
+
+TEST(StoryWriterFaultTest, StoresEachEventOnceInRunOrderUnderRandomFaults) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    WriterHarness harness(seed);
+    const auto draw_below = [&](uint64_t limit) { return harness.session.get_runtime().generate_random() % limit; };
+    harness.loses_reply = harness.drops_request = [&](const AppendRequest&) { return draw_below(30) == 0; };
+    harness.reject_request = [&](const AppendRequest& request) {
+      return draw_below(30) == 0 ? reject_as_overloaded(request) : std::nullopt;
+    };
+    for (int step = 0; step < 100; ++step) {
+      harness.append_numbered_events(1 + draw_below(8), 3);
+      harness.simulator.run_for(std::chrono::microseconds(draw_below(8000)));
+      if (draw_below(10) == 0) harness.reshard_story(1 + draw_below(5));
+      if (draw_below(20) == 0) harness.elect_leader(draw_below(3));
+      if (draw_below(20) == 0) harness.simulator.get_network().reset_connections("client");
+    }
+    harness.wait_for_results();
+    ASSERT_NO_FATAL_FAILURE(harness.expect_stored_once_in_run_order());
+  }
+}
+
+}  // namespace
+}  // namespace storylog
