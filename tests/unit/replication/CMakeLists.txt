@@ -1,0 +1,1 @@
+storylog_add_test(replication storylog_replication storylog_simulator)

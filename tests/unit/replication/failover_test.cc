@@ -1,0 +1,153 @@
+#include "unit/replication/partition_fixture.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kMaxFailoverFreeze = 350ms;
+constexpr Duration kMaxPlannedFreeze = 70ms;
+
+class FailoverTest : public PartitionFixture {
+ protected:
+  Result<SharedBytes> read_payload(size_t keeper_index, LogIndex index) {
+    std::optional<Result<SharedBytes>> payload;
+    get_keeper(keeper_index).read_payload(index, [&](Result<SharedBytes> result) { payload = std::move(result); });
+    simulator_.run_until([&] { return payload.has_value(); });
+    return payload.value();
+  }
+};
+
+TEST_F(FailoverTest, KeepsEpochWhileHealthy) {
+  const Epoch epoch = get_record().last_claimed_epoch;
+  simulator_.get_metadata().get_faults().is_stalled = true;
+  EXPECT_LT(measure_freeze(60s), kMaxPlannedFreeze);
+  EXPECT_EQ(get_record().last_claimed_epoch, epoch);
+}
+
+TEST_F(FailoverTest, ReplacesPausedLeader) {
+  get_process(0).pause();
+  EXPECT_LT(measure_freeze(30s), kMaxFailoverFreeze);
+  get_process(0).resume();
+  EXPECT_LT(measure_freeze(10s), kMaxPlannedFreeze);
+  EXPECT_TRUE(wait_until_stable());
+}
+
+TEST_F(FailoverTest, ReplacesIsolatedLeader) {
+  simulator_.get_network().isolate_machine(get_name(0));
+  EXPECT_LT(measure_freeze(10s), kMaxFailoverFreeze);
+  simulator_.get_network().heal_all();
+  EXPECT_TRUE(wait_until_stable());
+}
+
+TEST_F(FailoverTest, ReplacesLeaderWithHungDisk) {
+  get_machine(0).get_disk().get_faults().is_hung = true;
+  EXPECT_LT(measure_freeze(10s), kMaxPlannedFreeze);
+  EXPECT_FALSE(get_keeper(0).is_leading());
+  get_machine(0).get_disk().get_faults().is_hung = false;
+  EXPECT_TRUE(wait_until_stable());
+}
+
+TEST_F(FailoverTest, ReplacesLeaderWhoseClockJumpsAhead) {
+  get_machine(0).get_clock().step_wall_time(8h);
+  EXPECT_LT(measure_freeze(20s), kMaxFailoverFreeze);
+  EXPECT_LE(applied_log_.rbegin()->second.clock, simulator_.get_time());
+}
+
+TEST_F(FailoverTest, ReplacesLeaderWhoseClockFallsBehind) {
+  get_machine(0).get_clock().step_wall_time(-8h);
+  simulator_.run_for(20s);
+  EXPECT_GT(applied_log_.rbegin()->second.clock, simulator_.get_time() - 100ms);
+}
+
+TEST_F(FailoverTest, IgnoresFollowerThatCannotHearLeader) {
+  simulator_.get_network().cut_link(get_name(0), get_name(1));
+  EXPECT_LT(measure_freeze(10s), kMaxPlannedFreeze);
+  EXPECT_TRUE(get_keeper(0).is_leading());
+}
+
+TEST_F(FailoverTest, HandsOverBeforeGracefulStop) {
+  bool is_stopped = false;
+  get_keeper(0).get_service().prepare_shutdown([&] { is_stopped = true; });
+  EXPECT_LT(measure_freeze(500ms), kMaxPlannedFreeze);
+  EXPECT_TRUE(is_stopped);
+  get_process(0).kill();
+  EXPECT_LT(measure_freeze(5s), kMaxPlannedFreeze);
+}
+
+TEST_F(FailoverTest, UsesSpareWhenOneHomeIsLeft) {
+  get_process(1).kill();
+  get_process(2).pause();
+  EXPECT_LT(measure_freeze(5s), 450ms);
+  EXPECT_NE(find_member(get_active_epoch(get_record()), get_name(3)), nullptr);
+}
+
+TEST_F(FailoverTest, RecoversFromPowerLossOnEveryKeeper) {
+  for (size_t index = 0; index < kKeeperCount; ++index) get_machine(index).cut_power();
+  for (size_t index = 0; index < kKeeperCount; ++index) start_keeper(index);
+  EXPECT_TRUE(wait_until_stable());
+}
+
+TEST_F(FailoverTest, DoesNotCountRestartedFollowerWhileLeaderIsPaused) {
+  simulator_.get_network().cut_link(get_name(0), get_name(2));
+  simulator_.run_for(1s);
+  get_process(0).pause();
+  wipe_keeper(1);
+  start_keeper(1);
+  EXPECT_EQ(measure_freeze(10s), 10s);
+  get_process(0).resume();
+  simulator_.get_network().heal_all();
+  EXPECT_TRUE(wait_until_stable());
+}
+
+TEST_F(FailoverTest, ProceedsOnceAbsentMemberIsDeclaredLost) {
+  for (size_t index = 0; index < 3; ++index) get_machine(index).cut_power();
+  start_keeper(0);
+  start_keeper(1);
+  EXPECT_EQ(measure_freeze(5s), 5s);
+  PartitionRecord record = get_record();
+  record.lost_nodes = {get_name(2)};
+  write_record(record);
+  EXPECT_LT(measure_freeze(5s), 1s);
+}
+
+TEST_F(FailoverTest, ReportsDataLossAfterTwoDisksAreLost) {
+  for (const size_t index : {0, 1}) wipe_keeper(index);
+  for (const size_t index : {0, 1}) start_keeper(index);
+  EXPECT_GT(measure_freeze(30s), 29s);
+  EXPECT_EQ(get_keeper(2).get_log()->check_readable().error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(FailoverTest, WipedKeeperStartsFromSnapshot) {
+  simulator_.run_for(20s);
+  const uint64_t untrimmed_bytes = get_keeper(1).get_service().get_wal_bytes();
+  for (const size_t index : homes_) get_keeper(index).trim_log();
+  wipe_keeper(0);
+  start_keeper(0);
+  simulator_.run_for(100ms);
+  EXPECT_LT(get_keeper(1).get_service().get_wal_bytes(), untrimmed_bytes / 4);
+  EXPECT_TRUE(wait_until_stable());
+  EXPECT_EQ(get_keeper(0).get_skip_count(), 1);
+}
+
+TEST_F(FailoverTest, FormerHomeDeletesItsReplica) {
+  assign_homes({3, 1, 2});
+  EXPECT_LT(measure_freeze(10s), kMaxPlannedFreeze);
+  EXPECT_TRUE(wait_until_stable());
+  EXPECT_EQ(get_keeper(0).get_log(), nullptr);
+}
+
+TEST_F(FailoverTest, RepairsDamagedEntryFromPeer) {
+  simulator_.run_for(5s);
+  for (int count = 0; count < 50; ++count) get_machine(1).get_disk().flip_random_bit("/data/wal");
+  size_t damaged_count = 0;
+  for (LogIndex index = get_keeper(1).get_applied_index(); index > 0; --index) {
+    if (!read_payload(1, index)) {
+      ++damaged_count;
+      simulator_.run_for(100ms);
+    }
+    EXPECT_EQ(read_payload(1, index)->view(), applied_log_.at(index).content.payload.view());
+  }
+  EXPECT_GT(damaged_count, 0);
+}
+
+}  // namespace
+}  // namespace storylog

@@ -1,0 +1,1 @@
+storylog_add_test(wal storylog_wal storylog_simulator)

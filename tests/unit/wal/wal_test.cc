@@ -1,0 +1,157 @@
+#include "storage/wal/wal.h"
+
+#include <gmock/gmock.h>
+
+#include "core/hash.h"
+#include "simulator/simulator.h"
+
+namespace storylog {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr ClusterId kCluster{7};
+
+WalRecord make_record(LogIndex index, std::string_view payload) {
+  return {.partition = {1},
+          .epoch = {1},
+          .index = index,
+          .payload_checksum = compute_hash64(payload),
+          .payload_size = static_cast<uint32_t>(payload.size())};
+}
+
+std::string encode_file(const std::vector<std::string>& payloads) {
+  std::string content = encode_wal_file_header();
+  LogIndex index = 0;
+  for (const std::string& payload : payloads)
+    content += encode_wal_record_header(make_record(++index, payload), kCluster, content.size()) + payload;
+  return content;
+}
+
+std::vector<LogIndex> scan_indexes(std::string_view content, ClusterId cluster = kCluster) {
+  std::vector<LogIndex> indexes;
+  const auto scan = scan_wal_file(content, cluster);
+  for (const ScannedWalRecord& scanned : scan->records) indexes.push_back(scanned.record.index);
+  return indexes;
+}
+
+TEST(WalFormat, FlippedBitLosesOnlyItsOwnRecord) {
+  const std::string content = encode_file({"first", "second", "third"});
+  for (size_t offset = 0; offset < content.size(); ++offset) {
+    std::string damaged = content;
+    damaged[offset] ^= 4;
+    EXPECT_EQ(scan_indexes(damaged).size(), offset < kWalFileHeaderBytes ? 3 : 2) << offset;
+  }
+}
+
+TEST(WalFormat, IgnoresRecordInsideDamagedPayload) {
+  std::string content = encode_file({encode_file({"a", "b", "c"}), "next"});
+  content[kWalFileHeaderBytes] ^= 1;
+  EXPECT_THAT(scan_indexes(content), ElementsAre(2));
+}
+
+TEST(WalFormat, IgnoresRecordsOfOtherCluster) {
+  EXPECT_THAT(scan_indexes(encode_file({"a"}), ClusterId{8}), ElementsAre());
+}
+
+TEST(WalFormat, RejectsUnsupportedVersion) {
+  std::string header = "storylog wal" + std::string(view_bytes(uint32_t{99}));
+  header += view_bytes(compute_hash64(header));
+  EXPECT_THAT(scan_wal_file(header, kCluster).error().message, testing::HasSubstr("format_version=99"));
+}
+
+class WalTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kFileBytes = 4000;
+
+  void start_process() {
+    process_ = &machine_.start_process();
+    wal_ = &process_->emplace<Wal>(*process_, "/data/wal", kCluster, kFileBytes);
+    locations_.clear();
+    bool is_recovered = false;
+    wal_->recover_records(
+        [&](const WalRecord& record, WalLocation location) { locations_[record.index] = std::move(location); },
+        [&] { is_recovered = true; });
+    ASSERT_TRUE(simulator_.run_until([&] { return is_recovered; }));
+  }
+
+  void append_record() {
+    const std::string payload(1000, 'x');
+    const LogIndex index = ++last_index_;
+    locations_[index] = wal_->append_record(make_record(index, payload), SharedBytes(payload));
+    wal_->wait_for_sync([this, index] { synced_indexes_.push_back(index); });
+  }
+
+  Simulator simulator_;
+  SimulatedMachine& machine_ = simulator_.get_machine("keeper");
+  SimulatedProcess* process_ = nullptr;
+  Wal* wal_ = nullptr;
+  LogIndex last_index_ = 0;
+  std::map<LogIndex, WalLocation> locations_;
+  std::vector<LogIndex> synced_indexes_;
+};
+
+TEST_F(WalTest, KeepsSyncedRecordsThroughPowerLoss) {
+  for (int round = 0; round < 40; ++round) {
+    start_process();
+    for (const LogIndex index : synced_indexes_) ASSERT_TRUE(locations_.contains(index)) << index;
+    for (int count = 0; count < 8; ++count) {
+      append_record();
+      simulator_.run_for(300us);
+    }
+    machine_.cut_power();
+  }
+  EXPECT_GT(synced_indexes_.size(), 100);
+}
+
+TEST_F(WalTest, RecoveredRecordsAreDurable) {
+  for (int round = 0; round < 40; ++round) {
+    start_process();
+    append_record();
+    simulator_.run_for(50us);
+    machine_.kill_processes();
+    start_process();
+    const size_t recovered_count = locations_.size();
+    machine_.cut_power();
+    start_process();
+    ASSERT_EQ(locations_.size(), recovered_count);
+    machine_.kill_processes();
+  }
+}
+
+TEST_F(WalTest, DeletesOnlyUnreferencedFiles) {
+  start_process();
+  for (int count = 0; count < 9; ++count) append_record();
+  simulator_.run_for(1s);
+  std::erase_if(locations_, [](const auto& entry) { return entry.first != 2; });
+  wal_->delete_unreferenced_files();
+  simulator_.run_for(1s);
+  machine_.kill_processes();
+  start_process();
+  using testing::Key;
+  EXPECT_THAT(locations_, ElementsAre(Key(1), Key(2), Key(3), Key(4), Key(9)));
+}
+
+TEST_F(WalTest, WaitsForSpaceOnFullDisk) {
+  start_process();
+  machine_.get_disk().get_faults().capacity_bytes = 100;
+  append_record();
+  simulator_.run_for(1s);
+  EXPECT_THAT(synced_indexes_, ElementsAre());
+  EXPECT_GT(wal_->get_sync_delay(), 900ms);
+  machine_.get_disk().get_faults().capacity_bytes = kGiB;
+  simulator_.run_for(1s);
+  EXPECT_THAT(synced_indexes_, ElementsAre(1));
+}
+
+TEST_F(WalTest, TerminatesProcessOnIoError) {
+  start_process();
+  machine_.get_disk().get_faults().error_probability = 1;
+  append_record();
+  simulator_.run_for(1s);
+  EXPECT_TRUE(process_->get_termination_error());
+  EXPECT_THAT(synced_indexes_, ElementsAre());
+}
+
+}  // namespace
+}  // namespace storylog
