@@ -2,7 +2,7 @@
 // leader; another keeper rejects them with kWrongKeeper, and a leader that is deposed meanwhile sends kOutcomeUnknown.
 //
 // A partition forgets an ended shard `keeper.tombstone_retention` after its events were published and its successors
-// were opened. An unknown shard is rejected with kShardNotOpen.
+// were opened. To describe an unknown shard is kShardNotOpen; to hand off, merge or end it is the error kExpired.
 #pragma once
 
 #include <cstdint>

@@ -17,6 +17,7 @@
 namespace storylog {
 
 constexpr size_t kMaxAppendRequestBytes = 2 * kMiB;
+constexpr size_t kMaxAppendEventCount = 16384;
 constexpr size_t kMaxPageBytes = 4 * kMiB;
 constexpr Duration kMaxAppendTimeout = 5min;
 constexpr Duration kMaxReadWait = 10s;
@@ -100,6 +101,8 @@ struct ReadShardReply {
   Duration close_delay{};  // The recent delay from the end of a window until this replica reports it closed.
   Epoch epoch;             // Of the replica's route; a client with an older route refreshes it.
   Timestamp cluster_time;
+  LogIndex applied_index = 0;   // The page reflects the log up to this entry.
+  Timestamp highest_timestamp;  // Of the committed events of the shard and its ancestors; the epoch without any.
 };
 
 // Reads one page of committed events from any caught-up replica. The keeper keeps no state between pages.
@@ -125,6 +128,7 @@ struct ResolveNowReply {
   std::optional<Rejection> rejection;
   Timestamp now;  // Above every keeper stamp that the shard had acknowledged when the request was sent.
   Timestamp cluster_time;
+  LogIndex index = 0;  // Of the entry that committed.
 };
 
 // The leader replies after an entry that it created after receiving the request has committed.
