@@ -60,6 +60,8 @@ using FlushResult = Result<void, WriterError>;
 class AppendFuture {
  public:
   bool is_ready() const;
+  // Returns is_ready().
+  bool wait_for(Duration timeout) const;
   AppendResult wait_for_result() const;
   void add_callback(AppendCallback callback) const;
 
@@ -178,7 +180,10 @@ class Client {
   // Waits for pending appends, ends pending reads with kUnavailable, and returns the failed events that no writer
   // has returned. Later calls fail with kUnavailable. Destroying the last handle of a client, including its stories,
   // writers, futures and readers, closes it and prints any failure to standard error.
-  FlushResult close() const;
+  // Appends that are still pending after `timeout` fail, with kOutcomeUnknown if they may have been stored.
+  FlushResult close(std::optional<Duration> timeout = std::nullopt) const;
+  // Starts closing, and runs `callback` once close would not block.
+  void begin_close(std::optional<Duration> timeout, std::function<void()> callback) const;
 
   // For components of storylog that run on the client's event loop.
   const std::shared_ptr<ClientThread>& get_thread() const { return thread_; }

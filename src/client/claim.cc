@@ -56,6 +56,12 @@ ClaimOperation::ClaimOperation(Session& session, ClaimRequest request, ClaimCall
                        [this](const AppendResult& result) { handle_append_result(result); });
 }
 
+void ClaimOperation::cancel_claim() {
+  if (!original_timestamp_) return writer_.cancel_appends();
+  reader_.reset();
+  timer_->start(0ms, [this] { fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"}); });
+}
+
 void ClaimOperation::handle_append_result(const AppendResult& result) {
   if (result) return finish_claim(Claim{true, request_.owner, result->timestamp});
   if (result.error().code != ErrorCode::kOperationIdConflict) return finish_claim(result.error());

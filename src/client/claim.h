@@ -26,6 +26,9 @@ class ClaimOperation {
   // Calls `callback` once, never inside this call. Destruction discards it, and is allowed inside it.
   ClaimOperation(Session& session, ClaimRequest request, ClaimCallback callback);
 
+  // Makes a pending claim fail soon, without waiting for replies.
+  void cancel_claim();
+
  private:
   void handle_append_result(const AppendResult& result);
   void start_read();

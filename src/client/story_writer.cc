@@ -30,6 +30,8 @@ constexpr Duration kFutureTimestampRetryDelay = 100ms;
 constexpr Duration kLayoutWaitInterval = 50ms;
 constexpr Duration kLayoutRefreshTimeout = 2s;
 
+Error make_cancellation_error() { return {ErrorCode::kUnavailable, "the append was cancelled"}; }
+
 }  // namespace
 
 class StoryWriter::Implementation final : ShardSender::Owner {
@@ -55,6 +57,14 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     const MonotonicTime deadline = runtime_.get_monotonic_time() + timeout;
     if (shard_map_) return admit_event(view, std::move(append), deadline);
     unresolved_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
+  }
+
+  void cancel_appends() {
+    is_cancelled_ = true;
+    fail_unresolved_events(MonotonicTime::max(), make_cancellation_error());
+    for (auto& [shard, sender] : std::exchange(senders_, {})) {
+      for (AppendBatch& batch : sender.take_batches()) handle_failure(std::move(batch), make_cancellation_error());
+    }
   }
 
  private:
@@ -92,6 +102,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   void dispatch_event(HeldEvent& event) {
+    if (is_cancelled_) return fail_append(event.append, make_cancellation_error(), event.delivery);
     if (event.delivery.has_expired(runtime_.get_monotonic_time())) {
       return fail_append(event.append, {ErrorCode::kUnavailable, "the append timed out while it waited to be sent"},
                          event.delivery);
@@ -295,6 +306,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   std::map<ShardId, ShardSender> senders_;
   std::vector<FinishedAppend> finished_appends_;
   bool is_step_scheduled_ = false;
+  bool is_cancelled_ = false;
   CallbackScope scope_;
 };
 
@@ -310,6 +322,8 @@ void StoryWriter::append_event(const NewEvent& event, AppendCallback callback) {
 void StoryWriter::append_event(const NewEvent& event, Duration timeout, AppendCallback callback) {
   implementation_->append_event(event, timeout, std::move(callback));
 }
+
+void StoryWriter::cancel_appends() { implementation_->cancel_appends(); }
 
 size_t StoryWriter::get_pending_bytes() const { return implementation_->get_pending_bytes(); }
 

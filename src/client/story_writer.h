@@ -27,6 +27,9 @@ class StoryWriter {
   // Overrides the timeout of the options for this event.
   void append_event(const NewEvent& event, Duration timeout, AppendCallback callback);
 
+  // Fails all pending appends without waiting for replies. No event may be appended afterwards.
+  void cancel_appends();
+
   // Returns the size of the events whose callbacks have not run.
   size_t get_pending_bytes() const;
 

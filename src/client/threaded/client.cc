@@ -29,13 +29,18 @@ EventSource Client::chronicle(std::string name) const { return stories({std::mov
 
 EventSource Client::stories(std::vector<std::string> paths) const { return {thread_, std::move(paths)}; }
 
-FlushResult Client::close() const {
+FlushResult Client::close(std::optional<Duration> timeout) const {
   client::ClientLoop& loop = *thread_->get_loop();
   if (!loop.check_process()) return {};  // The parent process sends the buffered events.
-  if (auto allowed = thread_->check_can_block(); !allowed) return WriterError{allowed.error()};
-  loop.begin_close();
-  std::ignore = thread_->wait_for_value(loop.get_close_completion());
-  return loop.get_failure_log().take_all_failures();
+  const Result<void> closed = thread_->wait_for_notification([&](Task task) { begin_close(timeout, std::move(task)); });
+  return closed ? loop.get_failure_log().take_all_failures() : WriterError{closed.error()};
+}
+
+void Client::begin_close(std::optional<Duration> timeout, std::function<void()> callback) const {
+  client::ClientLoop& loop = *thread_->get_loop();
+  if (!loop.check_process()) return callback();
+  loop.begin_close(timeout);
+  loop.get_close_completion().add_observer([callback = std::move(callback)](const Result<void>&) { callback(); });
 }
 
 Result<Client> connect(std::string_view endpoint, ClientOptions options) {

@@ -36,9 +36,10 @@ Result<void> ClientLoop::post_task(Task task) {
   return {};
 }
 
-void ClientLoop::begin_close() {
+void ClientLoop::begin_close(std::optional<Duration> timeout) {
   const std::lock_guard lock(mutex_);
-  if (!std::exchange(is_closing_, true)) runtime_->post_from_any_thread([this] { end_write(); });
+  is_closing_ = true;
+  if (runtime_) runtime_->post_from_any_thread([this, timeout] { drain_writes(timeout); });
 }
 
 void ClientLoop::release_object(uint64_t id) {
@@ -50,16 +51,25 @@ void ClientLoop::run_until_closed() {
   runtime_->run();
   objects_.clear();
   session_.reset();
-  {
-    // Waits until begin_close has stopped using the runtime.
-    const std::lock_guard lock(mutex_);
-  }
-  runtime_.reset();
+  std::unique_lock lock(mutex_);
+  std::unique_ptr<LinuxRuntime> runtime = std::move(runtime_);
+  lock.unlock();
+  runtime.reset();  // Discarding its tasks runs callbacks, which may take the lock.
   close_completion_.set_value({});
 }
 
-void ClientLoop::end_write() {
-  if (--pending_write_count_ == 0) runtime_->stop();
+void ClientLoop::end_write(PendingWrite write) {
+  write_cancellers_.erase(write);
+  if (is_draining_ && write_cancellers_.empty()) runtime_->stop();
+}
+
+void ClientLoop::drain_writes(std::optional<Duration> timeout) {
+  is_draining_ = true;
+  if (write_cancellers_.empty()) return runtime_->stop();
+  if (!timeout) return;
+  session_->schedule_task(*timeout, [this] {
+    for (const Task& cancel : write_cancellers_) cancel();
+  });
 }
 
 }  // namespace storylog::client

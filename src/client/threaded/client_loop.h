@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -20,6 +21,8 @@ namespace client {
 // A client's event loop and the objects that live on it. It is shared by the loop's thread and by the handles.
 class ClientLoop {
  public:
+  using PendingWrite = std::list<Task>::iterator;
+
   explicit ClientLoop(std::vector<Address> coordinators);
   ~ClientLoop();
 
@@ -29,8 +32,9 @@ class ClientLoop {
   Result<void> check_process() const;
   // Unless it fails, `task` will run on the loop.
   Result<void> post_task(Task task);
-  // Refuses further tasks, and ends run_until_closed once no write is pending.
-  void begin_close();
+  // Refuses further tasks, and ends run_until_closed once no write is pending. Writes that remain after `timeout`
+  // are cancelled. It may be called repeatedly.
+  void begin_close(std::optional<Duration> timeout);
   Completion<Result<void>>& get_close_completion() { return close_completion_; }
   FailureLog& get_failure_log() { return failure_log_; }
   uint64_t allocate_object_id() { return ++object_count_; }
@@ -41,8 +45,13 @@ class ClientLoop {
 
   void run_until_closed();
   Session& get_session() { return *session_; }
-  void begin_write() { ++pending_write_count_; }
-  void end_write();
+  PendingWrite begin_write(Task cancel) { return write_cancellers_.insert(write_cancellers_.end(), std::move(cancel)); }
+  void end_write(PendingWrite write);
+
+  template <typename T>
+  T& get_object(uint64_t id) {
+    return *static_cast<T*>(objects_.at(id).get());
+  }
 
   // Returns the object with `id`, first constructing it from the session and `arguments` if it does not exist.
   template <typename T, typename... Arguments>
@@ -53,6 +62,8 @@ class ClientLoop {
   }
 
  private:
+  void drain_writes(std::optional<Duration> timeout);
+
   const uint64_t fork_count_;
   std::atomic<uint64_t> object_count_ = 0;
   FailureLog failure_log_;
@@ -60,10 +71,11 @@ class ClientLoop {
   std::mutex mutex_;
   bool is_closing_ = false;  // Guarded by `mutex_`.
 
-  std::unique_ptr<LinuxRuntime> runtime_;
+  std::unique_ptr<LinuxRuntime> runtime_;  // Other threads use it under `mutex_`. Null once closed.
   std::unique_ptr<Session> session_;
   std::map<uint64_t, std::shared_ptr<void>> objects_;
-  size_t pending_write_count_ = 1;  // The open client counts as one.
+  std::list<Task> write_cancellers_;
+  bool is_draining_ = false;
 };
 
 }  // namespace client

@@ -13,8 +13,13 @@ ClientThread::~ClientThread() {
     std::ignore = thread_.release();
     return;
   }
-  loop_->begin_close();
+  loop_->begin_close(std::nullopt);
   check_can_block() ? thread_->join() : thread_->detach();
+}
+
+Result<void> ClientThread::wait_for_notification(const std::function<void(Task)>& subscribe) {
+  return wait_for_callback<void>(
+      [&](Callback<void> callback) { subscribe([callback = std::move(callback)] { callback({}); }); });
 }
 
 Result<void> ClientThread::check_can_block() const {

@@ -15,6 +15,8 @@ namespace storylog {
 // The public handles share it; destruction closes the client.
 class ClientThread {
  public:
+  static constexpr Duration kInterruptCheckInterval = 50ms;
+
   template <typename T>
   using Operation = std::function<void(Session&, Callback<T>)>;
 
@@ -50,13 +52,16 @@ class ClientThread {
     return std::move(wait_for_value(*completion));
   }
 
+  // Passes a task to `subscribe`, and blocks until that task has run.
+  Result<void> wait_for_notification(const std::function<void(Task)>& subscribe);
+
   // Fails where a wait would never end: on the loop's thread, and in a forked child.
   Result<void> check_can_block() const;
 
   // Requires that check_can_block succeeds.
   template <typename T>
   T& wait_for_value(Completion<T>& completion) const {
-    while (!completion.wait_for(50ms)) check_interrupt();
+    while (!completion.wait_for(kInterruptCheckInterval)) check_interrupt();
     return completion.get_value();
   }
 

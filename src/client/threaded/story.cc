@@ -36,11 +36,11 @@ void Story::claim(std::string operation_id, std::string owner, Duration timeout,
   const ClaimRequest request{paths_.front(), std::move(operation_id), std::move(owner), timeout};
   const Result<void> posted = loop.post_task([&loop, request, callback] {
     const uint64_t id = loop.allocate_object_id();
-    loop.begin_write();
-    loop.get_or_create_object<ClaimOperation>(id, request, [&loop, id, callback](ClaimResult result) {
+    const auto write = loop.begin_write([&loop, id] { loop.get_object<ClaimOperation>(id).cancel_claim(); });
+    loop.get_or_create_object<ClaimOperation>(id, request, [&loop, id, write, callback](ClaimResult result) {
       callback(std::move(result));
       loop.release_object(id);
-      loop.end_write();
+      loop.end_write(write);
     });
   });
   if (!posted) callback(AppendError{posted.error(), request.operation_id});

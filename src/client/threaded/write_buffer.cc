@@ -95,8 +95,8 @@ void WriteBuffer::submit_chunk(Chunk& chunk) {
     const std::lock_guard lock(mutex_);
     chunk.is_sealed = true;
   }
-  loop_->begin_write();
   auto& writer = loop_->get_or_create_object<StoryWriter>(id_, story_path_, StoryWriterOptions{options_.is_ordered});
+  chunk.write = loop_->begin_write([&writer] { writer.cancel_appends(); });
   for (BufferedAppend& append : chunk.appends) {
     // With only two captures, the callback needs no allocation.
     writer.append_event(chunk.get_event(append), append.timeout, [&chunk, &append](AppendResult result) {
@@ -128,7 +128,7 @@ void WriteBuffer::finish_chunk(Chunk& chunk) {
     if (has_capacity()) std::ranges::move(std::exchange(capacity_waiters_, {}), std::back_inserter(ready_waiters));
   }
   for (const Task& waiter : ready_waiters) waiter();
-  loop_->end_write();
+  loop_->end_write(chunk.write);
 }
 
 }  // namespace storylog

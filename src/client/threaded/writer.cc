@@ -5,14 +5,9 @@
 namespace storylog {
 namespace {
 
-Result<void> wait_for_notification(ClientThread& thread, WriteBuffer& buffer, void (WriteBuffer::*subscribe)(Task)) {
-  return thread.wait_for_callback<void>(
-      [&](Callback<void> callback) { (buffer.*subscribe)([callback = std::move(callback)] { callback({}); }); });
-}
-
 Result<void> wait_for_capacity(ClientThread& thread, WriteBuffer& buffer) {
   if (buffer.has_capacity()) return {};
-  return wait_for_notification(thread, buffer, &WriteBuffer::notify_on_capacity);
+  return thread.wait_for_notification([&](Task task) { buffer.notify_on_capacity(std::move(task)); });
 }
 
 }  // namespace
@@ -21,6 +16,13 @@ AppendFuture::AppendFuture(std::shared_ptr<ClientThread> thread, std::shared_ptr
     : thread_(std::move(thread)), completion_(std::move(completion)) {}
 
 bool AppendFuture::is_ready() const { return completion_->is_ready() || !thread_->get_loop()->check_process(); }
+
+bool AppendFuture::wait_for(Duration timeout) const {
+  for (; !is_ready() && timeout > 0ms; timeout -= ClientThread::kInterruptCheckInterval) {
+    if (!completion_->wait_for(std::min(timeout, ClientThread::kInterruptCheckInterval))) thread_->check_interrupt();
+  }
+  return is_ready();
+}
 
 AppendResult AppendFuture::wait_for_result() const {
   if (completion_->is_ready()) return completion_->get_value();
@@ -53,7 +55,8 @@ void Writer::append(const NewEvent& event, AppendCallback callback) const {
 }
 
 FlushResult Writer::flush() const {
-  const Result<void> flushed = wait_for_notification(*thread_, *buffer_, &WriteBuffer::notify_when_flushed);
+  const Result<void> flushed =
+      thread_->wait_for_notification([this](Task task) { notify_when_flushed(std::move(task)); });
   return flushed ? take_failures() : WriterError{flushed.error()};
 }
 
