@@ -1,0 +1,102 @@
+#include "conversion.h"
+
+#include <utility>
+
+#include "core/names.h"
+
+namespace storylog::python {
+namespace {
+
+py::object get_result_class(const char* name) { return py::module_::import("storylog.results").attr(name); }
+
+py::object convert_optional_text(std::string_view text) {
+  return text.empty() ? py::object(py::none()) : py::str(text);
+}
+
+py::object convert_optional_timestamp(const std::optional<Timestamp>& timestamp) {
+  return timestamp ? py::int_(get_nanoseconds(*timestamp)) : py::object(py::none());
+}
+
+py::object convert_verdict(const Verdict& verdict) {
+  return get_result_class("Verdict")(verdict.complete, get_nanoseconds(verdict.start), get_nanoseconds(verdict.end),
+                                     get_nanoseconds(verdict.complete_through),
+                                     convert_optional_timestamp(verdict.closes_at), verdict.overdue_keepers,
+                                     verdict.skipped_stories);
+}
+
+// Lets consecutive events share one str object for a value that repeats.
+class TextCache {
+ public:
+  const py::object& convert_text(std::string_view text) {
+    if (text != std::exchange(text_, text)) object_ = convert_optional_text(text);
+    return object_;
+  }
+
+ private:
+  std::string_view text_;
+  py::object object_ = py::none();
+};
+
+py::list convert_events(const std::vector<Event>& events) {
+  const py::object event_class = get_result_class("Event");
+  TextCache story;
+  TextCache kind;
+  TextCache run_id;
+  py::list objects;
+  for (const Event& event : events) {
+    const py::tuple arguments = py::make_tuple(py::make_tuple(
+        get_nanoseconds(event.timestamp), story.convert_text(event.story), event.operation_id,
+        kind.convert_text(event.kind), run_id.convert_text(event.run_id), py::bytes(event.payload), event.provisional));
+    // Event is a named tuple, so this skips its constructor, which is interpreted.
+    PyObject* object =
+        PyTuple_Type.tp_new(reinterpret_cast<PyTypeObject*>(event_class.ptr()), arguments.ptr(), nullptr);
+    if (object == nullptr) throw py::error_already_set();
+    PyObject_GC_UnTrack(object);  // It cannot be part of a cycle, and scanning millions of events is slow.
+    objects.append(py::reinterpret_steal<py::object>(object));
+  }
+  return objects;
+}
+
+}  // namespace
+
+py::object convert_value(const Acknowledgement& acknowledgement) {
+  return get_result_class("Acknowledgement")(get_nanoseconds(acknowledgement.timestamp), acknowledgement.operation_id,
+                                             acknowledgement.duplicate);
+}
+
+py::object convert_value(const Claim& claim) {
+  return get_result_class("Claim")(claim.won, claim.owner, get_nanoseconds(claim.timestamp));
+}
+
+py::object convert_value(const EventBatch& batch) {
+  return get_result_class("EventBatch")(convert_events(batch.events), get_nanoseconds(batch.complete_through),
+                                        batch.cursor, batch.verdict ? convert_verdict(*batch.verdict) : py::none());
+}
+
+py::object convert_error(const Error& error) {
+  // A message may quote invalid input.
+  const py::object message = py::bytes(error.message).attr("decode")("utf-8", "replace");
+  return py::module_::import("storylog.errors").attr("ERROR_CLASSES")[py::str(get_error_name(error.code))](message);
+}
+
+py::object convert_error(const AppendError& error) {
+  py::object exception = convert_error(static_cast<const Error&>(error));
+  exception.attr("operation_id") =
+      is_valid_utf8(error.operation_id) ? convert_optional_text(error.operation_id) : py::none();
+  exception.attr("timestamp") = convert_optional_timestamp(error.timestamp);
+  return exception;
+}
+
+py::object convert_error(const WriterError& error) {
+  const py::object event_class = get_result_class("FailedEvent");
+  py::list events;
+  for (const FailedEvent& event : error.failed_events) {
+    events.append(event_class(convert_error(event.error), py::bytes(event.payload), convert_optional_text(event.kind),
+                              convert_optional_text(event.run_id), convert_optional_timestamp(event.timestamp)));
+  }
+  py::object exception = convert_error(static_cast<const Error&>(error));
+  exception.attr("failed_events") = events;
+  return exception;
+}
+
+}  // namespace storylog::python

@@ -1,0 +1,168 @@
+// The extension module storylog._native, whose interface _native.pyi describes.
+#include "completion_queue.h"
+#include "conversion.h"
+#include "interpreter_lock.h"
+
+namespace storylog::python {
+namespace {
+
+using OptionalText = std::optional<std::string_view>;
+using TextList = std::vector<std::string>;
+// The payload, kind, run id, operation id and timestamp.
+using EventFields = std::tuple<std::string_view, OptionalText, OptionalText, OptionalText, OptionalText>;
+
+NewEvent make_event(const EventFields& fields) {
+  const auto& [payload, kind, run_id, operation_id, timestamp] = fields;
+  NewEvent event{payload, kind.value_or(""), run_id.value_or(""), operation_id};
+  if (timestamp) event.timestamp = get_value_or_raise(parse_timestamp(*timestamp));
+  return event;
+}
+
+std::optional<TimeBound> parse_start(OptionalText text) {
+  return text ? std::optional(get_value_or_raise(parse_time_bound(*text))) : std::nullopt;
+}
+
+template <typename Function>
+py::object run_blocking_call(const Function& function) {
+  return convert_result(call_without_gil(function));
+}
+
+py::object wait_for_acknowledgement(const AppendFuture& future, std::optional<double> timeout_seconds) {
+  if (future.is_ready()) return convert_result(future.wait_for_result());
+  if (timeout_seconds) {
+    constexpr double kMaxSeconds = 1e6;  // Above every append timeout, and far from overflow.
+    const auto timeout = std::chrono::duration<double>(std::min(kMaxSeconds, std::max(0.0, *timeout_seconds)));
+    if (!call_without_gil([&] { return future.wait_for(std::chrono::duration_cast<Duration>(timeout)); })) {
+      PyErr_SetString(PyExc_TimeoutError, "the append is still pending");
+      throw py::error_already_set();
+    }
+  }
+  return run_blocking_call([&] { return future.wait_for_result(); });
+}
+
+void bind_completion_queue(py::module_& module) {
+  py::class_<CompletionQueue::Entry>(module, "Completion")
+      .def_readonly("token", &CompletionQueue::Entry::token)
+      .def("get_result", [](const CompletionQueue::Entry& entry) { return entry.get_result(); });
+  py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
+      .def(py::init())
+      .def("fileno", &CompletionQueue::get_descriptor)
+      .def("take_completions", &CompletionQueue::take_entries);
+}
+
+void bind_writer(py::module_& module) {
+  py::class_<AppendFuture>(module, "AppendFuture", "The eventual result of a buffered append.")
+      .def("done", &AppendFuture::is_ready, "Return whether the result is known.")
+      .def("result", &wait_for_acknowledgement, py::arg("timeout") = py::none(),
+           "Return the Acknowledgement or raise the append's error. Raise TimeoutError after `timeout` seconds.");
+  module.def("start_wait", [](CompletionQueue& queue, uint64_t token, const AppendFuture& future) {
+    future.add_callback(queue.make_callback(token));
+  });
+  py::class_<Writer>(module, "Writer")
+      .def("append",
+           [](const Writer& writer, const EventFields& fields) {
+             const NewEvent event = make_event(fields);
+             // Taking the GIL back can cost a whole switch interval, so it is released only to block.
+             return get_value_or_raise(writer.has_capacity() ? writer.append(event)
+                                                             : call_without_gil([&] { return writer.append(event); }));
+           })
+      .def("flush", [](const Writer& writer) { return run_blocking_call([&] { return writer.flush(); }); })
+      .def("raise_failures", [](const Writer& writer) { raise_on_error(writer.take_failures()); })
+      .def("has_capacity", &Writer::has_capacity)
+      .def("start_flush", [](const Writer& writer, CompletionQueue& queue,
+                             uint64_t token) { writer.notify_when_flushed(queue.make_notification(token)); })
+      .def("start_capacity_wait", [](const Writer& writer, CompletionQueue& queue, uint64_t token) {
+        writer.notify_on_capacity(queue.make_notification(token));
+      });
+}
+
+Reader start_scan(const EventSource& source, OptionalText start, std::string_view end, TextList kinds, TextList run_ids,
+                  int64_t wait_ns, std::optional<uint8_t> tier, bool skip_expired, int64_t timeout_ns) {
+  return source.scan({.start = parse_start(start),
+                      .end = get_value_or_raise(parse_time_bound(end)),
+                      .filter = {std::move(kinds), std::move(run_ids)},
+                      .wait = Duration(wait_ns),
+                      .tier = tier ? std::optional(Tier{*tier}) : std::nullopt,
+                      .skip_expired = skip_expired,
+                      .timeout = Duration(timeout_ns)});
+}
+
+Reader start_follow(const EventSource& source, OptionalText start, std::optional<std::string> cursor, TextList kinds,
+                    TextList run_ids, bool skip_expired, int64_t timeout_ns) {
+  return source.follow({.start = parse_start(start),
+                        .cursor = std::move(cursor),
+                        .filter = {std::move(kinds), std::move(run_ids)},
+                        .skip_expired = skip_expired,
+                        .timeout = Duration(timeout_ns)});
+}
+
+void bind_reader(py::module_& module) {
+  py::class_<Reader>(module, "Reader")
+      .def("read_batch", [](const Reader& reader) { return run_blocking_call([&] { return reader.read_batch(); }); })
+      .def("start_read", [](const Reader& reader, CompletionQueue& queue,
+                            uint64_t token) { reader.read_batch(queue.make_callback(token)); })
+      .def("cancel", &Reader::cancel);
+  py::class_<EventSource>(module, "EventSource").def("scan", &start_scan).def("follow", &start_follow);
+  module.def("make_cursor", [](int64_t timestamp, std::string_view story, std::string_view operation_id) {
+    return make_cursor(Event{make_timestamp(timestamp), story, operation_id});
+  });
+}
+
+void bind_story(py::module_& module) {
+  py::class_<Story, EventSource>(module, "Story")
+      .def("writer",
+           [](const Story& story, bool is_ordered, int64_t timeout_ns, size_t max_buffered_bytes) {
+             return story.writer({is_ordered, Duration(timeout_ns), max_buffered_bytes});
+           })
+      .def("append",
+           [](const Story& story, const EventFields& fields, int64_t timeout_ns) {
+             const NewEvent event = make_event(fields);
+             return run_blocking_call([&] { return story.append(event, Duration(timeout_ns)); });
+           })
+      .def("start_append",
+           [](const Story& story, CompletionQueue& queue, uint64_t token, const EventFields& fields,
+              int64_t timeout_ns) {
+             story.append(make_event(fields), Duration(timeout_ns), queue.make_callback(token));
+           })
+      .def("claim",
+           [](const Story& story, const std::string& operation_id, const std::string& owner, int64_t timeout_ns) {
+             return run_blocking_call([&] { return story.claim(operation_id, owner, Duration(timeout_ns)); });
+           })
+      .def("start_claim", [](const Story& story, CompletionQueue& queue, uint64_t token,
+                             const std::string& operation_id, const std::string& owner, int64_t timeout_ns) {
+        story.claim(operation_id, owner, Duration(timeout_ns), queue.make_callback(token));
+      });
+}
+
+void bind_client(py::module_& module) {
+  py::class_<Client>(module, "Client")
+      .def("story", &Client::story)
+      .def("stories", &Client::stories)
+      .def("start_close",
+           [](const Client& client, CompletionQueue& queue, uint64_t token, std::optional<int64_t> timeout_ns) {
+             client.begin_close(std::optional<Duration>(timeout_ns), queue.make_notification(token));
+           })
+      .def("close", [](const Client& client, std::optional<int64_t> timeout_ns) {
+        return run_blocking_call([&] { return client.close(std::optional<Duration>(timeout_ns)); });
+      });
+  module.def("connect", [](const std::string& endpoint, int64_t timeout_ns) {
+    return run_blocking_call(
+        [&] { return connect(endpoint, {.connect_timeout = Duration(timeout_ns), .check_interrupt = check_signals}); });
+  });
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  bind_completion_queue(module);
+  bind_writer(module);
+  bind_reader(module);
+  bind_story(module);
+  bind_client(module);
+  module.def("parse_duration", [](std::string_view text) { return get_value_or_raise(parse_duration(text)).count(); });
+  module.def(
+      "format_timestamp", [](int64_t timestamp) { return format_timestamp(make_timestamp(timestamp)); },
+      py::arg("timestamp"), "Return integer nanoseconds as RFC 3339 in UTC, with nine fractional digits.");
+}
+
+}  // namespace storylog::python

@@ -1,0 +1,18 @@
+"""The client of storylog, a time-ordered log that tells each reader whether its answer is complete.
+
+>>> with storylog.connect("127.0.0.1:7400") as client:
+...     story = client.story("alignment/sweep-7")
+...     ack = story.append({"score": 0.93}, kind="probe", run_id="run-42")
+...     story.replay(start=ack.timestamp).complete
+True
+"""
+
+from . import aio
+from ._arguments import Duration, Time
+from ._native import AppendFuture, format_timestamp
+from ._reading import FollowOptions, ReplayOptions
+from .client import Client, EventSource, EventStream, Story, Writer, connect
+from .errors import DataLossError, ExpiredError, InvalidArgumentError, NotFoundError, OperationIdConflictError, OutcomeUnknownError, OutsideAcceptanceWindowError, OverloadedError, PermissionDeniedError, StorylogError, UnauthenticatedError, UnavailableError
+from .results import Acknowledgement, Claim, Event, FailedEvent, ProgressMark, ReplayResult, Verdict
+
+__all__ = ['Acknowledgement', 'AppendFuture', 'Claim', 'Client', 'DataLossError', 'Duration', 'Event', 'EventSource', 'EventStream', 'ExpiredError', 'FailedEvent', 'FollowOptions', 'InvalidArgumentError', 'NotFoundError', 'OperationIdConflictError', 'OutcomeUnknownError', 'OutsideAcceptanceWindowError', 'OverloadedError', 'PermissionDeniedError', 'ProgressMark', 'ReplayOptions', 'ReplayResult', 'Story', 'StorylogError', 'Time', 'UnauthenticatedError', 'UnavailableError', 'Verdict', 'Writer', 'aio', 'connect', 'format_timestamp']

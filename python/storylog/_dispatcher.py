@@ -1,0 +1,51 @@
+"""Turns the C++ client's callbacks into asyncio futures."""
+
+import asyncio
+import itertools
+import os
+from collections.abc import Callable
+from typing import Any, TypeVarTuple
+
+from . import _native
+from ._connection import Connection
+from .errors import UnavailableError
+
+_Arguments = TypeVarTuple("_Arguments")
+
+
+class Dispatcher:
+    """Delivers the results of one connection to the event loop that created it."""
+
+    def __init__(self, connection: Connection) -> None:
+        self.connection = connection
+        self._process_id = os.getpid()
+        self._loop = asyncio.get_running_loop()
+        self._queue = _native.CompletionQueue()
+        self._tokens = itertools.count()
+        self._futures: dict[int, asyncio.Future[Any]] = {}
+
+    def start_operation(
+        self, start: Callable[[_native.CompletionQueue, int, *_Arguments], None], *arguments: *_Arguments
+    ) -> asyncio.Future[Any]:
+        """Cancelling the returned future discards the result, but does not stop the operation."""
+        if os.getpid() != self._process_id or asyncio.get_running_loop() is not self._loop:
+            raise UnavailableError("the client belongs to another process or event loop; call connect in this one")
+        token = next(self._tokens)
+        start(self._queue, token, *arguments)
+        # The loop refers to this object only while operations are pending, so an unused client can be collected.
+        if not self._futures:
+            self._loop.add_reader(self._queue.fileno(), self._deliver_results)
+        future = self._futures[token] = self._loop.create_future()
+        return future
+
+    def _deliver_results(self) -> None:
+        for completion in self._queue.take_completions():
+            future = self._futures.pop(completion.token, None)
+            if future is None or future.cancelled():
+                continue
+            try:
+                future.set_result(completion.get_result())
+            except Exception as error:
+                future.set_exception(error)
+        if not self._futures:
+            self._loop.remove_reader(self._queue.fileno())

@@ -1,0 +1,126 @@
+"""The parts of reading that the blocking and the asyncio client share."""
+
+import bisect
+from collections import deque
+from collections.abc import Iterable
+from operator import attrgetter
+from typing import Any, Literal, Self, TypedDict
+
+from . import _native
+from ._arguments import DEFAULT_TIMEOUT_SECONDS, Duration, Time, convert_duration, convert_text_list, convert_time
+from .errors import InvalidArgumentError
+from .results import Event, EventBatch, ProgressMark, ReplayResult, Verdict
+
+_TIER_NUMBERS = {None: None, "keeper": 1, "merged": 2, "archive": 3}
+
+
+class ReadOptions(TypedDict, total=False):
+    """The keyword arguments of every read."""
+
+    kinds: str | Iterable[str] | None
+    """Selects the events with one of these kinds. None or an empty list selects all."""
+    run_ids: str | Iterable[str] | None
+    skip_expired: bool
+    """Omits the expired or deleted stories of a chronicle instead of raising ExpiredError."""
+    timeout: Duration
+    """How long a needed node may be unreachable. The default is 10 s, or 60 s for a follow."""
+
+
+class ReplayOptions(ReadOptions, total=False):
+    """The keyword arguments of `replay` and `scan`."""
+
+    wait: Duration
+    """Waits for the range to close, if it is due to within this time. The default is 5 s."""
+    tier: Literal["keeper", "merged", "archive"] | None
+    """Reads that tier alone, and fails unless it holds the whole range."""
+
+
+class FollowOptions(ReadOptions, total=False):
+    """The keyword arguments of `follow`."""
+
+    cursor: str | None
+    """Resumes after the event or progress mark that it came from."""
+
+
+def start_scan(
+    source: _native.EventSource,
+    start: Time | None,
+    end: Time,
+    *,
+    kinds: str | Iterable[str] | None = None,
+    run_ids: str | Iterable[str] | None = None,
+    wait: Duration = 5.0,
+    tier: str | None = None,
+    skip_expired: bool = False,
+    timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
+) -> _native.Reader:
+    if tier not in _TIER_NUMBERS:
+        raise InvalidArgumentError(f"tier={tier!r} is not 'keeper', 'merged' or 'archive'")
+    return source.scan(
+        None if start is None else convert_time("start", start),
+        convert_time("end", end),
+        convert_text_list(kinds),
+        convert_text_list(run_ids),
+        convert_duration("wait", wait),
+        _TIER_NUMBERS[tier],
+        skip_expired,
+        convert_duration("timeout", timeout),
+    )
+
+
+def start_follow(
+    source: _native.EventSource,
+    start: Time | None,
+    *,
+    cursor: str | None = None,
+    kinds: str | Iterable[str] | None = None,
+    run_ids: str | Iterable[str] | None = None,
+    skip_expired: bool = False,
+    timeout: Duration = 60.0,
+) -> _native.Reader:
+    return source.follow(
+        None if start is None else convert_time("start", start),
+        cursor,
+        convert_text_list(kinds),
+        convert_text_list(run_ids),
+        skip_expired,
+        convert_duration("timeout", timeout),
+    )
+
+
+def make_replay_result(events: list[Event], verdict: Verdict) -> ReplayResult:
+    final_count = bisect.bisect_left(events, True, key=attrgetter("provisional"))
+    return ReplayResult(**vars(verdict), events=events[:final_count], provisional_events=events[final_count:])
+
+
+class BufferedStream:
+    """Holds the current batch of a scan or a follow."""
+
+    def __init__(self, reader: _native.Reader, yields_progress: bool) -> None:
+        self._reader = reader
+        self._yields_progress = yields_progress
+        self._items: deque[Any] = deque()
+        self._verdict: Verdict | None = None
+
+    @property
+    def verdict(self) -> Verdict:
+        """The verdict of a scan. Raises RuntimeError until all of its events have been consumed."""
+        if self._verdict is None or self._items:
+            raise RuntimeError("the verdict is available only after the last event of a scan")
+        return self._verdict
+
+    def close(self) -> None:
+        """End the read. An unfinished iteration, in any thread, raises UnavailableError after the current batch."""
+        self._reader.cancel()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _add_batch(self, batch: EventBatch) -> None:
+        self._items.extend(batch.events)
+        if self._yields_progress:
+            self._items.append(ProgressMark(batch.complete_through, batch.cursor))
+        self._verdict = batch.verdict

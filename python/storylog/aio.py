@@ -1,0 +1,213 @@
+"""The asyncio client. Its calls have the arguments, results and errors of those in storylog.client.
+
+A client belongs to the event loop that connected it. Cancelling an append or a claim does not withdraw it.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Generator, Iterable
+from typing import Any, Generic, Literal, Self, TypeVar, Unpack, overload
+
+from . import _arguments, _native
+from ._arguments import DEFAULT_TIMEOUT_SECONDS, Duration, Time, convert_duration, convert_event
+from ._connection import Connection
+from ._dispatcher import Dispatcher
+from ._reading import BufferedStream, FollowOptions, ReplayOptions, make_replay_result, start_follow, start_scan
+from .results import Acknowledgement, Claim, Event, EventBatch, ProgressMark, ReplayResult
+
+__all__ = ["AppendFuture", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
+
+_Item = TypeVar("_Item")
+# asyncio.run turns Ctrl-C into a cancellation.
+_INTERRUPTS = (KeyboardInterrupt, asyncio.CancelledError)
+
+
+class EventStream(BufferedStream, Generic[_Item]):
+    """Iterates over a scan or a follow with `async for`. A cancelled step loses no event."""
+
+    def __init__(self, dispatcher: Dispatcher, reader: _native.Reader, yields_progress: bool = False) -> None:
+        super().__init__(reader, yields_progress)
+        self._dispatcher = dispatcher
+        self._pending_batch: asyncio.Future[EventBatch] | None = None
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> _Item:
+        while not self._items:
+            if self._verdict is not None:
+                raise StopAsyncIteration
+            await self._read_batch()
+        item: _Item = self._items.popleft()
+        return item
+
+    async def __aenter__(self) -> Self:
+        """Start the read, which resolves "now". Otherwise the first step of the iteration does."""
+        await self._read_batch()
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        self.close()
+
+    async def _read_batch(self) -> None:
+        if self._pending_batch is None:
+            self._pending_batch = self._dispatcher.start_operation(self._reader.start_read)
+        self._add_batch(await asyncio.shield(self._pending_batch))
+        self._pending_batch = None
+
+
+class EventSource:
+    """One or more stories or chronicles, read in the global order with one verdict."""
+
+    def __init__(self, dispatcher: Dispatcher, source: _native.EventSource) -> None:
+        self._dispatcher = dispatcher
+        self._source = source
+
+    async def replay(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> ReplayResult:
+        """Return the events in [start, end) and the verdict."""
+        stream = self.scan(start, end, **options)
+        return make_replay_result([event async for event in stream], stream.verdict)
+
+    def scan(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> EventStream[Event]:
+        """Like `replay`, but yield the events. Afterwards the stream has the `verdict`."""
+        return EventStream(self._dispatcher, start_scan(self._source, start, end, **options))
+
+    @overload
+    def follow(self, start: Time | None = None, *, progress: Literal[False] = False, **options: Unpack[FollowOptions]) -> EventStream[Event]: ...
+    @overload
+    def follow(self, start: Time | None = None, *, progress: bool, **options: Unpack[FollowOptions]) -> EventStream[Event | ProgressMark]: ...
+    def follow(self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]) -> EventStream[Any]:
+        """Yield events as they become final, without end. With `progress`, also yield progress marks."""
+        return EventStream(self._dispatcher, start_follow(self._source, start, **options), progress)
+
+
+class AppendFuture:
+    """The eventual result of a buffered append. Awaiting it is optional, since the writer reports failures too."""
+
+    __slots__ = ("_dispatcher", "_future")
+
+    def __init__(self, dispatcher: Dispatcher, future: _native.AppendFuture) -> None:
+        self._dispatcher = dispatcher
+        self._future = future
+
+    def done(self) -> bool:
+        """Return whether the result is known."""
+        return self._future.done()
+
+    def __await__(self) -> Generator[Any, None, Acknowledgement]:
+        if not self.done():
+            yield from self._dispatcher.start_operation(_native.start_wait, self._future)
+        return self._future.result()
+
+
+class Writer:
+    """Appends to one story in pipelined batches. Leaving its `async with` block flushes it."""
+
+    def __init__(self, dispatcher: Dispatcher, writer: _native.Writer) -> None:
+        self._dispatcher = dispatcher
+        self._writer = writer
+
+    async def append(self, payload: object, *, kind: str | None = None, run_id: str | None = None, operation_id: str | None = None, timestamp: Time | None = None) -> AppendFuture:
+        """Buffer an event, first waiting while the buffer is full. Raise instead if earlier events have failed."""
+        event = convert_event(payload, kind, run_id, operation_id, timestamp)
+        while not self._writer.has_capacity():
+            await self._dispatcher.start_operation(self._writer.start_capacity_wait)
+        return AppendFuture(self._dispatcher, self._writer.append(event))
+
+    async def flush(self) -> None:
+        """Wait for the results of the buffered events. If any failed, raise an error with `failed_events`."""
+        await self._dispatcher.start_operation(self._writer.start_flush)
+        self._writer.raise_failures()
+
+    close = flush
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
+        if not isinstance(exception, _INTERRUPTS):
+            await self.flush()
+
+
+class Story(EventSource):
+    """One story. The first append creates it and its chronicle."""
+
+    def __init__(self, dispatcher: Dispatcher, path: str) -> None:
+        self.path = path
+        self._story = dispatcher.connection.client.story(path)
+        super().__init__(dispatcher, self._story)
+
+    async def append(self, payload: object, *, kind: str | None = None, run_id: str | None = None, operation_id: str | None = None, timestamp: Time | None = None, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Acknowledgement:
+        """Store an event exactly once, and return once it is durable. Concurrent appends share requests."""
+        event = convert_event(payload, kind, run_id, operation_id, timestamp)
+        result: Awaitable[Acknowledgement] = self._dispatcher.start_operation(self._story.start_append, event, convert_duration("timeout", timeout))
+        return await result
+
+    async def claim(self, operation_id: str, owner: str, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Claim:
+        """Append an event that is unique to this call, so that one call per `operation_id` wins."""
+        result: Awaitable[Claim] = self._dispatcher.start_operation(self._story.start_claim, operation_id, owner, convert_duration("timeout", timeout))
+        return await result
+
+    def writer(self, *, ordered: bool = True, timeout: Duration = _arguments.DEFAULT_WRITER_TIMEOUT_SECONDS, max_buffered_bytes: int = _arguments.DEFAULT_MAX_BUFFERED_BYTES) -> Writer:
+        """Return a buffered writer."""
+        writer = self._story.writer(ordered, convert_duration("timeout", timeout), max_buffered_bytes)
+        return Writer(self._dispatcher, writer)
+
+
+class Client:
+    """A connection to a cluster. Leaving its `async with` block closes it."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self._dispatcher = Dispatcher(connection)
+
+    def story(self, path: str) -> Story:
+        """Return the story "CHRONICLE/STORY", which need not exist yet."""
+        return Story(self._dispatcher, path)
+
+    def chronicle(self, name: str) -> EventSource:
+        """Return all stories of a chronicle as one source."""
+        return self.stories([name])
+
+    def stories(self, paths: Iterable[str]) -> EventSource:
+        """Return several stories and chronicles as one source."""
+        return EventSource(self._dispatcher, self._connection.client.stories(_arguments.convert_text_list(paths)))
+
+    async def close(self, timeout: Duration | None = None) -> None:
+        """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
+        timeout_ns = None if timeout is None else convert_duration("timeout", timeout)
+        try:
+            await self._dispatcher.start_operation(self._connection.client.start_close, timeout_ns)
+        except asyncio.CancelledError:
+            await asyncio.to_thread(self._connection.close_after_interrupt)
+            raise
+        self._connection.close(timeout)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
+        if isinstance(exception, _INTERRUPTS):
+            await asyncio.to_thread(self._connection.close_after_interrupt)
+        else:
+            await self.close()
+
+
+class _PendingClient:
+    def __init__(self, endpoint: str | None, timeout: Duration) -> None:
+        self._endpoint = endpoint
+        self._timeout = timeout
+
+    def __await__(self) -> Generator[Any, None, Client]:
+        return self.__aenter__().__await__()
+
+    async def __aenter__(self) -> Client:
+        self._client = Client(await asyncio.to_thread(Connection, self._endpoint, self._timeout))
+        return self._client
+
+    async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
+        await self._client.__aexit__(exception_type, exception, traceback)
+
+
+def connect(endpoint: str | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> _PendingClient:
+    """Connect to a cluster. Use it as `async with connect(...) as client` or `client = await connect(...)`."""
+    return _PendingClient(endpoint, timeout)

@@ -1,0 +1,172 @@
+"""The blocking client. Its calls release the GIL while they wait, and Ctrl-C interrupts them."""
+
+from collections.abc import Iterable
+from typing import Any, Generic, Literal, Self, TypeVar, Unpack, overload
+
+from . import _native
+from ._arguments import (
+    DEFAULT_MAX_BUFFERED_BYTES,
+    DEFAULT_TIMEOUT_SECONDS,
+    DEFAULT_WRITER_TIMEOUT_SECONDS,
+    Duration,
+    Time,
+    convert_duration,
+    convert_event,
+    convert_text_list,
+)
+from ._connection import Connection
+from ._reading import BufferedStream, FollowOptions, ReplayOptions, make_replay_result, start_follow, start_scan
+from .results import Acknowledgement, Claim, Event, ProgressMark, ReplayResult
+
+_Item = TypeVar("_Item")
+
+
+class EventStream(BufferedStream, Generic[_Item]):
+    """Iterates over a scan or a follow in bounded memory. One thread at a time may iterate."""
+
+    def __init__(self, connection: Connection, reader: _native.Reader, yields_progress: bool = False) -> None:
+        super().__init__(reader, yields_progress)
+        self._connection = connection
+        self._read_batch()  # Resolves "now" before the caller's next action.
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> _Item:
+        while not self._items:
+            if self._verdict is not None:
+                raise StopIteration
+            self._read_batch()
+        item: _Item = self._items.popleft()
+        return item
+
+    def _read_batch(self) -> None:
+        try:
+            self._add_batch(self._reader.read_batch())
+        except BaseException:
+            self.close()  # A signal handler's exception may have discarded a batch, so the read must not resume.
+            raise
+
+
+class EventSource:
+    """One or more stories or chronicles, read in the global order with one verdict."""
+
+    def __init__(self, connection: Connection, source: _native.EventSource) -> None:
+        self._connection = connection
+        self._source = source
+
+    def replay(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> ReplayResult:
+        """Return the events in [start, end) and the verdict. `start` defaults to the oldest retained time.
+
+        The options are `kinds`, `run_ids`, `wait`, `tier`, `skip_expired` and `timeout`.
+        """
+        stream = self.scan(start, end, **options)
+        return make_replay_result(list(stream), stream.verdict)
+
+    def scan(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> EventStream[Event]:
+        """Like `replay`, but yield the events, provisional ones last. Afterwards the stream has the `verdict`."""
+        return EventStream(self._connection, start_scan(self._source, start, end, **options))
+
+    @overload
+    def follow(self, start: Time | None = None, *, progress: Literal[False] = False, **options: Unpack[FollowOptions]) -> EventStream[Event]: ...
+    @overload
+    def follow(self, start: Time | None = None, *, progress: bool, **options: Unpack[FollowOptions]) -> EventStream[Event | ProgressMark]: ...
+    def follow(self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]) -> EventStream[Any]:
+        """Yield events as they become final, without end. With `progress`, also yield a ProgressMark every 100 ms.
+
+        The options are `cursor`, `kinds`, `run_ids`, `skip_expired` and `timeout`.
+        """
+        return EventStream(self._connection, start_follow(self._source, start, **options), progress)
+
+
+class Writer:
+    """Appends to one story in pipelined batches. Leaving its `with` block flushes it."""
+
+    def __init__(self, connection: Connection, writer: _native.Writer) -> None:
+        self._connection = connection
+        self._writer = writer
+
+    def append(self, payload: object, *, kind: str | None = None, run_id: str | None = None, operation_id: str | None = None, timestamp: Time | None = None) -> _native.AppendFuture:
+        """Buffer an event, first blocking while the buffer is full. The arguments are those of `Story.append`.
+
+        If earlier events have failed, raise an error that has them as `failed_events`, and do not buffer this one.
+        """
+        return self._writer.append(convert_event(payload, kind, run_id, operation_id, timestamp))
+
+    def flush(self) -> None:
+        """Wait for the results of the buffered events. If any failed, raise an error with `failed_events`."""
+        self._writer.flush()
+
+    close = flush
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
+        # After Ctrl-C, closing the client flushes, with a short timeout.
+        if not isinstance(exception, KeyboardInterrupt):
+            self.flush()
+
+
+class Story(EventSource):
+    """One story. The first append creates it and its chronicle."""
+
+    def __init__(self, connection: Connection, path: str) -> None:
+        self.path = path
+        self._story = connection.client.story(path)
+        super().__init__(connection, self._story)
+
+    def append(self, payload: object, *, kind: str | None = None, run_id: str | None = None, operation_id: str | None = None, timestamp: Time | None = None, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Acknowledgement:
+        """Store an event exactly once, retrying for up to `timeout`, and return once it is durable.
+
+        A bytes-like `payload` is stored as it is, a str as UTF-8, and any other value as JSON.
+        `operation_id` is generated if omitted, and `timestamp` is assigned by the keeper.
+        """
+        event = convert_event(payload, kind, run_id, operation_id, timestamp)
+        return self._story.append(event, convert_duration("timeout", timeout))
+
+    def claim(self, operation_id: str, owner: str, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Claim:
+        """Append an event of kind "claim" that is unique to this call, so that one call per `operation_id` wins."""
+        return self._story.claim(operation_id, owner, convert_duration("timeout", timeout))
+
+    def writer(self, *, ordered: bool = True, timeout: Duration = DEFAULT_WRITER_TIMEOUT_SECONDS, max_buffered_bytes: int = DEFAULT_MAX_BUFFERED_BYTES) -> Writer:
+        """Return a buffered writer. With `ordered`, each run id's keeper-stamped events keep their call order."""
+        writer = self._story.writer(ordered, convert_duration("timeout", timeout), max_buffered_bytes)
+        return Writer(self._connection, writer)
+
+
+class Client:
+    """A thread-safe connection to a cluster. Leaving its `with` block closes it. A forked child must connect anew."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    def story(self, path: str) -> Story:
+        """Return the story "CHRONICLE/STORY", which need not exist yet."""
+        return Story(self._connection, path)
+
+    def chronicle(self, name: str) -> EventSource:
+        """Return all stories of a chronicle, including those created later, as one source."""
+        return self.stories([name])
+
+    def stories(self, paths: Iterable[str]) -> EventSource:
+        """Return several stories and chronicles as one source."""
+        return EventSource(self._connection, self._connection.client.stories(convert_text_list(paths)))
+
+    def close(self, timeout: Duration | None = None) -> None:
+        """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
+        self._connection.close(timeout)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
+        if isinstance(exception, KeyboardInterrupt):
+            self._connection.close_after_interrupt()
+        else:
+            self.close()
+
+
+def connect(endpoint: str | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Client:
+    """Connect to the coordinators "HOST:PORT[,HOST:PORT...]", by default those in STORYLOG_ENDPOINT."""
+    return Client(Connection(endpoint, timeout))

@@ -1,0 +1,116 @@
+"""The values that the client returns. Every timestamp is integer nanoseconds since the Unix epoch."""
+
+# native/conversion.cc constructs these classes and depends on the order of their fields.
+
+import json
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from . import _native
+from .errors import StorylogError
+
+
+@dataclass(frozen=True)
+class Acknowledgement:
+    """Confirms that an event is fsynced on two machines."""
+
+    timestamp: int
+    operation_id: str
+    duplicate: bool
+    """The id was already stored, possibly by an earlier attempt of the same call. Use `claim` to decide a launch."""
+
+
+@dataclass(frozen=True)
+class Claim:
+    """The result of a claim. Its truth value is `won`."""
+
+    won: bool
+    """True for at most one call per operation id, even among calls with the same owner."""
+    owner: str
+    """The owner that the winning call named."""
+    timestamp: int
+
+    def __bool__(self) -> bool:
+        return self.won
+
+
+@dataclass(frozen=True)
+class FailedEvent:
+    """An event that a writer could not confirm, with everything needed to append it again."""
+
+    error: StorylogError
+    payload: bytes
+    kind: str | None
+    run_id: str | None
+    timestamp: int | None
+
+    @property
+    def operation_id(self) -> str | None:
+        """The id to retry with. None if the event failed before it was given one."""
+        return self.error.operation_id
+
+
+class Event(NamedTuple):
+    """A stored event. Events compare in the global order."""
+
+    timestamp: int
+    story: str
+    operation_id: str
+    kind: str | None
+    run_id: str | None
+    payload: bytes
+    provisional: bool
+    """The event is at or above `complete_through`, so other events may still be stored before it."""
+
+    @property
+    def cursor(self) -> str | None:
+        """Makes `follow` resume directly after this event. None for a provisional event."""
+        return None if self.provisional else _native.make_cursor(self.timestamp, self.story, self.operation_id)
+
+    def json(self) -> Any:
+        """Return the payload, parsed as JSON."""
+        return json.loads(self.payload)
+
+
+@dataclass(frozen=True)
+class ProgressMark:
+    """Reports that a follow has yielded every event below `complete_through`."""
+
+    complete_through: int
+    cursor: str
+
+
+@dataclass(frozen=True)
+class Verdict:
+    """Says how much of the half-open range [start, end) is final."""
+
+    complete: bool
+    """Every later read of the range returns exactly the same events."""
+    start: int
+    end: int
+    complete_through: int
+    """The events below it are final. Never exceeds `end`."""
+    closes_at: int | None
+    """If incomplete, when the range is expected to close."""
+    overdue_keepers: list[str]
+    skipped_stories: list[str]
+    """The expired or deleted stories that `skip_expired` omitted."""
+
+
+@dataclass(frozen=True)
+class ReplayResult(Verdict):
+    """The events of a range, and its verdict."""
+
+    events: list[Event] = field(repr=False)
+    """The final events: those below `complete_through`."""
+    provisional_events: list[Event] = field(repr=False)
+
+
+@dataclass(frozen=True)
+class EventBatch:
+    """The unit in which the C++ client delivers a read."""
+
+    events: list[Event]
+    complete_through: int
+    cursor: str
+    verdict: Verdict | None
