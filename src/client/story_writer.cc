@@ -132,7 +132,9 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   void wait_for_layout() {
-    if (auto valid = validate_story_path(story_path_); !valid) return handle_layout(valid.error());
+    if (auto valid = validate_story_path(story_path_); !valid && !options_.is_registry) {
+      return handle_layout(valid.error());
+    }
     if (!layout_timer_) layout_timer_ = runtime_.create_timer();
     if (layout_timer_->is_pending()) return;
     request_layout();

@@ -10,8 +10,9 @@
 namespace storylog {
 
 struct StoryWriterOptions {
-  bool is_ordered = true;  // Keeps the call order of each run id across shards.
-  Duration timeout = 10s;  // From each append until its deadline. At most 5 minutes.
+  bool is_ordered = true;    // Keeps the call order of each run id across shards.
+  Duration timeout = 10s;    // From each append until its deadline. At most 5 minutes.
+  bool is_registry = false;  // The path is "CHRONICLE/". Only coordinators write to a registry story.
 };
 
 // Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs.
