@@ -1,0 +1,1 @@
+storylog_add_library(simulation_harness storylog_node storylog_client storylog_simulator)

@@ -1,0 +1,137 @@
+#include "simulation/harness/append_workload.h"
+
+#include "core/coverage.h"
+#include "core/logging.h"
+
+namespace storylog::simulation {
+namespace {
+
+constexpr size_t kMaxPendingCount = 100;
+constexpr size_t kMaxBurstCount = 12;
+constexpr size_t kClaimsPerId = 4;
+
+}  // namespace
+
+AppendWorkload::AppendWorkload(ClientContext& client)
+    : client_(client),
+      random_(client.random),
+      history_(client.state.history),
+      timer_(client, client.scenario.max_append_interval, [this] { start_random_call(); }) {
+  for (const std::string& story : client_.scenario.stories) {
+    const StoryWriterOptions options{.is_ordered = random_.draw_bool(0.8)};
+    writers_[story] = {.writer = std::make_unique<StoryWriter>(client_.session, story, options),
+                       .ordered_writer = options.is_ordered ? random_.draw_integer(1, UINT64_MAX) : 0};
+  }
+}
+
+Timestamp AppendWorkload::get_progress_time() const {
+  Timestamp progress_time = Timestamp::max();
+  for (const auto& [story, writer] : writers_) progress_time = std::min(progress_time, writer.acknowledged_call_time);
+  return progress_time;
+}
+
+void AppendWorkload::start_random_call() {
+  if (get_pending_count() >= kMaxPendingCount) return;
+  if (random_.draw_bool(0.05)) return start_claim();
+  if (!history_.appends.empty() && random_.draw_bool(0.3)) return repeat_operation_id(random_.draw_bool(0.8));
+  // Stories come into use one after another, so that some are created during faults and chronicle reads.
+  const std::vector<std::string>& stories = client_.scenario.stories;
+  const size_t last_index = std::min<size_t>(stories.size() - 1, client_.simulator.get_elapsed_time() / 2s);
+  const std::string& story = stories[random_.draw_integer(0, last_index)];
+  const size_t event_count = random_.draw_bool(0.2) ? random_.draw_integer(2, kMaxBurstCount) : 1;
+  for (size_t index = 0; index < event_count; ++index) append_new_event(story);
+}
+
+void AppendWorkload::append_new_event(const std::string& story) {
+  AppendCall request{.story = story, .content = {.kind = client_.draw_kind(), .run_id = client_.draw_run_id()}};
+  if (random_.draw_bool()) {
+    request.operation_id = fmt::format("{}id-{}", random_.draw_choice({"", "", "{a}", "{b}"}), history_.appends.size());
+  }
+  send_append(std::move(request), draw_payload());
+}
+
+void AppendWorkload::repeat_operation_id(bool has_same_content) {
+  const size_t call_count = history_.appends.size();
+  const size_t max_distance = std::min(call_count, random_.draw_choice<size_t>({2, 30, call_count}));
+  const size_t index = call_count - random_.draw_integer(1, max_distance);
+  const AppendCall& original = history_.appends[index];
+  if (original.operation_id.empty()) return;
+  send_append({.story = original.story, .operation_id = original.operation_id, .content = original.content},
+              has_same_content ? std::string(client_.state.payloads[index]) : draw_payload());
+}
+
+void AppendWorkload::start_claim() {
+  const std::vector<std::string>& stories = client_.scenario.stories;
+  const size_t id_index = history_.claims.size() / kClaimsPerId;
+  ClaimCall& call = history_.claims.emplace_back(ClaimCall{.story = stories[id_index % stories.size()],
+                                                           .operation_id = fmt::format("claim-{}", id_index),
+                                                           .owner = fmt::format("owner-{}", history_.claims.size())});
+  claims_.try_emplace(call.owner, client_.session, ClaimRequest{call.story, call.operation_id, call.owner},
+                      [this, &call](const ClaimResult& result) {
+                        if (result) {
+                          STORYLOG_COVER("workload.claim_decided");
+                          call.claim = *result;
+                        } else {
+                          call.error = result.error();
+                        }
+                        claims_.erase(call.owner);
+                      });
+}
+
+std::string AppendWorkload::draw_payload() {
+  return fmt::format("{:.<{}}", history_.appends.size(), random_.draw_integer(1, client_.scenario.max_payload_bytes));
+}
+
+void AppendWorkload::send_append(AppendCall request, const std::string& payload) {
+  AppendCall& call = history_.appends.emplace_back(std::move(request));
+  client_.state.payloads.push_back(payload);
+  Writer& writer = writers_.at(call.story);
+  const Timestamp call_time = client_.simulator.get_time();
+  call.content.payload_hash = compute_hash64(payload);
+  call.ordered_writer = writer.ordered_writer;
+  call.seen_through = client_.seen_through;
+  if (writer.acknowledged_call_time != Timestamp{} && random_.draw_bool(0.15)) {
+    const Duration max_offset = client_.scenario.node_options.coordinator.acceptance_window * 3 / 2;
+    // Rounding produces events with equal timestamps.
+    call.supplied_timestamp = std::chrono::round<std::chrono::milliseconds>(
+        client_.session.estimate_cluster_time() + random_.draw_duration({-max_offset, max_offset}));
+  }
+
+  NewEvent event{.payload = payload,
+                 .kind = call.content.kind,
+                 .run_id = call.content.run_id,
+                 .timestamp = call.supplied_timestamp};
+  if (!call.operation_id.empty()) event.operation_id = call.operation_id;
+  ++pending_append_count_;
+  const auto timeout = random_.draw_choice<Duration>({20ms, 300ms, 2s, 10s, 10s});
+  writer.writer->append_event(event, timeout, [this, &call, &writer, call_time](const AppendResult& result) {
+    --pending_append_count_;
+    if (result) writer.acknowledged_call_time = std::max(writer.acknowledged_call_time, call_time);
+    record_result(call, result);
+  });
+}
+
+void AppendWorkload::record_result(AppendCall& call, const AppendResult& result) {
+  call.return_time = client_.simulator.get_time();
+  if (call.operation_id.empty()) call.operation_id = result ? result->operation_id : result.error().operation_id;
+  if (!result) {
+    const AppendError& error = result.error();
+    call.error = error;
+    call.timestamp = error.timestamp.value_or(Timestamp{});
+    STORYLOG_LOG(kDebug, "append story={} id={} failed: {}", call.story, call.operation_id, *call.error);
+    if (error.code == ErrorCode::kOutcomeUnknown) STORYLOG_COVER("workload.append_unknown");
+    if (error.code == ErrorCode::kOperationIdConflict) STORYLOG_COVER("workload.append_conflict");
+    if (error.code == ErrorCode::kOutsideAcceptanceWindow) STORYLOG_COVER("workload.append_outside_window");
+    return;
+  }
+  STORYLOG_LOG(kDebug, "append story={} id={} has timestamp={} duplicate={}", call.story, call.operation_id,
+               result->timestamp, result->duplicate);
+  result->duplicate ? STORYLOG_COVER("workload.append_duplicate") : STORYLOG_COVER("workload.append_stored");
+  call.error.reset();
+  call.timestamp = result->timestamp;
+  call.is_duplicate = result->duplicate;
+  if (!call.supplied_timestamp && !call.is_duplicate)
+    client_.seen_through = std::max(client_.seen_through, call.timestamp + 1ns);
+}
+
+}  // namespace storylog::simulation

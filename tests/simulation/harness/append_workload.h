@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "client/claim.h"
+#include "client/story_writer.h"
+#include "simulation/harness/client_context.h"
+
+namespace storylog::simulation {
+
+// Appends, retries and contradicts any client's appends, and claims; records each call in the history.
+class AppendWorkload {
+ public:
+  explicit AppendWorkload(ClientContext& client);
+
+  size_t get_pending_count() const { return pending_append_count_ + claims_.size(); }
+  // Returns the earliest, over all stories, call time of the latest acknowledged append.
+  Timestamp get_progress_time() const;
+
+ private:
+  struct Writer {
+    std::unique_ptr<StoryWriter> writer;
+    uint64_t ordered_writer = 0;
+    Timestamp acknowledged_call_time;
+  };
+
+  void start_random_call();
+  void append_new_event(const std::string& story);
+  void repeat_operation_id(bool has_same_content);
+  void start_claim();
+  std::string draw_payload();
+  void send_append(AppendCall request, const std::string& payload);
+  void record_result(AppendCall& call, const AppendResult& result);
+
+  ClientContext& client_;
+  SeededRandom& random_;
+  History& history_;
+  std::map<std::string, Writer> writers_;
+  std::map<std::string, ClaimOperation> claims_;  // By owner.
+  size_t pending_append_count_ = 0;
+  WorkloadTimer timer_;
+};
+
+}  // namespace storylog::simulation

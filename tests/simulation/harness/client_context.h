@@ -1,0 +1,60 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/session.h"
+#include "simulation/harness/history.h"
+#include "simulation/harness/scenario.h"
+#include "simulator/simulator.h"
+
+namespace storylog::simulation {
+
+// What all clients of a simulation share.
+struct WorkloadState {
+  History history;
+  std::vector<std::string> payloads;  // Of `history.appends`, for retries.
+  // Once set, clients start no more calls, and followers stop after they pass this cluster time.
+  std::optional<Timestamp> end_timestamp;
+};
+
+// What the workloads of one client process share.
+struct ClientContext {
+  Simulator& simulator;
+  SeededRandom& random;
+  const Scenario& scenario;
+  WorkloadState& state;
+  Session& session;
+  Timestamp seen_through;  // See AppendCall.
+
+  std::string draw_kind() { return random.draw_choice({"", "launch", "probe", "probe", "probe"}); }
+  std::string draw_run_id() { return random.draw_choice({"", "run-1", "run-2"}); }
+};
+
+// Runs a task at random intervals until the workload ends.
+class WorkloadTimer {
+ public:
+  WorkloadTimer(ClientContext& client, Duration max_interval, Task task)
+      : client_(client),
+        max_interval_(max_interval),
+        task_(std::move(task)),
+        timer_(client.session.get_runtime().create_timer()) {
+    schedule_task();
+  }
+
+ private:
+  void schedule_task() {
+    timer_->start(client_.random.draw_duration({0ms, max_interval_}), [this] {
+      if (client_.state.end_timestamp) return;
+      schedule_task();
+      task_();
+    });
+  }
+
+  ClientContext& client_;
+  Duration max_interval_;
+  Task task_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace storylog::simulation

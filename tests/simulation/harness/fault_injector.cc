@@ -1,0 +1,197 @@
+#include "simulation/harness/fault_injector.h"
+
+namespace storylog::simulation {
+
+FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster)
+    : simulator_(simulator),
+      random_(simulator.get_random()),
+      network_(simulator.get_network()),
+      hosts_(cluster.get_hosts()) {
+  const auto add_kind = [this](size_t weight, FaultKind kind) {
+    if (random_.draw_bool(0.6)) enabled_kinds_.insert(enabled_kinds_.end(), weight, kind);
+  };
+  while (enabled_kinds_.empty()) {
+    add_kind(4, {"kill_process", &FaultInjector::kill_process});
+    add_kind(4, {"pause_process", &FaultInjector::pause_process});
+    add_kind(4, {"cut_power", &FaultInjector::cut_power});
+    add_kind(1, {"cut_cluster_power", &FaultInjector::cut_cluster_power});
+    add_kind(3, {"isolate_host", &FaultInjector::isolate_host});
+    add_kind(3, {"cut_random_links", &FaultInjector::cut_random_links});
+    add_kind(2, {"reset_connections", &FaultInjector::reset_connections});
+    add_kind(2, {"stall_connections", &FaultInjector::stall_connections});
+    add_kind(1, {"delay_messages", &FaultInjector::delay_messages});
+    add_kind(1, {"lose_and_repeat_messages", &FaultInjector::lose_and_repeat_messages});
+    add_kind(4, {"degrade_disk", &FaultInjector::degrade_disk});
+    add_kind(4, {"damage_disk", &FaultInjector::damage_disk});
+    add_kind(1, {"step_wall_clock", &FaultInjector::step_wall_clock});
+    add_kind(2, {"change_clock_rate", &FaultInjector::change_clock_rate});
+    add_kind(2, {"degrade_metadata", &FaultInjector::degrade_metadata});
+    add_kind(1, {"degrade_archive", &FaultInjector::degrade_archive});
+  }
+}
+
+void FaultInjector::inject_random_fault() {
+  const FaultKind& kind = random_.draw_element(enabled_kinds_);
+  Host* host = &random_.draw_element(hosts_);
+  if (host->role != NodeRole::kKeeper) host = &random_.draw_element(hosts_);  // Favors keepers.
+  const Duration duration = random_.draw_duration({0ms, random_.draw_choice<Duration>({100ms, 500ms, 500ms, 2s, 8s})});
+  STORYLOG_LOG(kInfo, "fault={} host={} duration={}", kind.name, host->get_name(), duration);
+  (this->*kind.inject)(*host, duration);
+}
+
+void FaultInjector::schedule_healing(Duration duration, Task heal) {
+  ++active_fault_count_;
+  simulator_.schedule_task(duration, [this, heal = std::move(heal)] {
+    heal();
+    --active_fault_count_;
+  });
+}
+
+void FaultInjector::delay_restart(Host& host, Duration duration) {
+  host.restart_time = std::max(host.restart_time, simulator_.get_time() + duration);
+  schedule_healing(duration, [] {});
+}
+
+void FaultInjector::kill_process(Host& host, Duration duration) {
+  host.process->kill();
+  delay_restart(host, duration);
+}
+
+void FaultInjector::pause_process(Host& host, Duration duration) {
+  host.process->pause();
+  schedule_healing(duration, [process = host.process] { process->resume(); });
+}
+
+void FaultInjector::cut_power(Host& host, Duration duration) {
+  host.machine.cut_power();
+  delay_restart(host, duration);
+}
+
+void FaultInjector::cut_cluster_power(Host& /*host*/, Duration duration) {
+  STORYLOG_COVER("fault.cluster_power_loss");
+  for (Host& host : hosts_) {
+    if (host.role) cut_power(host, random_.draw_duration({0ms, duration}));
+  }
+}
+
+void FaultInjector::isolate_host(Host& host, Duration duration) {
+  network_.isolate_machine(host.get_name());
+  schedule_healing(duration, [this, &host] { network_.reconnect_machine(host.get_name()); });
+}
+
+void FaultInjector::cut_random_links(Host& host, Duration duration) {
+  std::vector<std::string> peers = {SimulatedMetadata::kMachineName};
+  for (const Host& peer : hosts_) peers.push_back(peer.get_name());
+  const auto cut_at_random = [&](const std::string& source, const std::string& target) {
+    if (!random_.draw_bool(0.3)) return;
+    STORYLOG_LOG(kInfo, "cutting the link from {} to {}", source, target);
+    network_.cut_link(source, target);
+    schedule_healing(duration, [this, source, target] { network_.heal_link(source, target); });
+  };
+  for (const std::string& peer : peers) {
+    cut_at_random(host.get_name(), peer);
+    cut_at_random(peer, host.get_name());
+  }
+}
+
+void FaultInjector::reset_connections(Host& host, Duration /*duration*/) {
+  network_.reset_connections(host.get_name(), 0.7);
+}
+
+void FaultInjector::stall_connections(Host& host, Duration duration) {
+  network_.stall_connections(host.get_name(), random_.draw_bool(0.2) ? 24h : duration, 0.5);
+  schedule_healing(duration, [] {});
+}
+
+void FaultInjector::delay_messages(Host& /*host*/, Duration duration) {
+  network_.get_faults().delay_probability = random_.draw_choice({0.005, 0.1});
+  schedule_healing(duration, [this] { network_.get_faults() = {}; });
+}
+
+void FaultInjector::lose_and_repeat_messages(Host& /*host*/, Duration duration) {
+  network_.get_faults().loss_probability = random_.draw_choice({0.0, 0.01, 0.1});
+  network_.get_faults().duplication_probability = random_.draw_choice({0.0, 0.01, 0.1});
+  schedule_healing(duration, [this] { network_.get_faults() = {}; });
+}
+
+void FaultInjector::degrade_disk(Host& host, Duration duration) {
+  SimulatedDisk& disk = host.machine.get_disk();
+  const DiskFaults faults = random_.draw_choice<DiskFaults>({
+      {.job_latency = {1ms, 100ms}},
+      {.is_hung = true},
+      {.error_probability = 0.02},
+      {.capacity_bytes = disk.get_used_bytes() + random_.draw_choice({kKiB, 64 * kMiB})},
+  });
+  STORYLOG_LOG(kInfo, "disk has is_hung={} error_probability={} capacity_bytes={}", faults.is_hung,
+               faults.error_probability, faults.capacity_bytes);
+  disk.get_faults() = faults;
+  if (faults.error_probability > 0 || disk.get_space().available_bytes <= kKiB) host.may_terminate = true;
+  schedule_healing(duration, [&disk] { disk.get_faults() = {}; });
+}
+
+void FaultInjector::damage_disk(Host& host, Duration duration) {
+  const auto is_damaged_peer = [&](const Host& peer) {
+    return &peer != &host && peer.role == host.role && peer.has_damaged_disk;
+  };
+  if (std::ranges::any_of(hosts_, is_damaged_peer)) return;
+  SimulatedDisk& disk = host.machine.get_disk();
+  if (!old_disks_.contains(host.get_name()) && random_.draw_bool()) {
+    STORYLOG_LOG(kInfo, "saving the disk for a later rollback");
+    old_disks_[host.get_name()] = disk.take_snapshot();
+    return schedule_healing(duration, [this, &host] { damage_disk(host, random_.draw_duration({0ms, 1s})); });
+  }
+  cut_power(host, duration);
+  host.has_damaged_disk = true;
+  if (const auto old_disk = old_disks_.extract(host.get_name())) {
+    STORYLOG_COVER("fault.old_disk");
+    STORYLOG_LOG(kInfo, "rolling back the disk of {}", host.get_name());
+    disk.restore_snapshot(old_disk.mapped());
+  } else if (random_.draw_bool()) {
+    STORYLOG_COVER("fault.empty_disk");
+    STORYLOG_LOG(kInfo, "wiping the disk of {}", host.get_name());
+    disk.wipe();
+  } else if (disk.flip_random_bit()) {
+    STORYLOG_COVER("fault.corrupt_disk");
+    STORYLOG_LOG(kInfo, "flipped a bit on the disk of {}", host.get_name());
+  }
+}
+
+// One wall clock at a time, because wrong clocks on most hosts decide the time at which a stopped cluster starts.
+void FaultInjector::step_wall_clock(Host& host, Duration duration) {
+  if (std::exchange(is_wall_clock_stepped_, true)) return;
+  const auto step = random_.draw_choice<Duration>({-8h, -1s, -10ms, 10ms, 1s, 8h});
+  host.machine.get_clock().step_wall_time(step);
+  schedule_healing(duration, [this, &host, step] {
+    host.machine.get_clock().step_wall_time(-step);
+    is_wall_clock_stepped_ = false;
+  });
+}
+
+void FaultInjector::change_clock_rate(Host& host, Duration duration) {
+  const double rate = random_.draw_choice({0.0, 0.0, 0.9, 1.1, 1.5});
+  STORYLOG_LOG(kInfo, "clock has rate={}", rate);
+  host.machine.get_clock().set_rate(rate);
+  schedule_healing(duration, [&host] { host.machine.get_clock().set_rate(1); });
+  if (rate == 0 && random_.draw_bool()) pause_process(host, duration);  // A suspended virtual machine.
+}
+
+void FaultInjector::degrade_metadata(Host& /*host*/, Duration duration) {
+  SimulatedMetadata& metadata = simulator_.get_metadata();
+  metadata.get_faults() = random_.draw_choice<MetadataFaults>({
+      {.latency = {1ms, 300ms}},
+      {.is_stalled = true, .late_commit_probability = 0.5},
+      {.error_probability = 0.3, .lost_reply_probability = 0.5, .late_commit_probability = 0.7},
+  });
+  if (random_.draw_bool()) metadata.break_watches();
+  schedule_healing(duration, [&metadata] {
+    metadata.compact_history();
+    metadata.get_faults() = {};
+  });
+}
+
+void FaultInjector::degrade_archive(Host& /*host*/, Duration duration) {
+  simulator_.get_object_store().set_error_probability(random_.draw_choice({0.2, 1.0}));
+  schedule_healing(duration, [this] { simulator_.get_object_store().set_error_probability(0); });
+}
+
+}  // namespace storylog::simulation

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "simulation/harness/simulated_cluster.h"
+
+namespace storylog::simulation {
+
+// Injects overlapping faults, of a random subset of kinds, each of which heals by itself. To stay inside the fault
+// model, it damages the disk of at most one node per role.
+class FaultInjector {
+ public:
+  // Every host must have been started.
+  FaultInjector(Simulator& simulator, SimulatedCluster& cluster);
+
+  void inject_random_fault();
+  bool has_active_faults() const { return active_fault_count_ > 0; }
+
+ private:
+  struct FaultKind {
+    std::string_view name;
+    void (FaultInjector::*inject)(Host& host, Duration duration);
+  };
+
+  void schedule_healing(Duration duration, Task heal);
+  void delay_restart(Host& host, Duration duration);
+
+  void kill_process(Host& host, Duration duration);
+  void pause_process(Host& host, Duration duration);
+  void cut_power(Host& host, Duration duration);
+  void cut_cluster_power(Host& host, Duration duration);
+
+  void isolate_host(Host& host, Duration duration);
+  void cut_random_links(Host& host, Duration duration);
+  void reset_connections(Host& host, Duration duration);
+  void stall_connections(Host& host, Duration duration);
+  void delay_messages(Host& host, Duration duration);
+  void lose_and_repeat_messages(Host& host, Duration duration);
+
+  void degrade_disk(Host& host, Duration duration);
+  void damage_disk(Host& host, Duration duration);
+
+  void step_wall_clock(Host& host, Duration duration);
+  void change_clock_rate(Host& host, Duration duration);
+
+  void degrade_metadata(Host& host, Duration duration);
+  void degrade_archive(Host& host, Duration duration);
+
+  Simulator& simulator_;
+  SeededRandom& random_;
+  SimulatedNetwork& network_;
+  std::vector<Host>& hosts_;
+  std::vector<FaultKind> enabled_kinds_;
+  std::map<std::string, DiskImage> old_disks_;  // By host name.
+  size_t active_fault_count_ = 0;
+  bool is_wall_clock_stepped_ = false;
+};
+
+}  // namespace storylog::simulation

@@ -1,0 +1,80 @@
+// What the clients of one simulation sent and got back. Call times are true times; timestamps are cluster times.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/hash.h"
+#include "storylog/event.h"
+
+namespace storylog::simulation {
+
+struct EventContent {
+  std::string kind;
+  std::string run_id;
+  uint64_t payload_hash = 0;  // Payloads differ unless one call retries another.
+
+  auto operator<=>(const EventContent&) const = default;
+};
+
+// Compares in the global order.
+struct StoredEvent {
+  Timestamp timestamp;
+  std::string story;
+  std::string operation_id;
+  EventContent content;
+
+  auto operator<=>(const StoredEvent&) const = default;
+};
+
+struct AppendCall {
+  std::string story;
+  std::string operation_id;  // A generated id is empty until the call returns.
+  EventContent content;
+  std::optional<Timestamp> supplied_timestamp;
+  uint64_t ordered_writer = 0;  // Identifies the writer, or is zero if it does not keep the call order.
+  Timestamp seen_through;       // The client had seen keeper stamps and complete ranges below it.
+  Timestamp return_time = Timestamp::max();
+  std::optional<Error> error = Error{ErrorCode::kOutcomeUnknown, "the call did not return"};
+  Timestamp timestamp;  // Of the acknowledgement, or of the conflicting event.
+  bool is_duplicate = false;
+};
+
+struct ClaimCall {
+  std::string story;
+  std::string operation_id;
+  std::string owner;  // Unique to the call.
+  std::optional<Claim> claim;
+  std::optional<Error> error;
+};
+
+struct ReadEvent {
+  StoredEvent event;
+  bool is_provisional = false;
+  Timestamp previous_complete_through;  // The highest that earlier batches of the read reported.
+};
+
+// A replay, or a follow including its resumptions from cursors.
+struct ReadCall {
+  std::vector<std::string> sources;
+  EventFilter filter;
+  Timestamp start;
+  std::optional<Timestamp> end;  // Absent for a follow, and for a replay that ends now.
+  bool has_tier = false;
+  Timestamp call_time;
+  std::vector<ReadEvent> events;
+  Timestamp complete_through;
+  std::optional<Verdict> verdict;
+  std::optional<Error> error;
+};
+
+// Each list is in call order. Adding a call keeps references to earlier ones valid.
+struct History {
+  std::deque<AppendCall> appends;
+  std::deque<ClaimCall> claims;
+  std::deque<ReadCall> reads;
+};
+
+}  // namespace storylog::simulation

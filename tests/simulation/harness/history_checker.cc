@@ -1,0 +1,244 @@
+#include "simulation/harness/history_checker.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+
+#include "core/format.h"
+
+namespace storylog::simulation {
+namespace {
+
+using OperationKey = std::pair<std::string, std::string>;  // The story and the operation id.
+
+std::string describe_event(const StoredEvent& event) {
+  return fmt::format("story={} id={} timestamp={}", event.story, event.operation_id, event.timestamp);
+}
+
+std::string describe_read(const ReadCall& read) {
+  return fmt::format("the read of {} called at {} with start={} complete_through={}", fmt::join(read.sources, ","),
+                     read.call_time, read.start, read.complete_through);
+}
+
+StoredEvent make_event(const AppendCall& call) { return {call.timestamp, call.story, call.operation_id, call.content}; }
+
+bool is_refusal(const std::optional<Error>& error) { return error && error->code != ErrorCode::kOutcomeUnknown; }
+
+bool is_in_source(const std::string& story, const std::string& source) {
+  return story == source || story.starts_with(source + "/");
+}
+
+bool is_selected(const ReadCall& read, const StoredEvent& event) {
+  const auto matches = [](const std::vector<std::string>& values, const std::string& value) {
+    return values.empty() || std::ranges::count(values, value) > 0;
+  };
+  return event.timestamp >= read.start && event.timestamp < read.end.value_or(Timestamp::max()) &&
+         matches(read.filter.kinds, event.content.kind) && matches(read.filter.run_ids, event.content.run_id) &&
+         std::ranges::any_of(read.sources,
+                             [&](const std::string& source) { return is_in_source(event.story, source); });
+}
+
+class HistoryChecker {
+ public:
+  explicit HistoryChecker(const History& history) : history_(history) {}
+
+  std::vector<std::string> check_all() && {
+    index_history();
+    for (const AppendCall& call : history_.appends) check_append(call);
+    check_claims();
+    for (const StoredEvent& event : final_events_) check_origin(event);
+    check_writer_order();
+    for (const ReadCall& read : history_.reads) {
+      check_returned_events(read);
+      check_omitted_events(read);
+      if (read.verdict) check_verdict(read, *read.verdict);
+      if (read.error) check_read_error(read, *read.error);
+    }
+    return std::move(violations_);
+  }
+
+ private:
+  template <typename... Arguments>
+  void report_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    violations_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  const StoredEvent* find_event(const OperationKey& key) const {
+    const auto entry = events_by_id_.find(key);
+    return entry == events_by_id_.end() ? nullptr : entry->second;
+  }
+
+  // Returns whether the keeper certainly stamped the event for `call` itself, and not for another attempt.
+  bool has_own_stamp(const AppendCall& call) {
+    return !call.error && !call.supplied_timestamp &&
+           (!call.is_duplicate || attempts_[call.content.payload_hash].size() == 1);
+  }
+
+  void index_history() {
+    std::set<uint64_t> payload_hashes;
+    for (const ReadEvent& returned : history_.reads.back().events) {
+      const StoredEvent& event = returned.event;
+      final_events_.insert(event);
+      if (!events_by_id_.emplace(OperationKey(event.story, event.operation_id), &event).second ||
+          !payload_hashes.insert(event.content.payload_hash).second) {
+        report_violation("exactly once: {} is stored twice", describe_event(event));
+      }
+    }
+    for (const AppendCall& call : history_.appends) attempts_[call.content.payload_hash].push_back(&call);
+  }
+
+  void check_append(const AppendCall& call) {
+    const StoredEvent expected = make_event(call);
+    const StoredEvent* stored = find_event({call.story, call.operation_id});
+    if (call.error) {
+      check_append_error(call.operation_id, *call.error);
+      const bool has_conflict =
+          stored != nullptr && stored->content != call.content && stored->timestamp == call.timestamp;
+      if (call.error->code == ErrorCode::kOperationIdConflict && !has_conflict) {
+        report_violation("exactly once: no stored event explains the conflict of {}", describe_event(expected));
+      }
+    } else if (stored == nullptr) {
+      report_violation("durable: acknowledged {} is lost", describe_event(expected));
+    } else if (*stored != expected) {
+      report_violation("exactly once: acknowledged {} differs from stored {}", describe_event(expected),
+                       describe_event(*stored));
+    } else if (!call.is_duplicate && !first_acknowledgements_.emplace(call.story, call.operation_id).second) {
+      report_violation("exactly once: {} was acknowledged as new twice", describe_event(expected));
+    }
+  }
+
+  void check_append_error(const std::string& operation_id, const Error& error) {
+    constexpr std::array kExpectedCodes = {ErrorCode::kOutsideAcceptanceWindow, ErrorCode::kOperationIdConflict,
+                                           ErrorCode::kOutcomeUnknown, ErrorCode::kOverloaded, ErrorCode::kUnavailable};
+    if (std::ranges::count(kExpectedCodes, error.code) == 0)
+      report_violation("error: id={} failed with {}", operation_id, error);
+  }
+
+  void check_claims() {
+    std::map<OperationKey, std::string> winners;
+    for (const ClaimCall& call : history_.claims) {
+      if (call.error) check_append_error(call.operation_id, *call.error);
+      const bool may_have_won = call.claim ? call.claim->won : !is_refusal(call.error);
+      if (may_have_won) possible_winners_[{call.story, call.operation_id}].insert(call.owner);
+    }
+    for (const ClaimCall& call : history_.claims) {
+      if (!call.claim) continue;
+      const Claim& claim = *call.claim;
+      const OperationKey key(call.story, call.operation_id);
+      const StoredEvent* stored = find_event(key);
+      if (stored == nullptr || stored->timestamp != claim.timestamp || claim.won != (claim.owner == call.owner) ||
+          winners.emplace(key, claim.owner).first->second != claim.owner ||
+          !possible_winners_[key].contains(claim.owner)) {
+        report_violation("one winner: owner={} of id={} was told won={} winner={} timestamp={}", call.owner,
+                         call.operation_id, claim.won, claim.owner, claim.timestamp);
+      }
+    }
+  }
+
+  void check_origin(const StoredEvent& event) {
+    const auto may_have_stored = [&](const AppendCall* call) {
+      return !is_refusal(call->error) && call->story == event.story && call->content == event.content &&
+             (call->operation_id.empty() || call->operation_id == event.operation_id) &&
+             call->supplied_timestamp.value_or(event.timestamp) == event.timestamp;
+    };
+    if (std::ranges::none_of(attempts_[event.content.payload_hash], may_have_stored) &&
+        possible_winners_[{event.story, event.operation_id}].empty()) {
+      report_violation("refused means absent: {} is stored, but was refused or never sent", describe_event(event));
+    }
+  }
+
+  void check_writer_order() {
+    std::map<std::pair<uint64_t, std::string>, Timestamp> last_stamps;
+    for (const AppendCall& call : history_.appends) {
+      if (!has_own_stamp(call)) continue;
+      if (call.timestamp < call.seen_through) {
+        report_violation("writer order: {} is below seen_through={}", describe_event(make_event(call)),
+                         call.seen_through);
+      }
+      const Timestamp last_stamp =
+          std::exchange(last_stamps[{call.ordered_writer, call.content.run_id}], call.timestamp);
+      if (call.ordered_writer != 0 && call.timestamp <= last_stamp) {
+        report_violation("writer order: {} is not after its predecessor at {}", describe_event(make_event(call)),
+                         last_stamp);
+      }
+    }
+  }
+
+  void check_returned_events(const ReadCall& read) {
+    const StoredEvent* previous = nullptr;
+    for (const auto& [event, is_provisional, previous_complete_through] : read.events) {
+      std::string_view problem;
+      if (previous != nullptr && *previous >= event) {
+        problem = "one order: repeated or misordered";
+      } else if (!final_events_.contains(event)) {
+        problem = "durable: later lost";
+      } else if (event.timestamp < previous_complete_through) {
+        problem = "final: late";
+      } else if (!is_selected(read, event)) {
+        problem = "filter: unselected";
+      } else if (read.verdict && is_provisional != (event.timestamp >= read.complete_through)) {
+        problem = "verdict: wrong provisional flag on";
+      }
+      if (!problem.empty()) return report_violation("{} {} in {}", problem, describe_event(event), describe_read(read));
+      previous = &event;
+    }
+  }
+
+  bool was_stamped_before(const StoredEvent& event, Timestamp call_time) {
+    return std::ranges::any_of(attempts_[event.content.payload_hash], [&](const AppendCall* call) {
+      return call->return_time < call_time && has_own_stamp(*call);
+    });
+  }
+
+  void check_omitted_events(const ReadCall& read) {
+    auto next_returned = read.events.begin();
+    for (auto event = final_events_.lower_bound({read.start}); event != final_events_.end(); ++event) {
+      if (!is_selected(read, *event)) continue;
+      const bool has_later_event = next_returned != read.events.end();
+      if (has_later_event && next_returned->event == *event) {
+        ++next_returned;
+      } else if (event->timestamp < read.complete_through || (has_later_event && !next_returned->is_provisional)) {
+        return report_violation("final: {} is missing from {}", describe_event(*event), describe_read(read));
+      } else if (read.verdict && !read.end && was_stamped_before(*event, read.call_time)) {
+        return report_violation("end=now: acknowledged {} is missing from {}", describe_event(*event),
+                                describe_read(read));
+      }
+    }
+  }
+
+  void check_verdict(const ReadCall& read, const Verdict& verdict) {
+    if (verdict.complete != (verdict.complete_through == verdict.end) || verdict.complete_through > verdict.end ||
+        verdict.complete == verdict.closes_at.has_value() || verdict.end != read.end.value_or(verdict.end)) {
+      report_violation("verdict: complete={} end={} is inconsistent in {}", verdict.complete, verdict.end,
+                       describe_read(read));
+    }
+  }
+
+  void check_read_error(const ReadCall& read, const Error& error) {
+    if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) return;
+    const auto existed_before_read = [&](const std::string& source) {
+      return std::ranges::any_of(history_.appends, [&](const AppendCall& call) {
+        return !call.error && call.return_time < read.call_time && is_in_source(call.story, source);
+      });
+    };
+    if (error.code == ErrorCode::kNotFound &&
+        (read.has_tier || !std::ranges::all_of(read.sources, existed_before_read)))
+      return;
+    report_violation("error: {} in {}", error, describe_read(read));
+  }
+
+  const History& history_;
+  std::set<StoredEvent> final_events_;
+  std::map<OperationKey, const StoredEvent*> events_by_id_;
+  std::map<uint64_t, std::vector<const AppendCall*>> attempts_;  // By payload hash.
+  std::set<OperationKey> first_acknowledgements_;
+  std::map<OperationKey, std::set<std::string>> possible_winners_;
+  std::vector<std::string> violations_;
+};
+
+}  // namespace
+
+std::vector<std::string> check_history(const History& history) { return HistoryChecker(history).check_all(); }
+
+}  // namespace storylog::simulation

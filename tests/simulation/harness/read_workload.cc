@@ -1,0 +1,71 @@
+#include "simulation/harness/read_workload.h"
+
+#include "core/names.h"
+
+namespace storylog::simulation {
+
+ReadWorkload::ReadWorkload(ClientContext& client)
+    : client_(client),
+      random_(client.random),
+      timer_(client, client.scenario.max_read_interval, [this] { start_random_read(); }) {}
+
+size_t ReadWorkload::get_pending_count() const {
+  const size_t follow_count = follow_ && !follow_->is_finished() ? 1 : 0;
+  return follow_count + replays_.size() - std::ranges::count_if(replays_, &RecordedRead::is_finished);
+}
+
+void ReadWorkload::start_random_read() {
+  constexpr size_t kMaxReplayCount = 4;
+  collect_finished_replays();
+  if (random_.draw_bool(0.05)) {
+    follow_.reset();
+  } else if (random_.draw_bool(0.1)) {
+    const std::vector<std::string> sources = draw_sources();
+    follow_.emplace(client_, sources, draw_common_options<FollowOptions>());
+  } else if (replays_.size() < kMaxReplayCount) {
+    const std::vector<std::string> sources = draw_sources();
+    replays_.emplace_back(client_, sources, draw_replay_options());
+  }
+}
+
+void ReadWorkload::collect_finished_replays() {
+  for (const RecordedRead& replay : replays_) {
+    if (replay.is_complete() && !replay.get_call().end)
+      progress_time_ = std::max(progress_time_, replay.get_call().call_time);
+  }
+  replays_.remove_if([](const RecordedRead& replay) { return replay.is_finished(); });
+}
+
+std::vector<std::string> ReadWorkload::draw_sources() {
+  std::vector<std::string> sources(random_.draw_bool(0.2) ? 2 : 1);
+  for (std::string& source : sources) {
+    const std::string_view story = random_.draw_element(client_.scenario.stories);
+    source = random_.draw_bool(0.25) ? get_chronicle_name(story) : story;
+  }
+  return sources;
+}
+
+template <typename Options>
+Options ReadWorkload::draw_common_options() {
+  Options options;
+  if (client_.seen_through != Timestamp{} && random_.draw_bool(0.9)) {
+    options.start = client_.seen_through - random_.draw_duration({0ms, random_.draw_choice<Duration>({50ms, 1s, 5s})});
+  }
+  if (random_.draw_bool(0.2)) options.filter.kinds = {client_.draw_kind()};
+  if (random_.draw_bool(0.2)) options.filter.run_ids = {client_.draw_run_id(), client_.draw_run_id()};
+  if (random_.draw_bool()) options.page_bytes = random_.draw_choice({1, 500, 10'000});
+  options.timeout = random_.draw_choice<Duration>({1s, 10s});
+  return options;
+}
+
+ReplayOptions ReadWorkload::draw_replay_options() {
+  auto options = draw_common_options<ReplayOptions>();
+  options.wait = random_.draw_choice<Duration>({0s, 20ms, 5s, 5s});
+  if (options.start && random_.draw_bool(0.4)) {
+    options.end = std::get<Timestamp>(*options.start) + random_.draw_duration({0ms, 1s});
+    if (random_.draw_bool(0.3)) options.tier = random_.draw_choice({Tier::kKeeper, Tier::kMerged, Tier::kArchive});
+  }
+  return options;
+}
+
+}  // namespace storylog::simulation

@@ -1,0 +1,93 @@
+#include "simulation/harness/recorded_read.h"
+
+#include "core/coverage.h"
+#include "core/logging.h"
+
+namespace storylog::simulation {
+
+RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>& sources,
+                           const std::optional<TimeBound>& start, const EventFilter& filter)
+    : client_(client),
+      call_(client.state.history.reads.emplace_back()),
+      timer_(client.session.get_runtime().create_timer()) {
+  call_ = {.sources = sources,
+           .filter = filter,
+           .start = std::get<Timestamp>(start.value_or(Timestamp{})),
+           .call_time = client.simulator.get_time()};
+}
+
+RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>& sources, const ReplayOptions& options)
+    : RecordedRead(client, sources, options.start, options.filter) {
+  if (const auto* end = std::get_if<Timestamp>(&options.end)) call_.end = *end;
+  call_.has_tier = options.tier.has_value();
+  reader_ = std::make_unique<RangeReader>(client.session, sources, options);
+  request_batch();
+}
+
+RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>& sources, const FollowOptions& options)
+    : RecordedRead(client, sources, options.start, options.filter) {
+  is_follow_ = true;
+  follow_options_ = options;
+  resume_follow();
+}
+
+void RecordedRead::request_batch() {
+  reader_->read_batch(
+      [this](const Result<EventBatch>& batch) { batch ? handle_batch(*batch) : handle_error(batch.error()); });
+}
+
+void RecordedRead::handle_batch(const EventBatch& batch) {
+  SeededRandom& random = client_.random;
+  for (const Event& event : batch.events) {
+    record_event(event);
+    if (is_follow_ && random.draw_bool(0.01)) {
+      cursor_ = make_cursor(event);
+      return resume_follow();
+    }
+  }
+  cursor_ = batch.cursor;
+  call_.verdict = batch.verdict;
+  call_.complete_through =
+      std::max({call_.complete_through, batch.complete_through, batch.verdict.value_or(Verdict{}).complete_through});
+  // Up to the start of its range, a read is complete whatever the cluster's time is.
+  if (call_.complete_through > call_.start)
+    client_.seen_through = std::max(client_.seen_through, call_.complete_through);
+
+  if (batch.verdict) {
+    is_complete() ? STORYLOG_COVER("workload.replay_complete") : STORYLOG_COVER("workload.replay_incomplete");
+    return reader_.reset();
+  }
+  if (is_follow_ && call_.complete_through > client_.state.end_timestamp.value_or(Timestamp::max()))
+    return reader_.reset();
+  if (is_follow_ && random.draw_bool(0.01)) return resume_follow();
+  if (!random.draw_bool(0.03)) return request_batch();
+  timer_->start(random.draw_duration({0ms, 300ms}), [this] { request_batch(); });
+}
+
+void RecordedRead::handle_error(const Error& error) {
+  STORYLOG_LOG(kDebug, "the read called at {} failed: {}", call_.call_time, error);
+  call_.error = error;
+  if (!is_follow_ || error.code != ErrorCode::kUnavailable) return reader_.reset();
+  timer_->start(100ms, [this] { resume_follow(); });
+}
+
+void RecordedRead::record_event(const Event& event) {
+  if (event.provisional) STORYLOG_COVER("workload.provisional_event");
+  EventContent content{std::string(event.kind), std::string(event.run_id), compute_hash64(event.payload)};
+  call_.events.push_back(
+      {.event = {event.timestamp, std::string(event.story), std::string(event.operation_id), std::move(content)},
+       .is_provisional = event.provisional,
+       .previous_complete_through = call_.complete_through});
+}
+
+void RecordedRead::resume_follow() {
+  if (!cursor_.empty()) {
+    STORYLOG_COVER("workload.follow_resumed");
+    follow_options_.start.reset();
+    follow_options_.cursor = cursor_;
+  }
+  reader_ = std::make_unique<RangeReader>(client_.session, call_.sources, follow_options_);
+  request_batch();
+}
+
+}  // namespace storylog::simulation

@@ -1,0 +1,50 @@
+#include "simulation/harness/scenario.h"
+
+namespace storylog::simulation {
+namespace {
+
+// Keeps the default of `setting` half of the time.
+template <typename T>
+void vary_setting(SeededRandom& random, T& setting, std::initializer_list<std::type_identity_t<T>> alternatives) {
+  if (random.draw_bool()) setting = random.draw_choice(alternatives);
+}
+
+NodeOptions draw_node_options(SeededRandom& random) {
+  NodeOptions options{.data_directory = "/data"};
+  ReplicationOptions& replication = options.keeper.replication;
+  vary_setting(random, replication.close_interval, {10ms, 20ms});
+  vary_setting(random, replication.failover_timeout, {120ms, 500ms});
+  vary_setting(random, replication.follower_timeout, {500ms});
+  vary_setting(random, replication.leader_return_delay, {300ms, 1s});
+  vary_setting(random, replication.cache_bytes, {kKiB, 64 * kKiB});
+  vary_setting(random, replication.wal_file_bytes, {16 * kKiB, 256 * kKiB});
+  vary_setting(random, replication.catch_up_bytes_per_second, {kMiB});
+  vary_setting(random, options.keeper.append_queue_bytes, {64 * kKiB});
+  vary_setting(random, options.keeper.snapshot_interval, {200ms, 2s});
+  vary_setting(random, options.keeper.snapshot_interval_bytes, {16 * kKiB});
+  vary_setting(random, options.coordinator.acceptance_window, {2ms, 200ms});
+  vary_setting(random, options.coordinator.replace_after, {2s, 5s});
+  return options;
+}
+
+}  // namespace
+
+Scenario draw_scenario(SeededRandom& random) {
+  std::vector<std::string> stories = {"alpha/one", "alpha/two", "beta/one", "alpha/three", "beta/two"};
+  stories.resize(random.draw_integer(1, stories.size()));
+  return {.keeper_count = random.draw_choice<size_t>({2, 3, 3, 3, 4, 5}),
+          .coordinator_count = random.draw_integer(1, 3),
+          .merger_count = 0,
+          .client_count = random.draw_integer(2, 4),
+          .has_archive = random.draw_bool(0.7),
+          .node_options = draw_node_options(random),
+          .stories = std::move(stories),
+          .max_append_interval = random.draw_choice<Duration>({30ms, 100ms, 1s}),
+          .max_read_interval = random.draw_choice<Duration>({200ms, 1s}),
+          .max_payload_bytes = random.draw_choice<size_t>({32, 300, 4000}),
+          .has_resharding = random.draw_bool(),
+          .fault_phase_duration = random.draw_duration({5s, 25s}),
+          .max_fault_interval = random.draw_choice<Duration>({400ms, 2s, 5s})};
+}
+
+}  // namespace storylog::simulation

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "node/node_options.h"
+#include "simulator/seeded_random.h"
+
+namespace storylog::simulation {
+
+// The randomized shape of one simulation.
+struct Scenario {
+  size_t keeper_count = 0;
+  size_t coordinator_count = 0;
+  size_t merger_count = 0;
+  size_t client_count = 0;
+  bool has_archive = false;
+  NodeOptions node_options;
+
+  std::vector<std::string> stories;
+  Duration max_append_interval{};  // Per client, as is the next.
+  Duration max_read_interval{};
+  size_t max_payload_bytes = 0;
+  bool has_resharding = false;
+
+  Duration fault_phase_duration{};
+  Duration max_fault_interval{};
+};
+
+Scenario draw_scenario(SeededRandom& random);
+
+}  // namespace storylog::simulation

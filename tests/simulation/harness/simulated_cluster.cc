@@ -1,0 +1,73 @@
+#include "simulation/harness/simulated_cluster.h"
+
+#include "node/node.h"
+
+namespace storylog::simulation {
+namespace {
+
+Address make_address(const std::string& host_name) { return host_name + ":7400"; }
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(Simulator& simulator, const Scenario& scenario, WorkloadState& workload)
+    : simulator_(simulator), scenario_(scenario), workload_(workload) {
+  add_hosts(NodeRole::kCoordinator, scenario.coordinator_count);
+  for (const Host& host : hosts_) coordinators_.push_back(make_address(host.get_name()));
+  add_hosts(NodeRole::kKeeper, scenario.keeper_count);
+  add_hosts(NodeRole::kMerger, scenario.merger_count);
+  add_hosts(std::nullopt, scenario.client_count);
+  restart_ended_processes();
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  for (Host& host : hosts_) host.machine.kill_processes(0);
+}
+
+void SimulatedCluster::add_hosts(std::optional<NodeRole> role, size_t host_count) {
+  for (size_t index = 0; index < host_count; ++index) {
+    SimulatedMachine& machine =
+        simulator_.get_machine(fmt::format("{}-{}", role ? get_role_name(*role) : "client", index));
+    SeededRandom& random = simulator_.get_random();
+    machine.get_clock().step_wall_time(random.draw_duration({-5ms, 5ms}));
+    machine.get_clock().set_rate(random.draw_real(0.9999, 1.0001));
+    hosts_.push_back(
+        {.machine = machine, .role = role, .restart_time = simulator_.get_time() + random.draw_duration({0ms, 200ms})});
+  }
+}
+
+void SimulatedCluster::restart_ended_processes() {
+  for (Host& host : hosts_) {
+    if (simulator_.get_time() < host.restart_time) continue;
+    if (host.process != nullptr) {
+      if (host.process->is_alive()) continue;
+      if (const std::optional<Error>& error = host.process->get_termination_error()) handle_termination(host, *error);
+    }
+    start_process(host);
+  }
+  simulator_.schedule_task(20ms, [this] { restart_ended_processes(); });
+}
+
+void SimulatedCluster::handle_termination(Host& host, const Error& error) {
+  const bool is_data_loss = error.code == ErrorCode::kDataLoss;
+  if (is_data_loss && host.has_damaged_disk) return host.machine.get_disk().wipe();  // As an operator would.
+  if (is_data_loss || !host.may_terminate)
+    unexpected_exits_.push_back(fmt::format("exit: {} ended with {}", host.get_name(), error));
+}
+
+void SimulatedCluster::start_process(Host& host) {
+  SimulatedProcess& process = host.machine.start_process();
+  host.process = &process;
+  if (!host.role) {
+    auto& session = process.emplace<Session>(process, coordinators_);
+    host.client = &process.emplace<SimulatedClient>(simulator_, session, scenario_, workload_);
+    return;
+  }
+  NodeOptions options = scenario_.node_options;
+  options.role = *host.role;
+  options.name = host.get_name();
+  options.listen_address = make_address(host.get_name());
+  ObjectStore* archive = scenario_.has_archive ? &simulator_.get_object_store() : nullptr;
+  process.emplace<Node>(process, process.get_metadata(), archive, std::move(options));
+}
+
+}  // namespace storylog::simulation

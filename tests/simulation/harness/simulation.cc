@@ -1,0 +1,114 @@
+#include "simulation/harness/simulation.h"
+
+#include "simulation/harness/fault_injector.h"
+#include "simulation/harness/history_checker.h"
+
+namespace storylog {
+namespace simulation {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 120s;
+
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed)
+      : simulator_(seed),
+        scenario_(draw_scenario(simulator_.get_random())),
+        cluster_(simulator_, scenario_, workload_) {}
+
+  SimulationReport run_all_phases() {
+    STORYLOG_LOG(kInfo, "keepers={} coordinators={} mergers={} archive={}", scenario_.keeper_count,
+                 scenario_.coordinator_count, scenario_.merger_count, scenario_.has_archive);
+    run_fault_phase();
+    Result<void> recovered = wait_for_progress();
+    if (recovered) recovered = drain_clients();
+    if (recovered) recovered = read_everything();
+
+    SimulationReport report{cluster_.get_unexpected_exits(), compute_history_hash()};
+    if (recovered) {
+      std::ranges::copy(check_history(workload_.history), std::back_inserter(report.violations));
+    } else {
+      report.violations.push_back("recovery: " + recovered.error().message);
+    }
+    return report;
+  }
+
+ private:
+  void run_fault_phase() {
+    SeededRandom& random = simulator_.get_random();
+    simulator_.run_for(random.draw_duration({300ms, 3s}));
+    FaultInjector injector(simulator_, cluster_);
+    while (simulator_.get_elapsed_time() < scenario_.fault_phase_duration) {
+      injector.inject_random_fault();
+      // A short interval aims the next fault at the recovery from this one.
+      simulator_.run_for(random.draw_duration({0ms, random.draw_bool(0.3) ? 250ms : scenario_.max_fault_interval}));
+    }
+    STORYLOG_CHECK(simulator_.run_until([&] { return !injector.has_active_faults(); }));
+    STORYLOG_LOG(kInfo, "all faults have healed");
+  }
+
+  Result<void> wait_for_clients(std::string_view failure,
+                                const std::function<bool(const SimulatedClient&)>& predicate) {
+    for (const Host& host : cluster_.get_hosts()) {
+      const auto is_satisfied = [&] { return host.role || (host.process->is_alive() && predicate(*host.client)); };
+      if (!simulator_.run_until(is_satisfied, kRecoveryTimeout))
+        return make_error(ErrorCode::kUnavailable, "{} {}", host.get_name(), failure);
+    }
+    return {};
+  }
+
+  Result<void> wait_for_progress() {
+    const Timestamp healing_time = simulator_.get_time();
+    Result<void> appended = wait_for_clients("cannot append to every story", [&](const SimulatedClient& client) {
+      return client.get_appends().get_progress_time() > healing_time;
+    });
+    if (!appended) return appended;
+    return wait_for_clients("cannot complete a replay", [&](const SimulatedClient& client) {
+      return client.get_reads().get_progress_time() > healing_time;
+    });
+  }
+
+  Result<void> drain_clients() {
+    STORYLOG_LOG(kInfo, "ending the workload");
+    workload_.end_timestamp =
+        std::ranges::max_element(workload_.history.appends, {}, &AppendCall::timestamp)->timestamp;
+    Result<void> drained = wait_for_clients("has an append that never returns", [](const SimulatedClient& client) {
+      return client.get_appends().get_pending_count() == 0;
+    });
+    if (!drained) return drained;
+    return wait_for_clients("has a read that never finishes",
+                            [](const SimulatedClient& client) { return client.get_reads().get_pending_count() == 0; });
+  }
+
+  Result<void> read_everything() {
+    const RecordedRead read(cluster_.get_hosts().back().client->get_context(), scenario_.stories,
+                            ReplayOptions{.wait = kRecoveryTimeout, .timeout = kRecoveryTimeout / 2});
+    simulator_.run_until([&] { return read.is_finished(); }, kRecoveryTimeout);
+    if (read.is_complete()) return {};
+    return make_error(ErrorCode::kUnavailable, "the final replay failed: {}",
+                      read.get_call().error.value_or(Error{.message = "it is incomplete"}));
+  }
+
+  uint64_t compute_history_hash() const {
+    uint64_t hash = 0;
+    const auto add_calls = [&](const auto& calls) {
+      for (const auto& call : calls) hash = compute_hash64(serialize(call), hash);
+    };
+    add_calls(workload_.history.appends);
+    add_calls(workload_.history.claims);
+    add_calls(workload_.history.reads);
+    return hash;
+  }
+
+  Simulator simulator_;
+  Scenario scenario_;
+  WorkloadState workload_;
+  SimulatedCluster cluster_;
+};
+
+}  // namespace
+}  // namespace simulation
+
+SimulationReport run_simulation(uint64_t seed) { return simulation::Simulation(seed).run_all_phases(); }
+
+}  // namespace storylog

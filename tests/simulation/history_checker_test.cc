@@ -1,0 +1,80 @@
+#include "simulation/harness/history_checker.h"
+
+#include <gmock/gmock.h>
+
+namespace storylog::simulation {
+namespace {
+
+// Starts from a valid history of two appends and two reads, the second of which is the final one.
+struct HistoryCheckerTest : testing::Test {
+  HistoryCheckerTest() {
+    ReadCall read{.sources = {"c"}, .call_time = make_timestamp(5), .complete_through = make_timestamp(3)};
+    for (const uint32_t number : {1, 2}) {
+      const StoredEvent event{make_timestamp(number), "c/s", std::to_string(number), {.payload_hash = number}};
+      history.appends.push_back({.story = event.story,
+                                 .operation_id = event.operation_id,
+                                 .content = event.content,
+                                 .ordered_writer = 1,
+                                 .return_time = event.timestamp,
+                                 .error = std::nullopt,
+                                 .timestamp = event.timestamp});
+      read.events.push_back({event});
+    }
+    history.reads = {read, read};
+  }
+
+  void expect_violation(const std::string& guarantee) const {
+    EXPECT_THAT(check_history(history), testing::Contains(testing::StartsWith(guarantee)));
+  }
+
+  History history;
+};
+
+TEST_F(HistoryCheckerTest, AcceptsValidHistory) { EXPECT_THAT(check_history(history), testing::IsEmpty()); }
+
+TEST_F(HistoryCheckerTest, DetectsLostEvent) {
+  history.reads[1].events.pop_back();
+  expect_violation("durable");
+}
+
+TEST_F(HistoryCheckerTest, DetectsRetryWithOtherTimestamp) {
+  history.appends.emplace_back(history.appends[0]).timestamp = make_timestamp(4);
+  expect_violation("exactly once");
+}
+
+TEST_F(HistoryCheckerTest, DetectsMisorderedRead) {
+  std::swap(history.reads[0].events[0], history.reads[0].events[1]);
+  expect_violation("one order");
+}
+
+TEST_F(HistoryCheckerTest, DetectsEventMissingFromCompleteRange) {
+  history.reads[0].events.pop_back();
+  expect_violation("final");
+}
+
+TEST_F(HistoryCheckerTest, DetectsStoredRefusal) {
+  history.appends[0].error = Error{ErrorCode::kOverloaded};
+  expect_violation("refused means absent");
+}
+
+TEST_F(HistoryCheckerTest, DetectsReorderedWriter) {
+  std::swap(history.appends[0], history.appends[1]);
+  expect_violation("writer order");
+}
+
+TEST_F(HistoryCheckerTest, DetectsStaleNow) {
+  const Timestamp end = make_timestamp(2);
+  history.reads[0].events.pop_back();
+  history.reads[0].complete_through = end;
+  history.reads[0].verdict = Verdict{.complete = true, .end = end, .complete_through = end};
+  expect_violation("end=now");
+}
+
+TEST_F(HistoryCheckerTest, DetectsSecondClaimWinner) {
+  for (const char* owner : {"first", "second"})
+    history.claims.push_back({"c/s", "1", owner, Claim{true, owner, make_timestamp(1)}});
+  expect_violation("one winner");
+}
+
+}  // namespace
+}  // namespace storylog::simulation

@@ -1,0 +1,3 @@
+add_executable(simulation_runner main.cc)
+target_link_libraries(simulation_runner PRIVATE storylog_simulation_harness)
+set_target_properties(simulation_runner PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test_bin)

@@ -1,0 +1,86 @@
+// Simulates a range of seeds, each in a child process, so that a failed check or a hang affects one seed only.
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+
+#include <atomic>
+#include <span>
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "simulation/harness/simulation.h"
+
+namespace storylog {
+namespace {
+
+constexpr unsigned kSeedTimeoutSeconds = 120;
+constexpr size_t kMaxPrintedViolationCount = 3;
+
+// One element per coverage point, in the order of their names.
+using SharedCounts = std::span<std::atomic<uint64_t>>;
+
+SharedCounts allocate_shared_counts() {
+  const size_t point_count = get_coverage_counts().size();
+  void* memory =
+      mmap(nullptr, point_count * sizeof(uint64_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  STORYLOG_CHECK(memory != MAP_FAILED);
+  return {static_cast<std::atomic<uint64_t>*>(memory), point_count};
+}
+
+int simulate_seed(uint64_t seed, SharedCounts counts) {
+  alarm(kSeedTimeoutSeconds);
+  std::vector<std::string> violations = run_simulation(seed).violations;
+  violations.resize(std::min(violations.size(), kMaxPrintedViolationCount));
+  for (const std::string& violation : violations) fmt::print(stderr, "seed={} {}\n", seed, violation);
+  size_t point_index = 0;
+  for (const auto& [name, count] : get_coverage_counts()) counts[point_index++] += count;
+  return violations.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+// Returns the number of seeds that failed.
+uint64_t simulate_seeds(uint64_t first_seed, uint64_t end_seed, size_t job_count, SharedCounts counts) {
+  uint64_t failure_count = 0;
+  std::map<pid_t, uint64_t> running_seeds;
+  for (uint64_t seed = first_seed; seed < end_seed || !running_seeds.empty();) {
+    if (seed < end_seed && running_seeds.size() < job_count) {
+      const pid_t child = fork();
+      STORYLOG_CHECK(child >= 0);
+      if (child == 0) _exit(simulate_seed(seed, counts));
+      running_seeds[child] = seed++;
+      continue;
+    }
+    int status = 0;
+    const pid_t child = wait(&status);
+    if (WIFSIGNALED(status))
+      fmt::print(stderr, "seed={} crash: {}\n", running_seeds[child], sigdescr_np(WTERMSIG(status)));
+    if (status != 0) ++failure_count;
+    running_seeds.erase(child);
+  }
+  return failure_count;
+}
+
+int run_program(int argc, char** argv) {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  size_t job_count = 1;
+  CLI::App app(
+      "Simulates a storylog cluster under faults. Set STORYLOG_SIMULATOR_LOG=info or debug to print its logs.");
+  app.add_option("--seed", first_seed, "First seed")->capture_default_str();
+  app.add_option("--count", seed_count, "Number of consecutive seeds")->capture_default_str();
+  app.add_option("--jobs", job_count, "Number of seeds simulated at once")->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+
+  const SharedCounts counts = allocate_shared_counts();
+  const uint64_t failure_count = simulate_seeds(first_seed, first_seed + seed_count, job_count, counts);
+  size_t point_index = 0;
+  for (const auto& [name, count] : get_coverage_counts()) fmt::print("{:>12} {}\n", counts[point_index++].load(), name);
+  fmt::print("{} of {} seeds failed\n", failure_count, seed_count);
+  return failure_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace storylog
+
+int main(int argc, char** argv) { return storylog::run_program(argc, argv); }
