@@ -6,6 +6,7 @@
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "metadata/keys.h"
+#include "metadata/records.h"
 
 namespace storylog {
 namespace {
@@ -23,6 +24,15 @@ constexpr Duration kJumpCorrection = 40ms;
 constexpr Duration kMinStep = 100ms;
 // Includes this node, so that one other clock cannot cause a step.
 constexpr size_t kMinVoterCount = 3;
+
+constexpr const char* kSavedTimeKey = "clock";
+constexpr Duration kSaveInterval = 3s;
+
+struct SavedTimeRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  Timestamp time;
+};
 
 }  // namespace
 
@@ -46,7 +56,7 @@ SynchronizedClock::SynchronizedClock(Runtime& runtime, RpcServer& server, Metada
       [this](AcceptClockJumpRequest, const Responder<AcceptClockJumpReply>& responder) {
         responder.send_result(accept_jump());
       });
-  discover_sources();
+  is_reference() ? load_saved_time() : discover_sources();
 }
 
 Timestamp SynchronizedClock::get_time() {
@@ -82,6 +92,26 @@ Result<AcceptClockJumpReply> SynchronizedClock::accept_jump() {
   is_absorbing_jump_ = true;
   step_forward(runtime_.get_monotonic_time(), offset);
   return AcceptClockJumpReply{offset};
+}
+
+void SynchronizedClock::load_saved_time() {
+  read_record<SavedTimeRecord>(metadata_, kSavedTimeKey,
+                               scope_.bind([this](const Result<StoredRecord<SavedTimeRecord>>& stored) {
+                                 if (!stored) {
+                                   STORYLOG_LOG(kWarning, "cannot read the saved cluster time: {}", stored.error());
+                                   return discovery_timer_->start(kRoundInterval, [this] { load_saved_time(); });
+                                 }
+                                 saved_time_ = stored->record.value_or(SavedTimeRecord{}).time;
+                                 discover_sources();
+                               }));
+}
+
+// A lost or late write only leaves a lower bound that is less tight.
+void SynchronizedClock::save_time() {
+  if (get_time() < saved_time_ + kSaveInterval) return;
+  saved_time_ = get_time();
+  metadata_.commit_transaction({.writes = {{kSavedTimeKey, serialize_versioned(SavedTimeRecord{saved_time_})}}},
+                               [](const auto& /*revision*/) {});
 }
 
 // Once synchronized, only coordinators keep listing the nodes. The others learn of new sources from time requests.
@@ -155,8 +185,18 @@ bool SynchronizedClock::try_initialize(MonotonicTime now) {
   if (!is_reference() || (readings.size() < sampler_.get_source_count() && !has_timed_out)) return false;
   STORYLOG_LOG(kInfo, "no running node has the cluster time; starting from wall clocks");
   readings.push_back(read_own_clock(now));
-  clock_.set_time(now, clock_.get_time(now) + select_initial_wall_offset(std::move(readings), options_));
+  const Duration wall_offset = select_initial_wall_offset(std::move(readings), options_);
+  clock_.set_time(now, select_cold_start_time(clock_.get_time(now) + wall_offset));
   return true;
+}
+
+// Ranges stay closed, so a cluster that started in its own past would accept no event until it had caught up.
+Timestamp SynchronizedClock::select_cold_start_time(Timestamp wall_time) const {
+  if (wall_time + options_.max_offset >= saved_time_) return wall_time;
+  STORYLOG_COVER("clock.started_from_saved_time");
+  STORYLOG_LOG(kWarning, "wall time {} precedes the saved cluster time {}; continuing from the latter", wall_time,
+               saved_time_);
+  return saved_time_ + kSaveInterval + 2 * kRoundInterval;
 }
 
 void SynchronizedClock::adjust_clock(MonotonicTime now) {
@@ -177,6 +217,8 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
     STORYLOG_LOG(kWarning,
                  "the cluster clock is {} ahead of other nodes; slowing it, but a restart corrects it at once",
                  -target.offset);
+  } else if (is_reference() && readings.size() >= kMinVoterCount) {
+    save_time();
   }
   if (target.plausible_wall_offset) {
     reference_error_ = target.error + std::chrono::abs(*target.plausible_wall_offset - target.offset);

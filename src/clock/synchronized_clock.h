@@ -19,7 +19,8 @@ namespace storylog {
 //
 // Every node follows the median of the coordinators' cluster clocks, unless most of its sources contradict them.
 // Coordinators also steer slowly towards the median of their wall clocks, ignoring any that is far from cluster
-// time. Wall clocks set the time only when a coordinator starts and finds no running node.
+// time. Wall clocks set the time only when a coordinator starts and finds no running node, and even then it does not
+// fall below the time that coordinators save in the metadata store every few seconds.
 class SynchronizedClock final : public ClusterClock {
  public:
   // Calls `on_synchronized` once; get_time is meaningless before. A node that is no coordinator waits for a running
@@ -36,6 +37,8 @@ class SynchronizedClock final : public ClusterClock {
   GetTimeReply handle_get_time(const GetTimeRequest& request);
   Result<AcceptClockJumpReply> accept_jump();
 
+  void load_saved_time();
+  void save_time();
   void discover_sources();
   void offer_registered_nodes(const KeyListing& listing);
   void start_round();
@@ -45,6 +48,7 @@ class SynchronizedClock final : public ClusterClock {
   std::vector<ClockReading> list_current_readings(MonotonicTime now) const;
   ClockReading read_own_clock(MonotonicTime now) const;
   bool try_initialize(MonotonicTime now);
+  Timestamp select_cold_start_time(Timestamp wall_time) const;
   void adjust_clock(MonotonicTime now);
   void step_forward(MonotonicTime now, Duration step);
   Duration compute_wall_correction(const ClockTarget& target);
@@ -63,6 +67,7 @@ class SynchronizedClock final : public ClusterClock {
 
   SlewedClock clock_;
   Timestamp last_time_;
+  Timestamp saved_time_;
   bool is_synchronized_ = false;
   uint64_t jump_count_ = 0;
   bool is_absorbing_jump_ = false;

@@ -21,10 +21,10 @@ struct ClusterRecord {
 
 }  // namespace
 
-Node::Node(Runtime& runtime, MetadataStore& metadata, ObjectStore* archive, NodeOptions options, Task on_started)
+Node::Node(Runtime& runtime, MetadataStore& metadata, ArchiveFactory open_archive, NodeOptions options, Task on_started)
     : runtime_(runtime),
       metadata_(metadata),
-      archive_(archive),
+      open_archive_(std::move(open_archive)),
       options_(std::move(options)),
       on_started_(std::move(on_started)),
       retry_timer_(runtime.create_timer()),
@@ -71,6 +71,7 @@ void Node::load_cluster_id() {
   update_record<ClusterRecord>(metadata_, startup_scope_, kClusterKey, create_if_new, [this](const auto& stored) {
     if (!stored) return retry_step(&Node::load_cluster_id, stored.error());
     Result<void> result = join_cluster(stored->record.value_or(ClusterRecord{}).id);
+    if (result) result = open_archive();
     if (result) result = start_listening();
     result ? check_previous_registration() : runtime_.terminate_process(result.error());
   });
@@ -89,6 +90,14 @@ Result<void> Node::join_cluster(ClusterId cluster) {
   if (identity_.cluster) return file_system.sync_directory(options_.data_directory);
   identity_.cluster = cluster;
   return write_node_identity(file_system, options_.data_directory, identity_);
+}
+
+Result<void> Node::open_archive() {
+  if (options_.role != NodeRole::kMerger) return {};
+  const Result<ObjectStore*> archive = open_archive_(identity_.cluster);
+  if (!archive) return archive.error();
+  archive_ = *archive;
+  return {};
 }
 
 Result<void> Node::start_listening() {

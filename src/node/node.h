@@ -18,9 +18,13 @@ namespace storylog {
 // through Runtime::terminate_process. Destroy the node only when its event loop will run no further callback.
 class Node {
  public:
-  // `archive` is null if none is configured. It and the references must outlive the node.
+  // Returns the archive, which must outlive the node, or null if none is configured. Only a merger calls it.
+  using ArchiveFactory = std::function<Result<ObjectStore*>(ClusterId)>;
+
+  // The references must outlive the node.
   // Calls `on_started`, if given, once the role exists.
-  Node(Runtime& runtime, MetadataStore& metadata, ObjectStore* archive, NodeOptions options, Task on_started = {});
+  Node(Runtime& runtime, MetadataStore& metadata, ArchiveFactory open_archive, NodeOptions options,
+       Task on_started = {});
 
   // Returns null until the role exists.
   const NodeContext* get_context() const { return context_.get(); }
@@ -33,6 +37,7 @@ class Node {
   Result<void> open_data_directory();
   void load_cluster_id();
   Result<void> join_cluster(ClusterId cluster);
+  Result<void> open_archive();
   Result<void> start_listening();
   void check_previous_registration();
   void start_clock();
@@ -43,7 +48,8 @@ class Node {
 
   Runtime& runtime_;
   MetadataStore& metadata_;
-  ObjectStore* archive_;
+  ArchiveFactory open_archive_;
+  ObjectStore* archive_ = nullptr;
   NodeOptions options_;
   Task on_started_;
   std::shared_ptr<File> directory_lock_;

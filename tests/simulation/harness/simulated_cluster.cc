@@ -66,8 +66,10 @@ void SimulatedCluster::start_process(Host& host) {
   options.role = *host.role;
   options.name = host.get_name();
   options.listen_address = make_address(host.get_name());
-  ObjectStore* archive = scenario_.has_archive ? &simulator_.get_object_store() : nullptr;
-  process.emplace<Node>(process, process.get_metadata(), archive, std::move(options));
+  const auto open_archive = [this](ClusterId) {
+    return scenario_.has_archive ? &simulator_.get_object_store() : nullptr;
+  };
+  process.emplace<Node>(process, process.get_metadata(), open_archive, std::move(options));
 }
 
 }  // namespace storylog::simulation

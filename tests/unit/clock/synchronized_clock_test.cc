@@ -135,6 +135,16 @@ TEST_F(SynchronizedClockTest, SlewsToAcceptedBackwardJump) {
   EXPECT_LT(measure_error_ms(-20s), 1);
 }
 
+TEST_F(SynchronizedClockTest, ClusterDoesNotRestartInItsPast) {
+  simulator.run_for(10s);
+  for (const auto& [name, clock] : std::exchange(clocks, {})) {
+    stop_node(name);
+    get_host_clock(name).step_wall_time(-8h);
+  }
+  start_all_nodes();
+  EXPECT_LT(measure_error_ms(3s), 3000);
+}
+
 struct WallStepTest : SynchronizedClockTest, testing::WithParamInterface<std::tuple<std::string, int>> {
   WallStepTest() { get_host_clock(stepped_node).step_wall_time(std::chrono::hours(std::get<1>(GetParam()))); }
 

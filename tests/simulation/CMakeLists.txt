@@ -1,2 +1,0 @@
-storylog_add_subdirectories(*)
-storylog_add_test(simulation storylog_simulation_harness)
