@@ -18,6 +18,8 @@ class RangeReader {
   // Each source is "CHRONICLE/STORY" or "CHRONICLE".
   RangeReader(Session& session, std::vector<std::string> sources, ReplayOptions options);
   RangeReader(Session& session, std::vector<std::string> sources, FollowOptions options);
+  // Replays exactly `story`, which may be a registry story, regardless of its retention.
+  RangeReader(Session& session, const StoryDescriptor& story, ReplayOptions options);
   ~RangeReader();
 
   // Calls `callback` once, never inside this call. Only one call may be pending. A replay ends with a batch that

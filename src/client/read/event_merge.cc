@@ -1,0 +1,63 @@
+#include "client/read/event_merge.h"
+
+#include <algorithm>
+
+namespace storylog {
+namespace {
+
+struct MergeInput {
+  Timestamp first_timestamp;
+  PageBuffer* buffer = nullptr;
+  const PageBuffer::Page* retained_page = nullptr;  // The last page of `buffer` that the batch owns.
+};
+
+bool is_later(const MergeInput& left, const MergeInput& right) {
+  if (left.first_timestamp != right.first_timestamp) return left.first_timestamp > right.first_timestamp;
+  return left.buffer->get_first_key() > right.buffer->get_first_key();
+}
+
+// Returns the size of the event.
+size_t move_first_event(MergeInput& input, EventBatch& batch) {
+  const auto& page = input.buffer->get_first_page();
+  if (std::exchange(input.retained_page, page.get()) != page.get()) batch.buffers.push_back(page);
+  const EventView& event = input.buffer->get_first_event();
+  batch.events.push_back(
+      {event.timestamp, page->story_path, event.operation_id, event.kind, event.run_id, event.payload});
+  const size_t size_bytes = event.get_record_size();
+  input.buffer->pop_event();
+  return size_bytes;
+}
+
+}  // namespace
+
+void merge_events(const std::vector<PageBuffer*>& buffers, const OrderKey& frontier, size_t max_bytes,
+                  EventBatch& batch) {
+  const auto compare = [](const MergeInput& left, const MergeInput& right) { return is_later(left, right); };
+  std::vector<MergeInput> heap;
+  for (PageBuffer* buffer : buffers) {
+    if (buffer->get_first_key() < frontier) heap.push_back({buffer->get_first_event().timestamp, buffer});
+  }
+  std::make_heap(heap.begin(), heap.end(), compare);
+
+  for (size_t moved_bytes = 0; !heap.empty() && moved_bytes < max_bytes;) {
+    std::pop_heap(heap.begin(), heap.end(), compare);
+    MergeInput& input = heap.back();
+    moved_bytes += move_first_event(input, batch);
+    if (input.buffer->is_empty() || input.buffer->get_first_key() >= frontier) {
+      heap.pop_back();
+    } else {
+      input.first_timestamp = input.buffer->get_first_event().timestamp;
+      std::push_heap(heap.begin(), heap.end(), compare);
+    }
+  }
+}
+
+std::optional<Timestamp> find_oldest_event(const std::vector<PageBuffer*>& buffers) {
+  std::optional<Timestamp> oldest;
+  for (const PageBuffer* buffer : buffers) {
+    if (!buffer->is_empty()) oldest = std::min(oldest.value_or(Timestamp::max()), buffer->get_first_event().timestamp);
+  }
+  return oldest;
+}
+
+}  // namespace storylog

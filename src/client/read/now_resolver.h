@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "client/read/registry_reader.h"
+
+namespace storylog {
+
+// Finds a time above every keeper stamp that the given stories and chronicles had acknowledged when it was created,
+// by asking the leader of each of their shards.
+class NowResolver {
+ public:
+  // Calls `callback` once, never inside this call. Destruction discards it, and is allowed inside it.
+  NowResolver(Session& session, const std::vector<StoryLayout>& stories, std::vector<StoryLayout> registries,
+              Duration timeout, Callback<Timestamp> callback);
+
+ private:
+  void add_story(const StoryLayout& layout);
+  void add_shards(const std::vector<ShardDescriptor>& shards);
+  void send_requests();
+  void handle_reply(const Result<ResolveNowReply>& reply);
+  void start_listing_stories();
+  void advance_listing();
+  void finish_resolution(Result<Timestamp> result);
+
+  Session& session_;
+  std::vector<StoryLayout> unlisted_registries_;
+  Duration timeout_;
+  Callback<Timestamp> callback_;
+  Timestamp now_;
+  std::vector<ShardDescriptor> queued_shards_;
+  std::set<ShardId> visited_shards_;
+  size_t request_count_ = 0;
+  std::unique_ptr<ReadContext> listing_context_;
+  std::vector<std::unique_ptr<RegistryReader>> registries_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

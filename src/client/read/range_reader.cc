@@ -1,0 +1,117 @@
+#include "client/range_reader.h"
+
+#include "client/read/read_planner.h"
+#include "core/coverage.h"
+#include "core/logging.h"
+
+namespace storylog {
+namespace {
+
+template <typename Options>
+ReadSpecification specify_read(std::vector<std::string> sources, Options& options) {
+  return {.sources = std::move(sources),
+          .start = options.start,
+          .parameters = {.filter = std::move(options.filter),
+                         .skips_expired = options.skip_expired,
+                         .timeout = options.timeout,
+                         .page_bytes = options.page_bytes}};
+}
+
+ReadSpecification specify_replay(std::vector<std::string> sources, ReplayOptions options, StoryId pinned_story) {
+  ReadSpecification specification = specify_read(std::move(sources), options);
+  specification.pinned_story = pinned_story;
+  specification.end = options.end;
+  specification.wait = options.wait;
+  specification.parameters.tier = options.tier;
+  return specification;
+}
+
+ReadSpecification specify_follow(std::vector<std::string> sources, FollowOptions options) {
+  ReadSpecification specification = specify_read(std::move(sources), options);
+  specification.cursor = std::move(options.cursor);
+  return specification;
+}
+
+}  // namespace
+
+// Plans the read at the first read_batch call, then scans.
+class RangeReader::Implementation {
+ public:
+  Implementation(Session& session, ReadSpecification specification)
+      : session_(session), specification_(std::move(specification)) {}
+
+  void read_batch(Callback<EventBatch> callback) {
+    STORYLOG_CHECK(!callback_, "another read_batch call is pending");
+    callback_ = std::move(callback);
+    if (final_error_) {
+      session_.get_runtime().post_task(scope_.bind([this] { std::exchange(callback_, nullptr)(*final_error_); }));
+    } else if (scan_) {
+      scan_->schedule_update();
+    } else {
+      plan_read();
+    }
+  }
+
+ private:
+  void plan_read() {
+    planner_ = std::make_unique<ReadPlanner>(session_, specification_, [this](Result<ReadPlan> plan) {
+      planner_.reset();
+      if (!plan) return handle_error(plan.error());
+      scan_ = std::make_unique<RangeScan>(session_, std::move(*plan), [this] { advance_scan(); });
+    });
+  }
+
+  void advance_scan() {
+    std::optional<Result<EventBatch>> result = scan_->advance_scan(callback_ != nullptr);
+    if (!result) return;
+    Result<EventBatch>& batch = *result;
+    if (!batch) return handle_error(batch.error());
+    can_restart_ = false;
+    if (batch->verdict) {
+      scan_.reset();
+      final_error_ = Error{ErrorCode::kInvalidArgument, "the replay has already returned its verdict"};
+    }
+    std::exchange(callback_, nullptr)(std::move(batch));
+  }
+
+  void handle_error(const Error& error) {
+    scan_.reset();
+    if (error.code == ErrorCode::kExpired) {
+      // A cached layout may belong to a deleted story whose path now names another one.
+      for (const std::string& source : specification_.sources) session_.invalidate_story(get_source_path(source));
+      if (std::exchange(can_restart_, false)) {
+        STORYLOG_COVER("read.restarted_with_fresh_layouts");
+        return plan_read();
+      }
+    }
+    final_error_ = error;
+    std::exchange(callback_, nullptr)(error);
+  }
+
+  Session& session_;
+  ReadSpecification specification_;
+  Callback<EventBatch> callback_;
+  std::unique_ptr<ReadPlanner> planner_;
+  std::unique_ptr<RangeScan> scan_;
+  bool can_restart_ = true;
+  std::optional<Error> final_error_;
+  CallbackScope scope_;
+};
+
+RangeReader::RangeReader(Session& session, std::vector<std::string> sources, ReplayOptions options)
+    : implementation_(
+          std::make_unique<Implementation>(session, specify_replay(std::move(sources), std::move(options), {}))) {}
+
+RangeReader::RangeReader(Session& session, const StoryDescriptor& story, ReplayOptions options)
+    : implementation_(
+          std::make_unique<Implementation>(session, specify_replay({story.path}, std::move(options), story.id))) {}
+
+RangeReader::RangeReader(Session& session, std::vector<std::string> sources, FollowOptions options)
+    : implementation_(
+          std::make_unique<Implementation>(session, specify_follow(std::move(sources), std::move(options)))) {}
+
+RangeReader::~RangeReader() = default;
+
+void RangeReader::read_batch(Callback<EventBatch> callback) { implementation_->read_batch(std::move(callback)); }
+
+}  // namespace storylog

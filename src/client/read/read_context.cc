@@ -1,0 +1,53 @@
+#include "client/read/read_context.h"
+
+#include <algorithm>
+
+namespace storylog {
+
+ReadContext::ReadContext(Session& session, ReadParameters parameters, Task on_update)
+    : session_(session),
+      parameters_(std::move(parameters)),
+      on_update_(std::move(on_update)),
+      deadline_timer_(session.get_runtime().create_timer()) {
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  if (parameters_.wait_deadline > now) {
+    deadline_timer_->start(*parameters_.wait_deadline - now, [this] { schedule_update(); });
+  }
+  schedule_update();
+}
+
+void ReadContext::schedule_update() {
+  if (std::exchange(is_update_scheduled_, true)) return;
+  session_.get_runtime().post_task(scope_.bind([this] {
+    is_update_scheduled_ = false;
+    const Task on_update = on_update_;
+    on_update();
+  }));
+}
+
+void ReadContext::fail_read(Error error) {
+  if (!outcome_.error) outcome_.error = std::move(error);
+  schedule_update();
+}
+
+void ReadContext::report_expired_story(const std::string& story_path, std::string_view cause) {
+  outcome_.skipped_stories.insert(story_path);
+  if (parameters_.skips_expired) return;
+  fail_read(make_error(ErrorCode::kExpired, "story {} {}; use a later start, or skip_expired to omit that part",
+                       story_path, cause));
+}
+
+Duration ReadContext::get_remaining_wait(Duration acceptance_window) const {
+  if (is_follow()) return Duration::max();
+  const Duration remaining_wait = *parameters_.wait_deadline - session_.get_runtime().get_monotonic_time();
+  if (remaining_wait <= 0ns) return 0ns;
+  const bool is_due = parameters_.end - session_.estimate_cluster_time() <= remaining_wait - acceptance_window;
+  return is_due ? remaining_wait : 0ns;
+}
+
+void ReadContext::set_merge_progress(Timestamp frontier, std::optional<Timestamp> oldest_pending) {
+  frontier_ = frontier;
+  oldest_pending_ = oldest_pending;
+}
+
+}  // namespace storylog

@@ -1,0 +1,170 @@
+#include "client/read/read_planner.h"
+
+#include <algorithm>
+#include <set>
+
+#include "core/names.h"
+
+namespace storylog {
+namespace {
+
+// Bounds durations so that adding them to a time cannot overflow.
+constexpr Duration kMaxDuration = std::chrono::years(101);
+constexpr Duration kRetentionRefreshTimeout = 500ms;
+
+Result<void> validate_duration(std::string_view name, Duration value, Duration min_value) {
+  if (value >= min_value && value <= kMaxDuration) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{}={} must be at least {} and at most 100 years", name, value,
+                    min_value);
+}
+
+Result<void> validate_bound(std::string_view name, const TimeBound& bound) {
+  if (const Now* now = std::get_if<Now>(&bound)) return validate_duration("offset", now->offset, -kMaxDuration);
+  if (std::get<Timestamp>(bound) >= Timestamp()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{}={} is negative", name,
+                    get_nanoseconds(std::get<Timestamp>(bound)));
+}
+
+Result<void> validate_sources(const std::vector<std::string>& sources) {
+  if (sources.empty()) return Error{ErrorCode::kInvalidArgument, "a read needs at least one story or chronicle"};
+  for (const std::string& source : sources) {
+    const bool is_chronicle = get_chronicle_name(source) == source;
+    if (auto valid = is_chronicle ? validate_name("chronicle", source) : validate_story_path(source); !valid) {
+      return valid;
+    }
+  }
+  return {};
+}
+
+Result<void> validate_specification(const ReadSpecification& specification) {
+  const ReadParameters& parameters = specification.parameters;
+  if (specification.start && specification.cursor) {
+    return Error{ErrorCode::kInvalidArgument, "start and cursor exclude each other"};
+  }
+  if (parameters.page_bytes == 0 || parameters.page_bytes > kMaxPageBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "page_bytes={} must be between 1 and {}", parameters.page_bytes,
+                      kMaxPageBytes);
+  }
+  for (const Result<void>& valid :
+       {specification.pinned_story ? Result<void>() : validate_sources(specification.sources),
+        validate_bound("start", specification.start.value_or(Timestamp())), validate_bound("end", specification.end),
+        validate_duration("wait", specification.wait.value_or(0ns), 0ns),
+        validate_duration("timeout", parameters.timeout, 1ms), validate_filter(parameters.filter)}) {
+    if (!valid) return valid;
+  }
+  return {};
+}
+
+// Omits repeated sources, and stories whose whole chronicle is a source.
+std::vector<std::string> list_distinct_paths(const std::vector<std::string>& sources) {
+  const std::set<std::string, std::less<>> distinct_sources(sources.begin(), sources.end());
+  std::vector<std::string> paths;
+  for (const std::string& source : distinct_sources) {
+    const std::string_view chronicle = get_chronicle_name(source);
+    if (chronicle == source || !distinct_sources.contains(chronicle)) paths.push_back(get_source_path(source));
+  }
+  return paths;
+}
+
+bool is_relative(const std::optional<TimeBound>& bound) { return bound && std::holds_alternative<Now>(*bound); }
+
+Timestamp resolve_bound(const TimeBound& bound, Timestamp now) {
+  return is_relative(bound) ? std::max(now + std::get<Now>(bound).offset, Timestamp()) : std::get<Timestamp>(bound);
+}
+
+}  // namespace
+
+std::string get_source_path(const std::string& source) {
+  return get_chronicle_name(source) == source ? source + '/' : source;
+}
+
+ReadPlanner::ReadPlanner(Session& session, const ReadSpecification& specification, Callback<ReadPlan> callback)
+    : session_(session),
+      specification_(specification),
+      callback_(std::move(callback)),
+      plan_{.parameters = specification.parameters} {
+  session_.get_runtime().post_task(scope_.bind([this] { start_planning(); }));
+}
+
+void ReadPlanner::start_planning() {
+  if (const Result<void> valid = validate_specification(specification_); !valid) return finish_planning(valid);
+  if (specification_.cursor) {
+    Result<ReadPosition> position = decode_cursor(*specification_.cursor);
+    if (!position) return finish_planning(position.error());
+    plan_.parameters.start = std::move(*position);
+  }
+  if (specification_.wait) {
+    plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;
+  }
+  queued_paths_ = list_distinct_paths(specification_.sources);
+  unresolved_path_count_ = queued_paths_.size();
+  for (size_t count = 0; count < ReadUsage::kMaxRequestCount && !queued_paths_.empty(); ++count) resolve_next_path();
+}
+
+void ReadPlanner::resolve_next_path() {
+  const ResolveStoryRequest request{.path = std::move(queued_paths_.back()),
+                                    .expected_story = specification_.pinned_story};
+  queued_paths_.pop_back();
+  session_.resolve_story(request, plan_.parameters.timeout,
+                         scope_.bind([this](Result<StoryLayout> layout) { handle_layout(std::move(layout)); }));
+}
+
+void ReadPlanner::handle_layout(Result<StoryLayout> layout) {
+  if (!layout) return finish_planning(layout.error());
+  if (specification_.pinned_story) layout->expired_through = {};
+  if (layout->expired_through == Timestamp()) return add_layout(std::move(*layout));
+  // expired_through moves with time, so a cached value is used only if no coordinator answers.
+  session_.call_coordinator(GetStoryRequest{layout->story.id}, kRetentionRefreshTimeout,
+                            scope_.bind([this, cached_layout = *layout](const Result<GetStoryReply>& reply) {
+                              add_layout(reply && reply->layout ? *reply->layout : cached_layout);
+                            }));
+}
+
+void ReadPlanner::add_layout(StoryLayout layout) {
+  const bool is_chronicle = layout.story.path.ends_with('/') && !specification_.pinned_story;
+  (is_chronicle ? plan_.registries : plan_.stories).push_back(std::move(layout));
+  if (!queued_paths_.empty()) resolve_next_path();
+  if (--unresolved_path_count_ == 0) resolve_now();
+}
+
+void ReadPlanner::resolve_now() {
+  if (!is_relative(specification_.start) && !is_relative(specification_.end)) return finish_planning(set_range({}));
+  now_resolver_ = std::make_unique<NowResolver>(session_, plan_.stories, plan_.registries, plan_.parameters.timeout,
+                                                [this](const Result<Timestamp>& now) {
+                                                  if (!now) return finish_planning(now.error());
+                                                  session_.raise_min_timestamp(*now);
+                                                  finish_planning(set_range(*now));
+                                                });
+}
+
+Result<void> ReadPlanner::set_range(Timestamp now) {
+  Timestamp& start = plan_.parameters.start.timestamp;
+  Timestamp& end = plan_.parameters.end;
+  end = resolve_bound(specification_.end, now);
+  if (specification_.cursor) return {};
+  start = specification_.start ? resolve_bound(*specification_.start, now) : std::min(get_oldest_retained_time(), end);
+  // The caller's clock may be ahead of the cluster's, so a start after "now" selects an empty range.
+  if (is_relative(specification_.end) && end == now) end = std::max(start, end);
+  if (start > end) return make_error(ErrorCode::kInvalidArgument, "start={} is after end={}", start, end);
+  return {};
+}
+
+// Unless expired parts may be skipped, this is the oldest time from which every source is retained.
+Timestamp ReadPlanner::get_oldest_retained_time() const {
+  Timestamp oldest_retained = Timestamp::max();
+  Timestamp newest_expired;
+  for (const auto* layouts : {&plan_.stories, &plan_.registries}) {
+    for (const StoryLayout& layout : *layouts) {
+      oldest_retained = std::min(oldest_retained, std::max(layout.story.created_at, layout.expired_through));
+      newest_expired = std::max(newest_expired, layout.expired_through);
+    }
+  }
+  return plan_.parameters.skips_expired ? oldest_retained : std::max(oldest_retained, newest_expired);
+}
+
+void ReadPlanner::finish_planning(const Result<void>& result) {
+  scope_.cancel_callbacks();
+  std::exchange(callback_, nullptr)(result ? Result<ReadPlan>(std::move(plan_)) : Result<ReadPlan>(result.error()));
+}
+
+}  // namespace storylog

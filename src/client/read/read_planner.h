@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/read/now_resolver.h"
+#include "client/read/range_scan.h"
+
+namespace storylog {
+
+// A replay or a follow as the caller specified it.
+struct ReadSpecification {
+  std::vector<std::string> sources;
+  StoryId pinned_story;  // If set, the only source is this story's path, and its retention is ignored.
+  std::optional<TimeBound> start;
+  std::optional<std::string> cursor;
+  TimeBound end = Timestamp::max();
+  std::optional<Duration> wait;  // Absent in a follow.
+  ReadParameters parameters;     // The planner sets the range and the wait deadline.
+};
+
+// Validates a specification, and resolves its names and time bounds.
+class ReadPlanner {
+ public:
+  // Calls `callback` once, never inside this call. Destruction discards it, and is allowed inside it.
+  // `specification` must outlive the planner.
+  ReadPlanner(Session& session, const ReadSpecification& specification, Callback<ReadPlan> callback);
+
+ private:
+  void start_planning();
+  void resolve_next_path();
+  void handle_layout(Result<StoryLayout> layout);
+  void add_layout(StoryLayout layout);
+  void resolve_now();
+  Result<void> set_range(Timestamp now);
+  Timestamp get_oldest_retained_time() const;
+  void finish_planning(const Result<void>& result);
+
+  Session& session_;
+  const ReadSpecification& specification_;
+  Callback<ReadPlan> callback_;
+  ReadPlan plan_;
+  std::vector<std::string> queued_paths_;
+  size_t unresolved_path_count_ = 0;
+  std::unique_ptr<NowResolver> now_resolver_;
+  CallbackScope scope_;
+};
+
+// Returns the path of the story that `source` names: its own, or that of a chronicle's registry.
+std::string get_source_path(const std::string& source);
+
+}  // namespace storylog

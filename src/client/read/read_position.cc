@@ -1,0 +1,58 @@
+#include "client/read/read_position.h"
+
+#include <boost/algorithm/hex.hpp>
+
+#include "core/hash.h"
+#include "core/serialization.h"
+#include "core/units.h"
+#include "storylog/read.h"
+
+namespace storylog {
+
+StoryPosition get_story_position(const ReadPosition& position, std::string_view story_path) {
+  if (story_path == position.story) return {position.timestamp, position.operation_id};
+  return {story_path < position.story ? position.timestamp + 1ns : position.timestamp, {}};
+}
+
+std::string encode_cursor(const ReadPosition& position) {
+  std::string bytes = serialize_versioned(position);
+  bytes.append(view_bytes(compute_hash32(bytes)));
+  return boost::algorithm::hex_lower(bytes);
+}
+
+Result<ReadPosition> decode_cursor(std::string_view cursor) {
+  const Error invalid_cursor{ErrorCode::kInvalidArgument,
+                             "cursor is malformed or truncated; pass the text that a read returned, unchanged"};
+  std::string bytes;
+  try {
+    boost::algorithm::unhex(cursor, std::back_inserter(bytes));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return invalid_cursor;
+  }
+  if (bytes.size() <= sizeof(uint32_t)) return invalid_cursor;
+  const std::string_view body(bytes.data(), bytes.size() - sizeof(uint32_t));
+  if (compute_hash32(body) != load_value<uint32_t>(body.end())) return invalid_cursor;
+  Result<ReadPosition> position = deserialize_versioned<ReadPosition>(body);
+  if (!position) return make_error(ErrorCode::kInvalidArgument, "cursor is unsupported: {}", position.error().message);
+  return position;
+}
+
+std::string make_cursor(const Event& event) {
+  return encode_cursor({event.timestamp, std::string(event.story), std::string(event.operation_id) + '\0'});
+}
+
+std::string make_cursor(Timestamp complete_through) { return encode_cursor({.timestamp = complete_through}); }
+
+Result<TimeBound> parse_time_bound(std::string_view text) {
+  if (text == "now") return TimeBound(Now{});
+  if (text.starts_with("now-") || text.starts_with("now+")) {
+    const Result<Duration> offset = parse_duration(text.substr(4));
+    if (!offset) return offset.error();
+    return TimeBound(Now{text[3] == '-' ? -*offset : *offset});
+  }
+  const Result<Timestamp> timestamp = parse_timestamp(text);
+  if (!timestamp) return timestamp.error();
+  return TimeBound(*timestamp);
+}
+
+}  // namespace storylog

@@ -1,0 +1,82 @@
+#include "client/read/registry_reader.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "client/read/event_merge.h"
+
+namespace storylog {
+
+RegistryReader::RegistryReader(ReadContext& context, StoryLayout registry_layout,
+                               std::function<void(StoryLayout)> on_story)
+    : context_(context),
+      registry_(context, std::move(registry_layout), StoryRole::kRegistry, {}),
+      on_story_(std::move(on_story)) {}
+
+void RegistryReader::advance_registry() {
+  apply_entries();
+  registry_.request_pages();
+  // Until then, a later entry may show that a story was deleted before the range.
+  if (registry_.get_frontier().timestamp > context_.get_parameters().start.timestamp) request_layouts();
+}
+
+Timestamp RegistryReader::get_frontier() const {
+  return std::min(registry_.get_frontier().timestamp, get_oldest_pending_creation());
+}
+
+Timestamp RegistryReader::get_final_through() const {
+  return std::min(registry_.get_final_through(), get_oldest_pending_creation());
+}
+
+void RegistryReader::apply_entries() {
+  std::vector<PageBuffer*> buffers;
+  registry_.collect_buffers(buffers);
+  EventBatch batch;
+  merge_events(buffers, registry_.get_frontier(), std::numeric_limits<size_t>::max(), batch);
+  for (const Event& event : batch.events) {
+    Result<RegistryEntry> entry = deserialize_versioned<RegistryEntry>(event.payload);
+    if (!entry) {
+      return context_.fail_read(make_error(ErrorCode::kDataLoss, "registry {} has an unreadable entry at {}: {}",
+                                           event.story, event.timestamp, entry.error().message));
+    }
+    if (!entry->is_deletion) {
+      pending_stories_[entry->story] = {std::move(entry->path), event.timestamp};
+    } else if (event.timestamp <= context_.get_parameters().start.timestamp) {
+      pending_stories_.erase(entry->story);
+    }
+  }
+}
+
+void RegistryReader::request_layouts() {
+  for (auto& [story, pending] : pending_stories_) {
+    if (request_count_ >= ReadUsage::kMaxRequestCount) return;
+    if (std::exchange(pending.is_requested, true)) continue;
+    ++request_count_;
+    context_.get_session().call_coordinator(GetStoryRequest{story}, context_.get_parameters().timeout,
+                                            scope_.bind([this, story_id = story](Result<GetStoryReply> reply) {
+                                              handle_layout(story_id, std::move(reply));
+                                            }));
+  }
+}
+
+void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
+  --request_count_;
+  if (!reply) return context_.fail_read(reply.error());
+  const PendingStory pending = std::move(pending_stories_.extract(story).mapped());
+  context_.schedule_update();
+  if (reply->layout) {
+    // The coordinator may not have recorded the registration yet.
+    reply->layout->story.created_at = pending.created_at;
+    return on_story_(std::move(*reply->layout));
+  }
+  const ReadParameters& parameters = context_.get_parameters();
+  if (parameters.start.timestamp < parameters.end) context_.report_expired_story(pending.path, "was deleted");
+}
+
+Timestamp RegistryReader::get_oldest_pending_creation() const {
+  Timestamp oldest = Timestamp::max();
+  for (const auto& [story, pending] : pending_stories_) oldest = std::min(oldest, pending.created_at);
+  return oldest;
+}
+
+}  // namespace storylog

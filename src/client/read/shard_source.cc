@@ -1,0 +1,245 @@
+#include "client/read/shard_source.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "core/coverage.h"
+
+namespace storylog {
+namespace {
+
+// Slightly less than the 100 ms within which a follow reports progress.
+constexpr Duration kLongPollDuration = 90ms;
+constexpr Duration kHedgeDelay = 100ms;
+constexpr Duration kLongPollHedgeDelay = kLongPollDuration + 50ms;
+// A replica is overdue if it has not closed a time this long after its acceptance window ended.
+constexpr Duration kMaxCloseDelay = 150ms;
+// Twice the time within which a failover is expected to finish.
+constexpr Duration kBarrierTimeout = 1s;
+constexpr Duration kExpectedRecoveryDuration = 500ms;
+
+}  // namespace
+
+ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Observer& observer,
+                         const ShardDescriptor& shard, StoryPosition position, Timestamp handoff_time)
+    : PageSource(context, story, std::move(position)),
+      observer_(observer),
+      shard_(shard),
+      handoff_time_(handoff_time),
+      replica_offset_(context.get_session().get_runtime().generate_random()),
+      is_caught_up_(handoff_time != Timestamp()) {}
+
+bool ShardSource::has_fetched_all() const {
+  const Timestamp end = context_.get_parameters().end;
+  if (std::max(get_final_through(), handoff_time_) >= end || phase_ == Phase::kAbandoned) return true;
+  return is_frozen_ && buffer_.get_fetch_position().timestamp >= end;
+}
+
+void ShardSource::skip_to(Timestamp timestamp) {
+  if (buffer_.get_fetch_position().timestamp < timestamp) {
+    end_request();
+    is_caught_up_ = false;
+  }
+  buffer_.skip_to(timestamp);
+  closed_through_ = std::max(closed_through_, timestamp);
+}
+
+void ShardSource::request_page() {
+  if (phase_ != Phase::kAbandoned && buffer_.evict_if_over_budget()) {
+    end_request();
+    is_caught_up_ = false;
+  }
+  if (has_fetched_all() || phase_ == Phase::kBarrier || !buffer_.should_fetch()) return;
+
+  if (phase_ == Phase::kFinal && is_caught_up_) {
+    const Duration remaining_wait = context_.get_remaining_wait(story_.layout.story.acceptance_window);
+    if (remaining_wait == 0ns) return start_barrier();
+    const bool is_idle_poll = wait_through_ == Timestamp::max();
+    if (!call_.is_active() || (is_idle_poll && blocks_pending_event())) start_long_poll(remaining_wait);
+  } else if (!call_.is_active() && acquire_request_slot()) {
+    const Duration timeout = context_.get_parameters().timeout;
+    wait_through_ = {};
+    max_wait_ = {};
+    call_.start_call(kHedgeDelay, phase_ == Phase::kLeaderless ? std::min(timeout, kBarrierTimeout) : timeout);
+  }
+}
+
+Timestamp ShardSource::choose_wait_through() const {
+  if (!context_.is_follow()) return context_.get_parameters().end;
+  if (blocks_pending_event()) return *context_.get_oldest_pending() + 1ns;
+  // Replacing the idle poll of a busy shard would transfer its next page twice.
+  if (!was_last_page_empty_ && context_.get_usage().source_count > 1) return get_final_through() + 1ns;
+  return Timestamp::max();
+}
+
+void ShardSource::start_long_poll(Duration remaining_wait) {
+  wait_through_ = choose_wait_through();
+  max_wait_ = std::min(remaining_wait, kLongPollDuration);
+  call_.start_call(kLongPollHedgeDelay, context_.get_parameters().timeout + max_wait_);
+}
+
+void ShardSource::start_barrier() {
+  call_.cancel_call();
+  phase_ = Phase::kBarrier;
+  context_.get_session().call_leader(shard_.partition, ResolveNowRequest{shard_.partition, shard_.id},
+                                     std::min(context_.get_parameters().timeout, kBarrierTimeout),
+                                     scope_.bind([this](const Result<ResolveNowReply>& reply) {
+                                       phase_ = reply ? Phase::kProvisional : Phase::kLeaderless;
+                                       // A rejection means that the shard has ended, so only a replica that knows of
+                                       // the end has all its events.
+                                       if (reply)
+                                         barrier_index_ =
+                                             reply->rejection ? std::numeric_limits<LogIndex>::max() : reply->index;
+                                       context_.schedule_update();
+                                     }));
+}
+
+std::vector<NodeEndpoint> ShardSource::list_nodes() {
+  const PartitionRoute* route = context_.get_session().find_route(shard_.partition);
+  if (route == nullptr) {
+    refresh_route();
+    return {};
+  }
+  return list_replicas(*route, replica_offset_);
+}
+
+void ShardSource::send_attempt(const NodeEndpoint& node) {
+  const ReadShardRequest request{.partition = shard_.partition,
+                                 .shard = shard_.id,
+                                 .position = buffer_.get_fetch_position(),
+                                 .end = context_.get_parameters().end,
+                                 .filter = story_.filter,
+                                 .max_bytes = buffer_.get_page_size_bytes(),
+                                 .includes_provisional = includes_provisional(),
+                                 .wait_through = wait_through_,
+                                 .max_wait = max_wait_};
+  context_.get_session().get_rpc_client().call(
+      node.address, request, max_wait_ + HedgedCall::kAttemptTimeout,
+      call_.get_scope().bind([this, node_name = node.name](const Result<ReadShardReply>& reply, SharedBytes records) {
+        if (!reply) return call_.report_failure(node_name, reply.error());
+        if (reply->rejection) return handle_rejection(node_name, *reply->rejection);
+        handle_reply(node_name, *reply, std::move(records));
+      }));
+}
+
+void ShardSource::handle_rejection(const std::string& node_name, const Rejection& rejection) {
+  if (rejection.route) {
+    context_.get_session().update_route(*rejection.route);
+  } else if (rejection.reason == RejectionReason::kWrongKeeper) {
+    refresh_route();
+  }
+  if (rejection.reason == RejectionReason::kShardNotOpen) is_reported_unknown_ = true;
+  call_.report_failure(node_name, {ErrorCode::kUnavailable, rejection.message}, rejection.retry_delay);
+}
+
+void ShardSource::handle_reply(const std::string& node_name, const ReadShardReply& reply, SharedBytes records) {
+  Session& session = context_.get_session();
+  const PartitionRoute* route = session.find_route(shard_.partition);
+  if (route == nullptr || reply.epoch > route->epoch) refresh_route();
+  session.observe_cluster_time(reply.cluster_time);
+
+  if (buffer_.get_fetch_position().timestamp < reply.trimmed_through) {
+    call_.report_success(node_name);
+    end_request();
+    return observer_.handle_trim(reply.trimmed_through);
+  }
+  if (is_overdue(reply)) session.get_node_health().mark_suspect(node_name, session.get_runtime().get_monotonic_time());
+  if (includes_provisional()) {
+    if (is_behind_barrier(reply)) {
+      STORYLOG_COVER("read.replica_behind_barrier");
+      return call_.report_failure(node_name, {ErrorCode::kUnavailable, "the replica lags behind its leader"});
+    }
+  } else if (reply.next_position <= buffer_.get_fetch_position() && reply.closed_through <= closed_through_) {
+    return handle_stall(node_name);
+  }
+
+  was_last_page_empty_ = records.empty();
+  const Result<void> appended = buffer_.append_page(story_.layout.story.path, std::move(records), reply.next_position);
+  if (!appended) return call_.report_failure(node_name, appended.error());
+  call_.report_success(node_name);
+  end_request();
+  accept_page(reply);
+}
+
+void ShardSource::handle_stall(const std::string& node_name) {
+  if (!is_caught_up_) {
+    is_caught_up_ = true;
+    return end_request();
+  }
+  STORYLOG_COVER("read.replica_stalled");
+  wait_through_ = get_final_through() + 1ns;
+  call_.report_stall(node_name);
+}
+
+void ShardSource::accept_page(const ReadShardReply& reply) {
+  const StoryPosition closed_position{reply.closed_through, {}};
+  closed_through_ = std::max(closed_through_, reply.closed_through);
+  is_caught_up_ = buffer_.get_fetch_position() >= closed_position;
+  if (includes_provisional() && buffer_.get_fetch_position() > closed_position) {
+    freeze_read(reply.close_delay, phase_ == Phase::kLeaderless || is_overdue(reply));
+  }
+  for (const ShardPredecessor& predecessor : reply.predecessors) observer_.handle_predecessor(predecessor.shard);
+  if (reply.shard_end) observer_.handle_shard_end(*reply.shard_end);
+}
+
+bool ShardSource::is_behind_barrier(const ReadShardReply& reply) const {
+  return reply.closed_through < closed_through_ || (!reply.shard_end && reply.applied_index < barrier_index_);
+}
+
+bool ShardSource::is_overdue(const ReadShardReply& reply) const {
+  return reply.closed_through < reply.cluster_time - story_.layout.story.acceptance_window - kMaxCloseDelay;
+}
+
+void ShardSource::freeze_read(Duration close_delay, bool is_leader_overdue) {
+  if (std::exchange(is_frozen_, true)) return;
+  Session& session = context_.get_session();
+  ReadOutcome& outcome = context_.get_outcome();
+  outcome.frozen_through = std::min(outcome.frozen_through, std::max(get_final_through(), handoff_time_));
+
+  const Duration delay = story_.layout.story.acceptance_window + close_delay;
+  const Timestamp due_time = std::min(context_.get_parameters().end, Timestamp::max() - delay) + delay;
+  const Duration min_delay = is_leader_overdue ? kExpectedRecoveryDuration : close_delay;
+  outcome.closes_at = std::max({outcome.closes_at, due_time, session.estimate_cluster_time() + min_delay});
+
+  const PartitionRoute* route = session.find_route(shard_.partition);
+  if (is_leader_overdue && route != nullptr && !route->keepers.empty()) {
+    STORYLOG_COVER("read.keeper_overdue");
+    outcome.overdue_keepers.insert(route->keepers.front().name);
+  }
+}
+
+void ShardSource::handle_call_delay() {
+  refresh_route();
+  if (std::exchange(is_reported_unknown_, false)) observer_.refresh_layout();
+}
+
+void ShardSource::handle_call_failure(const Error& error) {
+  end_request();
+  if (phase_ == Phase::kLeaderless && is_caught_up_ && error.code == ErrorCode::kUnavailable) {
+    STORYLOG_COVER("read.open_range_unreachable");
+    phase_ = Phase::kAbandoned;
+    return freeze_read(0ns, true);
+  }
+  context_.fail_read(make_error(error.code, "cannot read story {} from partition={}: {}", story_.layout.story.path,
+                                shard_.partition, error.message));
+}
+
+void ShardSource::refresh_route() {
+  if (std::exchange(is_refreshing_route_, true)) return;
+  const PartitionRoute* route = context_.get_session().find_route(shard_.partition);
+  context_.get_session().wait_for_newer_route(shard_.partition, route != nullptr ? route->epoch : Epoch{},
+                                              kExpectedRecoveryDuration,
+                                              scope_.bind([this] { is_refreshing_route_ = false; }));
+}
+
+std::vector<NodeEndpoint> list_replicas(const PartitionRoute& route, uint64_t replica_offset) {
+  std::vector<NodeEndpoint> keepers = route.keepers;
+  const auto member_count = static_cast<ptrdiff_t>(std::min<size_t>(route.member_count, keepers.size()));
+  if (member_count > 0) {
+    std::rotate(keepers.begin(), keepers.begin() + static_cast<ptrdiff_t>(replica_offset % member_count),
+                keepers.begin() + member_count);
+  }
+  return keepers;
+}
+
+}  // namespace storylog

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "client/read/page_source.h"
+
+namespace storylog {
+
+// Reads one shard from the replicas of its partition.
+//
+// It reads final pages, and long-polls once it has reached closed_through. When a replay stops waiting, it has the
+// leader commit an entry (the barrier) and reads the open remainder from a replica that has applied that entry.
+class ShardSource final : public PageSource {
+ public:
+  class Observer {
+   public:
+    virtual void refresh_layout() = 0;
+    virtual void handle_predecessor(const ShardDescriptor& predecessor) = 0;
+    virtual void handle_shard_end(const ShardEnd& shard_end) = 0;
+    // The lower tiers hold the story below `trimmed_through`, and this shard no longer does.
+    virtual void handle_trim(Timestamp trimmed_through) = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
+  // A successor passes its predecessor's `handoff_time`, through which it counts as closed even if it is not open.
+  ShardSource(ReadContext& context, const StorySelection& story, Observer& observer, const ShardDescriptor& shard,
+              StoryPosition position, Timestamp handoff_time);
+
+  ShardId get_shard_id() const { return shard_.id; }
+  // The shard has no event below this time.
+  Timestamp get_handoff_time() const { return handoff_time_; }
+  // Makes the merge wait for a reply of this shard, which names its predecessors.
+  void clear_handoff_time() { handoff_time_ = {}; }
+
+  bool has_fetched_all() const;
+  // Leaves the events below `timestamp`, which must be final, to another source.
+  void skip_to(Timestamp timestamp);
+  void request_page();
+
+ private:
+  enum class Phase {
+    kFinal,
+    kBarrier,
+    kProvisional,
+    kLeaderless,  // The barrier failed, so any replica's committed events are accepted.
+    kAbandoned,   // No replica answered either; the replay ends as incomplete without this shard's open part.
+  };
+
+  std::vector<NodeEndpoint> list_nodes() override;
+  void send_attempt(const NodeEndpoint& node) override;
+  void handle_call_delay() override;
+  void handle_call_failure(const Error& error) override;
+
+  bool includes_provisional() const { return phase_ == Phase::kProvisional || phase_ == Phase::kLeaderless; }
+  bool blocks_pending_event() const { return context_.get_oldest_pending() >= get_final_through(); }
+  Timestamp choose_wait_through() const;
+  void start_long_poll(Duration remaining_wait);
+  void start_barrier();
+  void handle_reply(const std::string& node_name, const ReadShardReply& reply, SharedBytes records);
+  void handle_rejection(const std::string& node_name, const Rejection& rejection);
+  void handle_stall(const std::string& node_name);
+  void accept_page(const ReadShardReply& reply);
+  bool is_behind_barrier(const ReadShardReply& reply) const;
+  bool is_overdue(const ReadShardReply& reply) const;
+  void freeze_read(Duration close_delay, bool is_leader_overdue);
+  void refresh_route();
+
+  Observer& observer_;
+  ShardDescriptor shard_;
+  Timestamp handoff_time_;
+  uint64_t replica_offset_;
+  Phase phase_ = Phase::kFinal;
+  bool is_caught_up_;       // The last page reached closed_through.
+  bool is_frozen_ = false;  // A page has passed closed_through.
+  bool was_last_page_empty_ = true;
+  bool is_reported_unknown_ = false;
+  bool is_refreshing_route_ = false;
+  Timestamp wait_through_;  // Of the pending request.
+  Duration max_wait_{};
+  LogIndex barrier_index_ = 0;
+  CallbackScope scope_;
+};
+
+// Returns the keepers of `route`, with its members rotated by `replica_offset` so that readers spread over them.
+std::vector<NodeEndpoint> list_replicas(const PartitionRoute& route, uint64_t replica_offset);
+
+}  // namespace storylog

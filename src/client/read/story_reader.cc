@@ -1,0 +1,178 @@
+#include "client/read/story_reader.h"
+
+#include <algorithm>
+
+#include "core/coverage.h"
+
+namespace storylog {
+namespace {
+
+StorySelection select_story(const ReadParameters& parameters, StoryLayout layout, StoryRole role) {
+  static const EventFilter kMatchAll;
+  if (role == StoryRole::kRegistry) return {std::move(layout), kMatchAll, std::nullopt};
+  return {std::move(layout), parameters.filter, parameters.tier};
+}
+
+}  // namespace
+
+StoryReader::StoryReader(ReadContext& context, StoryLayout layout, StoryRole role, const StoryPosition& start)
+    : context_(context), story_(select_story(context.get_parameters(), std::move(layout), role)), role_(role) {
+  position_ = std::min(std::max(start, {story_.layout.story.created_at, {}}), {context.get_parameters().end, {}});
+  open_sources();
+}
+
+void StoryReader::open_sources() {
+  const Timestamp end = context_.get_parameters().end;
+  // Only the keepers can tell whether an empty range has closed.
+  if (story_.tier.value_or(Tier::kKeeper) != Tier::kKeeper && position_.timestamp < end) {
+    tier_source_ = std::make_unique<TierSource>(context_, story_, get_tier_observer(), position_, end);
+    return;
+  }
+  for (const PartitionRoute& route : story_.layout.routes) context_.get_session().update_route(route);
+  for (const ShardDescriptor& shard : story_.layout.shards) add_shard(shard, {});
+}
+
+void StoryReader::close_sources() {
+  tier_source_.reset();
+  shard_sources_.clear();
+  visited_shards_.clear();
+  trimmed_through_ = {};
+  context_.schedule_update();
+}
+
+void StoryReader::add_shard(const ShardDescriptor& shard, Timestamp handoff_time) {
+  if (!visited_shards_.insert(shard.id).second) return;
+  ShardSource::Observer& observer = *this;
+  shard_sources_.push_back(std::make_unique<ShardSource>(context_, story_, observer, shard,
+                                                         std::max(position_, {trimmed_through_, {}}), handoff_time));
+}
+
+OrderKey StoryReader::get_frontier() const {
+  const auto get_fetch_key = [&](const PageSource& source) {
+    const StoryPosition& position = source.get_buffer().get_fetch_position();
+    // A source at the start of a timestamp may not have closed it, so it also holds back other stories' events there.
+    if (position.operation_id.empty()) return OrderKey{position.timestamp};
+    return OrderKey{position.timestamp, get_path(), position.operation_id};
+  };
+  OrderKey frontier{Timestamp::max()};
+  if (tier_source_ && !tier_source_->has_fetched_all()) frontier = get_fetch_key(*tier_source_);
+  for (const auto& source : shard_sources_) {
+    if (source->has_fetched_all()) continue;
+    frontier = std::min(frontier, std::max(get_fetch_key(*source), OrderKey{source->get_handoff_time()}));
+  }
+  return frontier;
+}
+
+Timestamp StoryReader::get_final_through() const {
+  Timestamp final_through = Timestamp::max();
+  if (tier_source_ && !tier_source_->has_fetched_all()) final_through = tier_source_->get_final_through();
+  for (const auto& source : shard_sources_) {
+    final_through = std::min(final_through, std::max(source->get_final_through(), source->get_handoff_time()));
+  }
+  return final_through;
+}
+
+void StoryReader::collect_buffers(std::vector<PageBuffer*>& buffers) {
+  if (tier_source_ && !tier_source_->get_buffer().is_empty()) buffers.push_back(&tier_source_->get_buffer());
+  for (const auto& source : shard_sources_) {
+    if (!source->get_buffer().is_empty()) buffers.push_back(&source->get_buffer());
+  }
+}
+
+void StoryReader::request_pages() {
+  advance_position();
+  const auto is_exhausted = [](const auto& source) {
+    return source->has_fetched_all() && source->get_buffer().is_empty();
+  };
+  if (tier_source_ && is_exhausted(tier_source_)) tier_source_.reset();
+  // A successor beyond the range's end stays, in case another shard names it as a predecessor.
+  std::erase_if(shard_sources_, [&](const auto& source) {
+    return is_exhausted(source) && source->get_handoff_time() < context_.get_parameters().end;
+  });
+  if (tier_source_) tier_source_->request_page();
+  for (const auto& source : shard_sources_) source->request_page();
+}
+
+void StoryReader::advance_position() {
+  OrderKey consumed_through = std::min(get_frontier(), OrderKey{context_.get_parameters().end});
+  std::vector<PageBuffer*> buffers;
+  collect_buffers(buffers);
+  for (const PageBuffer* buffer : buffers) consumed_through = std::min(consumed_through, buffer->get_first_key());
+  if (consumed_through > OrderKey{position_.timestamp, get_path(), position_.operation_id}) {
+    position_.timestamp = consumed_through.timestamp;
+    position_.operation_id = consumed_through.operation_id;
+  }
+}
+
+void StoryReader::handle_predecessor(const ShardDescriptor& predecessor) {
+  for (const auto& source : shard_sources_) {
+    if (source->get_shard_id() == predecessor.id) source->clear_handoff_time();
+  }
+  add_shard(predecessor, {});
+}
+
+void StoryReader::handle_shard_end(const ShardEnd& shard_end) {
+  for (const ShardDescriptor& successor : shard_end.successors) add_shard(successor, shard_end.handoff_time);
+  if (shard_end.successors.empty() && role_ != StoryRole::kChronicleMember) handle_deletion();
+}
+
+void StoryReader::handle_trim(Timestamp trimmed_through) {
+  trimmed_through_ = std::max(trimmed_through_, std::min(trimmed_through, context_.get_parameters().end));
+  for (const auto& source : shard_sources_) source->skip_to(trimmed_through_);
+  if (position_.timestamp >= trimmed_through_) return;
+  if (story_.tier == Tier::kKeeper) {
+    return context_.fail_read(make_error(ErrorCode::kNotFound, "the keeper tier holds story {} only from timestamp={}",
+                                         get_path(), trimmed_through));
+  }
+  if (tier_source_) {
+    STORYLOG_COVER("read.trim_point_advanced");
+    return tier_source_->extend_range(trimmed_through_);
+  }
+  STORYLOG_COVER("read.switched_to_mergers");
+  tier_source_ = std::make_unique<TierSource>(context_, story_, get_tier_observer(), position_, trimmed_through_);
+  if (story_.layout.mergers.empty()) refresh_layout();
+}
+
+void StoryReader::handle_expiration(const Error& error) {
+  if (!context_.get_parameters().skips_expired) return context_.fail_read(error);
+  expiration_ = error;
+  refresh_layout();
+}
+
+void StoryReader::refresh_layout() {
+  if (std::exchange(is_refreshing_layout_, true)) return;
+  context_.get_session().call_coordinator(GetStoryRequest{story_.layout.story.id}, context_.get_parameters().timeout,
+                                          scope_.bind([this](Result<GetStoryReply> reply) {
+                                            is_refreshing_layout_ = false;
+                                            if (reply) handle_story_state(std::move(*reply));
+                                            if (expiration_) context_.fail_read(*expiration_);
+                                          }));
+}
+
+void StoryReader::handle_story_state(GetStoryReply reply) {
+  if (!reply.layout) return handle_deletion();
+  bool must_reopen = reply.layout->shards != story_.layout.shards;
+  story_.layout = std::move(*reply.layout);
+  if (expiration_ && story_.layout.expired_through > position_.timestamp) {
+    STORYLOG_COVER("read.skipped_expired_range");
+    position_ = {std::min(story_.layout.expired_through, context_.get_parameters().end), {}};
+    context_.get_outcome().skipped_stories.insert(get_path());
+    expiration_.reset();
+    must_reopen = true;
+  }
+  if (!must_reopen) return;
+  close_sources();
+  open_sources();
+}
+
+void StoryReader::handle_deletion() {
+  STORYLOG_COVER("read.story_deleted");
+  if (role_ != StoryRole::kChronicleMember || !context_.get_parameters().skips_expired) {
+    return context_.fail_read(make_error(ErrorCode::kExpired, "{} was deleted", get_path()));
+  }
+  context_.get_outcome().skipped_stories.insert(get_path());
+  expiration_.reset();
+  close_sources();
+}
+
+}  // namespace storylog

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "client/read/shard_source.h"
+#include "client/read/tier_source.h"
+
+namespace storylog {
+
+// Why a read includes a story.
+enum class StoryRole {
+  kNamed,            // Its deletion ends the read with kExpired.
+  kRegistry,         // Like kNamed, and is read without the filter, from any tier.
+  kChronicleMember,  // Its deletion is an error only if it removed events that the read still needs.
+};
+
+// Maintains a set of sources that together hold each unconsumed event of one story exactly once.
+//
+// For each hash, the shards that held it form a chain, of which any layout has one element. The reader follows the
+// chains in both directions. A shard that has not replied holds the frontier back, and its reply adds its neighbours,
+// so no part of the hash space is ever unaccounted for. Below the highest trim point seen, one TierSource replaces
+// all shards.
+class StoryReader final : private ShardSource::Observer, private TierSource::Observer {
+ public:
+  StoryReader(ReadContext& context, StoryLayout layout, StoryRole role, const StoryPosition& start);
+
+  // Every unconsumed event below this key is in a buffer. The key is valid until a source changes.
+  OrderKey get_frontier() const;
+  // The events below this time are final and below the frontier, unless the read was frozen at an earlier time.
+  Timestamp get_final_through() const;
+  // Appends the buffers that are not empty.
+  void collect_buffers(std::vector<PageBuffer*>& buffers);
+
+  // Removes the exhausted sources and lets the others fetch. Call it after consuming events, which must be a prefix
+  // of those below the frontier, and before returning to the event loop.
+  void request_pages();
+
+ private:
+  void refresh_layout() override;
+  void handle_predecessor(const ShardDescriptor& predecessor) override;
+  void handle_shard_end(const ShardEnd& shard_end) override;
+  void handle_trim(Timestamp trimmed_through) override;
+  void handle_expiration(const Error& error) override;
+
+  void open_sources();
+  void close_sources();
+  void add_shard(const ShardDescriptor& shard, Timestamp handoff_time);
+  void advance_position();
+  void handle_story_state(GetStoryReply reply);
+  void handle_deletion();
+  TierSource::Observer& get_tier_observer() { return *this; }
+  const std::string& get_path() const { return story_.layout.story.path; }
+
+  ReadContext& context_;
+  StorySelection story_;
+  StoryRole role_;
+  StoryPosition position_;  // Exactly the events below it were consumed.
+  Timestamp trimmed_through_;
+  std::unique_ptr<TierSource> tier_source_;
+  std::vector<std::unique_ptr<ShardSource>> shard_sources_;
+  std::set<ShardId> visited_shards_;
+  bool is_refreshing_layout_ = false;
+  std::optional<Error> expiration_;  // Reported by the tier source, and not yet skipped.
+  CallbackScope scope_;
+};
+
+}  // namespace storylog
