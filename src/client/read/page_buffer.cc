@@ -10,8 +10,6 @@ namespace {
 constexpr size_t kMinPageBytes = 2 * kKiB;
 constexpr size_t kPageGrowthFactor = 4;
 constexpr size_t kPrefetchPageCount = 2;
-// A smaller page is copied, because it would otherwise keep a whole receive buffer alive.
-constexpr size_t kMinSharedPageBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -45,7 +43,6 @@ Result<void> PageBuffer::append_page(const std::string& story_path, SharedBytes 
   if (next_position > fetch_position_) fetch_position_ = next_position;
   if (records.empty()) return {};
 
-  if (records.size() < kMinSharedPageBytes) records = SharedBytes(std::string(records.view()));
   was_evicted_ = false;
   last_page_bytes_ = records.size();
   size_bytes_ += records.size();

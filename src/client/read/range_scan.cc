@@ -43,6 +43,7 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   std::optional<EventBatch> batch = takes_batch ? take_batch(progress) : std::nullopt;
   context_.set_merge_progress(progress.frontier.timestamp, find_oldest_event(progress.buffers));
   for (const auto& story : stories_) story->request_pages();
+  std::erase_if(stories_, [](const auto& story) { return story->is_exhausted(); });
   if (!batch) return std::nullopt;
   return Result<EventBatch>(std::move(*batch));
 }

@@ -30,6 +30,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   OrderKey get_frontier() const;
   // The events below this time are final and below the frontier, unless the read was frozen at an earlier time.
   Timestamp get_final_through() const;
+  bool is_exhausted() const { return !tier_source_ && shard_sources_.empty(); }
   // Appends the buffers that are not empty.
   void collect_buffers(std::vector<PageBuffer*>& buffers);
 
