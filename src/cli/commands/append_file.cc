@@ -1,0 +1,75 @@
+#include "cli/commands/append_file.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <future>
+#include <system_error>
+
+#include "cli/commands/append_results.h"
+#include "cli/deferred_interrupt.h"
+#include "core/format.h"
+#include "json/event_decoder.h"
+#include "json/line_splitter.h"
+#include "runtime/linux/file_descriptor.h"
+
+namespace storylog::cli {
+namespace {
+
+constexpr size_t kReadBufferBytes = 256 * kKiB;
+constexpr int kInterruptCheckIntervalMs = 50;
+
+Error make_read_error(const std::string& file_path) {
+  return make_error(ErrorCode::kInvalidArgument, "cannot read {}: {}", file_path,
+                    std::system_category().message(errno));
+}
+
+Result<void> read_lines(const std::string& file_path, LineSplitter& splitter) {
+  const FileDescriptor file(file_path == "-" ? ::dup(STDIN_FILENO) : ::open(file_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0) return make_read_error(file_path);
+  std::string buffer(kReadBufferBytes, '\0');
+  while (!DeferredInterrupt::is_pending()) {
+    pollfd input{.fd = file.get(), .events = POLLIN};
+    if (::poll(&input, 1, kInterruptCheckIntervalMs) <= 0) continue;
+    const ssize_t size_bytes = ::read(file.get(), buffer.data(), buffer.size());
+    if (size_bytes < 0) return make_read_error(file_path);
+    if (size_bytes == 0) {
+      splitter.finish_input();
+      break;
+    }
+    splitter.add_bytes({buffer.data(), static_cast<size_t>(size_bytes)});
+  }
+  return {};
+}
+
+Result<void> submit_lines(const FileAppend& request, const Writer& writer, AppendResultQueue& results) {
+  EventDecoder decoder(request.story_path);
+  LineSplitter splitter(kMaxEventJsonBytes, [&](uint64_t line_number, const Result<std::string_view>& line) {
+    AppendCallback store_result = results.reserve_result(line_number);
+    Result<NewEvent> event = line ? decoder.decode_event(*line) : line.error();
+    if (!event) return store_result(AppendError{event.error()});
+    if (event->kind.empty()) event->kind = request.default_kind;
+    if (event->run_id.empty()) event->run_id = request.default_run_id;
+    writer.append(*event, std::move(store_result));
+  });
+  return read_lines(request.file_path, splitter);
+}
+
+}  // namespace
+
+ExitStatus append_file(const FileAppend& request, const Writer& writer, Output& output) {
+  const DeferredInterrupt deferred_interrupt;
+  AppendResultQueue results;
+  auto submission = std::async(std::launch::async, [&] {
+    Result<void> submitted = submit_lines(request, writer, results);
+    results.finish_input();
+    return submitted;
+  });
+  const ExitStatus status = results.write_results(output);
+  const Result<void> submitted = submission.get();
+  return submitted ? status : std::max(status, output.report_error(submitted.error()));
+}
+
+}  // namespace storylog::cli

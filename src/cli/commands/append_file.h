@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "cli/output.h"
+#include "storylog/client.h"
+
+namespace storylog::cli {
+
+struct FileAppend {
+  std::string file_path;  // "-" for standard input.
+  std::string story_path;
+  std::string default_kind;  // For lines without one.
+  std::string default_run_id;
+};
+
+// Appends the event of each JSON line and writes one result per event, in input order, without waiting for the end of
+// the input. A failed line does not affect the others. On SIGINT or SIGTERM it stops reading and writes the pending
+// results.
+ExitStatus append_file(const FileAppend& request, const Writer& writer, Output& output);
+
+}  // namespace storylog::cli

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "cli/output.h"
+#include "storylog/event.h"
+
+namespace storylog::cli {
+
+// An error also names `line_number`, if it is set.
+ExitStatus write_append_result(const AppendResult& result, std::optional<uint64_t> line_number, Output& output);
+
+// Restores the input order of append results, which complete in any order. Thread-safe.
+class AppendResultQueue {
+ public:
+  // Returns the function that stores the result of the next line. Blocks while the queue is full.
+  AppendCallback reserve_result(uint64_t line_number);
+  void finish_input();
+
+  // Writes the results as they become available, until the input is finished and all are written.
+  // Returns the highest of their exit statuses.
+  ExitStatus write_results(Output& output);
+
+ private:
+  struct Entry {
+    uint64_t line_number = 0;
+    std::optional<AppendResult> result;
+  };
+
+  // Blocks until there are any. Returns none at the end.
+  std::vector<Entry> take_ready_entries();
+
+  std::mutex mutex_;
+  std::condition_variable has_result_;
+  std::condition_variable has_capacity_;
+  std::deque<Entry> entries_;
+  bool is_input_finished_ = false;
+};
+
+}  // namespace storylog::cli

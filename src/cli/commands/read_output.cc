@@ -1,0 +1,44 @@
+#include "cli/commands/read_output.h"
+
+#include "core/format.h"
+#include "json/json_forms.h"
+
+namespace storylog::cli {
+namespace {
+
+std::string describe_event(const Event& event) {
+  std::string text = fmt::format("{} {}", event.timestamp, event.story);
+  if (event.provisional) text += " (provisional)";
+  if (!event.kind.empty()) text += fmt::format(" kind={}", event.kind);
+  if (!event.run_id.empty()) text += fmt::format(" run_id={}", event.run_id);
+  return fmt::format("{}  {}", text, event.payload);
+}
+
+std::string describe_verdict(const Verdict& verdict) {
+  std::string text =
+      fmt::format("{}: [{}, {})", verdict.complete ? "complete" : "incomplete", verdict.start, verdict.end);
+  if (verdict.closes_at) {
+    text += fmt::format("; complete through {}; closes at {}", verdict.complete_through, *verdict.closes_at);
+  }
+  if (!verdict.overdue_keepers.empty()) text += fmt::format("; overdue: {}", fmt::join(verdict.overdue_keepers, ", "));
+  if (!verdict.skipped_stories.empty()) text += fmt::format("; skipped: {}", fmt::join(verdict.skipped_stories, ", "));
+  return text;
+}
+
+}  // namespace
+
+void write_batch(const EventBatch& batch, Output& output) {
+  std::string line;
+  for (const Event& event : batch.events) {
+    line.clear();
+    if (output.is_json()) {
+      append_event_json(line, event);
+    } else {
+      line = escape_for_terminal(describe_event(event));
+    }
+    output.write_line(line);
+  }
+  if (batch.verdict) output.write_result(encode_verdict(*batch.verdict), describe_verdict(*batch.verdict));
+}
+
+}  // namespace storylog::cli

@@ -1,0 +1,21 @@
+// The public JSON forms of results. Those that occur once per event are appended as text, without a newline.
+#pragma once
+
+#include <string>
+
+#include "json/json.h"
+#include "storylog/read.h"
+
+namespace storylog {
+
+// An absent kind or run id is null. A payload that is not UTF-8 becomes "payload_base64".
+void append_event_json(std::string& output, const Event& event);
+void append_acknowledgement_json(std::string& output, const Acknowledgement& acknowledgement);
+
+json::object encode_verdict(const Verdict& verdict);
+json::object encode_progress_mark(const EventBatch& batch);
+json::object encode_claim(const Claim& claim);
+// Returns the members that the JSON form of `error` has besides "error" and "message".
+json::object encode_error_details(const AppendError& error);
+
+}  // namespace storylog

@@ -1,0 +1,36 @@
+#include "json/line_splitter.h"
+
+#include "core/format.h"
+
+namespace storylog {
+
+void LineSplitter::add_bytes(std::string_view bytes) {
+  for (size_t end = bytes.find('\n'); end != std::string_view::npos; end = bytes.find('\n')) {
+    finish_line(bytes.substr(0, end));
+    bytes.remove_prefix(end + 1);
+  }
+  buffer_bytes(bytes);
+}
+
+void LineSplitter::buffer_bytes(std::string_view bytes) {
+  line_size_bytes_ += bytes.size();
+  if (line_size_bytes_ <= max_line_bytes_) line_ += bytes;
+}
+
+void LineSplitter::finish_line(std::string_view suffix) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  buffer_bytes(suffix);
+  ++line_number_;
+  std::string_view line = line_;
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  if (line_size_bytes_ > max_line_bytes_) {
+    on_line_(line_number_, make_error(ErrorCode::kInvalidArgument, "the line has {} bytes; the limit is {}",
+                                      line_size_bytes_, max_line_bytes_));
+  } else if (line.find_first_not_of(" \t\r") != std::string_view::npos) {
+    on_line_(line_number_, line);
+  }
+  line_.clear();
+  line_size_bytes_ = 0;
+}
+
+}  // namespace storylog

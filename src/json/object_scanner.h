@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "storylog/result.h"
+
+namespace storylog {
+
+// A member of a JSON object.
+struct JsonMember {
+  std::string_view name;
+  std::string_view text;  // The content of a string, or the source text of any other value.
+  bool is_string = false;
+};
+
+// Validates a JSON object and lists its members without converting their values, so that numbers keep all digits.
+class ObjectScanner {
+ public:
+  using MemberHandler = std::function<Result<void>(const JsonMember&)>;
+
+  ObjectScanner();
+  ~ObjectScanner();
+
+  // Stops at the first error of `on_member`. A syntax error is kInvalidArgument and names its column.
+  Result<void> scan_object(std::string_view text, const MemberHandler& on_member);
+
+ private:
+  struct ValueParser;
+
+  Result<void> scan_member(const MemberHandler& on_member);
+  Result<std::string_view> scan_value();
+  bool consume_token(char token);
+  void skip_whitespace();
+  Error make_syntax_error(std::string_view cause) const;
+
+  std::unique_ptr<ValueParser> value_parser_;
+  std::string_view text_;
+  std::string_view remaining_;
+  std::string member_name_;
+};
+
+}  // namespace storylog
