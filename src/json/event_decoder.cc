@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "core/base64.h"
 #include "core/format.h"
+#include "json/base64.h"
 
 namespace storylog {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <array>
 
-#include "core/base64.h"
 #include "core/names.h"
 #include "core/units.h"
+#include "json/base64.h"
 
 namespace storylog {
 namespace {

@@ -28,7 +28,7 @@ Error make_read_error(const std::string& file_path) {
 
 Result<void> read_lines(const std::string& file_path, LineSplitter& splitter) {
   const FileDescriptor file(file_path == "-" ? ::dup(STDIN_FILENO) : ::open(file_path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.get() < 0) return make_read_error(file_path);
+  if (!file) return make_read_error(file_path);
   std::string buffer(kReadBufferBytes, '\0');
   while (!DeferredInterrupt::is_pending()) {
     pollfd input{.fd = file.get(), .events = POLLIN};

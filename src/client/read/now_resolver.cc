@@ -9,6 +9,8 @@ namespace {
 
 // The requests and replies are small, and each waits for a commit.
 constexpr size_t kMaxRequestCount = 1024;
+constexpr Duration kFirstAttemptTimeout = 1s;
+constexpr Duration kLayoutTimeout = 250ms;
 
 }  // namespace
 
@@ -17,6 +19,7 @@ NowResolver::NowResolver(Session& session, const std::vector<StoryLayout>& stori
     : session_(session),
       unlisted_registries_(std::move(registries)),
       timeout_(timeout),
+      deadline_(session.get_runtime().get_monotonic_time() + timeout),
       callback_(std::move(callback)) {
   for (const StoryLayout& layout : stories) add_story(layout);
   for (const StoryLayout& layout : unlisted_registries_) add_story(layout);
@@ -25,37 +28,66 @@ NowResolver::NowResolver(Session& session, const std::vector<StoryLayout>& stori
 
 void NowResolver::add_story(const StoryLayout& layout) {
   for (const PartitionRoute& route : layout.routes) session_.update_route(route);
-  add_shards(layout.shards);
+  add_shards(layout.story, layout.shards);
 }
 
-void NowResolver::add_shards(const std::vector<ShardDescriptor>& shards) {
+void NowResolver::add_shards(const StoryDescriptor& story, const std::vector<ShardDescriptor>& shards) {
   for (const ShardDescriptor& shard : shards) {
-    if (visited_shards_.insert(shard.id).second) queued_shards_.push_back(shard);
+    if (visited_shards_.insert(shard.id).second)
+      queued_queries_.push_back({story, shard, std::min(timeout_, kFirstAttemptTimeout)});
   }
 }
 
 void NowResolver::send_requests() {
-  for (; !queued_shards_.empty() && request_count_ < kMaxRequestCount; ++request_count_) {
-    const ShardDescriptor shard = queued_shards_.back();
-    queued_shards_.pop_back();
-    session_.call_leader(shard.partition, ResolveNowRequest{shard.partition, shard.id}, timeout_,
-                         scope_.bind([this](const Result<ResolveNowReply>& reply) { handle_reply(reply); }));
+  for (; !queued_queries_.empty() && request_count_ < kMaxRequestCount; queued_queries_.pop_back()) {
+    const ShardQuery& query = queued_queries_.back();
+    ++request_count_;
+    session_.call_leader(query.shard.partition, ResolveNowRequest{query.shard.partition, query.shard.id}, query.timeout,
+                         scope_.bind([this, query](const Result<ResolveNowReply>& reply) {
+                           reply ? handle_reply(query, *reply) : handle_failure(query, reply.error());
+                         }));
   }
   if (request_count_ > 0) return;
   if (unlisted_registries_.empty()) return finish_resolution(now_);
   start_listing_stories();
 }
 
-void NowResolver::handle_reply(const Result<ResolveNowReply>& reply) {
-  --request_count_;
-  if (!reply) return finish_resolution(make_error(reply.error().code, "cannot resolve now: {}", reply.error().message));
-  if (!reply->rejection) {
-    now_ = std::max(now_, reply->now);
-  } else if (reply->rejection->shard_end) {
+void NowResolver::handle_reply(const ShardQuery& query, const ResolveNowReply& reply) {
+  if (!reply.rejection) {
+    now_ = std::max(now_, reply.now);
+  } else if (const std::optional<ShardEnd>& shard_end = reply.rejection->shard_end) {
     STORYLOG_COVER("read.now_on_ended_shard");
-    now_ = std::max(now_, reply->rejection->shard_end->handoff_time);
-    add_shards(reply->rejection->shard_end->successors);
+    now_ = std::max(now_, shard_end->handoff_time);
+    add_shards(query.story, shard_end->successors);
+  } else {
+    return handle_failure(query, {ErrorCode::kUnavailable, reply.rejection->message});
   }
+  --request_count_;
+  send_requests();
+}
+
+// The layout may be so old that the keepers have forgotten the shard. The current shards then answer for it.
+void NowResolver::handle_failure(ShardQuery query, const Error& error) {
+  const Duration remaining_time = deadline_ - session_.get_runtime().get_monotonic_time();
+  if (remaining_time <= 0ns || error.code != ErrorCode::kUnavailable) {
+    return finish_resolution(make_error(error.code, "cannot resolve now for {}: {}", query.story.path, error.message));
+  }
+  query.timeout = std::min(2 * query.timeout, remaining_time);
+  session_.fetch_story_layout(
+      {.path = query.story.path, .expected_story = query.story.id}, std::min(kLayoutTimeout, remaining_time),
+      scope_.bind([this, query](const Result<StoryLayout>& layout) { retry_query(query, layout); }));
+}
+
+void NowResolver::retry_query(const ShardQuery& query, const Result<StoryLayout>& layout) {
+  if (layout && std::ranges::count(layout->shards, query.shard) == 0) {
+    STORYLOG_COVER("read.now_on_forgotten_shard");
+    add_story(*layout);
+  } else if (layout || layout.error().code != ErrorCode::kExpired) {
+    queued_queries_.push_back(query);
+  } else {
+    now_ = std::max(now_, session_.estimate_cluster_time());
+  }
+  --request_count_;
   send_requests();
 }
 

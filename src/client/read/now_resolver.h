@@ -17,10 +17,18 @@ class NowResolver {
               Duration timeout, Callback<Timestamp> callback);
 
  private:
+  struct ShardQuery {
+    StoryDescriptor story;
+    ShardDescriptor shard;
+    Duration timeout{};
+  };
+
   void add_story(const StoryLayout& layout);
-  void add_shards(const std::vector<ShardDescriptor>& shards);
+  void add_shards(const StoryDescriptor& story, const std::vector<ShardDescriptor>& shards);
   void send_requests();
-  void handle_reply(const Result<ResolveNowReply>& reply);
+  void handle_reply(const ShardQuery& query, const ResolveNowReply& reply);
+  void handle_failure(ShardQuery query, const Error& error);
+  void retry_query(const ShardQuery& query, const Result<StoryLayout>& layout);
   void start_listing_stories();
   void advance_listing();
   void finish_resolution(Result<Timestamp> result);
@@ -28,9 +36,10 @@ class NowResolver {
   Session& session_;
   std::vector<StoryLayout> unlisted_registries_;
   Duration timeout_;
+  MonotonicTime deadline_;
   Callback<Timestamp> callback_;
   Timestamp now_;
-  std::vector<ShardDescriptor> queued_shards_;
+  std::vector<ShardQuery> queued_queries_;
   std::set<ShardId> visited_shards_;
   size_t request_count_ = 0;
   std::unique_ptr<ReadContext> listing_context_;

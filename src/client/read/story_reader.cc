@@ -112,7 +112,10 @@ void StoryReader::handle_predecessor(const ShardDescriptor& predecessor) {
 }
 
 void StoryReader::handle_shard_end(const ShardEnd& shard_end) {
+  const size_t known_shard_count = visited_shards_.size();
   for (const ShardDescriptor& successor : shard_end.successors) add_shard(successor, shard_end.handoff_time);
+  // Updates the session's cache, so that later reads start at the successors.
+  if (visited_shards_.size() > known_shard_count) fetch_layout([](const Result<StoryLayout>&) {});
   if (shard_end.successors.empty() && role_ != StoryRole::kChronicleMember) handle_deletion();
 }
 
@@ -139,20 +142,27 @@ void StoryReader::handle_expiration(const Error& error) {
   refresh_layout();
 }
 
-void StoryReader::refresh_layout() {
-  if (std::exchange(is_refreshing_layout_, true)) return;
-  context_.get_session().call_coordinator(GetStoryRequest{story_.layout.story.id}, context_.get_parameters().timeout,
-                                          scope_.bind([this](Result<GetStoryReply> reply) {
-                                            is_refreshing_layout_ = false;
-                                            if (reply) handle_story_state(std::move(*reply));
-                                            if (expiration_) context_.fail_read(*expiration_);
-                                          }));
+void StoryReader::fetch_layout(Callback<StoryLayout> callback) {
+  context_.get_session().fetch_story_layout({.path = get_path(), .expected_story = story_.layout.story.id},
+                                            context_.get_parameters().timeout, std::move(callback));
 }
 
-void StoryReader::handle_story_state(GetStoryReply reply) {
-  if (!reply.layout) return handle_deletion();
-  bool must_reopen = reply.layout->shards != story_.layout.shards;
-  story_.layout = std::move(*reply.layout);
+void StoryReader::refresh_layout() {
+  if (std::exchange(is_refreshing_layout_, true)) return;
+  fetch_layout(scope_.bind([this](Result<StoryLayout> layout) {
+    is_refreshing_layout_ = false;
+    if (layout) {
+      replace_layout(std::move(*layout));
+    } else if (layout.error().code == ErrorCode::kExpired) {
+      handle_deletion();
+    }
+    if (expiration_) context_.fail_read(*expiration_);
+  }));
+}
+
+void StoryReader::replace_layout(StoryLayout layout) {
+  bool must_reopen = layout.shards != story_.layout.shards;
+  story_.layout = std::move(layout);
   if (expiration_ && story_.layout.expired_through > position_.timestamp) {
     STORYLOG_COVER("read.skipped_expired_range");
     position_ = {std::min(story_.layout.expired_through, context_.get_parameters().end), {}};

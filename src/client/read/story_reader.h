@@ -49,7 +49,8 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   void close_sources();
   void add_shard(const ShardDescriptor& shard, Timestamp handoff_time);
   void advance_position();
-  void handle_story_state(GetStoryReply reply);
+  void fetch_layout(Callback<StoryLayout> callback);
+  void replace_layout(StoryLayout layout);
   void handle_deletion();
   TierSource::Observer& get_tier_observer() { return *this; }
   const std::string& get_path() const { return story_.layout.story.path; }
