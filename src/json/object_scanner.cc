@@ -26,11 +26,11 @@ struct StringCollector {
   bool is_collecting = false;
   std::string content;
 
-  bool on_string_part(std::string_view part, const auto&...) {
-    if (is_collecting) content += part;
+  bool on_string_part(boost::json::string_view part, const auto&...) {
+    if (is_collecting) content.append(part.data(), part.size());
     return true;
   }
-  bool on_string(std::string_view part, const auto&...) { return on_string_part(part); }
+  bool on_string(boost::json::string_view part, const auto&...) { return on_string_part(part); }
 
   static bool on_document_begin(const auto&...) { return true; }
   static bool on_document_end(const auto&...) { return true; }
@@ -38,16 +38,16 @@ struct StringCollector {
   static bool on_object_end(const auto&...) { return true; }
   static bool on_array_begin(const auto&...) { return true; }
   static bool on_array_end(const auto&...) { return true; }
-  static bool on_key_part(const auto&...) { return true; }
-  static bool on_key(const auto&...) { return true; }
-  static bool on_number_part(const auto&...) { return true; }
-  static bool on_int64(const auto&...) { return true; }
-  static bool on_uint64(const auto&...) { return true; }
-  static bool on_double(const auto&...) { return true; }
+  static bool on_key_part(boost::json::string_view, const auto&...) { return true; }
+  static bool on_key(boost::json::string_view, const auto&...) { return true; }
+  static bool on_number_part(boost::json::string_view, const auto&...) { return true; }
+  static bool on_int64(auto, boost::json::string_view, const auto&...) { return true; }
+  static bool on_uint64(auto, boost::json::string_view, const auto&...) { return true; }
+  static bool on_double(auto, boost::json::string_view, const auto&...) { return true; }
   static bool on_bool(const auto&...) { return true; }
   static bool on_null(const auto&...) { return true; }
-  static bool on_comment_part(const auto&...) { return true; }
-  static bool on_comment(const auto&...) { return true; }
+  static bool on_comment_part(boost::json::string_view, const auto&...) { return true; }
+  static bool on_comment(boost::json::string_view, const auto&...) { return true; }
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/commands/read_output.h"
 #include "cli/deferred_interrupt.h"
+#include "core/format.h"
 #include "json/json_forms.h"
 #include "storylog/client.h"
 

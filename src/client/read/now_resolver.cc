@@ -81,6 +81,8 @@ void NowResolver::handle_failure(ShardQuery query, const Error& error) {
 void NowResolver::retry_query(const ShardQuery& query, const Result<StoryLayout>& layout) {
   if (layout && std::ranges::count(layout->shards, query.shard) == 0) {
     STORYLOG_COVER("read.now_on_forgotten_shard");
+    // If the layout is older than the shard, its shards lead to it again.
+    visited_shards_.clear();
     add_story(*layout);
   } else if (layout || layout.error().code != ErrorCode::kExpired) {
     queued_queries_.push_back(query);
