@@ -173,6 +173,7 @@ ClockReading SynchronizedClock::read_own_clock(MonotonicTime now) const {
 }
 
 bool SynchronizedClock::try_initialize(MonotonicTime now) {
+  if (list_references().empty()) return false;
   if (const std::vector<ClockReading> readings = list_current_readings(now); !readings.empty()) {
     const ClockTarget target = select_clock_target(readings, options_);
     clock_.set_time(now, clock_.get_time(now) + target.offset);

@@ -32,6 +32,9 @@ class SynchronizedClock final : public ClusterClock {
   Duration get_error_bound() override;
   Duration get_max_offset() const override { return options_.max_offset; }
 
+  // Returns the coordinators that the clock samples; at least one after it is synchronized.
+  std::vector<Address> list_references() const { return sampler_.list_references(); }
+
  private:
   bool is_reference() const { return self_.role == NodeRole::kCoordinator; }
   GetTimeReply handle_get_time(const GetTimeRequest& request);

@@ -27,6 +27,15 @@ std::vector<TimeSourceAddress> TimeSampler::list_known_sources() const {
   return known_sources;
 }
 
+std::vector<Address> TimeSampler::list_references() const {
+  std::vector<Address> references;
+  if (self_.is_reference) references.push_back(self_.address);
+  for (const auto& [address, source] : sources_) {
+    if (source.is_reference) references.push_back(address);
+  }
+  return references;
+}
+
 void TimeSampler::sample_sources(Task on_complete) {
   if (sources_.empty()) return on_complete();
   pending_reply_count_ = sources_.size();

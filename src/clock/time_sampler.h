@@ -22,6 +22,8 @@ class TimeSampler {
   void offer_sources(const std::vector<TimeSourceAddress>& candidates);
   // Returns this node and the sources that answer it, for other nodes to offer to their samplers.
   std::vector<TimeSourceAddress> list_known_sources() const;
+  // Includes this node if it is a reference, and references that do not answer.
+  std::vector<Address> list_references() const;
   size_t get_source_count() const { return sources_.size(); }
 
   // Samples every source once. Calls `on_complete` when all have answered or timed out; at once if there are none.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "clock/cluster_clock.h"
 #include "metadata/metadata_store.h"
@@ -21,6 +22,7 @@ struct NodeContext {
   ClusterId cluster;
   NodeRecord self;
   std::string data_directory;
+  std::vector<Address> coordinators;  // Some of those known at start-up; at least one.
 };
 
 // A keeper, merger or coordinator. It starts in its constructor, and is destroyed only when its event loop will

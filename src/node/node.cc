@@ -155,8 +155,8 @@ void Node::register_node() {
 void Node::start_role() {
   STORYLOG_LOG(kInfo, "{} {} serves address={} in cluster={:016x}", get_role_name(self_.role), self_.name,
                self_.address, identity_.cluster);
-  context_ = std::make_unique<NodeContext>(
-      NodeContext{runtime_, server_, metadata_, *clock_, identity_.cluster, self_, options_.data_directory});
+  context_ = std::make_unique<NodeContext>(NodeContext{runtime_, server_, metadata_, *clock_, identity_.cluster, self_,
+                                                       options_.data_directory, clock_->list_references()});
   role_ = create_role(*context_, options_, archive_);
   if (on_started_) runtime_.post_task(startup_scope_.bind(on_started_));
 }
