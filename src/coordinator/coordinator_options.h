@@ -10,12 +10,22 @@ namespace storylog {
 
 struct CoordinatorOptions {
   Duration acceptance_window = 15ms;
+  Duration retention{};
+  uint64_t expected_rate_per_shard = 20'000;
   Duration replace_after = 45s;
+  double max_utilization = 0.65;
+  Duration merge_after = 1min;
 
   std::vector<Setting> list_settings() {
     return {
         {"stories.acceptance_window", &acceptance_window, "Acceptance window of a story that is created without one"},
+        {"stories.retention", &retention, "Retention of a story that is created without one; 0s keeps events forever"},
+        {"stories.expected_rate_per_shard", &expected_rate_per_shard,
+         "Events per second of a new story's expected rate for which it gets one shard"},
         {"balancer.replace_after", &replace_after, "Absence after which other keepers take a keeper's partitions"},
+        {"balancer.max_utilization", &max_utilization,
+         "Busy fraction of a keeper above which its shards are split or moved; 1 turns that off"},
+        {"balancer.merge_after", &merge_after, "Time at low load after which a story's shards are merged"},
     };
   }
 };

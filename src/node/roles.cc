@@ -1,14 +1,16 @@
 #include "node/roles.h"
 
+#include "coordinator/coordinator.h"
+
 namespace storylog {
 
-std::unique_ptr<Role> create_role(const NodeContext& /*context*/, const NodeOptions& options,
-                                  ObjectStore* /*archive*/) {
+std::unique_ptr<Role> create_role(const NodeContext& context, const NodeOptions& options, ObjectStore* /*archive*/) {
   switch (options.role) {
     case NodeRole::kKeeper:
     case NodeRole::kMerger:
-    case NodeRole::kCoordinator:
       break;
+    case NodeRole::kCoordinator:
+      return std::make_unique<Coordinator>(context, options.coordinator);
   }
   return nullptr;
 }

@@ -71,6 +71,7 @@ enum class NodeState : uint8_t {
 struct NodeStateRecord {
   static constexpr uint8_t kFormatVersion = 1;
 
+  std::string name;
   NodeState state = NodeState::kActive;
 };
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "schema/coordinator_messages.h"
+#include "schema/keeper_control_messages.h"
+#include "schema/merger_messages.h"
+
+namespace storylog {
+
+constexpr size_t kHomeCount = 3;
+constexpr size_t kMinHomeCount = 2;
+
+struct NodeView {
+  NodeStatus status;
+  KeeperLoad load;         // Empty unless the node is a live keeper.
+  double utilization = 0;  // The lower of the last two reports, where a report of overload counts as 1.
+  MergerStatus merger_status;
+
+  // Returns whether the node is a keeper that may get more partitions.
+  bool is_available_keeper() const {
+    return status.node.role == NodeRole::kKeeper && status.is_live && status.state == NodeState::kActive;
+  }
+};
+
+// What one coordinator knows of the nodes and partitions. Any part may be stale.
+struct ClusterView {
+  std::map<std::string, NodeView, std::less<>> nodes;  // The registered ones.
+  std::set<std::string, std::less<>> lost_nodes;       // Declared lost, and not registered again.
+  std::map<PartitionId, PartitionRecord> partitions;
+
+  const NodeView* find_node(std::string_view name) const;
+  bool is_live(std::string_view name) const;
+
+  // Returns whether the leader of the partition's active epoch is live, and has not restarted.
+  bool has_live_leader(const PartitionRecord& partition) const;
+  // Returns whether the keeper is a member of the partition's active epoch and reports that it has the whole log.
+  bool is_caught_up(const PartitionRecord& partition, std::string_view keeper_name) const;
+  // Returns whether the node is draining, and nothing depends on its disk any more.
+  bool is_drained(const NodeView& node) const;
+};
+
+bool contains_node(const std::vector<NodeEndpoint>& nodes, std::string_view name);
+bool is_epoch_member(const EpochRecord& epoch, std::string_view name);
+
+}  // namespace storylog

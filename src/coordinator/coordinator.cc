@@ -1,0 +1,87 @@
+#include "coordinator/coordinator.h"
+
+#include <optional>
+
+#include "coordinator/lookup_service.h"
+#include "coordinator/node_admin_service.h"
+#include "coordinator/partition_balancer.h"
+#include "coordinator/shard_balancer.h"
+#include "coordinator/story_admin_service.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kRoundInterval = 250ms;
+constexpr Duration kReportDelay = 30ms;  // From the polls of a round to its decisions.
+constexpr Duration kStandbyPollInterval = 1s;
+
+}  // namespace
+
+class Coordinator::Implementation {
+ public:
+  Implementation(const NodeContext& node, const CoordinatorOptions& options) : context_(node, options) {
+    start_round();
+  }
+
+  void prepare_shutdown(Task on_stopped) { election_.release_lease(std::move(on_stopped)); }
+
+ private:
+  struct Services {
+    Services(CoordinatorContext& context, StoryDriver& driver, const BalancerElection& election)
+        : lookup(context, driver), story_admin(context, driver), node_admin(context, election) {}
+
+    LookupService lookup;
+    StoryAdminService story_admin;
+    NodeAdminService node_admin;
+  };
+
+  struct Balancer {
+    Balancer(CoordinatorContext& context, StoryDriver& driver) : partitions(context), shards(context, driver) {}
+
+    PartitionBalancer partitions;
+    ShardBalancer shards;
+  };
+
+  void start_round() {
+    context_.cluster.poll_nodes(balancer_ ? 0s : kStandbyPollInterval);
+    election_.maintain_lease();
+    timer_->start(kReportDelay, [this] { finish_round(); });
+  }
+
+  void finish_round() {
+    if (!services_ && context_.cluster.is_loaded() && context_.stories.get_records().is_loaded()) {
+      services_.emplace(context_, driver_, election_);
+    }
+    if (services_ && election_.is_elected()) {
+      run_balancer();
+    } else {
+      balancer_.reset();
+    }
+    timer_->start(services_ ? kRoundInterval - kReportDelay : kReportDelay, [this] { start_round(); });
+  }
+
+  void run_balancer() {
+    if (!balancer_) {
+      STORYLOG_LOG(kInfo, "coordinator={} is the balancer", context_.node.self.name);
+      balancer_.emplace(context_, driver_);
+    }
+    balancer_->partitions.balance_partitions();
+    balancer_->shards.balance_shards();
+  }
+
+  CoordinatorContext context_;
+  StoryDriver driver_{context_};
+  BalancerElection election_{context_.node};
+  std::optional<Services> services_;  // Absent until the caches are loaded.
+  std::optional<Balancer> balancer_;
+  std::unique_ptr<Timer> timer_ = context_.node.runtime.create_timer();
+};
+
+Coordinator::Coordinator(const NodeContext& node, const CoordinatorOptions& options)
+    : implementation_(std::make_unique<Implementation>(node, options)) {}
+
+Coordinator::~Coordinator() = default;
+
+void Coordinator::prepare_shutdown(Task on_stopped) { implementation_->prepare_shutdown(std::move(on_stopped)); }
+
+}  // namespace storylog

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/story_driver.h"
+
+namespace storylog {
+
+// Tells clients, keepers and mergers where stories and partitions are. Positive answers come from the caches; a story
+// is reported as missing or deleted only on the evidence of the store.
+class LookupService {
+ public:
+  // Registers the handlers.
+  LookupService(CoordinatorContext& context, StoryDriver& driver);
+
+ private:
+  // Yields nullopt for a deleted story.
+  using StoryCallback = Callback<std::optional<StoryRecord>>;
+
+  void resolve_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
+  void create_story(const std::string& path, const Responder<ResolveStoryReply>& responder);
+  Result<ResolveStoryReply> make_resolve_reply(const ResolveStoryRequest& request, const StoryRecord& record);
+  void get_story(const GetStoryRequest& request, const Responder<GetStoryReply>& responder);
+  void get_story_statuses(const GetStoryStatusesRequest& request, const Responder<GetStoryStatusesReply>& responder);
+  void find_story(StoryId story, const StoryCallback& callback);
+  StoryStatus make_story_status(StoryId story, const std::optional<StoryRecord>& record);
+  Result<PartitionRoute> get_route(PartitionId partition) const;
+  ListMergersReply list_mergers();
+
+  CoordinatorContext& context_;
+  StoryDriver& driver_;
+  std::map<std::string, std::vector<Responder<ResolveStoryReply>>> pending_creations_;
+  size_t pending_path_read_count_ = 0;
+};
+
+}  // namespace storylog

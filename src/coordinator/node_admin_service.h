@@ -1,0 +1,24 @@
+#pragma once
+
+#include "coordinator/balancer_election.h"
+#include "coordinator/coordinator_context.h"
+#include "schema/admin_messages.h"
+
+namespace storylog {
+
+// Serves the administrative requests about nodes and the whole cluster.
+class NodeAdminService {
+ public:
+  // Registers the handlers.
+  NodeAdminService(CoordinatorContext& context, const BalancerElection& election);
+
+ private:
+  ClusterStatus get_cluster_status() const;
+  void change_node(const ChangeNodeRequest& request, const Responder<ChangeNodeReply>& responder);
+
+  CoordinatorContext& context_;
+  const BalancerElection& election_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,104 @@
+#include "coordinator/overload_planner.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "coordinator/shard_planner.h"
+#include "coordinator/story_record.h"
+
+namespace storylog {
+namespace {
+
+// A shard below either limit is not worth a handoff.
+constexpr double kMinShardCost = 0.04;
+constexpr double kMinShardWorkRate = 2000;
+
+// A destination's leader must be this much less busy than the source's.
+constexpr double kMinUtilizationGap = 0.15;
+constexpr double kMaxDemandFactor = 8;
+// The reports are half a second old, and the rate of a story that has just overloaded its only shard is still rising.
+constexpr double kFirstSplitFactor = 2;
+// Ends the splitting of a story whose load has few routing keys.
+constexpr double kMaxShardSurplusFactor = 3;
+
+size_t count_required_shards(double demand) { return static_cast<size_t>(std::ceil(demand / kTargetShardCost)); }
+
+}  // namespace
+
+OverloadPlanner::OverloadPlanner(const ClusterView& view, LoadModel& model, StoryFinder find_story)
+    : model_(model), find_story_(std::move(find_story)) {
+  for (const auto& [name, node] : view.nodes) {
+    for (const ShardEstimate& estimate : estimate_shards(node)) story_demands_[estimate.story] += estimate.demand;
+  }
+}
+
+double OverloadPlanner::get_story_demand(StoryId story) const {
+  const auto demand = story_demands_.find(story);
+  return demand == story_demands_.end() ? 0 : demand->second;
+}
+
+std::vector<OverloadPlanner::ShardEstimate> OverloadPlanner::estimate_shards(const NodeView& keeper) const {
+  std::vector<ShardEstimate> estimates;
+  for (const PartitionLoad& partition : keeper.load.partitions) {
+    if (!partition.is_leader || !model_.has_partition(partition.partition)) continue;
+    for (const ShardLoad& shard : partition.busiest_shards) {
+      const AppendLoad& load = shard.load;
+      // The backlog counts as if it had to be stored within one second.
+      const double demand_factor = static_cast<double>(load.offered_events_per_second + load.backlog_event_count) /
+                                   std::max(static_cast<double>(load.events_per_second), 1.0);
+      const double cost = model_.estimate_cost(partition.partition, load);
+      estimates.push_back({shard.story, shard.shard, compute_work_rate(load), cost,
+                           cost * std::clamp(demand_factor, 1.0, kMaxDemandFactor)});
+    }
+  }
+  return estimates;
+}
+
+bool OverloadPlanner::reduce_keeper_load(const NodeView& keeper, double max_utilization) {
+  if (keeper.utilization <= max_utilization) return false;
+  std::vector<ShardEstimate> estimates = estimate_shards(keeper);
+  std::ranges::stable_sort(estimates, std::greater(), &ShardEstimate::demand);
+  bool has_planned = false;
+  for (const ShardEstimate& estimate : estimates) {
+    if (model_.get_leader_utilization(estimate.shard.partition) <= max_utilization) break;
+    if (estimate.cost >= kMinShardCost && estimate.work_rate >= kMinShardWorkRate && plan_handoff(estimate)) {
+      has_planned = true;
+    }
+  }
+  return has_planned;
+}
+
+size_t OverloadPlanner::choose_successor_count(const ShardEstimate& source, const StoryRecord& record) {
+  const size_t shard_count = record.shards.size() + added_shard_counts_[source.story];
+  const size_t max_shard_count =
+      std::min({size_t{kMaxShardCount}, 2 * model_.get_partition_count(),
+                count_required_shards(kMaxShardSurplusFactor * get_story_demand(source.story))});
+  if (record.is_shard_count_pinned || source.demand <= kTargetShardCost || shard_count >= max_shard_count) return 1;
+  const size_t destination_count =
+      model_.count_partitions_below(model_.get_leader_utilization(source.shard.partition) - kMinUtilizationGap);
+  return std::min({count_required_shards(source.demand * (shard_count == 1 ? kFirstSplitFactor : 1)),
+                   max_shard_count - shard_count + 1, destination_count + 1, get_hash_count(source.shard.hash_range)});
+}
+
+bool OverloadPlanner::plan_handoff(const ShardEstimate& source) {
+  const StoryRecord* record = find_story_(source.story);
+  if (record == nullptr || !is_settled(*record) || std::ranges::count(record->shards, source.shard) == 0) return false;
+  const size_t successor_count = choose_successor_count(source, *record);
+  if (successor_count == 1) {
+    // A move must lower the peak, or the shard would move back and forth.
+    const double expected_utilization = model_.get_leader_utilization(model_.choose_partition({})) + source.demand;
+    if (expected_utilization + kMinUtilizationGap > model_.get_leader_utilization(source.shard.partition)) return false;
+  }
+  model_.add_cost(source.shard.partition, -source.cost);
+  ShardCounts shard_counts;
+  std::vector<PartitionId> partitions(successor_count);
+  for (PartitionId& partition : partitions) {
+    partition = model_.place_shard(shard_counts, source.demand / static_cast<double>(successor_count));
+  }
+  if (partitions == std::vector{source.shard.partition}) return false;
+  added_shard_counts_[source.story] += successor_count - 1;
+  handoffs_[source.story].push_back({{source.shard}, divide_hash_range(source.shard.hash_range, partitions)});
+  return true;
+}
+
+}  // namespace storylog

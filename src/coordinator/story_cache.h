@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+
+#include "metadata/record_cache.h"
+#include "schema/story.h"
+
+namespace storylog {
+
+// The cached StoryRecords and their indexes. Returned pointers and references are valid until the cache changes.
+class StoryCache {
+ public:
+  StoryCache(Runtime& runtime, MetadataStore& store);
+
+  // Runs update_record, and yields the cached record, or null. It is no older than the result of the update.
+  void update_story(const CallbackScope& scope, const std::string& path, RecordMutation<StoryRecord> mutation,
+                    Callback<const StoryRecord*> callback);
+
+  const RecordCache<StoryRecord>& get_records() const { return records_; }
+  const StoryRecord* find_story(std::string_view path) const;
+  // Finds only the newest story of each path.
+  const StoryRecord* find_story(StoryId story) const;
+
+  const std::set<StoryId>& get_unsettled_stories() const { return unsettled_stories_; }
+  // Returns the active stories that have more than one shard.
+  const std::set<StoryId>& get_split_stories() const { return split_stories_; }
+  // Counts each chronicle's stories, except for the registry and deleted stories. No count is zero.
+  const std::map<std::string, uint64_t>& get_story_counts() const { return story_counts_; }
+
+ private:
+  void add_to_indexes(const StoryRecord& record);
+  void remove_from_indexes(const StoryRecord& record);
+
+  MetadataStore& store_;
+  std::unordered_map<StoryId, const StoryRecord*> records_by_id_;
+  std::set<StoryId> unsettled_stories_;
+  std::set<StoryId> split_stories_;
+  std::map<std::string, uint64_t> story_counts_;
+  RecordCache<StoryRecord> records_;
+};
+
+}  // namespace storylog

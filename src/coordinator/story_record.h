@@ -1,0 +1,33 @@
+// Properties that are derived from a StoryRecord.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "schema/story.h"
+#include "storylog/admin_types.h"
+
+namespace storylog {
+
+inline bool is_registry_path(std::string_view path) { return !path.empty() && path.find('/') == path.size() - 1; }
+
+// Returns whether the story was created and its deletion has not started.
+inline bool is_active(const StoryRecord& record) { return record.state == StoryState::kActive; }
+
+// Returns whether the story appears in lists and counts.
+inline bool is_listed(const StoryRecord& record) {
+  return record.state != StoryState::kDeleted && !is_registry_path(record.story.path);
+}
+
+// Returns whether no creation, resharding or deletion is unfinished.
+bool is_settled(const StoryRecord& record);
+
+// Returns the time below which reads are kExpired at the cluster time `now`.
+Timestamp get_expired_through(const StoryRecord& record, Timestamp now);
+
+StorySummary summarize_story(const StoryRecord& record);
+
+// Returns the kNotFound error for a story that was deleted, or that never existed if `record` is null.
+Error make_missing_story_error(std::string_view path, const StoryRecord* record);
+
+}  // namespace storylog
