@@ -1,0 +1,1 @@
+storylog_add_test(coordinator storylog_coordinator storylog_simulator)

@@ -1,0 +1,186 @@
+#include "coordinator/partition_planner.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/serialization.h"
+#include "unit/coordinator/cluster_view_builder.h"
+
+namespace storylog {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class PartitionPlannerTest : public testing::Test, public ClusterViewBuilder {
+ protected:
+  struct Usage {
+    int leader_count = 0;
+    int home_count = 0;
+    std::set<std::string> peers;
+  };
+
+  std::map<std::string, Usage> count_usage() {
+    std::map<std::string, Usage> usage;
+    for (const auto& [id, partition] : get_view().partitions) {
+      ++usage[partition.homes.front().name].leader_count;
+      for (const NodeEndpoint& home : partition.homes) {
+        ++usage[home.name].home_count;
+        for (const NodeEndpoint& peer : partition.homes) usage[home.name].peers.insert(peer.name);
+        usage[home.name].peers.erase(home.name);
+      }
+    }
+    return usage;
+  }
+
+  void expect_balanced_placement(size_t keeper_count, int max_home_count = 3) {
+    const std::map<std::string, Usage> usage = count_usage();
+    EXPECT_EQ(usage.size(), keeper_count);
+    for (const auto& [name, keeper] : usage) {
+      EXPECT_EQ(keeper.leader_count, 1) << name;
+      EXPECT_LE(keeper.home_count, max_home_count) << name;
+      EXPECT_LE(keeper.peers.size(), 12U) << name;
+    }
+  }
+
+  void expect_distinct_homes(std::string NodeRecord::*field, size_t expected_count = 3) {
+    for (const auto& [id, partition] : get_view().partitions) {
+      std::set<std::string> values;
+      for (const NodeEndpoint& home : partition.homes) values.insert(get_view().nodes.at(home.name).status.node.*field);
+      EXPECT_THAT(values, SizeIs(expected_count)) << id.value;
+    }
+  }
+};
+
+TEST_F(PartitionPlannerTest, CreatesNothingForOneKeeper) {
+  add_keeper(0);
+  EXPECT_THAT(plan_changes(), IsEmpty());
+}
+
+TEST_F(PartitionPlannerTest, GrowsFromTwoHomesToThree) {
+  start_keepers(2);
+  expect_distinct_homes(&NodeRecord::name, 2);
+  start_keepers(3);
+  expect_distinct_homes(&NodeRecord::name);
+  expect_balanced_placement(3);
+}
+
+TEST_F(PartitionPlannerTest, BalancesKeepersThatJoinOneByOneOnOneMachine) {
+  for (int index = 0; index < 20; ++index) {
+    add_keeper(index, "", "machine");
+    apply_all_plans();
+    if (index >= 2) expect_balanced_placement(index + 1, 4);
+  }
+  expect_distinct_homes(&NodeRecord::name);
+}
+
+TEST_F(PartitionPlannerTest, Spreads500KeepersThatStartInRandomOrderOverMachines) {
+  std::vector<int> indexes(500);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, {}, [](int index) { return compute_hash64(get_name(index)); });
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    add_keeper(indexes[position], "", fmt::format("machine-{}", indexes[position] / 4));
+    if (position % 37 == 2) apply_plan();
+  }
+  apply_all_plans();
+  expect_balanced_placement(500, 4);
+  expect_distinct_homes(&NodeRecord::machine);
+}
+
+TEST_F(PartitionPlannerTest, SpreadsHomesOverZonesThatStartOneAfterAnother) {
+  for (int index = 0; index < 90; ++index) {
+    add_keeper(index, fmt::format("zone-{}", index / 30));
+    if (index % 30 == 29) apply_all_plans();
+  }
+  expect_balanced_placement(90, 4);
+  expect_distinct_homes(&NodeRecord::zone);
+}
+
+TEST_F(PartitionPlannerTest, LimitsThePeersOfTheOnlyKeeperOnAnotherMachine) {
+  for (int index = 0; index < 30; ++index) add_keeper(index, "", index == 0 ? "small" : "large");
+  apply_all_plans();
+  expect_balanced_placement(30, 6);
+}
+
+TEST_F(PartitionPlannerTest, ReplacesAbsentKeeperOnlyAfterTimeout) {
+  start_keepers(6);
+  stop_keeper(2, kReplaceAfter - 1s);
+  activate_epochs();
+  EXPECT_THAT(plan_changes(), IsEmpty());
+  stop_keeper(2, kReplaceAfter);
+  apply_all_plans();
+  EXPECT_FALSE(count_usage().contains(get_name(2)));
+  expect_distinct_homes(&NodeRecord::name);
+}
+
+TEST_F(PartitionPlannerTest, NewKeeperTakesOverTheSurplusPartition) {
+  start_keepers(6);
+  stop_keeper(2, kReplaceAfter);
+  activate_epochs();
+  apply_all_plans();
+  add_keeper(6);
+  apply_all_plans();
+  EXPECT_THAT(get_view().partitions, SizeIs(6));
+  expect_balanced_placement(6, 4);
+}
+
+TEST_F(PartitionPlannerTest, KeepsAbsentKeeperWithoutReplacement) {
+  start_keepers(3);
+  stop_keeper(0, 1h);
+  activate_epochs();
+  EXPECT_THAT(plan_changes(), IsEmpty());
+}
+
+TEST_F(PartitionPlannerTest, KeepsHomesThatOnlyTheCoordinatorCannotReach) {
+  start_keepers(20);
+  for (int index = 0; index < 12; ++index) stop_keeper(index, 1h);
+  for (const PartitionRecord& partition : plan_changes()) {
+    for (const NodeEndpoint& home : get_view().partitions.at(partition.id).homes) {
+      EXPECT_TRUE(contains_node(partition.homes, home.name));
+    }
+  }
+}
+
+TEST_F(PartitionPlannerTest, WaitsForCatchUpBeforeChangingAnotherHome) {
+  start_keepers(6);
+  PartitionRecord& partition = get_view().partitions.begin()->second;
+  const std::vector<NodeEndpoint> drained_homes = partition.homes;
+  for (const NodeEndpoint& home : drained_homes) get_view().nodes[home.name].status.state = NodeState::kDraining;
+  const auto count_drained_homes = [&] {
+    return std::ranges::count_if(partition.homes,
+                                 [&](const auto& home) { return contains_node(drained_homes, home.name); });
+  };
+  for (int round = 0; round < 3; ++round) {
+    for (const PartitionRecord& changed : plan_changes()) get_view().partitions[changed.id] = changed;
+  }
+  EXPECT_EQ(count_drained_homes(), 2);
+  for (const NodeEndpoint& home : drained_homes) EXPECT_FALSE(get_view().is_drained(get_view().nodes[home.name]));
+  activate_epochs();
+  apply_all_plans();
+  EXPECT_EQ(count_drained_homes(), 0);
+  for (const NodeEndpoint& home : drained_homes) EXPECT_TRUE(get_view().is_drained(get_view().nodes[home.name]));
+}
+
+TEST_F(PartitionPlannerTest, NamesLostMemberOfPartitionWithoutLeader) {
+  start_keepers(3);
+  get_view().nodes.erase(get_name(0));
+  get_view().lost_nodes.insert(get_name(0));
+  const std::vector<PartitionRecord> changes = plan_changes();
+  ASSERT_THAT(changes, SizeIs(3));
+  for (const PartitionRecord& partition : changes) EXPECT_THAT(partition.lost_nodes, testing::ElementsAre(get_name(0)));
+}
+
+TEST_F(PartitionPlannerTest, UpdatesAddressOfRestartedKeeper) {
+  start_keepers(5);
+  get_keeper(1).status.node.address = "elsewhere:2";
+  for (const PartitionRecord& partition : plan_changes()) get_view().partitions[partition.id] = partition;
+  for (const auto& [id, partition] : get_view().partitions) {
+    EXPECT_THAT(serialize(partition), testing::Not(testing::HasSubstr("keeper-1:1")));
+    EXPECT_THAT(serialize(partition), testing::HasSubstr("elsewhere:2"));
+  }
+}
+
+}  // namespace
+}  // namespace storylog
