@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storylog/admin_types.h"
+#include "storylog/client.h"
+
+namespace storylog {
+
+// Administers stories, chronicles and nodes. A cheap, copyable, thread-safe handle whose calls block.
+//
+// Every call is idempotent. One that times out fails with kUnavailable, and a change that it started continues.
+class Admin {
+ public:
+  explicit Admin(const Client& client, Duration timeout = kDefaultTimeout);
+
+  // Also reuses the name of a deleted story. If the story exists, a setting that contradicts it is kInvalidArgument.
+  Result<StorySummary> create_story(std::string path, const StorySettings& settings = {}) const;
+  Result<StoryDescription> describe_story(std::string path) const;
+  // Pins the number of shards and waits until the story has that many. Without `shard_count`, removes the pin.
+  Result<StorySummary> reshard_story(std::string path, std::optional<uint32_t> shard_count) const;
+  // Zero keeps events forever. What has expired stays expired.
+  Result<StorySummary> set_retention(std::string path, Duration retention) const;
+  // Afterwards reads are kExpired, and appends and further deletions are kNotFound.
+  Result<void> delete_story(std::string path) const;
+  // Deletes the chronicle's stories, and returns their number. The timeout applies to each story.
+  Result<uint64_t> delete_chronicle(const std::string& chronicle) const;
+
+  // A page may be empty even if it is not the last.
+  Result<Page<StorySummary>> list_stories(std::optional<std::string> chronicle = {}, std::string page_token = {}) const;
+  Result<Page<ChronicleSummary>> list_chronicles(std::string page_token = {}) const;
+
+  Result<ClusterStatus> get_status() const;
+  Result<std::vector<NodeDescription>> list_nodes() const;
+  // Moves the node's data and duties to other nodes, and waits until it can be stopped.
+  Result<void> drain_node(std::string name) const;
+  Result<void> cancel_drain(std::string name) const;
+  // Drains the node, and then unregisters it.
+  Result<void> remove_node(std::string name) const;
+  // Unregisters a node that is down, and declares that its disk will never return.
+  Result<void> remove_lost_node(std::string name) const;
+
+ private:
+  std::shared_ptr<ClientThread> thread_;
+  Duration timeout_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,148 @@
+#include "client/admin_operations.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "schema/keeper_control_messages.h"
+#include "schema/merger_messages.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kWatermarkTimeout = 2s;
+constexpr Duration kNodePollInterval = 250ms;
+constexpr size_t kConcurrentDeletionCount = 32;
+
+// Owned by its pending callbacks.
+class StoryDescriber : public std::enable_shared_from_this<StoryDescriber> {
+ public:
+  StoryDescriber(Session& session, DescribeStoryReply reply, Callback<StoryDescription> callback)
+      : session_(session),
+        layout_(std::move(reply.layout)),
+        description_{.summary = std::move(reply.summary),
+                     .retained_from = std::max(layout_.story.created_at, layout_.expired_through),
+                     .complete_through = Timestamp::max()},
+        callback_(std::move(callback)) {
+    for (const PartitionRoute& route : layout_.routes) session_.update_route(route);
+  }
+
+  // The mergers are asked first, so that complete_through is the newest watermark.
+  void query_merger(size_t merger_index) {
+    if (merger_index == layout_.mergers.size()) return query_keepers();
+    const auto on_reply = [self = shared_from_this(), merger_index](const Result<TierWatermarks>& watermarks) {
+      if (!watermarks) return self->query_merger(merger_index + 1);
+      self->description_.merged_through = watermarks->merged_through;
+      self->description_.archived_through = watermarks->archived_through;
+      self->query_keepers();
+    };
+    session_.get_rpc_client().call(layout_.mergers[merger_index].address, GetWatermarksRequest{layout_.story},
+                                   kWatermarkTimeout, on_reply);
+  }
+
+ private:
+  void query_keepers() {
+    const auto on_reply = [this, self = shared_from_this()](const Result<DescribeShardReply>& reply) {
+      const bool is_known = reply && !reply->rejection;
+      // An empty optional compares below every value.
+      description_.complete_through = std::min(
+          description_.complete_through, is_known ? std::optional(reply->description.closed_through) : std::nullopt);
+      if (++reply_count_ == layout_.shards.size()) report_description();
+    };
+    for (const ShardDescriptor& shard : layout_.shards) {
+      session_.call_leader(shard.partition, DescribeShardRequest{shard.partition, shard.id}, kWatermarkTimeout,
+                           on_reply);
+    }
+  }
+
+  void report_description() {
+    for (const ShardDescriptor& shard : layout_.shards) {
+      ShardLocation location{shard.partition.value, shard.hash_range.first, shard.hash_range.last};
+      if (const PartitionRoute* route = session_.find_route(shard.partition)) {
+        location.leader = route->keepers.front().name;
+        for (size_t index = 0; index < route->member_count; ++index)
+          location.members.push_back(route->keepers[index].name);
+      }
+      description_.shards.push_back(std::move(location));
+    }
+    callback_(std::move(description_));
+  }
+
+  Session& session_;
+  StoryLayout layout_;
+  StoryDescription description_;
+  Callback<StoryDescription> callback_;
+  size_t reply_count_ = 0;
+};
+
+// Owned by its pending callbacks.
+class BulkDeletion : public std::enable_shared_from_this<BulkDeletion> {
+ public:
+  BulkDeletion(Session& session, std::vector<std::string> paths, Duration timeout, Callback<void> callback)
+      : session_(session), paths_(std::move(paths)), timeout_(timeout), callback_(std::move(callback)) {}
+
+  void start_deletions() {
+    for (; result_ && !paths_.empty() && pending_count_ < kConcurrentDeletionCount; paths_.pop_back()) {
+      ++pending_count_;
+      delete_story(session_, paths_.back(), timeout_, [this, self = shared_from_this()](const Result<void>& result) {
+        --pending_count_;
+        if (!result && result.error().code != ErrorCode::kNotFound) result_ = result;
+        start_deletions();
+      });
+    }
+    if (pending_count_ == 0) callback_(result_);
+  }
+
+ private:
+  Session& session_;
+  std::vector<std::string> paths_;
+  Duration timeout_;
+  Callback<void> callback_;
+  size_t pending_count_ = 0;
+  Result<void> result_;
+};
+
+}  // namespace
+
+void describe_story(Session& session, const std::string& path, Duration timeout, Callback<StoryDescription> callback) {
+  const auto on_reply = [&session, callback = std::move(callback)](Result<DescribeStoryReply> reply) {
+    if (!reply) return callback(reply.error());
+    std::make_shared<StoryDescriber>(session, std::move(*reply), callback)->query_merger(0);
+  };
+  session.call_coordinator(DescribeStoryRequest{path}, timeout, on_reply);
+}
+
+void delete_story(Session& session, const std::string& path, Duration timeout, Callback<void> callback) {
+  const auto on_deleted = [&session, path, callback = std::move(callback)](const Result<EmptyReply>& reply) {
+    session.invalidate_story(path);
+    callback(reply ? Result<void>() : reply.error());
+  };
+  const auto on_described = [&session, path, timeout, on_deleted](const Result<DescribeStoryReply>& reply) {
+    if (!reply) return on_deleted(reply.error());
+    session.call_coordinator(DeleteStoryRequest{path, reply->layout.story.id}, timeout, on_deleted);
+  };
+  session.call_coordinator(DescribeStoryRequest{path}, timeout, on_described);
+}
+
+void delete_stories(Session& session, std::vector<std::string> paths, Duration timeout, Callback<void> callback) {
+  auto deletion = std::make_shared<BulkDeletion>(session, std::move(paths), timeout, std::move(callback));
+  session.schedule_task(0ms, [deletion] { deletion->start_deletions(); });
+}
+
+void change_node(Session& session, const ChangeNodeRequest& request, Duration timeout, Callback<void> callback) {
+  const MonotonicTime deadline = session.get_runtime().get_monotonic_time() + timeout;
+  const auto on_reply = [&session, request, deadline,
+                         callback = std::move(callback)](const Result<ChangeNodeReply>& reply) {
+    if (!reply) return callback(reply.error());
+    if (reply->is_finished) return callback({});
+    if (session.get_time_until(deadline) < 2 * kNodePollInterval) {
+      return callback(make_error(ErrorCode::kUnavailable,
+                                 "node {:?} is still draining; repeat the command to wait longer", request.name));
+    }
+    session.schedule_task(kNodePollInterval, [&session, request, deadline, callback] {
+      change_node(session, request, session.get_time_until(deadline), callback);
+    });
+  };
+  session.call_coordinator(request, timeout, on_reply);
+}
+
+}  // namespace storylog

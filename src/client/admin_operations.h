@@ -1,0 +1,24 @@
+// The administrative operations that take several requests. Each of the others is one Session::call_coordinator with
+// a request from schema/admin_messages.h.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/session.h"
+#include "schema/admin_messages.h"
+
+namespace storylog {
+
+// Asks a coordinator for the layout, and keepers and mergers for the watermarks.
+void describe_story(Session& session, const std::string& path, Duration timeout, Callback<StoryDescription> callback);
+
+void delete_story(Session& session, const std::string& path, Duration timeout, Callback<void> callback);
+
+// Deletes several stories at a time, each within `timeout`, and stops at the first error. Skips missing stories.
+void delete_stories(Session& session, std::vector<std::string> paths, Duration timeout, Callback<void> callback);
+
+// Repeats `request` until the change is finished.
+void change_node(Session& session, const ChangeNodeRequest& request, Duration timeout, Callback<void> callback);
+
+}  // namespace storylog

@@ -1,0 +1,100 @@
+#include "storylog/admin.h"
+
+#include "client/admin_operations.h"
+#include "client/threaded/client_thread.h"
+
+namespace storylog {
+namespace {
+
+template <typename Request>
+Result<typename Request::Reply> call_coordinator(ClientThread& thread, Request request, Duration timeout) {
+  using Reply = typename Request::Reply;
+  return thread.run_operation<Reply>(
+      [request = std::move(request), timeout](Session& session, Callback<Reply> callback) {
+        session.call_coordinator(request, timeout, std::move(callback));
+      });
+}
+
+// Runs a function of admin_operations.h.
+template <typename Value, typename Parameter>
+Result<Value> run_operation(ClientThread& thread, void (*operation)(Session&, Parameter, Duration, Callback<Value>),
+                            std::decay_t<Parameter> argument, Duration timeout) {
+  return thread.run_operation<Value>([=, argument = std::move(argument)](Session& session, Callback<Value> callback) {
+    operation(session, argument, timeout, std::move(callback));
+  });
+}
+
+}  // namespace
+
+Admin::Admin(const Client& client, Duration timeout) : thread_(client.get_thread()), timeout_(timeout) {}
+
+Result<StorySummary> Admin::create_story(std::string path, const StorySettings& settings) const {
+  return call_coordinator(*thread_, CreateStoryRequest{std::move(path), settings}, timeout_);
+}
+
+Result<StoryDescription> Admin::describe_story(std::string path) const {
+  return run_operation(*thread_, storylog::describe_story, std::move(path), timeout_);
+}
+
+Result<StorySummary> Admin::reshard_story(std::string path, std::optional<uint32_t> shard_count) const {
+  return call_coordinator(*thread_, ReshardStoryRequest{std::move(path), shard_count}, timeout_);
+}
+
+Result<StorySummary> Admin::set_retention(std::string path, Duration retention) const {
+  return call_coordinator(*thread_, SetRetentionRequest{std::move(path), retention}, timeout_);
+}
+
+Result<void> Admin::delete_story(std::string path) const {
+  return run_operation(*thread_, storylog::delete_story, std::move(path), timeout_);
+}
+
+Result<uint64_t> Admin::delete_chronicle(const std::string& chronicle) const {
+  uint64_t story_count = 0;
+  for (std::optional<std::string> page_token = ""; page_token;) {
+    const Result<Page<StorySummary>> page = list_stories(chronicle, *page_token);
+    if (!page) return page.error();
+    std::vector<std::string> paths;
+    for (const StorySummary& story : page->items) paths.push_back(story.path);
+    if (auto deleted = run_operation(*thread_, delete_stories, paths, timeout_); !deleted) return deleted.error();
+    story_count += paths.size();
+    page_token = page->next_token;
+  }
+  if (story_count == 0) return make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", chronicle);
+  return story_count;
+}
+
+Result<Page<StorySummary>> Admin::list_stories(std::optional<std::string> chronicle, std::string page_token) const {
+  return call_coordinator(*thread_, ListStoriesRequest{std::move(chronicle), std::move(page_token)}, timeout_);
+}
+
+Result<Page<ChronicleSummary>> Admin::list_chronicles(std::string page_token) const {
+  return call_coordinator(*thread_, ListChroniclesRequest{std::move(page_token)}, timeout_);
+}
+
+Result<ClusterStatus> Admin::get_status() const {
+  return call_coordinator(*thread_, GetClusterStatusRequest{}, timeout_);
+}
+
+Result<std::vector<NodeDescription>> Admin::list_nodes() const {
+  Result<ListNodesReply> reply = call_coordinator(*thread_, ListNodesRequest{}, timeout_);
+  if (!reply) return reply.error();
+  return std::move(reply->nodes);
+}
+
+Result<void> Admin::drain_node(std::string name) const {
+  return run_operation(*thread_, change_node, {std::move(name), NodeChange::kDrain}, timeout_);
+}
+
+Result<void> Admin::cancel_drain(std::string name) const {
+  return run_operation(*thread_, change_node, {std::move(name), NodeChange::kCancelDrain}, timeout_);
+}
+
+Result<void> Admin::remove_node(std::string name) const {
+  return run_operation(*thread_, change_node, {std::move(name), NodeChange::kRemove}, timeout_);
+}
+
+Result<void> Admin::remove_lost_node(std::string name) const {
+  return run_operation(*thread_, change_node, {std::move(name), NodeChange::kRemoveLost}, timeout_);
+}
+
+}  // namespace storylog

@@ -1,0 +1,75 @@
+#include "json/admin_json.h"
+
+#include <cmath>
+
+namespace storylog {
+namespace {
+
+json::value convert_watermark(const std::optional<Timestamp>& watermark) {
+  return watermark ? json::value(format_timestamp(*watermark)) : json::value();
+}
+
+}  // namespace
+
+json::object convert_to_json(const StorySummary& story) {
+  return {{"story", story.path},
+          {"state", story.state},
+          {"created_at", format_timestamp(story.created_at)},
+          {"acceptance_window", format_duration(story.acceptance_window)},
+          {"retention", story.retention ? json::value(format_duration(*story.retention)) : json::value()},
+          {"shard_count", story.shard_count},
+          {"sharding", story.is_shard_count_pinned ? "pinned" : "auto"}};
+}
+
+json::object convert_to_json(const ShardLocation& shard) {
+  return {{"leader", shard.leader},
+          {"members", json::array(shard.members.begin(), shard.members.end())},
+          {"partition", shard.partition},
+          {"first_hash", shard.first_hash},
+          {"last_hash", shard.last_hash}};
+}
+
+json::object convert_to_json(const StoryDescription& story) {
+  json::object object = convert_to_json(story.summary);
+  object["retained_from"] = format_timestamp(story.retained_from);
+  object["complete_through"] = convert_watermark(story.complete_through);
+  object["merged_through"] = convert_watermark(story.merged_through);
+  object["archived_through"] = convert_watermark(story.archived_through);
+  object["shards"] = convert_to_json(story.shards);
+  return object;
+}
+
+json::object convert_to_json(const ChronicleSummary& chronicle) {
+  return {{"chronicle", chronicle.name}, {"story_count", chronicle.story_count}};
+}
+
+json::object convert_to_json(const NodeDescription& node) {
+  return {{"name", node.name},
+          {"role", node.role},
+          {"live", node.is_live},
+          {"state", node.state},
+          {"address", node.address},
+          {"zone", node.zone},
+          {"machine", node.machine},
+          {"partition_count", node.partition_count},
+          {"led_partition_count", node.led_partition_count},
+          {"utilization_percent", std::lround(100 * node.utilization)}};
+}
+
+json::object convert_to_json(const RoleStatus& status) {
+  return {{"live", status.live_count}, {"registered", status.registered_count}};
+}
+
+json::object convert_to_json(const ClusterStatus& status) {
+  return {{"ready", status.is_ready},
+          {"healthy", status.is_ready && status.problems.empty()},
+          {"balancer", status.balancer.empty() ? json::value() : json::value(status.balancer)},
+          {"keepers", convert_to_json(status.keepers)},
+          {"mergers", convert_to_json(status.mergers)},
+          {"coordinators", convert_to_json(status.coordinators)},
+          {"partition_count", status.partition_count},
+          {"story_count", status.story_count},
+          {"problems", json::array(status.problems.begin(), status.problems.end())}};
+}
+
+}  // namespace storylog
