@@ -54,17 +54,20 @@ TEST_F(ShardPlannerTest, KeepsShardsOnDistinctPartitions) {
   }
 }
 
-TEST_F(ShardPlannerTest, SpreadsNewStoriesAndAvoidsBusyOrAbsentLeaders) {
+TEST_F(ShardPlannerTest, SpreadsNewStoriesAndAvoidsBusyMembersAndAbsentLeaders) {
   get_keeper(0).utilization = 0.9;
   stop_keeper(1, 1s);
   LoadModel model(get_view(), 1);
-  std::set<std::string> leaders;
+  std::set<PartitionId> expected_partitions;
+  for (const auto& [id, partition] : get_view().partitions) {
+    if (!contains_node(partition.homes, get_name(0)) && partition.homes.front().name != get_name(1)) expected_partitions.insert(id);
+  }
+  std::set<PartitionId> partitions;
   for (int index = 0; index < 30; ++index) {
     ShardCounts shard_counts;
-    leaders.insert(get_view().partitions.at(model.place_shard(shard_counts)).homes.front().name);
+    partitions.insert(model.place_shard(shard_counts));
   }
-  EXPECT_EQ(leaders.size(), 6U);
-  EXPECT_EQ(*leaders.begin(), get_name(2));
+  EXPECT_EQ(partitions, expected_partitions);
 }
 
 }  // namespace
