@@ -118,7 +118,7 @@ void StoryOperation::append_registry_entry(bool is_deletion, std::function<void(
   const std::string payload = serialize_versioned(RegistryEntry{story.id, path_, story.acceptance_window, is_deletion});
   const std::string operation_id = fmt::format("{}/{:016x}", is_deletion ? "delete" : "create", story.id);
   registry_writer_ = std::make_unique<StoryWriter>(context_.session, fmt::format("{}/", get_chronicle_name(path_)),
-                                                   StoryWriterOptions{.timeout = kStepTimeout});
+                                                   StoryWriterOptions{.timeout = kStepTimeout, .is_registry = true});
   registry_writer_->append_event({.payload = payload, .operation_id = operation_id},
                                  [this, on_appended = std::move(on_appended)](const AppendResult& result) {
                                    if (!result) return fail_operation(result.error());

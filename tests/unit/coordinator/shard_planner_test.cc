@@ -60,7 +60,8 @@ TEST_F(ShardPlannerTest, SpreadsNewStoriesAndAvoidsBusyMembersAndAbsentLeaders) 
   LoadModel model(get_view(), 1);
   std::set<PartitionId> expected_partitions;
   for (const auto& [id, partition] : get_view().partitions) {
-    if (!contains_node(partition.homes, get_name(0)) && partition.homes.front().name != get_name(1)) expected_partitions.insert(id);
+    if (!contains_node(partition.homes, get_name(0)) && partition.homes.front().name != get_name(1))
+      expected_partitions.insert(id);
   }
   std::set<PartitionId> partitions;
   for (int index = 0; index < 30; ++index) {
