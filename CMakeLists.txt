@@ -17,7 +17,7 @@ add_compile_options(-g1 -Wall -Wextra -Werror -Wno-missing-field-initializers
 find_package(Threads REQUIRED)
 include(cmake/modules.cmake)
 
-storylog_add_subdirectories(src/* python)
+storylog_add_subdirectories(src/* python examples)
 if(STORYLOG_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -1,4 +1,5 @@
 // The extension module storylog._native, whose interface _native.pyi describes.
+#include "admin_bindings.h"
 #include "completion_queue.h"
 #include "conversion.h"
 #include "interpreter_lock.h"
@@ -159,6 +160,7 @@ PYBIND11_MODULE(_native, module) {
   bind_reader(module);
   bind_story(module);
   bind_client(module);
+  bind_admin(module);
   module.def("parse_duration", [](std::string_view text) { return get_value_or_raise(parse_duration(text)).count(); });
   module.def(
       "format_timestamp", [](int64_t timestamp) { return format_timestamp(make_timestamp(timestamp)); },

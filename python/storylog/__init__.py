@@ -7,12 +7,59 @@
 True
 """
 
-from . import aio
+from . import admin, aio
 from ._arguments import Duration, Time
 from ._native import AppendFuture, format_timestamp
 from ._reading import FollowOptions, ReplayOptions
 from .client import Client, EventSource, EventStream, Story, Writer, connect
-from .errors import DataLossError, ExpiredError, InvalidArgumentError, NotFoundError, OperationIdConflictError, OutcomeUnknownError, OutsideAcceptanceWindowError, OverloadedError, PermissionDeniedError, StorylogError, UnauthenticatedError, UnavailableError
+from .errors import (
+    DataLossError,
+    ExpiredError,
+    InvalidArgumentError,
+    NotFoundError,
+    OperationIdConflictError,
+    OutcomeUnknownError,
+    OutsideAcceptanceWindowError,
+    OverloadedError,
+    PermissionDeniedError,
+    StorylogError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from .results import Acknowledgement, Claim, Event, FailedEvent, ProgressMark, ReplayResult, Verdict
 
-__all__ = ['Acknowledgement', 'AppendFuture', 'Claim', 'Client', 'DataLossError', 'Duration', 'Event', 'EventSource', 'EventStream', 'ExpiredError', 'FailedEvent', 'FollowOptions', 'InvalidArgumentError', 'NotFoundError', 'OperationIdConflictError', 'OutcomeUnknownError', 'OutsideAcceptanceWindowError', 'OverloadedError', 'PermissionDeniedError', 'ProgressMark', 'ReplayOptions', 'ReplayResult', 'Story', 'StorylogError', 'Time', 'UnauthenticatedError', 'UnavailableError', 'Verdict', 'Writer', 'aio', 'connect', 'format_timestamp']
+__all__ = [
+    "Acknowledgement",
+    "AppendFuture",
+    "Claim",
+    "Client",
+    "DataLossError",
+    "Duration",
+    "Event",
+    "EventSource",
+    "EventStream",
+    "ExpiredError",
+    "FailedEvent",
+    "FollowOptions",
+    "InvalidArgumentError",
+    "NotFoundError",
+    "OperationIdConflictError",
+    "OutcomeUnknownError",
+    "OutsideAcceptanceWindowError",
+    "OverloadedError",
+    "PermissionDeniedError",
+    "ProgressMark",
+    "ReplayOptions",
+    "ReplayResult",
+    "Story",
+    "StorylogError",
+    "Time",
+    "UnauthenticatedError",
+    "UnavailableError",
+    "Verdict",
+    "Writer",
+    "admin",
+    "aio",
+    "connect",
+    "format_timestamp",
+]

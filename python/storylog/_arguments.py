@@ -46,6 +46,10 @@ def convert_duration(parameter: str, duration: Duration) -> int:
     return round(seconds * 1e9)
 
 
+def convert_optional_duration(parameter: str, duration: Duration | None) -> int | None:
+    return None if duration is None else convert_duration(parameter, duration)
+
+
 def convert_text_list(values: str | Iterable[str] | None) -> list[str]:
     if values is None:
         return []

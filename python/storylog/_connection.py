@@ -6,7 +6,7 @@ import threading
 from multiprocessing.util import Finalize
 
 from . import _native
-from ._arguments import Duration, convert_duration
+from ._arguments import Duration, convert_duration, convert_optional_duration
 from .errors import InvalidArgumentError, StorylogError
 
 _FLUSH_TIMEOUT_AFTER_INTERRUPT_NS = 1_000_000_000
@@ -25,7 +25,7 @@ class Connection:
 
     def close(self, timeout: Duration | None) -> None:
         try:
-            self.client.close(None if timeout is None else convert_duration("timeout", timeout))
+            self.client.close(convert_optional_duration("timeout", timeout))
         except KeyboardInterrupt:
             _close_and_print_failures(self.client, 0)
             raise
@@ -35,7 +35,9 @@ class Connection:
 
 
 def _close_abandoned_client(client: _native.Client) -> None:
-    was_interrupted = not threading.main_thread().is_alive() and isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
+    was_interrupted = not threading.main_thread().is_alive() and isinstance(
+        getattr(sys, "last_value", None), KeyboardInterrupt
+    )
     _close_and_print_failures(client, _FLUSH_TIMEOUT_AFTER_INTERRUPT_NS if was_interrupted else None)
 
 

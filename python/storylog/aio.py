@@ -8,10 +8,18 @@ from collections.abc import Awaitable, Generator, Iterable
 from typing import Any, Generic, Literal, Self, TypeVar, Unpack, overload
 
 from . import _arguments, _native
-from ._arguments import DEFAULT_TIMEOUT_SECONDS, Duration, Time, convert_duration, convert_event
+from ._arguments import (
+    DEFAULT_TIMEOUT_SECONDS,
+    Duration,
+    Time,
+    convert_duration,
+    convert_event,
+    convert_optional_duration,
+)
 from ._connection import Connection
 from ._dispatcher import Dispatcher
 from ._reading import BufferedStream, FollowOptions, ReplayOptions, make_replay_result, start_follow, start_scan
+from .admin import Admin
 from .results import Acknowledgement, Claim, Event, EventBatch, ProgressMark, ReplayResult
 
 __all__ = ["AppendFuture", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
@@ -62,20 +70,30 @@ class EventSource:
         self._dispatcher = dispatcher
         self._source = source
 
-    async def replay(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> ReplayResult:
+    async def replay(
+        self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]
+    ) -> ReplayResult:
         """Return the events in [start, end) and the verdict."""
         stream = self.scan(start, end, **options)
         return make_replay_result([event async for event in stream], stream.verdict)
 
-    def scan(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> EventStream[Event]:
+    def scan(
+        self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]
+    ) -> EventStream[Event]:
         """Like `replay`, but yield the events. Afterwards the stream has the `verdict`."""
         return EventStream(self._dispatcher, start_scan(self._source, start, end, **options))
 
     @overload
-    def follow(self, start: Time | None = None, *, progress: Literal[False] = False, **options: Unpack[FollowOptions]) -> EventStream[Event]: ...
+    def follow(
+        self, start: Time | None = None, *, progress: Literal[False] = False, **options: Unpack[FollowOptions]
+    ) -> EventStream[Event]: ...
     @overload
-    def follow(self, start: Time | None = None, *, progress: bool, **options: Unpack[FollowOptions]) -> EventStream[Event | ProgressMark]: ...
-    def follow(self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]) -> EventStream[Any]:
+    def follow(
+        self, start: Time | None = None, *, progress: bool, **options: Unpack[FollowOptions]
+    ) -> EventStream[Event | ProgressMark]: ...
+    def follow(
+        self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]
+    ) -> EventStream[Any]:
         """Yield events as they become final, without end. With `progress`, also yield progress marks."""
         return EventStream(self._dispatcher, start_follow(self._source, start, **options), progress)
 
@@ -106,7 +124,15 @@ class Writer:
         self._dispatcher = dispatcher
         self._writer = writer
 
-    async def append(self, payload: object, *, kind: str | None = None, run_id: str | None = None, operation_id: str | None = None, timestamp: Time | None = None) -> AppendFuture:
+    async def append(
+        self,
+        payload: object,
+        *,
+        kind: str | None = None,
+        run_id: str | None = None,
+        operation_id: str | None = None,
+        timestamp: Time | None = None,
+    ) -> AppendFuture:
         """Buffer an event, first waiting while the buffer is full. Raise instead if earlier events have failed."""
         event = convert_event(payload, kind, run_id, operation_id, timestamp)
         while not self._writer.has_capacity():
@@ -136,18 +162,37 @@ class Story(EventSource):
         self._story = dispatcher.connection.client.story(path)
         super().__init__(dispatcher, self._story)
 
-    async def append(self, payload: object, *, kind: str | None = None, run_id: str | None = None, operation_id: str | None = None, timestamp: Time | None = None, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Acknowledgement:
+    async def append(
+        self,
+        payload: object,
+        *,
+        kind: str | None = None,
+        run_id: str | None = None,
+        operation_id: str | None = None,
+        timestamp: Time | None = None,
+        timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
+    ) -> Acknowledgement:
         """Store an event exactly once, and return once it is durable. Concurrent appends share requests."""
         event = convert_event(payload, kind, run_id, operation_id, timestamp)
-        result: Awaitable[Acknowledgement] = self._dispatcher.start_operation(self._story.start_append, event, convert_duration("timeout", timeout))
+        result: Awaitable[Acknowledgement] = self._dispatcher.start_operation(
+            self._story.start_append, event, convert_duration("timeout", timeout)
+        )
         return await result
 
     async def claim(self, operation_id: str, owner: str, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Claim:
         """Append an event that is unique to this call, so that one call per `operation_id` wins."""
-        result: Awaitable[Claim] = self._dispatcher.start_operation(self._story.start_claim, operation_id, owner, convert_duration("timeout", timeout))
+        result: Awaitable[Claim] = self._dispatcher.start_operation(
+            self._story.start_claim, operation_id, owner, convert_duration("timeout", timeout)
+        )
         return await result
 
-    def writer(self, *, ordered: bool = True, timeout: Duration = _arguments.DEFAULT_WRITER_TIMEOUT_SECONDS, max_buffered_bytes: int = _arguments.DEFAULT_MAX_BUFFERED_BYTES) -> Writer:
+    def writer(
+        self,
+        *,
+        ordered: bool = True,
+        timeout: Duration = _arguments.DEFAULT_WRITER_TIMEOUT_SECONDS,
+        max_buffered_bytes: int = _arguments.DEFAULT_MAX_BUFFERED_BYTES,
+    ) -> Writer:
         """Return a buffered writer."""
         writer = self._story.writer(ordered, convert_duration("timeout", timeout), max_buffered_bytes)
         return Writer(self._dispatcher, writer)
@@ -172,9 +217,13 @@ class Client:
         """Return several stories and chronicles as one source."""
         return EventSource(self._dispatcher, self._connection.client.stories(_arguments.convert_text_list(paths)))
 
+    def admin(self, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Admin:
+        """Return the administrative calls. They block, so run them with `asyncio.to_thread`."""
+        return Admin(self._connection, timeout)
+
     async def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
-        timeout_ns = None if timeout is None else convert_duration("timeout", timeout)
+        timeout_ns = convert_optional_duration("timeout", timeout)
         try:
             await self._dispatcher.start_operation(self._connection.client.start_close, timeout_ns)
         except asyncio.CancelledError:

@@ -16,6 +16,7 @@ from ._arguments import (
 )
 from ._connection import Connection
 from ._reading import BufferedStream, FollowOptions, ReplayOptions, make_replay_result, start_follow, start_scan
+from .admin import Admin
 from .results import Acknowledgement, Claim, Event, ProgressMark, ReplayResult
 
 _Item = TypeVar("_Item")
@@ -63,15 +64,23 @@ class EventSource:
         stream = self.scan(start, end, **options)
         return make_replay_result(list(stream), stream.verdict)
 
-    def scan(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> EventStream[Event]:
+    def scan(
+        self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]
+    ) -> EventStream[Event]:
         """Like `replay`, but yield the events, provisional ones last. Afterwards the stream has the `verdict`."""
         return EventStream(self._connection, start_scan(self._source, start, end, **options))
 
     @overload
-    def follow(self, start: Time | None = None, *, progress: Literal[False] = False, **options: Unpack[FollowOptions]) -> EventStream[Event]: ...
+    def follow(
+        self, start: Time | None = None, *, progress: Literal[False] = False, **options: Unpack[FollowOptions]
+    ) -> EventStream[Event]: ...
     @overload
-    def follow(self, start: Time | None = None, *, progress: bool, **options: Unpack[FollowOptions]) -> EventStream[Event | ProgressMark]: ...
-    def follow(self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]) -> EventStream[Any]:
+    def follow(
+        self, start: Time | None = None, *, progress: bool, **options: Unpack[FollowOptions]
+    ) -> EventStream[Event | ProgressMark]: ...
+    def follow(
+        self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]
+    ) -> EventStream[Any]:
         """Yield events as they become final, without end. With `progress`, also yield a ProgressMark every 100 ms.
 
         The options are `cursor`, `kinds`, `run_ids`, `skip_expired` and `timeout`.
@@ -86,7 +95,15 @@ class Writer:
         self._connection = connection
         self._writer = writer
 
-    def append(self, payload: object, *, kind: str | None = None, run_id: str | None = None, operation_id: str | None = None, timestamp: Time | None = None) -> _native.AppendFuture:
+    def append(
+        self,
+        payload: object,
+        *,
+        kind: str | None = None,
+        run_id: str | None = None,
+        operation_id: str | None = None,
+        timestamp: Time | None = None,
+    ) -> _native.AppendFuture:
         """Buffer an event, first blocking while the buffer is full. The arguments are those of `Story.append`.
 
         If earlier events have failed, raise an error that has them as `failed_events`, and do not buffer this one.
@@ -116,7 +133,16 @@ class Story(EventSource):
         self._story = connection.client.story(path)
         super().__init__(connection, self._story)
 
-    def append(self, payload: object, *, kind: str | None = None, run_id: str | None = None, operation_id: str | None = None, timestamp: Time | None = None, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Acknowledgement:
+    def append(
+        self,
+        payload: object,
+        *,
+        kind: str | None = None,
+        run_id: str | None = None,
+        operation_id: str | None = None,
+        timestamp: Time | None = None,
+        timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
+    ) -> Acknowledgement:
         """Store an event exactly once, retrying for up to `timeout`, and return once it is durable.
 
         A bytes-like `payload` is stored as it is, a str as UTF-8, and any other value as JSON.
@@ -129,7 +155,13 @@ class Story(EventSource):
         """Append an event of kind "claim" that is unique to this call, so that one call per `operation_id` wins."""
         return self._story.claim(operation_id, owner, convert_duration("timeout", timeout))
 
-    def writer(self, *, ordered: bool = True, timeout: Duration = DEFAULT_WRITER_TIMEOUT_SECONDS, max_buffered_bytes: int = DEFAULT_MAX_BUFFERED_BYTES) -> Writer:
+    def writer(
+        self,
+        *,
+        ordered: bool = True,
+        timeout: Duration = DEFAULT_WRITER_TIMEOUT_SECONDS,
+        max_buffered_bytes: int = DEFAULT_MAX_BUFFERED_BYTES,
+    ) -> Writer:
         """Return a buffered writer. With `ordered`, each run id's keeper-stamped events keep their call order."""
         writer = self._story.writer(ordered, convert_duration("timeout", timeout), max_buffered_bytes)
         return Writer(self._connection, writer)
@@ -152,6 +184,10 @@ class Client:
     def stories(self, paths: Iterable[str]) -> EventSource:
         """Return several stories and chronicles as one source."""
         return EventSource(self._connection, self._connection.client.stories(convert_text_list(paths)))
+
+    def admin(self, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Admin:
+        """Return the calls that administer stories, chronicles and nodes."""
+        return Admin(self._connection, timeout)
 
     def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""

@@ -1,0 +1,39 @@
+# The client's writer
+
+## Deadlines of batched events
+
+A request has one deadline, but each append has its own. Three options were considered; only the last was built.
+
+| Option | Problem |
+|---|---|
+| Send the latest deadline | An old event could be stored after its caller was told that it had failed |
+| Send the earliest, and retry the fresh events of a refused request | A refusal is an outcome, not a rejection, so the request pipelined behind it is stored first, which breaks call order |
+| Give consecutive events the same deadline, and batch only equal deadlines | An event loses up to 1/64 of its timeout |
+
+With equal deadlines, the count of unanswered attempts is a property of the batch too. An error is `OUTCOME_UNKNOWN`
+exactly if that count is not zero. A batch with such an attempt is retried for 250 ms past its deadline, because a
+keeper's "deadline passed" makes the outcome definitive.
+
+## A silent leader
+
+Silence has three causes, and a resend timeout would treat them alike and double the load on an overloaded leader.
+After 60 ms the writer sends two kinds of small request instead.
+
+| Cause | Evidence | Action |
+|---|---|---|
+| Paused or dead | A long poll of another keeper returns a new epoch | Resend to the new leader |
+| Unreachable from this client only | A probe of the leader is unanswered for 400 ms | Resend through a follower |
+| Slow | The probe is answered | Wait |
+
+## Estimating cluster time
+
+Taking the time of the latest reply fails after the client is paused: a reply that waited in the socket for 30 s moves the
+estimate back by 30 s, and the next append is past its deadline when it is sent. Taking the maximum never corrects a fast
+local clock. A reply bounds the offset from both sides (its time lies between sending and receiving), so the session
+clamps its offset into that interval.
+
+## Python
+
+The I/O thread never takes the GIL; asyncio results cross through an eventfd. Otherwise a garbage collection that
+destroys a client, and joins that thread, could deadlock. Events are copied into named tuples instead of viewing their
+batch, because a program that keeps one event in a thousand would otherwise keep every page that it has read.

@@ -1,0 +1,88 @@
+#include "admin_bindings.h"
+
+#include <boost/pfr/core.hpp>
+
+#include "conversion.h"
+#include "core/serialization.h"
+#include "interpreter_lock.h"
+#include "storylog/admin.h"
+
+namespace storylog::python {
+namespace {
+
+using serialization::kIsInstance;
+
+// The class in storylog.admin that has the fields of a struct, in the same order.
+const char* get_class_name(const StorySummary& /*value*/) { return "StorySummary"; }
+const char* get_class_name(const ShardLocation& /*value*/) { return "ShardLocation"; }
+const char* get_class_name(const StoryDescription& /*value*/) { return "StoryDescription"; }
+const char* get_class_name(const ChronicleSummary& /*value*/) { return "ChronicleSummary"; }
+const char* get_class_name(const NodeDescription& /*value*/) { return "NodeDescription"; }
+const char* get_class_name(const RoleStatus& /*value*/) { return "RoleStatus"; }
+const char* get_class_name(const ClusterStatus& /*value*/) { return "ClusterStatus"; }
+
+template <typename T>
+py::object convert_field(const T& value) {
+  if constexpr (std::is_same_v<T, Timestamp>) {
+    return py::int_(get_nanoseconds(value));
+  } else if constexpr (std::is_same_v<T, Duration>) {
+    return py::float_(std::chrono::duration<double>(value).count());
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    return value ? convert_field(*value) : py::none();
+  } else if constexpr (kIsInstance<T, std::vector>) {
+    py::list items;
+    for (const auto& item : value) items.append(convert_field(item));
+    return items;
+  } else if constexpr (kIsInstance<T, Page>) {
+    return py::make_tuple(convert_field(value.items), value.next_token);
+  } else if constexpr (std::is_aggregate_v<T>) {
+    py::list fields;
+    boost::pfr::for_each_field(value, [&](const auto& field) { fields.append(convert_field(field)); });
+    return py::module_::import("storylog.admin").attr(get_class_name(value))(*fields);
+  } else {
+    return py::cast(value);
+  }
+}
+
+template <typename T, typename... Arguments>
+auto wrap_method(Result<T> (Admin::*method)(Arguments...) const) {
+  return [method](const Admin& admin, Arguments... arguments) {
+    const Result<T> result = call_without_gil([&] { return (admin.*method)(arguments...); });
+    raise_on_error(result);
+    if constexpr (!std::is_void_v<T>) return convert_field(*result);
+  };
+}
+
+py::object create_story(const Admin& admin, const std::string& path, std::optional<int64_t> acceptance_window_ns,
+                        std::optional<uint64_t> expected_rate, std::optional<int64_t> retention_ns) {
+  const StorySettings settings{std::optional<Duration>(acceptance_window_ns), expected_rate,
+                               std::optional<Duration>(retention_ns)};
+  return wrap_method(&Admin::create_story)(admin, path, settings);
+}
+
+py::object set_retention(const Admin& admin, const std::string& path, int64_t retention_ns) {
+  return wrap_method(&Admin::set_retention)(admin, path, Duration(retention_ns));
+}
+
+}  // namespace
+
+void bind_admin(py::module_& module) {
+  py::class_<Admin>(module, "Admin")
+      .def(py::init([](const Client& client, int64_t timeout_ns) { return Admin(client, Duration(timeout_ns)); }))
+      .def("create_story", &create_story)
+      .def("describe_story", wrap_method(&Admin::describe_story))
+      .def("reshard_story", wrap_method(&Admin::reshard_story))
+      .def("set_retention", &set_retention)
+      .def("delete_story", wrap_method(&Admin::delete_story))
+      .def("delete_chronicle", wrap_method(&Admin::delete_chronicle))
+      .def("list_stories", wrap_method(&Admin::list_stories))
+      .def("list_chronicles", wrap_method(&Admin::list_chronicles))
+      .def("get_status", wrap_method(&Admin::get_status))
+      .def("list_nodes", wrap_method(&Admin::list_nodes))
+      .def("drain_node", wrap_method(&Admin::drain_node))
+      .def("cancel_drain", wrap_method(&Admin::cancel_drain))
+      .def("remove_node", wrap_method(&Admin::remove_node))
+      .def("remove_lost_node", wrap_method(&Admin::remove_lost_node));
+}
+
+}  // namespace storylog::python

@@ -1,0 +1,180 @@
+"""Administration of stories, chronicles and nodes. In results, times are nanoseconds and durations are seconds."""
+
+# The fields of each result class are those of its struct in storylog/admin_types.h, in the same order.
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
+
+from . import _native
+from ._arguments import Duration, convert_duration, convert_optional_duration
+from ._connection import Connection
+
+_Item = TypeVar("_Item")
+
+
+@dataclass(frozen=True)
+class StorySummary:
+    """A story's state and settings."""
+
+    path: str
+    state: str
+    created_at: int
+    acceptance_window: float
+    retention: float | None
+    shard_count: int
+    is_shard_count_pinned: bool
+
+
+@dataclass(frozen=True)
+class ShardLocation:
+    """The hash range and the keepers of an open shard."""
+
+    partition: int
+    first_hash: int
+    last_hash: int
+    leader: str
+    members: list[str]
+
+
+@dataclass(frozen=True)
+class StoryDescription:
+    """A story's shards and watermarks. A watermark is None if the nodes that know it did not answer."""
+
+    summary: StorySummary
+    shards: list[ShardLocation]
+    retained_from: int
+    complete_through: int | None
+    merged_through: int | None
+    archived_through: int | None
+
+
+@dataclass(frozen=True)
+class ChronicleSummary:
+    """A chronicle that has stories."""
+
+    name: str
+    story_count: int
+
+
+@dataclass(frozen=True)
+class NodeDescription:
+    """A registered keeper, merger or coordinator."""
+
+    name: str
+    role: str
+    state: str
+    is_live: bool
+    address: str
+    zone: str
+    machine: str
+    partition_count: int
+    led_partition_count: int
+    utilization: float
+
+
+@dataclass(frozen=True)
+class RoleStatus:
+    """The number of nodes with one role."""
+
+    registered_count: int
+    live_count: int
+
+
+@dataclass(frozen=True)
+class ClusterStatus:
+    """The health of a cluster. `problems` is empty if it is healthy."""
+
+    is_ready: bool
+    balancer: str
+    keepers: RoleStatus
+    mergers: RoleStatus
+    coordinators: RoleStatus
+    partition_count: int
+    story_count: int
+    problems: list[str]
+
+
+class Admin:
+    """Every call blocks and is idempotent. After a timeout (UnavailableError), a change that has started continues."""
+
+    def __init__(self, connection: Connection, timeout: Duration) -> None:
+        self._connection = connection
+        self._admin = _native.Admin(connection.client, convert_duration("timeout", timeout))
+
+    def create_story(
+        self,
+        path: str,
+        *,
+        acceptance_window: Duration | None = None,
+        expected_rate: int | None = None,
+        retention: Duration | None = None,
+    ) -> StorySummary:
+        """Create a story with enough shards for `expected_rate` events/s. It may reuse a deleted story's name."""
+        return self._admin.create_story(
+            path,
+            convert_optional_duration("acceptance_window", acceptance_window),
+            expected_rate,
+            convert_optional_duration("retention", retention),
+        )
+
+    def describe_story(self, path: str) -> StoryDescription:
+        """Return the story's settings, open shards and watermarks."""
+        return self._admin.describe_story(path)
+
+    def reshard_story(self, path: str, shard_count: int | None) -> StorySummary:
+        """Pin the number of shards and wait until the story has that many. None removes the pin."""
+        return self._admin.reshard_story(path, shard_count)
+
+    def set_retention(self, path: str, retention: Duration | None) -> StorySummary:
+        """Expire events that are older than `retention`. None or zero keeps them forever."""
+        return self._admin.set_retention(path, convert_duration("retention", retention or 0))
+
+    def delete_story(self, path: str) -> None:
+        """Delete the story. Afterwards, reads raise ExpiredError and appends raise NotFoundError."""
+        self._admin.delete_story(path)
+
+    def delete_chronicle(self, name: str) -> int:
+        """Delete the chronicle's stories, and return their number."""
+        return self._admin.delete_chronicle(name)
+
+    def list_stories(self, chronicle: str | None = None) -> list[StorySummary]:
+        """Return the stories of `chronicle`, or of all chronicles, sorted by path."""
+        return _collect_pages(partial(self._admin.list_stories, chronicle))
+
+    def list_chronicles(self) -> list[ChronicleSummary]:
+        """Return the chronicles that have stories."""
+        return _collect_pages(self._admin.list_chronicles)
+
+    def get_status(self) -> ClusterStatus:
+        """Return the health of the cluster."""
+        return self._admin.get_status()
+
+    def list_nodes(self) -> list[NodeDescription]:
+        """Return the registered nodes."""
+        return self._admin.list_nodes()
+
+    def drain_node(self, name: str) -> None:
+        """Move the node's data and duties to other nodes, and wait until it can be stopped."""
+        self._admin.drain_node(name)
+
+    def cancel_drain(self, name: str) -> None:
+        """Return a draining or drained node to service."""
+        self._admin.cancel_drain(name)
+
+    def remove_node(self, name: str) -> None:
+        """Drain the node, and then unregister it."""
+        self._admin.remove_node(name)
+
+    def remove_lost_node(self, name: str) -> None:
+        """Unregister a node that is down, and declare that its disk will never return."""
+        self._admin.remove_lost_node(name)
+
+
+def _collect_pages(fetch_page: Callable[[str], tuple[list[_Item], str | None]]) -> list[_Item]:
+    items, next_token = fetch_page("")
+    while next_token is not None:
+        page, next_token = fetch_page(next_token)
+        items += page
+    return items
