@@ -17,6 +17,7 @@ from steering_agent import RUN_COUNT, STEP_COUNT, steer_search
 
 import storylog
 
+AGENT_NAMES = ("agent-1", "agent-2")
 STORY_PATH = "demo/learning-rate-search"
 
 
@@ -47,7 +48,7 @@ def kill_leader(client: storylog.Client, nodes: list[dict[str, Any]]) -> None:
 def check_story(story: storylog.Story, earlier_result: storylog.ReplayResult) -> bool:
     result = story.replay()
     finished_runs = [event.run_id for event in result.events if event.kind == "result"]
-    expected_event_count = RUN_COUNT * (STEP_COUNT + 2)
+    expected_event_count = RUN_COUNT * (STEP_COUNT + 2) + len(AGENT_NAMES)
     repeated_result = story.replay(earlier_result.start, earlier_result.end)
     checks = {
         "the whole story reads as complete": result.complete,
@@ -65,7 +66,7 @@ def run_demo(cluster: dict[str, Any]) -> bool:
     with ThreadPoolExecutor() as executor, storylog.connect(cluster["endpoint"]) as client:
         client.admin().create_story(STORY_PATH)
         story = client.story(STORY_PATH)
-        agents = [executor.submit(steer_search, story, name) for name in ("agent-1", "agent-2")]
+        agents = [executor.submit(steer_search, story, name) for name in AGENT_NAMES]
         next(story.follow(kinds="checkpoint", run_ids=f"run-{RUN_COUNT // 2}"))
         earlier_result = story.replay()
         kill_leader(client, cluster["nodes"])

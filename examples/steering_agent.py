@@ -44,6 +44,7 @@ def steer_search(story: storylog.Story, agent_name: str) -> None:
     def print_status(message: str) -> None:
         print(f"{agent_name}: {message}\n", end="", flush=True)
 
+    story.append({"agent": agent_name}, kind="agent-start")  # Also creates the story.
     while True:
         history = story.replay(kinds=["claim", "result"])
         complete_through = storylog.format_timestamp(history.complete_through)

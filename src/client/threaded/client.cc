@@ -1,25 +1,9 @@
 #include "storylog/client.h"
 
-#include <boost/algorithm/string/split.hpp>
-#include <boost/algorithm/string/trim.hpp>
-
 #include "client/threaded/client_thread.h"
-#include "runtime/linux/socket_address.h"
+#include "client/threaded/endpoint.h"
 
 namespace storylog {
-namespace {
-
-Result<std::vector<Address>> parse_endpoint(std::string_view endpoint) {
-  std::vector<Address> addresses;
-  boost::split(addresses, endpoint, [](char character) { return character == ','; });
-  for (Address& address : addresses) {
-    boost::trim(address);
-    if (auto parsed = io::split_address(address); !parsed) return parsed.error();
-  }
-  return addresses;
-}
-
-}  // namespace
 
 Client::Client(std::shared_ptr<ClientThread> thread) : thread_(std::move(thread)) {}
 

@@ -1,0 +1,20 @@
+#include "client/threaded/endpoint.h"
+
+#include <boost/algorithm/string/split.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
+#include "runtime/linux/socket_address.h"
+
+namespace storylog {
+
+Result<std::vector<Address>> parse_endpoint(std::string_view endpoint) {
+  std::vector<Address> addresses;
+  boost::split(addresses, endpoint, [](char character) { return character == ','; });
+  for (Address& address : addresses) {
+    boost::trim(address);
+    if (auto parsed = io::split_address(address); !parsed) return parsed.error();
+  }
+  return addresses;
+}
+
+}  // namespace storylog
