@@ -1,0 +1,81 @@
+// Id runs, and the requests by which keepers deduplicate against published events. Any merger can answer them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/identifiers.h"
+#include "rpc/message.h"
+#include "storage/id_run/id_record.h"
+
+namespace storylog {
+
+// One object of a run, with the keys from `first_key` through `last_key`.
+struct IdRunPart {
+  uint64_t first_key = 0;
+  uint64_t last_key = 0;
+  uint32_t id_count = 0;
+};
+
+// The indexed ids of one story's events in [start, end), sorted by key. Its content depends on that range alone.
+struct IdRun {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  StoryId story;
+  Timestamp start;
+  Timestamp end;
+  std::vector<IdRunPart> parts;
+};
+
+struct IdRunPartReference {
+  StoryId story;
+  Timestamp start;
+  Timestamp end;
+  uint32_t part_index = 0;
+  uint32_t id_count = 0;
+
+  auto operator<=>(const IdRunPartReference&) const = default;
+};
+
+// Runs, possibly overlapping, that cover every unexpired event below `end`. The oldest is first.
+struct IdRunChain {
+  std::vector<IdRun> runs;
+  Timestamp end;
+};
+
+// Indexes a bounded amount of the story's published events, if its chain ends below `through`, and returns the chain.
+struct GetIdRunsRequest {
+  static constexpr MethodId kMethod = 150;
+  using Reply = IdRunChain;
+
+  StoryId story;
+  Timestamp through;
+};
+
+// The attachment of the reply is the part's filter. Fails if the run was compacted in the meantime.
+struct GetIdFilterRequest {
+  static constexpr MethodId kMethod = 151;
+  using Reply = EmptyReply;
+
+  IdRunPartReference part;
+};
+
+struct FindIdsReply {
+  std::vector<IdRecord> records;  // Of the ids that were found.
+};
+
+// Finds the unexpired events below the published watermark `through` that have one of the ids.
+struct FindIdsRequest {
+  static constexpr MethodId kMethod = 152;
+  using Reply = FindIdsReply;
+
+  StoryId story;
+  std::vector<std::string> operation_ids;
+  Timestamp through;
+  // The caller's filters exclude an indexed id outside [indexed_start, indexed_end).
+  Timestamp indexed_start;
+  Timestamp indexed_end;
+};
+
+}  // namespace storylog

@@ -1,0 +1,1 @@
+storylog_add_library(id_run storylog_segment)

@@ -1,0 +1,1 @@
+storylog_add_test(id_run storylog_id_run storylog_simulator)
