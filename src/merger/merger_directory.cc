@@ -36,6 +36,11 @@ bool MergerDirectory::is_live(DiskId disk) const {
   return merger != nullptr && merger->is_live;
 }
 
+bool MergerDirectory::is_draining(DiskId disk) const {
+  const NodeStatus* merger = find_merger(disk);
+  return merger != nullptr && merger->state == NodeState::kDraining;
+}
+
 bool MergerDirectory::is_assigned_to_self(size_t duty_index) const {
   std::optional<size_t> own_rank;
   size_t live_count = 0;
@@ -47,11 +52,11 @@ bool MergerDirectory::is_assigned_to_self(size_t duty_index) const {
   return live_count > 0 && duty_index % live_count == own_rank;
 }
 
-std::vector<const NodeRecord*> MergerDirectory::list_available_mergers() const {
+std::vector<const NodeRecord*> MergerDirectory::list_available_mergers(MergerDuty duty) const {
   const MonotonicTime now = context_.get_monotonic_time();
   std::vector<const NodeRecord*> mergers;
   for (const NodeStatus& merger : listing_.mergers) {
-    const auto suspension = suspended_until_.find(merger.node.disk);
+    const auto suspension = suspended_until_.find({merger.node.disk, duty});
     const bool is_suspended = suspension != suspended_until_.end() && now < suspension->second;
     if (merger.is_live && merger.state == NodeState::kActive && !is_suspended) mergers.push_back(&merger.node);
   }
@@ -60,10 +65,10 @@ std::vector<const NodeRecord*> MergerDirectory::list_available_mergers() const {
   return mergers;
 }
 
-void MergerDirectory::suspend_merger(DiskId disk, Duration duration) {
+void MergerDirectory::suspend_merger(DiskId disk, MergerDuty duty, Duration duration) {
   const MonotonicTime now = context_.get_monotonic_time();
   std::erase_if(suspended_until_, [&](const auto& entry) { return entry.second <= now; });
-  suspended_until_[disk] = now + duration;
+  suspended_until_[{disk, duty}] = now + duration;
 }
 
 }  // namespace storylog

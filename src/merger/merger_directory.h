@@ -8,6 +8,8 @@
 
 namespace storylog {
 
+enum class MergerDuty { kBuild, kStore };
+
 // A copy of a coordinator's list of mergers and partitions. A stale copy can only duplicate or delay work.
 class MergerDirectory {
  public:
@@ -18,25 +20,25 @@ class MergerDirectory {
 
   const std::vector<NodeStatus>& get_mergers() const { return listing_.mergers; }
   const std::vector<PartitionId>& get_partitions() const { return listing_.partitions; }
-  bool is_self_listed() const { return find_merger(context_.self.disk) != nullptr; }
 
   // Returns null if no merger has `disk`, because it was wiped or its node was removed.
   const NodeStatus* find_merger(DiskId disk) const;
   bool is_live(DiskId disk) const;
+  bool is_draining(DiskId disk) const;
 
   // Divides numbered duties evenly between the live mergers.
   bool is_assigned_to_self(size_t duty_index) const;
 
   // Returns the live mergers that are neither draining nor suspended, in cyclic name order from this one on.
-  std::vector<const NodeRecord*> list_available_mergers() const;
+  std::vector<const NodeRecord*> list_available_mergers(MergerDuty duty) const;
   // Excludes a merger that failed a request from list_available_mergers for `duration`.
-  void suspend_merger(DiskId disk, Duration duration);
+  void suspend_merger(DiskId disk, MergerDuty duty, Duration duration);
 
  private:
   const MergerContext& context_;
   ListMergersReply listing_;
   std::map<DiskId, size_t> merger_indexes_;
-  std::map<DiskId, MonotonicTime> suspended_until_;
+  std::map<std::pair<DiskId, MergerDuty>, MonotonicTime> suspended_until_;
   PeriodicTimer refresh_timer_;
 };
 

@@ -48,7 +48,8 @@ struct GetWatermarksRequest {
 };
 
 struct MergerStatus {
-  uint64_t file_count = 0;  // Zero once a draining merger can be removed.
+  bool is_drained = false;  // It knows that it is draining, and holds no file.
+  uint64_t file_count = 0;
   uint64_t stored_bytes = 0;
   uint64_t unpublished_bytes = 0;      // On keepers, of the stories that this merger owns.
   std::optional<Error> archive_error;  // Why the configured archive is not in use.

@@ -17,12 +17,17 @@ struct ArchiveRecord {
   std::string marker_key;
 };
 
+std::string make_directory_prefix(size_t directory_index) { return fmt::format("segments/{:02x}/", directory_index); }
+
+std::string make_object_key(SegmentFileId file) {
+  return make_directory_prefix(file.value % Archive::kDirectoryCount) + format_segment_file_name(file);
+}
+
 }  // namespace
 
-Archive::Archive(Runtime& runtime, MetadataStore& metadata, ClusterId cluster, ObjectStore* store)
+Archive::Archive(Runtime& runtime, MetadataStore& metadata, ObjectStore* store)
     : runtime_(runtime),
       metadata_(metadata),
-      cluster_(cluster),
       store_(store),
       status_(Error{ErrorCode::kUnavailable,
                     is_configured() ? "the archive is not verified yet" : "this merger has no archive configured"}),
@@ -47,8 +52,6 @@ void Archive::store_file(SegmentFileDraft draft, const Callback<SegmentFileTable
   auto job = [this, draft = std::move(draft)]() mutable -> Result<SegmentFileTable> {
     const std::string content = std::move(draft.content) + encode_file_trailer(draft.table);
     if (auto stored = store_->put_object(make_object_key(draft.table.file), content); !stored) return stored.error();
-    // A directory whose mount has disappeared accepts writes too.
-    if (auto verified = verify_marker(); !verified) return verified.error();
     return std::move(draft.table);
   };
   run_job(*write_pool_, std::move(job), callback);
@@ -98,7 +101,7 @@ void Archive::check_access() {
 
 void Archive::create_marker() {
   // The name is random, so mergers that race with separate directories do not each find a marker.
-  const std::string key = fmt::format("{:016x}/marker-{:016x}", cluster_, runtime_.generate_random());
+  const std::string key = fmt::format("markers/{:016x}", runtime_.generate_random());
   const auto register_marker = [key](std::optional<ArchiveRecord>& record, Transaction& /*transaction*/) {
     if (record) return false;
     record = ArchiveRecord{key};
@@ -107,12 +110,14 @@ void Archive::create_marker() {
   const auto on_registered = [this](const Result<StoredRecord<ArchiveRecord>>& stored) {
     stored ? verify_access(stored->record->marker_key) : set_status(stored.error());
   };
-  write_pool_->compute_result([this, key] { return store_->put_object(key, kMarkerContent); },
-                              [=, this](const Result<void>& stored) {
-                                if (!stored) return set_status(stored);
-                                update_record<ArchiveRecord>(metadata_, scope_, kArchiveKey, register_marker,
-                                                             on_registered);
-                              });
+  const auto write_marker = [this, key] {
+    const Result<void> initialized = store_->initialize_store();
+    return initialized ? store_->put_object(key, kMarkerContent) : initialized;
+  };
+  write_pool_->compute_result(write_marker, [=, this](const Result<void>& stored) {
+    if (!stored) return set_status(stored);
+    update_record<ArchiveRecord>(metadata_, scope_, kArchiveKey, register_marker, on_registered);
+  });
 }
 
 void Archive::verify_access(const std::string& marker_key) {
@@ -132,14 +137,6 @@ void Archive::set_status(Result<void> status) {
   is_checking_ = false;
 }
 
-std::string Archive::make_directory_prefix(size_t directory_index) const {
-  return fmt::format("{:016x}/segments/{:02x}/", cluster_, directory_index);
-}
-
-std::string Archive::make_object_key(SegmentFileId file) const {
-  return make_directory_prefix(file.value % kDirectoryCount) + format_segment_file_name(file);
-}
-
 Result<void> Archive::verify_marker() const {
   const Result<std::string> content = store_->read_object(marker_key_, 0, kMarkerContent.size());
   // Only the name is evidence, so a truncated marker counts too.
@@ -153,7 +150,6 @@ Result<void> Archive::verify_marker() const {
 Result<std::string> Archive::read_range(SegmentFileId file, ByteRange range) const {
   Result<std::string> bytes = store_->read_object(make_object_key(file), range.offset, range.size_bytes);
   if (bytes || bytes.error().code != ErrorCode::kNotFound) return bytes;
-  if (auto verified = verify_marker(); !verified) return verified.error();
   return make_error(ErrorCode::kDataLoss, "archive object {} is missing", make_object_key(file));
 }
 

@@ -26,7 +26,7 @@ class Archive {
   static constexpr size_t kDirectoryCount = 256;
 
   // `store` is null if no archive is configured.
-  Archive(Runtime& runtime, MetadataStore& metadata, ClusterId cluster, ObjectStore* store);
+  Archive(Runtime& runtime, MetadataStore& metadata, ObjectStore* store);
 
   bool is_configured() const { return store_ != nullptr; }
   // While this is an error, every operation fails with it at once.
@@ -51,14 +51,11 @@ class Archive {
   void set_status(Result<void> status);
 
   // These run on worker threads.
-  std::string make_directory_prefix(size_t directory_index) const;
-  std::string make_object_key(SegmentFileId file) const;
   Result<void> verify_marker() const;
   Result<std::string> read_range(SegmentFileId file, ByteRange range) const;
 
   Runtime& runtime_;
   MetadataStore& metadata_;
-  const ClusterId cluster_;
   ObjectStore* const store_;
   std::string marker_key_;  // Set once, before any job reads it.
   Result<void> status_;

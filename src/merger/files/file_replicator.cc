@@ -47,7 +47,7 @@ void FileReplicator::discard_file(SegmentFileId file, const std::vector<DiskId>&
 }
 
 std::vector<NodeRecord> FileReplicator::choose_holders() const {
-  const std::vector<const NodeRecord*> mergers = directory_.list_available_mergers();
+  const std::vector<const NodeRecord*> mergers = directory_.list_available_mergers(MergerDuty::kStore);
   if (mergers.size() < 2) return {};
   const NodeRecord& first = *mergers.front();
   const NodeRecord& second = **std::ranges::max_element(mergers.begin() + 1, mergers.end(), {}, [&](const auto* node) {
@@ -67,7 +67,7 @@ void FileReplicator::send_parts(const std::shared_ptr<Transfer>& transfer, const
   const auto on_reply = [=, this](const Result<EmptyReply>& reply) {
     if (reply && !request.is_last) return send_parts(transfer, holder, offset + part.size(), on_done);
     if (!reply) {
-      directory_.suspend_merger(holder.disk, kHolderSuspension);
+      directory_.suspend_merger(holder.disk, MergerDuty::kStore, kHolderSuspension);
       transfer->error =
           make_error(ErrorCode::kUnavailable, "cannot store a segment file on {}: {}", holder.name, reply.error());
     }

@@ -1,0 +1,3 @@
+storylog_add_library(merger storylog_client storylog_metadata storylog_segment)
+file(GLOB component_sources CONFIGURE_DEPENDS */*.cc)
+target_sources(storylog_merger PRIVATE ${component_sources})

@@ -1,0 +1,110 @@
+#include "merger/maintenance/file_maintainer.h"
+
+#include "core/coverage.h"
+#include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/expiry.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxRunningBatchCount = 2;  // One uploads while the other reads.
+constexpr Duration kRetryDelay = 2s;
+
+// A segment whose record could not be read counts as pending.
+SegmentState get_state(const SegmentFileEntry& entry, const CatalogRecords& records) {
+  const auto record = records.find(entry.story);
+  if (record == records.end()) return SegmentState::kPending;
+  return classify_segment(entry, *record->second, record->second->extents);
+}
+
+}  // namespace
+
+FileMaintainer::FileMaintainer(const MergerContext& context, const MaintenancePolicy& policy,
+                               LocalFileStore& local_files, FileReplicator& replicator, Catalog& catalog,
+                               SegmentMover& mover)
+    : context_(context),
+      policy_(policy),
+      local_files_(local_files),
+      replicator_(replicator),
+      catalog_(catalog),
+      mover_(mover),
+      timer_(context.runtime, 200ms, [this] { start_batches(); }) {}
+
+void FileMaintainer::start_batches() {
+  while (running_batch_count_ < kMaxRunningBatchCount) {
+    const MaintenanceBatch batch = policy_.select_batch();
+    if (batch.files.empty()) return;
+    ++running_batch_count_;
+    for (LocalFile* file : find_files(batch)) file->retry_at = MonotonicTime::max();
+    apply_expiry(context_, catalog_, list_stories(list_entries(batch)), [this, batch] { review_batch(batch); });
+  }
+}
+
+// Cached records suffice for segments that they show as live, because publishing a move verifies that.
+void FileMaintainer::review_batch(const MaintenanceBatch& batch) {
+  catalog_.read_records(list_stories(list_entries(batch)), Freshness::kCached, [=, this](const CatalogRecords& cached) {
+    std::set<StoryId> uncertain_stories;
+    for (const LocalFile* file : find_files(batch)) {
+      for (const SegmentFileEntry& entry : file->table.entries) {
+        // The other copy of a degraded file is usually missing because it was discarded.
+        if (file->is_degraded || get_state(entry, cached) != SegmentState::kLive) uncertain_stories.insert(entry.story);
+      }
+    }
+    catalog_.read_records(uncertain_stories, Freshness::kCurrent, [=, this](CatalogRecords records) {
+      remove_obsolete_segments(batch, records);
+      if (!batch.target) return finish_batch(batch);
+      records.insert(cached.begin(), cached.end());
+      move_live_segments(batch, records);
+    });
+  });
+}
+
+void FileMaintainer::move_live_segments(const MaintenanceBatch& batch, const CatalogRecords& records) {
+  SegmentMove move{list_entries(batch), *batch.target, {.merged_at = context_.clock.get_time()}};
+  std::erase_if(move.sources, [&](const auto& entry) { return get_state(entry, records) != SegmentState::kLive; });
+  for (const LocalFile* file : find_files(batch)) {
+    move.table.merged_at = std::min(move.table.merged_at, file->table.merged_at);
+    move.table.compaction_count = std::max(move.table.compaction_count, file->table.compaction_count + 1);
+  }
+  mover_.move_segments(std::move(move), [this, batch](const CatalogRecords& current_records) {
+    remove_obsolete_segments(batch, current_records);
+    finish_batch(batch);
+  });
+}
+
+void FileMaintainer::remove_obsolete_segments(const MaintenanceBatch& batch, const CatalogRecords& current_records) {
+  for (LocalFile* file : find_files(batch)) {
+    std::erase_if(file->table.entries,
+                  [&](const auto& entry) { return get_state(entry, current_records) == SegmentState::kObsolete; });
+    if (!file->table.entries.empty()) continue;
+    STORYLOG_COVER("merger.file_discarded");
+    replicator_.discard_file(file->table.file, file->table.holders);
+  }
+}
+
+void FileMaintainer::finish_batch(const MaintenanceBatch& batch) {
+  for (LocalFile* file : find_files(batch)) {
+    file->reviewed_at = context_.get_monotonic_time();
+    file->retry_at = file->reviewed_at + kRetryDelay;
+  }
+  --running_batch_count_;
+  context_.runtime.post_task([this] { start_batches(); });
+}
+
+std::vector<LocalFile*> FileMaintainer::find_files(const MaintenanceBatch& batch) {
+  std::vector<LocalFile*> files;
+  for (const SegmentFileId id : batch.files) {
+    if (LocalFile* file = local_files_.find_file(id)) files.push_back(file);
+  }
+  return files;
+}
+
+std::vector<SegmentFileEntry> FileMaintainer::list_entries(const MaintenanceBatch& batch) {
+  std::vector<SegmentFileEntry> entries;
+  for (const LocalFile* file : find_files(batch)) {
+    entries.insert(entries.end(), file->table.entries.begin(), file->table.entries.end());
+  }
+  return entries;
+}
+
+}  // namespace storylog

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "merger/maintenance/maintenance_policy.h"
+#include "merger/maintenance/segment_mover.h"
+
+namespace storylog {
+
+// Processes the batches that MaintenancePolicy selects: compares their segments with the catalog, moves the live
+// ones, and discards each file once all of its segments are obsolete.
+class FileMaintainer {
+ public:
+  FileMaintainer(const MergerContext& context, const MaintenancePolicy& policy, LocalFileStore& local_files,
+                 FileReplicator& replicator, Catalog& catalog, SegmentMover& mover);
+
+ private:
+  void start_batches();
+  void review_batch(const MaintenanceBatch& batch);
+  void move_live_segments(const MaintenanceBatch& batch, const CatalogRecords& records);
+  // The records must have been read after the batch was selected.
+  void remove_obsolete_segments(const MaintenanceBatch& batch, const CatalogRecords& current_records);
+  void finish_batch(const MaintenanceBatch& batch);
+
+  // Both skip files that were removed meanwhile.
+  std::vector<LocalFile*> find_files(const MaintenanceBatch& batch);
+  std::vector<SegmentFileEntry> list_entries(const MaintenanceBatch& batch);
+
+  const MergerContext& context_;
+  const MaintenancePolicy& policy_;
+  LocalFileStore& local_files_;
+  FileReplicator& replicator_;
+  Catalog& catalog_;
+  SegmentMover& mover_;
+  size_t running_batch_count_ = 0;
+  PeriodicTimer timer_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,107 @@
+#include "merger/maintenance/maintenance_policy.h"
+
+#include "core/coverage.h"
+
+namespace storylog {
+namespace {
+
+// A batch takes no further file once it has reached either limit. The first is the size of an archive object.
+constexpr uint64_t kBatchBytes = 64 * kMiB;
+constexpr size_t kBatchSegmentCount = 16384;
+// How long a due file may wait for others to fill an archive object.
+constexpr Duration kMaxArchiveDelay = 30s;
+
+// Small files that stay in the merged tier are joined, which keeps the catalog records short.
+constexpr Duration kCompactionAge = 2min;
+constexpr uint64_t kSmallFileBytes = kBatchBytes / 4;
+constexpr size_t kCompactionFileCount = 8;
+
+template <typename Predicate>
+std::vector<const LocalFile*> filter_files(std::vector<const LocalFile*> files, Predicate predicate) {
+  std::erase_if(files, [&](const LocalFile* file) { return !predicate(*file); });
+  return files;
+}
+
+MaintenanceBatch make_batch(const std::vector<const LocalFile*>& files, std::optional<Tier> target) {
+  MaintenanceBatch batch{.target = target};
+  uint64_t size_bytes = 0;
+  size_t segment_count = 0;
+  for (const LocalFile* file : files) {
+    if ((target && size_bytes >= kBatchBytes) || segment_count >= kBatchSegmentCount) break;
+    batch.files.push_back(file->table.file);
+    size_bytes += file->table.content_size_bytes;
+    segment_count += file->table.entries.size();
+  }
+  return batch;
+}
+
+}  // namespace
+
+MaintenanceBatch MaintenancePolicy::select_batch() const {
+  if (!directory_.is_live(context_.self.disk)) return {};
+  const MonotonicTime now = context_.get_monotonic_time();
+  Files files;
+  for (const auto& [id, file] : local_files_.get_files()) {
+    if (file.retry_at <= now && is_responsible(file)) files.push_back(&file);
+  }
+  std::ranges::stable_sort(files, {}, [](const LocalFile* file) { return file->table.merged_at; });
+
+  if (const Files due = select_for_archive(files); !due.empty()) return make_batch(due, Tier::kArchive);
+  if (const Files due = select_for_rewrite(files); !due.empty()) return make_batch(due, Tier::kMerged);
+  const auto needs_review = [&](const LocalFile& file) {
+    return now - file.reviewed_at >= context_.options.collect_interval;
+  };
+  return make_batch(filter_files(files, needs_review), std::nullopt);
+}
+
+// The first live holder maintains a file, and so does a holder that knows of damage.
+bool MaintenancePolicy::is_responsible(const LocalFile& file) const {
+  const std::vector<DiskId>& holders = file.table.holders;
+  const auto holder = std::ranges::find_if(holders, [this](DiskId disk) { return directory_.is_live(disk); });
+  return file.is_degraded || holder == holders.end() || *holder == context_.self.disk;
+}
+
+bool MaintenancePolicy::needs_repair(const LocalFile& file) const {
+  return file.is_degraded || std::ranges::any_of(file.table.holders, [this](DiskId disk) {
+           const NodeStatus* holder = directory_.find_merger(disk);
+           return holder == nullptr || directory_.is_draining(disk) ||
+                  (!holder->is_live && holder->absent_for >= context_.options.repair_after);
+         });
+}
+
+MaintenancePolicy::Files MaintenancePolicy::select_for_archive(const Files& files) const {
+  if (!archive_.get_status() || files.empty()) return {};
+  const Duration archive_after = local_files_.is_low_on_space() ? 0s : context_.options.archive_after;
+  const Timestamp due_through = context_.clock.get_time() - archive_after;
+  Files due = filter_files(files, [&](const LocalFile& file) { return file.table.merged_at <= due_through; });
+  const bool fills_object = make_batch(due, Tier::kArchive).files.size() < due.size();
+  const bool is_overdue = due_through - files.front()->table.merged_at >= std::min(archive_after, kMaxArchiveDelay);
+  return fills_object || is_overdue ? due : Files();
+}
+
+MaintenancePolicy::Files MaintenancePolicy::select_for_rewrite(const Files& files) const {
+  if (!replicator_.can_store_file()) return {};
+  Files degraded = filter_files(files, [this](const LocalFile& file) { return needs_repair(file); });
+  if (degraded.empty()) return select_for_compaction(files);
+  STORYLOG_COVER("merger.repair_started");
+  return degraded;
+}
+
+MaintenancePolicy::Files MaintenancePolicy::select_for_compaction(const Files& files) const {
+  // Joining only files of one generation copies each byte a logarithmic number of times.
+  std::map<uint32_t, Files> generations;
+  const Timestamp due_through = context_.clock.get_time() - kCompactionAge;
+  for (const LocalFile* file : files) {
+    if (file->table.merged_at <= due_through && file->table.content_size_bytes < kSmallFileBytes) {
+      generations[file->table.compaction_count].push_back(file);
+    }
+  }
+  for (const auto& [compaction_count, generation] : generations) {
+    if (generation.size() < kCompactionFileCount) continue;
+    STORYLOG_COVER("merger.compaction_started");
+    return generation;
+  }
+  return {};
+}
+
+}  // namespace storylog

@@ -1,0 +1,111 @@
+#include "merger/maintenance/segment_mover.h"
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "merger/catalog/catalog_edits.h"
+#include "merger/concurrent_loop.h"
+#include "storage/segment/segment_reader.h"
+#include "storage/segment/segment_writer.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kFetchConcurrency = 8;
+
+bool is_continuation(const SegmentIndex& previous, const std::optional<EncodedSegment>& segment) {
+  return segment && segment->index.story == previous.story && segment->index.start == previous.end;
+}
+
+// `segments` is indexed like move.sources.
+SegmentFileDraft join_segments(const SegmentMove& move, std::vector<std::optional<EncodedSegment>> segments) {
+  SegmentFileDraft draft{.table = move.table};
+  size_t capacity_bytes = kMiB;  // For the table, which the archive appends.
+  for (const SegmentFileEntry& source : move.sources) capacity_bytes += source.extent.bytes.size_bytes;
+  draft.content.reserve(capacity_bytes);
+  for (size_t index = 0; index < segments.size(); ++index) {
+    if (!segments[index]) continue;
+    const SegmentFileId source_file = move.sources[index].extent.file;
+    std::vector<EncodedSegment> run;
+    run.push_back(std::move(*segments[index]));
+    while (index + 1 < segments.size() && is_continuation(run.back().index, segments[index + 1])) {
+      run.push_back(std::move(*segments[++index]));
+    }
+    draft.add_segment(run.size() == 1 ? std::move(run.front()) : concatenate_segments(run), source_file);
+  }
+  draft.finish_content();
+  return draft;
+}
+
+}  // namespace
+
+struct SegmentMover::Operation {
+  SegmentMove move;
+  Catalog::RecordsCallback callback;
+  std::vector<std::optional<EncodedSegment>> segments;
+  std::optional<Error> fetch_error;
+};
+
+SegmentMover::SegmentMover(Runtime& runtime, Catalog& catalog, SegmentFetcher& fetcher, FileReplicator& replicator,
+                           Archive& archive)
+    : catalog_(catalog),
+      fetcher_(fetcher),
+      replicator_(replicator),
+      archive_(archive),
+      copy_pool_(runtime.create_worker_pool("segment-copy", 1)) {}
+
+void SegmentMover::move_segments(SegmentMove move, Catalog::RecordsCallback callback) {
+  std::ranges::sort(move.sources, {},
+                    [](const SegmentFileEntry& source) { return std::pair(source.story, source.extent.start); });
+  const auto operation = std::make_shared<Operation>(Operation{std::move(move), std::move(callback)});
+  operation->segments.resize(operation->move.sources.size());
+  run_concurrent_loop(operation->segments.size(), kFetchConcurrency,
+                      std::bind_front(&SegmentMover::fetch_source, this, operation),
+                      [this, operation] { store_copies(operation); });
+}
+
+void SegmentMover::fetch_source(const std::shared_ptr<Operation>& operation, size_t index, const Task& on_done) {
+  const SegmentFileEntry& source = operation->move.sources[index];
+  fetcher_.fetch_ranges<EncodedSegment>(
+      source.extent, {{0, source.extent.bytes.size_bytes}},
+      [source](std::string bytes) { return verify_segment(std::move(bytes), source.story, source.extent); },
+      [operation, index, on_done](Result<EncodedSegment> segment) {
+        if (segment) {
+          operation->segments[index] = std::move(*segment);
+        } else {
+          operation->fetch_error = segment.error();
+        }
+        on_done();
+      });
+}
+
+void SegmentMover::store_copies(const std::shared_ptr<Operation>& operation) {
+  if (operation->fetch_error) STORYLOG_LOG(kError, "cannot move a segment: {}", *operation->fetch_error);
+  const auto on_stored = [this, operation](const Result<SegmentFileTable>& table) {
+    if (table) return publish_copies(*table, operation->callback);
+    STORYLOG_LOG(kWarning, "cannot store moved segments: {}", table.error());
+    operation->callback({});
+  };
+  copy_pool_->compute_result([operation] { return join_segments(operation->move, std::move(operation->segments)); },
+                             [this, operation, on_stored](SegmentFileDraft draft) {
+                               if (draft.table.entries.empty()) return operation->callback({});
+                               STORYLOG_COVER("merger.move_sources_read");
+                               if (operation->move.target == Tier::kArchive)
+                                 return archive_.store_file(std::move(draft), on_stored);
+                               replicator_.store_file(std::move(draft), on_stored);
+                             });
+}
+
+void SegmentMover::publish_copies(const SegmentFileTable& table, const Catalog::RecordsCallback& callback) {
+  STORYLOG_COVER("merger.move_stored");
+  const auto mutation = [entries = table.entries](StoryId story, CatalogRecord& record) {
+    bool is_changed = false;
+    for (auto entry = std::ranges::lower_bound(entries, story, {}, &SegmentFileEntry::story);
+         entry != entries.end() && entry->story == story; ++entry) {
+      is_changed |= replace_with_copy(record, *entry);
+    }
+    return is_changed;
+  };
+  catalog_.update_records(list_stories(table.entries), mutation, callback);
+}
+
+}  // namespace storylog

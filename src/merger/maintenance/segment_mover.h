@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "merger/catalog/catalog.h"
+#include "merger/files/file_replicator.h"
+#include "merger/files/segment_fetcher.h"
+
+namespace storylog {
+
+struct SegmentMove {
+  std::vector<SegmentFileEntry> sources;  // Published segments in the merged tier.
+  Tier target = Tier::kArchive;
+  SegmentFileTable table;  // The initial table of the new file, without entries.
+};
+
+// Archiving, repair and compaction are one operation: copy segments into a new file, and publish the copies.
+class SegmentMover {
+ public:
+  SegmentMover(Runtime& runtime, Catalog& catalog, SegmentFetcher& fetcher, FileReplicator& replicator,
+               Archive& archive);
+
+  // Verifies the sources, joins the contiguous ones of each story, and skips unreadable ones. Yields the current
+  // records of the stories whose update finished, from which the caller learns which sources are obsolete.
+  void move_segments(SegmentMove move, Catalog::RecordsCallback callback);
+
+ private:
+  struct Operation;
+
+  void fetch_source(const std::shared_ptr<Operation>& operation, size_t index, const Task& on_done);
+  void store_copies(const std::shared_ptr<Operation>& operation);
+  void publish_copies(const SegmentFileTable& table, const Catalog::RecordsCallback& callback);
+
+  Catalog& catalog_;
+  SegmentFetcher& fetcher_;
+  FileReplicator& replicator_;
+  Archive& archive_;
+  std::unique_ptr<WorkerPool> copy_pool_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,74 @@
+#include "merger/merge/build_dispatcher.h"
+
+#include "core/coverage.h"
+#include "core/logging.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kBuildTimeout = 20s;
+
+}  // namespace
+
+BuildDispatcher::BuildDispatcher(const MergerContext& context, MergerDirectory& directory, Handler on_finished)
+    : context_(context),
+      directory_(directory),
+      on_finished_(std::move(on_finished)),
+      timer_(context.runtime, 500ms, [this] { abandon_builds_of_absent_mergers(); }) {}
+
+const NodeRecord* BuildDispatcher::find_local_builder() const {
+  const std::vector<const NodeRecord*> builders = directory_.list_available_mergers(MergerDuty::kBuild);
+  return !builders.empty() && get_load(*builders.front()) < 1 ? builders.front() : nullptr;
+}
+
+const NodeRecord* BuildDispatcher::find_least_loaded_builder() const {
+  std::vector<const NodeRecord*> builders = directory_.list_available_mergers(MergerDuty::kBuild);
+  if (builders.empty()) return nullptr;
+  // Builders with equal load take turns.
+  std::rotate(builders.begin(), builders.begin() + static_cast<ptrdiff_t>(last_build_.value % builders.size()),
+              builders.end());
+  const NodeRecord* builder = std::ranges::min(builders, {}, [this](const auto* node) { return get_load(*node); });
+  return get_load(*builder) < 1 ? builder : nullptr;
+}
+
+BuildId BuildDispatcher::start_build(const NodeRecord& builder, std::vector<StorySlice> slices) {
+  const BuildId id{++last_build_.value};
+  const Build& build = builds_[id] = {builder.disk, {std::move(slices)}};
+  if (builder.disk != context_.self.disk) STORYLOG_COVER("merger.build_delegated");
+  context_.get_rpc_client().call(builder.address, build.request, kBuildTimeout,
+                                 [this, id](const Result<BuildSegmentsReply>& reply) { finish_build(id, reply); });
+  return id;
+}
+
+double BuildDispatcher::get_load(const NodeRecord& builder) const {
+  const auto build_count =
+      std::ranges::count_if(builds_, [&](const auto& entry) { return entry.second.builder == builder.disk; });
+  // One build per thread, one that reads or writes, and one in the queue.
+  return static_cast<double>(build_count) / static_cast<double>(get_thread_count(builder) + 2);
+}
+
+void BuildDispatcher::finish_build(BuildId id, const Result<BuildSegmentsReply>& reply) {
+  const auto node = builds_.extract(id);
+  if (!node) return;
+  const std::vector<StorySlice>& slices = node.mapped().request.slices;
+  std::vector<SliceOutcome> outcomes;
+  if (reply) {
+    outcomes = reply->outcomes;
+  } else {
+    STORYLOG_COVER("merger.build_failed");
+    STORYLOG_LOG(kWarning, "cannot merge {} slices: {}", slices.size(), reply.error());
+    directory_.suspend_merger(node.mapped().builder, MergerDuty::kBuild, 1s);
+  }
+  outcomes.resize(slices.size());
+  on_finished_(id, slices, outcomes);
+}
+
+void BuildDispatcher::abandon_builds_of_absent_mergers() {
+  std::vector<BuildId> ids;
+  for (const auto& [id, build] : builds_) {
+    if (!directory_.is_live(build.builder)) ids.push_back(id);
+  }
+  for (const BuildId id : ids) finish_build(id, Error{ErrorCode::kUnavailable, "the builder is not live"});
+}
+
+}  // namespace storylog

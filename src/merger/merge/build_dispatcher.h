@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "merger/merge/story_plan.h"
+#include "merger/merger_directory.h"
+
+namespace storylog {
+
+// Sends builds to mergers, this one included, and limits the number that each has outstanding.
+class BuildDispatcher {
+ public:
+  // Runs once for each build, never inside a call. `outcomes` is indexed like `slices`.
+  using Handler =
+      std::function<void(BuildId, const std::vector<StorySlice>& slices, const std::vector<SliceOutcome>& outcomes)>;
+
+  BuildDispatcher(const MergerContext& context, MergerDirectory& directory, Handler on_finished);
+
+  // Both return null if no builder has capacity. The pointer is valid until control returns to the event loop.
+  // The local builder is this merger, unless it is unavailable.
+  const NodeRecord* find_local_builder() const;
+  const NodeRecord* find_least_loaded_builder() const;
+
+  BuildId start_build(const NodeRecord& builder, std::vector<StorySlice> slices);
+
+ private:
+  struct Build {
+    DiskId builder;
+    BuildSegmentsRequest request;
+  };
+
+  // Returns the outstanding share of the builder's limit.
+  double get_load(const NodeRecord& builder) const;
+  void finish_build(BuildId id, const Result<BuildSegmentsReply>& reply);
+  void abandon_builds_of_absent_mergers();
+
+  const MergerContext& context_;
+  MergerDirectory& directory_;
+  Handler on_finished_;
+  std::map<BuildId, Build> builds_;
+  BuildId last_build_;
+  PeriodicTimer timer_;
+};
+
+}  // namespace storylog

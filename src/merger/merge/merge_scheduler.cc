@@ -1,0 +1,191 @@
+#include "merger/merge/merge_scheduler.h"
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/expiry.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxSlicesPerBuild = 512;
+
+}  // namespace
+
+MergeScheduler::MergeScheduler(const MergerContext& context, MergerDirectory& directory, Catalog& catalog,
+                               ManifestWriter& manifests)
+    : context_(context),
+      catalog_(catalog),
+      manifests_(manifests),
+      dispatcher_(context, directory, std::bind_front(&MergeScheduler::finish_build, this)),
+      trim_notifier_(context),
+      schedule_timer_(context.runtime, 50ms, [this] { run_scheduler(); }),
+      reload_timer_(context.runtime, 1s, [this] { reload_failed_stories(); }) {
+  context.server.register_handler<ReportShardsRequest>(std::bind_front(&MergeScheduler::handle_report, this));
+}
+
+uint64_t MergeScheduler::get_unpublished_bytes() const {
+  uint64_t size_bytes = 0;
+  for (const auto& [id, story] : stories_) size_bytes += story.plan.get_unpublished_bytes();
+  return size_bytes;
+}
+
+void MergeScheduler::handle_report(const ReportShardsRequest& report) {
+  for (const ShardDescription& shard : report.shards) {
+    StoryPlan& plan = stories_[shard.story.id].plan;
+    plan.update_shard(shard, context_.get_monotonic_time());
+    notify_keepers(shard.story.id, plan);
+  }
+}
+
+void MergeScheduler::run_scheduler() {
+  const MonotonicTime now = context_.get_monotonic_time();
+  for (auto& [id, story] : stories_) story.plan.remove_stale_state(now);
+  std::erase_if(stories_, [](const auto& entry) { return !entry.second.plan.has_shards(); });
+  start_due_builds();
+  load_new_stories();
+  publish_segments();
+}
+
+std::set<StoryId> MergeScheduler::list_stories(Phase phase) const {
+  std::set<StoryId> ids;
+  for (const auto& [id, story] : stories_) {
+    if (story.phase == phase) ids.insert(id);
+  }
+  return ids;
+}
+
+void MergeScheduler::load_new_stories() {
+  if (std::exchange(is_loading_, true)) return;
+  catalog_.read_records(list_stories(Phase::kNew), Freshness::kCached, [this](const CatalogRecords& records) {
+    is_loading_ = false;
+    apply_records(records);
+  });
+}
+
+void MergeScheduler::reload_failed_stories() {
+  if (std::exchange(is_reloading_, true)) return;
+  const std::set<StoryId> ids = list_stories(Phase::kFailed);
+  apply_expiry(context_, catalog_, ids, [this, ids] {
+    catalog_.read_records(ids, Freshness::kCurrent, [this](const CatalogRecords& records) {
+      is_reloading_ = false;
+      apply_records(records);
+    });
+  });
+}
+
+void MergeScheduler::apply_records(const CatalogRecords& records) {
+  manifests_.schedule_pages(records);
+  for (const auto& [id, record] : records) {
+    const auto entry = stories_.find(id);
+    if (entry == stories_.end()) continue;
+    Story& story = entry->second;
+    const bool is_full = record->extents.size() >= kMaxCatalogExtentCount;
+    if (is_full && story.phase != Phase::kFailed) {
+      STORYLOG_LOG(kError, "story={} has {} segments that are not archived; its events stay on the keepers", id,
+                   record->extents.size());
+    }
+    story.phase = is_full ? Phase::kFailed : Phase::kReady;
+    story.plan.advance_watermark(record->merged_through);
+    notify_keepers(id, story.plan);
+  }
+}
+
+void MergeScheduler::notify_keepers(StoryId id, StoryPlan& plan) {
+  for (const PartitionId partition : plan.take_partitions_to_trim()) {
+    trim_notifier_.add_watermark(partition, id, plan.get_watermark());
+  }
+}
+
+void MergeScheduler::start_due_builds() {
+  const Timestamp due_before = context_.clock.get_time() - context_.options.merge_after;
+  std::vector<Candidate> small_slices;
+  std::multimap<Timestamp, Candidate> full_slices;
+  const auto add_candidate = [&](StoryPlan& plan) {
+    const std::optional<SliceProposal> slice = plan.propose_slice();
+    if (slice && slice->fills_file) full_slices.emplace(slice->oldest_timestamp, Candidate{&plan, *slice});
+    if (slice && !slice->fills_file) small_slices.push_back({&plan, *slice});
+  };
+  for (auto& [id, story] : stories_) {
+    if (story.phase == Phase::kReady) add_candidate(story.plan);
+  }
+  // Small slices go first, because they are built only here, and any of them keeps a keeper from freeing its log.
+  start_shared_builds(std::exchange(small_slices, {}), due_before);
+  while (!full_slices.empty() && full_slices.begin()->first < due_before) {
+    const NodeRecord* builder = dispatcher_.find_least_loaded_builder();
+    if (builder == nullptr) break;
+    const Candidate candidate = full_slices.extract(full_slices.begin()).mapped();
+    start_build(*builder, {candidate});
+    add_candidate(*candidate.plan);
+  }
+}
+
+// Each file starts with a slice that is due, and is filled with the next oldest ones, whether or not they are.
+void MergeScheduler::start_shared_builds(std::vector<Candidate> candidates, Timestamp due_before) {
+  const auto is_due = [&](const Candidate& candidate) { return candidate.slice.oldest_timestamp < due_before; };
+  if (std::ranges::none_of(candidates, is_due)) return;
+  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) { return candidate.slice.oldest_timestamp; });
+  for (auto next = candidates.begin(); next != candidates.end() && is_due(*next);) {
+    const NodeRecord* builder = dispatcher_.find_local_builder();
+    if (builder == nullptr) return;
+    std::vector<Candidate> batch;
+    for (uint64_t size_bytes = 0;
+         next != candidates.end() && size_bytes < kTargetBuildBytes && batch.size() < kMaxSlicesPerBuild; ++next) {
+      batch.push_back(*next);
+      size_bytes += next->slice.size_bytes;
+    }
+    start_build(*builder, batch);
+  }
+}
+
+void MergeScheduler::start_build(const NodeRecord& builder, const std::vector<Candidate>& candidates) {
+  std::vector<StorySlice> slices;
+  slices.reserve(candidates.size());
+  for (const auto& [plan, slice] : candidates) slices.push_back({plan->get_story(), slice.start, slice.end});
+  const BuildId build = dispatcher_.start_build(builder, std::move(slices));
+  for (const auto& [plan, slice] : candidates) plan->start_slice(slice, build);
+}
+
+void MergeScheduler::finish_build(BuildId build, const std::vector<StorySlice>& slices,
+                                  const std::vector<SliceOutcome>& outcomes) {
+  for (size_t index = 0; index < slices.size(); ++index) {
+    const auto entry = stories_.find(slices[index].story.id);
+    if (entry == stories_.end()) continue;
+    entry->second.plan.finish_slice(slices[index].start, build, outcomes[index].extent, context_.get_monotonic_time());
+    if (!outcomes[index].error) continue;
+    STORYLOG_COVER("merger.slice_failed");
+    STORYLOG_LOG(kInfo, "cannot merge story {:?}: {}", slices[index].story.path, *outcomes[index].error);
+    entry->second.phase = Phase::kFailed;
+  }
+}
+
+void MergeScheduler::publish_segments() {
+  if (is_publishing_) return;
+  std::set<StoryId> ids;
+  std::map<StoryId, std::vector<Extent>> extents;
+  for (const auto& [id, story] : stories_) {
+    std::vector<Extent> story_extents = story.plan.list_publishable_extents();
+    if (story_extents.empty() || story.phase != Phase::kReady) continue;
+    ids.insert(id);
+    extents.emplace(id, std::move(story_extents));
+  }
+  if (ids.empty()) return;
+  STORYLOG_COVER("merger.publish_started");
+  is_publishing_ = true;
+  auto mutation = [extents = std::move(extents)](StoryId id, CatalogRecord& record) {
+    bool is_changed = false;
+    for (const Extent& extent : extents.at(id)) is_changed |= append_extent(record, extent);
+    if (!is_changed) STORYLOG_COVER("merger.publish_superseded");
+    return is_changed;
+  };
+  catalog_.update_records(ids, std::move(mutation), [this, ids](const CatalogRecords& records) {
+    STORYLOG_COVER("merger.publish_finished");
+    is_publishing_ = false;
+    for (const StoryId id : ids) {
+      if (!records.contains(id) && stories_.contains(id)) stories_.at(id).phase = Phase::kFailed;
+    }
+    apply_records(records);
+  });
+}
+
+}  // namespace storylog

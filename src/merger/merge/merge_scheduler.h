@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "merger/catalog/manifest_writer.h"
+#include "merger/merge/build_dispatcher.h"
+#include "merger/merge/trim_notifier.h"
+
+namespace storylog {
+
+// Drives the handoff from the keepers for the stories that are reported to this merger: builds slices, publishes
+// them, and then lets the keepers trim. Two mergers that own a story at once only waste work.
+class MergeScheduler {
+ public:
+  MergeScheduler(const MergerContext& context, MergerDirectory& directory, Catalog& catalog, ManifestWriter& manifests);
+
+  uint64_t get_unpublished_bytes() const;
+
+ private:
+  enum class Phase {
+    kNew,  // Its catalog record is not known yet.
+    kReady,
+    kFailed,  // Waits for a current catalog record: it may be deleted, full, or merged by another owner.
+  };
+  struct Story {
+    StoryPlan plan;
+    Phase phase = Phase::kNew;
+  };
+  struct Candidate {
+    StoryPlan* plan = nullptr;
+    SliceProposal slice;
+  };
+
+  void handle_report(const ReportShardsRequest& report);
+  void run_scheduler();
+  std::set<StoryId> list_stories(Phase phase) const;
+  void load_new_stories();
+  void reload_failed_stories();
+  void apply_records(const CatalogRecords& records);
+  void notify_keepers(StoryId id, StoryPlan& plan);
+
+  void start_due_builds();
+  void start_shared_builds(std::vector<Candidate> candidates, Timestamp due_before);
+  void start_build(const NodeRecord& builder, const std::vector<Candidate>& candidates);
+  void finish_build(BuildId build, const std::vector<StorySlice>& slices, const std::vector<SliceOutcome>& outcomes);
+  void publish_segments();
+
+  const MergerContext& context_;
+  Catalog& catalog_;
+  ManifestWriter& manifests_;
+  BuildDispatcher dispatcher_;
+  TrimNotifier trim_notifier_;
+  std::map<StoryId, Story> stories_;
+  bool is_loading_ = false;
+  bool is_reloading_ = false;
+  bool is_publishing_ = false;
+  PeriodicTimer schedule_timer_;
+  PeriodicTimer reload_timer_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,111 @@
+#include "merger/merge/segment_builder.h"
+
+#include "core/coverage.h"
+#include "merger/concurrent_loop.h"
+#include "merger/merge/story_plan.h"
+#include "storage/segment/segment_writer.h"
+
+namespace storylog {
+namespace {
+
+// A build that reaches either limit stores what it has read, and leaves the rest to a later build.
+constexpr size_t kMaxBuildBytes = 5 * kTargetBuildBytes / 2;
+constexpr Duration kMaxReadDuration = 2s;
+constexpr size_t kReadConcurrency = 16;
+constexpr size_t kMaxQueuedBuildCount = 16;
+
+SegmentFileDraft encode_segments(const std::vector<SliceContent>& contents) {
+  SegmentFileDraft draft;
+  for (const SliceContent& content : contents) {
+    draft.add_segment(encode_segment(content.story, content.start, content.end, content.events, {}));
+  }
+  draft.finish_content();
+  return draft;
+}
+
+}  // namespace
+
+SegmentBuilder::SegmentBuilder(const MergerContext& context, FileReplicator& replicator)
+    : context_(context),
+      replicator_(replicator),
+      encode_pool_(context.runtime.create_worker_pool("segment-encode", get_thread_count(context.self))) {
+  context.server.register_handler<BuildSegmentsRequest>(std::bind_front(&SegmentBuilder::enqueue_build, this));
+}
+
+void SegmentBuilder::enqueue_build(BuildSegmentsRequest request, const Responder<BuildSegmentsReply>& responder) {
+  if (std::ranges::any_of(request.slices, [](const StorySlice& slice) { return slice.end <= slice.start; })) {
+    return responder.send_error({ErrorCode::kInvalidArgument, "a slice does not end after its start"});
+  }
+  if (queued_builds_.size() >= kMaxQueuedBuildCount) {
+    return responder.send_error(make_error(ErrorCode::kOverloaded, "{} builds are queued", queued_builds_.size()));
+  }
+  if (!replicator_.can_store_file()) {
+    return responder.send_error({ErrorCode::kUnavailable, "neither two mergers nor an archive can store segments"});
+  }
+  queued_builds_.push_back({std::move(request.slices), responder});
+  start_builds();
+}
+
+void SegmentBuilder::start_builds() {
+  // One build more than there are threads reads or writes while the others compress.
+  while (!queued_builds_.empty() && running_builds_.size() <= get_thread_count(context_.self)) {
+    running_builds_.splice(running_builds_.end(), queued_builds_, queued_builds_.begin());
+    Build& build = running_builds_.back();
+    build.read_deadline = context_.get_monotonic_time() + kMaxReadDuration;
+    build.reply.outcomes.resize(build.slices.size());
+    build.readers.resize(build.slices.size());
+    run_concurrent_loop(
+        build.slices.size(), kReadConcurrency,
+        [this, &build](size_t index, const Task& on_done) { read_slice(build, index, on_done); },
+        [this, &build] { store_segments(build); });
+  }
+}
+
+bool SegmentBuilder::has_budget(const Build& build) const {
+  return build.size_bytes < kMaxBuildBytes && context_.get_monotonic_time() < build.read_deadline;
+}
+
+void SegmentBuilder::read_slice(Build& build, size_t index, const Task& on_done) {
+  if (!has_budget(build)) return on_done();
+  const auto consume_budget = [this, &build](size_t size_bytes) {
+    build.size_bytes += size_bytes;
+    return has_budget(build);
+  };
+  const auto on_read = [&build, index, on_done](Result<SliceContent> content) {
+    build.readers[index].reset();
+    if (content) {
+      build.contents.push_back(std::move(*content));
+      build.slice_indexes.push_back(index);
+    } else {
+      build.reply.outcomes[index].error = content.error();
+    }
+    on_done();
+  };
+  build.readers[index] = std::make_unique<SliceReader>(context_.session, build.slices[index], consume_budget, on_read);
+}
+
+void SegmentBuilder::store_segments(Build& build) {
+  if (build.contents.empty()) return finish_build(build, SegmentFileTable{});
+  STORYLOG_COVER("merger.slices_read");
+  encode_pool_->compute_result(
+      [&build] { return encode_segments(std::exchange(build.contents, {})); },
+      [this, &build](SegmentFileDraft draft) {
+        draft.table.merged_at = context_.clock.get_time();
+        replicator_.store_file(std::move(draft), std::bind_front(&SegmentBuilder::finish_build, this, std::ref(build)));
+      });
+}
+
+void SegmentBuilder::finish_build(Build& build, const Result<SegmentFileTable>& table) {
+  if (table) {
+    for (size_t index = 0; index < table->entries.size(); ++index) {
+      build.reply.outcomes[build.slice_indexes[index]].extent = table->entries[index].extent;
+    }
+    build.responder.send_reply(build.reply);
+  } else {
+    build.responder.send_error(table.error());
+  }
+  running_builds_.remove_if([&](const Build& other) { return &other == &build; });
+  start_builds();
+}
+
+}  // namespace storylog

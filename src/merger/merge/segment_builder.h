@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "merger/files/file_replicator.h"
+#include "merger/merge/slice_reader.h"
+
+namespace storylog {
+
+// Serves BuildSegmentsRequest: reads complete ranges from the keepers, encodes them, and stores them as one file.
+class SegmentBuilder {
+ public:
+  SegmentBuilder(const MergerContext& context, FileReplicator& replicator);
+
+ private:
+  struct Build {
+    std::vector<StorySlice> slices;
+    Responder<BuildSegmentsReply> responder;
+    BuildSegmentsReply reply;
+    std::vector<std::unique_ptr<SliceReader>> readers;  // Indexed like `slices`.
+    std::vector<SliceContent> contents;                 // In the order of the file's entries.
+    std::vector<size_t> slice_indexes;                  // Of each of the file's entries.
+    size_t size_bytes = 0;
+    MonotonicTime read_deadline;
+  };
+
+  void enqueue_build(BuildSegmentsRequest request, const Responder<BuildSegmentsReply>& responder);
+  void start_builds();
+  bool has_budget(const Build& build) const;
+  void read_slice(Build& build, size_t index, const Task& on_done);
+  void store_segments(Build& build);
+  void finish_build(Build& build, const Result<SegmentFileTable>& table);
+
+  const MergerContext& context_;
+  FileReplicator& replicator_;
+  std::list<Build> queued_builds_;
+  std::list<Build> running_builds_;
+  std::unique_ptr<WorkerPool> encode_pool_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,54 @@
+#include "merger/merge/slice_reader.h"
+
+#include "core/coverage.h"
+
+namespace storylog {
+
+SliceReader::SliceReader(Session& session, const StorySlice& slice, Budget consume_budget,
+                         Callback<SliceContent> callback)
+    : reader_(session, slice.story,
+              ReplayOptions{.start = std::clamp(slice.story.created_at, slice.start, slice.end),
+                            .end = slice.end,
+                            .wait = 500ms,
+                            .tier = Tier::kKeeper,
+                            .timeout = 2s}),
+      content_{slice.story.id, slice.start, slice.end},
+      consume_budget_(std::move(consume_budget)),
+      callback_(std::move(callback)) {
+  read_batch();
+}
+
+void SliceReader::read_batch() {
+  reader_.read_batch(
+      [this](const Result<EventBatch>& batch) { batch ? handle_batch(*batch) : finish_read(batch.error()); });
+}
+
+void SliceReader::handle_batch(const EventBatch& batch) {
+  std::vector<EventView>& events = content_.events;
+  size_t size_bytes = 0;
+  for (const Event& event : batch.events) {
+    events.push_back({event.timestamp, event.operation_id, event.kind, event.run_id, event.payload});
+    size_bytes += events.back().get_record_size() + sizeof(EventView);
+  }
+  content_.buffers.insert(content_.buffers.end(), batch.buffers.begin(), batch.buffers.end());
+
+  const Timestamp complete_through = batch.verdict ? batch.verdict->complete_through : batch.complete_through;
+  const bool has_final_event = !events.empty() && events.front().timestamp < complete_through;
+  const bool has_budget = consume_budget_(size_bytes);
+  if (!batch.verdict && (has_budget || !has_final_event)) return read_batch();
+
+  if (complete_through < content_.end) {
+    if (!has_final_event) {
+      return finish_read(
+          make_error(ErrorCode::kUnavailable, "the story is complete only through {}", complete_through));
+    }
+    STORYLOG_COVER("merger.slice_shortened");
+    while (events.back().timestamp >= complete_through) events.pop_back();
+    content_.end = complete_through;
+  }
+  finish_read(std::move(content_));
+}
+
+void SliceReader::finish_read(Result<SliceContent> result) { std::exchange(callback_, {})(std::move(result)); }
+
+}  // namespace storylog

@@ -1,0 +1,116 @@
+#include "merger/merge/story_plan.h"
+
+#include <algorithm>
+
+namespace storylog {
+namespace {
+
+constexpr Duration kReportTimeout = 4s;
+constexpr Duration kPublishTimeout = 30s;
+constexpr size_t kMaxSliceCount = 256;
+
+}  // namespace
+
+void StoryPlan::update_shard(const ShardDescription& shard, MonotonicTime now) {
+  shards_[shard.shard.id] = {shard, now};
+}
+
+void StoryPlan::remove_stale_state(MonotonicTime now) {
+  std::erase_if(shards_, [&](const auto& entry) { return now - entry.second.reported_at > kReportTimeout; });
+  std::erase_if(
+      slices_, [&](const auto& entry) { return entry.second.extent && now - entry.second.built_at > kPublishTimeout; });
+}
+
+std::optional<SliceProposal> StoryPlan::propose_slice() const {
+  Timestamp start = merged_through_;
+  auto next_slice = slices_.begin();
+  for (; next_slice != slices_.end() && next_slice->first == start; ++next_slice) start = next_slice->second.end;
+  const bool is_gap = next_slice != slices_.end();
+  const Timestamp end = is_gap ? next_slice->first : get_mergeable_through();
+  const Timestamp oldest_timestamp = std::min(estimate_oldest_timestamp(start), end);
+  if (!is_gap && (oldest_timestamp == end || slices_.size() >= kMaxSliceCount)) return std::nullopt;
+
+  const uint64_t size_bytes = estimate_bytes(start, end);
+  // Rounding down makes every slice full. The last ones are at most twice the target, which a build still accepts.
+  const auto slice_count = static_cast<int64_t>(size_bytes / kTargetBuildBytes);
+  if (slice_count == 0) return SliceProposal{start, end, oldest_timestamp, size_bytes, false};
+  const Duration duration = std::max(1ns, (end - oldest_timestamp) / slice_count);
+  return SliceProposal{start, oldest_timestamp + duration, oldest_timestamp, size_bytes / slice_count, true};
+}
+
+void StoryPlan::start_slice(const SliceProposal& proposal, BuildId build) {
+  slices_.emplace(proposal.start, Slice{proposal.end, build});
+}
+
+void StoryPlan::finish_slice(Timestamp start, BuildId build, const std::optional<Extent>& extent, MonotonicTime now) {
+  const auto slice = slices_.find(start);
+  if (slice == slices_.end() || slice->second.build != build) return;
+  if (extent) {
+    slice->second = {extent->end, build, extent, now};
+  } else {
+    slices_.erase(slice);
+  }
+}
+
+std::vector<Extent> StoryPlan::list_publishable_extents() const {
+  std::vector<Extent> extents;
+  for (const auto& [start, slice] : slices_) {
+    if (!slice.extent || start != (extents.empty() ? merged_through_ : extents.back().end)) break;
+    extents.push_back(*slice.extent);
+  }
+  return extents;
+}
+
+void StoryPlan::advance_watermark(Timestamp merged_through) {
+  merged_through_ = std::max(merged_through_, merged_through);
+  slices_.erase(slices_.begin(), slices_.lower_bound(merged_through_));
+}
+
+std::set<PartitionId> StoryPlan::take_partitions_to_trim() {
+  std::set<PartitionId> partitions;
+  for (auto& [id, shard] : shards_) {
+    if (shard.description.trimmed_through >= merged_through_) continue;
+    shard.description.trimmed_through = merged_through_;
+    partitions.insert(shard.description.shard.partition);
+  }
+  std::erase_if(shards_,
+                [&](const auto& entry) { return entry.second.description.highest_timestamp < merged_through_; });
+  return partitions;
+}
+
+Timestamp StoryPlan::get_mergeable_through() const {
+  Timestamp highest_timestamp;
+  Timestamp closed_through = Timestamp::max();
+  for (const auto& [id, shard] : shards_) {
+    const ShardDescription& description = shard.description;
+    highest_timestamp = std::max(highest_timestamp, description.highest_timestamp);
+    if (!description.end && description.state != ShardState::kImporting) {
+      closed_through = std::min(closed_through, description.closed_through);
+    }
+  }
+  return std::min(closed_through, highest_timestamp + 1ns);
+}
+
+Timestamp StoryPlan::estimate_oldest_timestamp(Timestamp start) const {
+  Timestamp oldest_timestamp = Timestamp::max();
+  for (const auto& [id, shard] : shards_) {
+    if (shard.description.highest_timestamp < start) continue;
+    oldest_timestamp = std::min(oldest_timestamp, std::max(start, shard.description.oldest_timestamp));
+  }
+  return oldest_timestamp;
+}
+
+// Assumes that each shard's events are spread evenly over its reported range.
+uint64_t StoryPlan::estimate_bytes(Timestamp start, Timestamp end) const {
+  double size_bytes = 0;
+  for (const auto& [id, shard] : shards_) {
+    const Timestamp shard_start = shard.description.oldest_timestamp;
+    const Timestamp shard_end = shard.description.highest_timestamp + 1ns;
+    const std::chrono::duration<double> overlap = std::min(end, shard_end) - std::max(start, shard_start);
+    if (overlap > 0s)
+      size_bytes += overlap / (shard_end - shard_start) * static_cast<double>(shard.description.size_bytes);
+  }
+  return static_cast<uint64_t>(size_bytes);
+}
+
+}  // namespace storylog

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "schema/merger_peer_messages.h"
+
+namespace storylog {
+
+// The event record bytes that one segment file is planned to hold.
+constexpr uint64_t kTargetBuildBytes = 16 * kMiB;
+
+using BuildId = Identifier<struct BuildTag>;
+
+struct SliceProposal {
+  Timestamp start;
+  Timestamp end;
+  Timestamp oldest_timestamp;  // Like the size, an estimate.
+  uint64_t size_bytes = 0;
+  bool fills_file = false;
+};
+
+// Divides the unpublished range of one story into slices, which are built in parallel and published in order.
+// Performs no I/O. The keepers' reports only steer it: any division of the range is correct.
+class StoryPlan {
+ public:
+  void update_shard(const ShardDescription& shard, MonotonicTime now);
+  // Forgets shards that are no longer reported, and built slices that have waited too long: nothing repairs those.
+  void remove_stale_state(MonotonicTime now);
+  bool has_shards() const { return !shards_.empty(); }
+  // Requires has_shards().
+  const StoryDescriptor& get_story() const { return shards_.begin()->second.description.story; }
+  uint64_t get_unpublished_bytes() const { return estimate_bytes(merged_through_, Timestamp::max()); }
+
+  // Returns the earliest closed range that is in no slice, if it may have events or lies before another slice.
+  std::optional<SliceProposal> propose_slice() const;
+  void start_slice(const SliceProposal& proposal, BuildId build);
+  // Without `extent`, the range is proposed again. Does nothing if the slice was dropped meanwhile.
+  void finish_slice(Timestamp start, BuildId build, const std::optional<Extent>& extent, MonotonicTime now);
+
+  // Returns the built slices that continue the watermark without a gap.
+  std::vector<Extent> list_publishable_extents() const;
+  void advance_watermark(Timestamp merged_through);
+  Timestamp get_watermark() const { return merged_through_; }
+  // Returns the partitions that must be told the watermark, and forgets the shards that it has passed.
+  std::set<PartitionId> take_partitions_to_trim();
+
+ private:
+  struct Shard {
+    ShardDescription description;
+    MonotonicTime reported_at;
+  };
+  struct Slice {
+    Timestamp end;
+    BuildId build;
+    std::optional<Extent> extent;
+    MonotonicTime built_at;
+  };
+
+  Timestamp get_mergeable_through() const;
+  Timestamp estimate_oldest_timestamp(Timestamp start) const;
+  uint64_t estimate_bytes(Timestamp start, Timestamp end) const;
+
+  std::map<ShardId, Shard> shards_;
+  std::map<Timestamp, Slice> slices_;  // By start. Disjoint, and not below `merged_through_`.
+  Timestamp merged_through_;
+};
+
+}  // namespace storylog

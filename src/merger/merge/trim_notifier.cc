@@ -1,0 +1,33 @@
+#include "merger/merge/trim_notifier.h"
+
+#include "core/coverage.h"
+#include "schema/keeper_control_messages.h"
+
+namespace storylog {
+
+TrimNotifier::TrimNotifier(const MergerContext& context)
+    : context_(context), timer_(context.runtime, 100ms, [this] { send_watermarks(); }) {}
+
+void TrimNotifier::add_watermark(PartitionId partition, StoryId story, Timestamp merged_through) {
+  watermarks_[partition][story] = merged_through;
+}
+
+void TrimNotifier::send_watermarks() {
+  for (auto& [partition, watermarks] : watermarks_) {
+    if (!pending_partitions_.insert(partition).second) continue;
+    TrimStoriesRequest request{partition};
+    while (!watermarks.empty() && request.watermarks.size() < kMaxListedShardCount) {
+      const auto [story, merged_through] = *watermarks.begin();
+      const bool is_deleted = merged_through == Timestamp::max();
+      request.watermarks.push_back({story, is_deleted ? Timestamp() : merged_through, is_deleted});
+      watermarks.erase(story);
+    }
+    STORYLOG_COVER("merger.trim_sent");
+    context_.session.call_leader(
+        partition, std::move(request), kMergerCallTimeout,
+        [this, partition = partition](const Result<ControlReply>& /*reply*/) { pending_partitions_.erase(partition); });
+  }
+  std::erase_if(watermarks_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+}  // namespace storylog

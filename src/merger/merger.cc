@@ -1,0 +1,67 @@
+#include "merger/merger.h"
+
+#include "merger/maintenance/archive_collector.h"
+#include "merger/maintenance/file_maintainer.h"
+#include "merger/maintenance/scrubber.h"
+#include "merger/merge/merge_scheduler.h"
+#include "merger/merge/segment_builder.h"
+#include "merger/merge/shard_poller.h"
+#include "merger/read/tier_read_service.h"
+
+namespace storylog {
+
+struct Merger::Components {
+  Components(const NodeContext& node, const MergerOptions& options, ObjectStore* store)
+      : session(node.runtime, node.coordinators),
+        context{node, options, session},
+        archive(node.runtime, node.metadata, store) {}
+
+  MergerStatus get_status() const {
+    MergerStatus status{.is_drained = directory.is_draining(context.self.disk) && local_files.get_files().empty(),
+                        .file_count = local_files.get_files().size(),
+                        .unpublished_bytes = scheduler.get_unpublished_bytes()};
+    for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;
+    if (archive.is_configured() && !archive.get_status()) status.archive_error = archive.get_status().error();
+    return status;
+  }
+
+  Session session;
+  MergerContext context;
+  Archive archive;
+  MergerDirectory directory{context};
+  LocalFileStore local_files{context};
+  FileReplicator replicator{context, directory, local_files, archive};
+  SegmentFetcher fetcher{context, directory, local_files, archive};
+
+  Catalog catalog{context.metadata};
+  SegmentLocator locator{catalog, archive};
+  ManifestWriter manifests{context.runtime, catalog, archive};
+
+  ShardPoller poller{context, directory};
+  SegmentBuilder builder{context, replicator};
+  MergeScheduler scheduler{context, directory, catalog, manifests};
+
+  ScanPool scans{context.runtime, locator, fetcher};
+  TierReadService read_service{context, catalog, archive, scans};
+
+  SegmentMover mover{context.runtime, catalog, fetcher, replicator, archive};
+  MaintenancePolicy policy{context, directory, local_files, replicator, archive};
+  FileMaintainer maintainer{context, policy, local_files, replicator, catalog, mover};
+  Scrubber scrubber{context, directory, local_files};
+  ArchiveCollector collector{context, directory, catalog, locator, archive};
+};
+
+Merger::Merger(const NodeContext& node, const MergerOptions& options, ObjectStore* archive)
+    : components_(std::make_unique<Components>(node, options, archive)) {
+  node.server.register_handler<GetMergerStatusRequest>(
+      [this](GetMergerStatusRequest /*request*/, const Responder<MergerStatus>& responder) {
+        responder.send_reply(components_->get_status());
+      });
+}
+
+Merger::~Merger() = default;
+
+// No client waits for a merger's work, and other mergers repeat whatever it leaves unfinished.
+void Merger::prepare_shutdown(Task on_stopped) { components_->context.runtime.post_task(std::move(on_stopped)); }
+
+}  // namespace storylog

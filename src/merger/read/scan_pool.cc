@@ -1,0 +1,87 @@
+#include "merger/read/scan_pool.h"
+
+#include "core/coverage.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxRunningCallCount = 32;
+constexpr size_t kMaxQueuedCallCount = 2048;
+constexpr size_t kMaxIdleScanCount = 512;
+constexpr size_t kMaxIdleBytes = 256 * kMiB;
+constexpr Duration kIdleTimeout = 10s;
+constexpr int kMaxAttemptCount = 4;
+
+}  // namespace
+
+ScanPool::ScanPool(Runtime& runtime, SegmentLocator& locator, SegmentFetcher& fetcher)
+    : runtime_(runtime),
+      locator_(locator),
+      fetcher_(fetcher),
+      eviction_timer_(runtime, 1s, [this] { evict_idle_scans(); }) {}
+
+void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback) {
+  if (queued_calls_.size() >= kMaxQueuedCallCount) {
+    return callback(make_error(ErrorCode::kOverloaded, "{} tier reads are queued", queued_calls_.size()));
+  }
+  queued_calls_.push_back({std::move(request), std::move(callback)});
+  start_calls();
+}
+
+void ScanPool::start_calls() {
+  while (!queued_calls_.empty() && running_calls_.size() < kMaxRunningCallCount) {
+    const auto call = queued_calls_.begin();
+    running_calls_.splice(running_calls_.end(), queued_calls_, call);
+    call->scan = acquire_scan(call->request);
+    attempt_call(call);
+  }
+}
+
+std::unique_ptr<TierScan> ScanPool::acquire_scan(const ReadTierRequest& request) {
+  const auto idle =
+      std::ranges::find_if(idle_scans_, [&](const IdleScan& entry) { return entry.scan->can_serve(request); });
+  if (idle == idle_scans_.end()) return std::make_unique<TierScan>(locator_, fetcher_, request, Freshness::kCached);
+  std::unique_ptr<TierScan> scan = std::move(idle->scan);
+  idle_scans_.erase(idle);
+  return scan;
+}
+
+void ScanPool::attempt_call(CallIterator call) {
+  ++call->attempt_count;
+  call->scan->read_page(call->request.max_bytes, [this, call](const Result<TierPage>& page) {
+    runtime_.post_task([this, call, page] { handle_page(call, page); });
+  });
+}
+
+void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
+  // An error counts once it recurs for the same file under a catalog record that was read after the first failure.
+  if (!page && call->failed_file != call->scan->get_failed_file()) {
+    if (call->attempt_count < kMaxAttemptCount) {
+      STORYLOG_COVER("merger.read_restarted");
+      call->failed_file = call->scan->get_failed_file();
+      call->scan = std::make_unique<TierScan>(locator_, fetcher_, call->request, Freshness::kCurrent);
+      return attempt_call(call);
+    }
+    page = Error{ErrorCode::kUnavailable, page.error().message};
+  }
+  if (page && page->next_position.timestamp < call->request.end) {
+    idle_scans_.push_front({std::move(call->scan), runtime_.get_monotonic_time()});
+    evict_idle_scans();
+  }
+  const Callback<TierPage> callback = std::move(call->callback);
+  running_calls_.erase(call);
+  callback(std::move(page));
+  start_calls();
+}
+
+void ScanPool::evict_idle_scans() {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  size_t size_bytes = 0;
+  size_t scan_count = 0;
+  idle_scans_.remove_if([&](const IdleScan& idle) {
+    size_bytes += idle.scan->get_buffered_bytes();
+    return ++scan_count > kMaxIdleScanCount || size_bytes > kMaxIdleBytes || now - idle.used_at > kIdleTimeout;
+  });
+}
+
+}  // namespace storylog

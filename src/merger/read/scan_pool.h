@@ -1,0 +1,48 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "merger/read/tier_scan.h"
+
+namespace storylog {
+
+// Serves pages from a bounded number of scans. A scan stays cached after its page, for the request that continues it.
+class ScanPool {
+ public:
+  ScanPool(Runtime& runtime, SegmentLocator& locator, SegmentFetcher& fetcher);
+
+  // Follows segments that move during the read. Requires request.position < request.end.
+  void read_page(ReadTierRequest request, Callback<TierPage> callback);
+
+ private:
+  struct Call {
+    ReadTierRequest request;
+    Callback<TierPage> callback;
+    std::unique_ptr<TierScan> scan;
+    std::optional<SegmentFileId> failed_file;  // Of the previous attempt.
+    int attempt_count = 0;
+  };
+  using CallIterator = std::list<Call>::iterator;
+  struct IdleScan {
+    std::unique_ptr<TierScan> scan;
+    MonotonicTime used_at;
+  };
+
+  void start_calls();
+  std::unique_ptr<TierScan> acquire_scan(const ReadTierRequest& request);
+  void attempt_call(CallIterator call);
+  void handle_page(CallIterator call, Result<TierPage> page);
+  void evict_idle_scans();
+
+  Runtime& runtime_;
+  SegmentLocator& locator_;
+  SegmentFetcher& fetcher_;
+  std::list<Call> queued_calls_;
+  std::list<Call> running_calls_;
+  std::list<IdleScan> idle_scans_;  // The most recently used is first.
+  PeriodicTimer eviction_timer_;
+};
+
+}  // namespace storylog

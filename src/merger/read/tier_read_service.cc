@@ -1,0 +1,79 @@
+#include "merger/read/tier_read_service.h"
+
+#include "merger/catalog/catalog_edits.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kCloseWait = 500ms;
+
+Result<void> validate_request(const ReadTierRequest& request) {
+  if (request.tier && request.tier != Tier::kMerged && request.tier != Tier::kArchive) {
+    return Error{ErrorCode::kInvalidArgument, "a merger serves only the merged and archive tiers"};
+  }
+  if (request.position.timestamp < Timestamp()) return Error{ErrorCode::kInvalidArgument, "position precedes 1970"};
+  if (request.max_bytes > kMaxPageBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "max_bytes={} exceeds {}", request.max_bytes, kMaxPageBytes);
+  }
+  return validate_filter(request.filter);
+}
+
+}  // namespace
+
+TierReadService::TierReadService(const MergerContext& context, Catalog& catalog, const Archive& archive,
+                                 ScanPool& scans)
+    : context_(context), catalog_(catalog), archive_(archive), scans_(scans), tail_probe_(context) {
+  context.server.register_handler<ReadTierRequest>(std::bind_front(&TierReadService::read_tier, this));
+  context.server.register_handler<GetWatermarksRequest>(std::bind_front(&TierReadService::report_watermarks, this));
+}
+
+void TierReadService::read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder) {
+  if (auto valid = validate_request(request); !valid) return responder.send_error(valid.error());
+  if (request.position.timestamp >= request.end) return responder.send_reply({request.position});
+  scans_.read_page(request, [this, request, responder](const Result<TierPage>& page) {
+    if (!page) return responder.send_error(page.error());
+    const TierWatermarks watermarks = get_watermarks(*page->record);
+    const ReadTierReply reply{page->next_position, watermarks.merged_through, watermarks.archived_through};
+    if (request.tier && reply.next_position == request.position) return read_empty_tail(request, reply, responder);
+    responder.send_reply(reply, page->records);
+  });
+}
+
+void TierReadService::read_empty_tail(const ReadTierRequest& request, const ReadTierReply& reply,
+                                      const Responder<ReadTierReply>& responder) {
+  const Timestamp start = request.position.timestamp;
+  const auto on_probed = [start, reply, responder](const Result<Timestamp>& empty_through) {
+    if (!empty_through) return responder.send_error(empty_through.error());
+    if (*empty_through == start) {
+      return responder.send_error(make_error(ErrorCode::kNotFound, "the range from {} is in the keeper tier", start));
+    }
+    responder.send_reply({{*empty_through}, reply.merged_through, reply.archived_through});
+  };
+  context_.session.call_coordinator(GetStoryRequest{request.story}, 1s, [=, this](const Result<GetStoryReply>& story) {
+    if (!story) return responder.send_error(story.error());
+    if (!story->layout) return responder.send_error({ErrorCode::kExpired, "the story was deleted"});
+    tail_probe_.find_empty_through(story->layout->story, start, request.end, kCloseWait, on_probed);
+  });
+}
+
+void TierReadService::report_watermarks(const GetWatermarksRequest& request,
+                                        const Responder<TierWatermarks>& responder) {
+  catalog_.read_record(request.story.id, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
+    if (!record) return responder.send_error(record.error());
+    const TierWatermarks published = get_watermarks(**record);
+    const Timestamp now = context_.clock.get_time();
+    if (now <= published.merged_through) return responder.send_reply(published);
+    const auto on_probed = [=, this](const Result<Timestamp>& empty_through) {
+      if (!empty_through) return responder.send_reply(published);
+      const bool is_fully_archived = archive_.is_configured() && published.archived_through == published.merged_through;
+      responder.send_reply({*empty_through, is_fully_archived ? *empty_through : published.archived_through});
+    };
+    tail_probe_.find_empty_through(request.story, published.merged_through, now, 0s, on_probed);
+  });
+}
+
+TierWatermarks TierReadService::get_watermarks(const CatalogRecord& record) const {
+  return {record.merged_through, archive_.is_configured() ? get_archived_through(record) : Timestamp()};
+}
+
+}  // namespace storylog

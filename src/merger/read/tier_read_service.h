@@ -1,0 +1,27 @@
+#pragma once
+
+#include "merger/read/empty_tail_probe.h"
+#include "merger/read/scan_pool.h"
+
+namespace storylog {
+
+// Serves ReadTierRequest and GetWatermarksRequest.
+class TierReadService {
+ public:
+  TierReadService(const MergerContext& context, Catalog& catalog, const Archive& archive, ScanPool& scans);
+
+ private:
+  void read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder);
+  void read_empty_tail(const ReadTierRequest& request, const ReadTierReply& reply,
+                       const Responder<ReadTierReply>& responder);
+  void report_watermarks(const GetWatermarksRequest& request, const Responder<TierWatermarks>& responder);
+  TierWatermarks get_watermarks(const CatalogRecord& record) const;
+
+  const MergerContext& context_;
+  Catalog& catalog_;
+  const Archive& archive_;
+  ScanPool& scans_;
+  EmptyTailProbe tail_probe_;
+};
+
+}  // namespace storylog

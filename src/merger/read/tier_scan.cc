@@ -1,0 +1,186 @@
+#include "merger/read/tier_scan.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxWindowSize = 32;
+
+// Returns the size of the longest prefix of whole records that fits `max_bytes`.
+size_t measure_prefix(std::string_view records, size_t max_bytes) {
+  if (records.size() <= max_bytes) return records.size();
+  size_t size_bytes = 0;
+  for (const EventView event : EventRecords(records)) {
+    if (size_bytes + event.get_record_size() > max_bytes) break;
+    size_bytes += event.get_record_size();
+  }
+  return size_bytes;
+}
+
+SharedBytes concatenate_parts(const std::vector<SharedBytes>& parts, size_t size_bytes) {
+  if (parts.size() == 1) return parts.front();
+  std::string bytes;
+  bytes.reserve(size_bytes);
+  for (const SharedBytes& part : parts) bytes.append(part.view());
+  return SharedBytes(std::move(bytes));
+}
+
+}  // namespace
+
+TierScan::TierScan(SegmentLocator& locator, SegmentFetcher& fetcher, ReadTierRequest request, Freshness freshness)
+    : locator_(locator),
+      fetcher_(fetcher),
+      request_(std::move(request)),
+      freshness_(freshness),
+      query_(std::make_shared<SegmentQuery>(SegmentQuery{request_.position, request_.end, request_.filter})),
+      located_through_(request_.position.timestamp) {}
+
+void TierScan::read_page(size_t max_bytes, Callback<TierPage> callback) {
+  max_page_bytes_ = max_bytes;
+  callback_ = std::move(callback);
+  advance_pipeline();
+}
+
+bool TierScan::can_serve(const ReadTierRequest& request) const {
+  const auto get_fields = [](const ReadTierRequest& source) {
+    return std::tie(source.story, source.position, source.end, source.tier, source.filter.kinds, source.filter.run_ids);
+  };
+  return get_fields(request) == get_fields(request_);
+}
+
+size_t TierScan::get_buffered_bytes() const {
+  size_t size_bytes = 0;
+  for (const auto& read : reads_) size_bytes += read->is_started ? read->blocks.record_bytes : 0;
+  return size_bytes;
+}
+
+void TierScan::advance_pipeline() {
+  while (true) {
+    queue_planned_reads();
+    deliver_page();
+    if (located_segments_.empty() || segments_.size() + reads_.size() >= window_size_) break;
+    segments_.push_back(std::make_shared<PendingSegment>(PendingSegment{std::move(located_segments_.front())}));
+    located_segments_.pop_front();
+    load_index(segments_.back());
+  }
+  start_reads();
+
+  if (is_locating_ || !located_segments_.empty() || located_through_ >= request_.end) return;
+  // Looking past the known watermark costs a metadata read, so it is done only for a page that is waiting.
+  const bool is_page_waiting = callback_ && segments_.empty() && reads_.empty();
+  if (is_page_waiting || (window_size_ > 1 && located_through_ < record_->merged_through)) locate_segments();
+}
+
+void TierScan::locate_segments() {
+  is_locating_ = true;
+  const auto on_listing = [this](const Result<SegmentListing>& listing) {
+    is_locating_ = false;
+    if (!listing) {
+      located_through_ = request_.end;
+      segments_.push_back(std::make_shared<PendingSegment>(PendingSegment{.plan = listing.error()}));
+      return advance_pipeline();
+    }
+    record_ = listing->record;
+    if (listing->segments.empty()) {
+      if (callback_ && segments_.empty() && reads_.empty()) std::exchange(callback_, {})(take_page());
+      return;
+    }
+    for (const Extent& extent : listing->segments) {
+      if (extent.start < request_.end) located_segments_.push_back(extent);
+    }
+    located_through_ = listing->segments.back().end;
+    advance_pipeline();
+  };
+  locator_.list_segments(request_.story, located_through_, freshness_, scope_.bind(on_listing));
+}
+
+void TierScan::load_index(const std::shared_ptr<PendingSegment>& segment) {
+  const Extent& extent = segment->extent;
+  if (const Timestamp end = std::min(extent.end, request_.end); end <= extent.empty_through) {
+    segment->plan = std::vector{BlockRead{end}};
+    return;
+  }
+  if (request_.tier && (request_.tier == Tier::kArchive) != extent.is_archived()) {
+    segment->plan = make_error(ErrorCode::kNotFound, "the events at {} are in the {} tier",
+                               std::max(extent.empty_through, query_->start.timestamp),
+                               extent.is_archived() ? "archive" : "merged");
+    return;
+  }
+  auto plan_reads = [story = request_.story, extent,
+                     query = query_](const std::string& bytes) -> Result<std::vector<BlockRead>> {
+    const Result<SegmentIndex> index = decode_segment_index(bytes, story, extent);
+    if (!index) return index.error();
+    return plan_block_reads(*index, *query);
+  };
+  fetcher_.fetch_ranges<std::vector<BlockRead>>(extent, {get_index_range(extent)}, std::move(plan_reads),
+                                                scope_.bind([this, segment](Result<std::vector<BlockRead>> plan) {
+                                                  segment->plan = std::move(plan);
+                                                  advance_pipeline();
+                                                }));
+}
+
+void TierScan::queue_planned_reads() {
+  for (; !segments_.empty() && segments_.front()->plan; segments_.pop_front()) {
+    const Extent& extent = segments_.front()->extent;
+    Result<std::vector<BlockRead>>& plan = *segments_.front()->plan;
+    if (!plan) {
+      reads_.push_back(std::make_shared<PendingRead>(PendingRead{.extent = extent, .records = plan.error()}));
+      continue;
+    }
+    for (BlockRead& blocks : *plan) {
+      reads_.push_back(std::make_shared<PendingRead>(PendingRead{extent, std::move(blocks)}));
+      if (reads_.back()->blocks.ranges.empty()) reads_.back()->records = SharedBytes();
+    }
+  }
+}
+
+void TierScan::start_reads() {
+  size_t size_bytes = 0;
+  for (size_t index = 0; index < std::min(window_size_, reads_.size()) && size_bytes < kMaxReadAheadBytes; ++index) {
+    const std::shared_ptr<PendingRead>& read = reads_[index];
+    size_bytes += read->blocks.record_bytes;
+    if (read->records || std::exchange(read->is_started, true)) continue;
+    auto decode = [blocks = read->blocks, query = query_](const std::string& bytes) -> Result<SharedBytes> {
+      Result<std::string> records = decode_block_read(blocks, bytes, *query);
+      if (!records) return records.error();
+      return SharedBytes(std::move(*records));
+    };
+    fetcher_.fetch_ranges<SharedBytes>(read->extent, read->blocks.ranges, std::move(decode),
+                                       scope_.bind([this, read](Result<SharedBytes> records) {
+                                         read->records = std::move(records);
+                                         advance_pipeline();
+                                       }));
+  }
+}
+
+void TierScan::deliver_page() {
+  if (!callback_ || reads_.empty() || !reads_.front()->records) return;
+  const Result<SharedBytes>& records = *reads_.front()->records;
+  std::exchange(callback_, {})(records ? Result<TierPage>(take_page()) : records.error());
+}
+
+TierPage TierScan::take_page() {
+  std::vector<SharedBytes> parts;
+  size_t page_bytes = 0;
+  while (!reads_.empty() && reads_.front()->records && *reads_.front()->records) {
+    SharedBytes& records = **reads_.front()->records;
+    if (!records.empty()) {
+      // Only the first part of a page may be partial, so that large reads are sent without a copy.
+      if (!parts.empty() && page_bytes + records.size() > max_page_bytes_) break;
+      const size_t size_bytes = std::max(measure_prefix(records.view(), max_page_bytes_),
+                                         decode_event_record(records.data()).get_record_size());
+      parts.push_back(records.substr(0, size_bytes));
+      page_bytes += size_bytes;
+      records = records.substr(size_bytes);
+    }
+    if (!records.empty()) {
+      request_.position = get_position_before(decode_event_record(records.data()));
+      break;
+    }
+    request_.position = {reads_.front()->blocks.end};
+    reads_.pop_front();
+    window_size_ = std::min(2 * window_size_, kMaxWindowSize);
+  }
+  return {concatenate_parts(parts, page_bytes), request_.position, record_};
+}
+
+}  // namespace storylog

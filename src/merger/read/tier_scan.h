@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "merger/catalog/segment_locator.h"
+#include "merger/files/segment_fetcher.h"
+#include "schema/merger_messages.h"
+#include "storage/segment/segment_reader.h"
+
+namespace storylog {
+
+struct TierPage {
+  SharedBytes records;
+  StoryPosition next_position;
+  CatalogRecordPointer record;
+};
+
+// Reads one story's published range page by page. It is a pipeline that locates segments, loads their indexes, and
+// decodes their blocks in parallel; the read-ahead grows as pages are consumed.
+class TierScan {
+ public:
+  static constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
+
+  TierScan(SegmentLocator& locator, SegmentFetcher& fetcher, ReadTierRequest request, Freshness freshness);
+
+  // A page makes no progress only if the position is not published. One call may be pending, and an error ends the
+  // scan. `callback` may run inside the call, and must neither use nor destroy the scan. Requires position < end.
+  void read_page(size_t max_bytes, Callback<TierPage> callback);
+
+  // Returns whether the next page is the one that `request` asks for.
+  bool can_serve(const ReadTierRequest& request) const;
+  size_t get_buffered_bytes() const;
+  // After an error, returns the segment file that could not be read, if that was the cause.
+  SegmentFileId get_failed_file() const { return reads_.front()->extent.file; }
+
+ private:
+  struct PendingSegment {
+    Extent extent;
+    std::optional<Result<std::vector<BlockRead>>> plan;
+  };
+  struct PendingRead {
+    Extent extent;
+    BlockRead blocks;
+    std::optional<Result<SharedBytes>> records;  // Those that no page has taken yet.
+    bool is_started = false;
+  };
+
+  void advance_pipeline();
+  void locate_segments();
+  void load_index(const std::shared_ptr<PendingSegment>& segment);
+  void queue_planned_reads();
+  void start_reads();
+  void deliver_page();
+  TierPage take_page();
+
+  SegmentLocator& locator_;
+  SegmentFetcher& fetcher_;
+  ReadTierRequest request_;  // Its position follows the pages.
+  const Freshness freshness_;
+  const std::shared_ptr<const SegmentQuery> query_;
+  CatalogRecordPointer record_;
+  Timestamp located_through_;
+  bool is_locating_ = false;
+  std::deque<Extent> located_segments_;
+  std::deque<std::shared_ptr<PendingSegment>> segments_;
+  std::deque<std::shared_ptr<PendingRead>> reads_;
+  size_t window_size_ = 1;  // The number of segments and reads in progress.
+  size_t max_page_bytes_ = 0;
+  Callback<TierPage> callback_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog
