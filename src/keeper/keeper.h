@@ -17,7 +17,7 @@ class Keeper : public Role {
   void prepare_shutdown(Task on_stopped) override;
 
  private:
-  class Implementation;
+  struct Implementation;
 
   std::unique_ptr<Implementation> implementation_;
 };

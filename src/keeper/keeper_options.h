@@ -12,8 +12,10 @@ namespace storylog {
 struct KeeperOptions {
   ReplicationOptions replication;
   uint64_t index_bytes = kGiB;
+  uint64_t id_filter_bytes = 512 * kMiB;
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t append_queue_bytes = 64 * kMiB;
+  uint64_t commit_backlog_bytes = 4 * kMiB;
   Duration max_queue_delay = 100ms;
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
@@ -23,8 +25,11 @@ struct KeeperOptions {
     std::vector<Setting> settings = {
         {"keeper.index_bytes", &index_bytes,
          "Memory for the index and ids of unpublished events; appends are refused above it"},
+        {"keeper.id_filter_bytes", &id_filter_bytes, "Memory for the filters over published operation ids"},
         {"keeper.disk_reserve_bytes", &disk_reserve_bytes, "Free disk space below which appends are refused"},
         {"keeper.append_queue_bytes", &append_queue_bytes, "Memory for append requests that wait to be processed"},
+        {"keeper.commit_backlog_bytes", &commit_backlog_bytes,
+         "Uncommitted log size of a partition above which appends are queued"},
         {"keeper.max_queue_delay", &max_queue_delay, "Queueing delay above which a story's appends are rejected"},
         {"keeper.snapshot_interval", &snapshot_interval, "Time between snapshots of a partition with little traffic"},
         {"keeper.snapshot_interval_bytes", &snapshot_interval_bytes, "Log size between snapshots of a busy partition"},

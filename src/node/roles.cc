@@ -1,12 +1,14 @@
 #include "node/roles.h"
 
 #include "coordinator/coordinator.h"
+#include "keeper/keeper.h"
 
 namespace storylog {
 
 std::unique_ptr<Role> create_role(const NodeContext& context, const NodeOptions& options, ObjectStore* /*archive*/) {
   switch (options.role) {
     case NodeRole::kKeeper:
+      return std::make_unique<Keeper>(context, options.keeper);
     case NodeRole::kMerger:
       break;
     case NodeRole::kCoordinator:

@@ -1,0 +1,1 @@
+storylog_add_library(keeper storylog_client storylog_metadata storylog_replication)

@@ -1,0 +1,104 @@
+#include "keeper/append_scheduler.h"
+
+#include "core/coverage.h"
+
+namespace storylog::keeper {
+namespace {
+
+constexpr size_t kCostPerIteration = 2 * kMiB;
+constexpr size_t kCreditPerRound = 32 * kKiB;
+constexpr Duration kBacklogPollInterval = 500us;
+
+}  // namespace
+
+AppendScheduler::AppendScheduler(Runtime& runtime, const KeeperOptions& options)
+    : runtime_(runtime), options_(options), budget_(runtime, kCostPerIteration, [this] { serve_flows(); }) {}
+
+bool AppendScheduler::has_capacity(const AppendSink& sink, size_t flow_cost) const {
+  // Busy stories keep both limits exhausted, so a story with little to append may exceed them.
+  const size_t limit_factor = flow_cost <= kCreditPerRound ? 2 : 1;
+  return budget_.is_available(limit_factor) && sink.get_backlog_bytes() < limit_factor * options_.commit_backlog_bytes;
+}
+
+bool AppendScheduler::has_queue_space(size_t flow_cost, size_t call_cost) const {
+  // The second half of the memory is reserved for stories that use less than their share of the first.
+  const size_t shared_bytes = options_.append_queue_bytes / 2;
+  const bool exceeds_share = flow_cost + call_cost > shared_bytes / (flows_.size() + 1);
+  return queued_cost_ + call_cost <= (exceeds_share ? shared_bytes : options_.append_queue_bytes);
+}
+
+bool AppendScheduler::try_submit_call(AppendSink& sink, StoryId story, AppendCall& call) {
+  const size_t cost = call.get_cost();
+  const FlowMap::key_type key(sink.get_partition(), story);
+  auto flow = flows_.find(key);
+  const bool is_new = flow == flows_.end();
+  if (is_new && has_capacity(sink, cost) && (flows_.empty() || cost <= kCreditPerRound)) {
+    budget_.consume_cost(cost);
+    sink.process_append(std::move(call));
+    return true;
+  }
+
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const bool is_delayed = !is_new && now - flow->second.calls.front().arrival_time > options_.max_queue_delay;
+  if (is_delayed || !has_queue_space(is_new ? 0 : flow->second.queued_cost, cost)) {
+    STORYLOG_COVER("keeper.append_shed");
+    return false;
+  }
+  if (is_new) {
+    if (flows_.empty() && budget_.is_available()) budget_.schedule_renewal(kBacklogPollInterval);
+    flow = flows_.emplace(key, Flow{.sink = &sink}).first;
+    service_order_.push_back(flow);
+  }
+  flow->second.calls.push_back({std::move(call), now});
+  flow->second.queued_cost += cost;
+  queued_cost_ += cost;
+  return true;
+}
+
+void AppendScheduler::serve_flow(Flow& flow) {
+  if (flow.credit < flow.calls.front().call.get_cost()) flow.credit += kCreditPerRound;
+  while (!flow.calls.empty() && flow.calls.front().call.get_cost() <= flow.credit) {
+    AppendCall call = std::move(flow.calls.front().call);
+    flow.calls.pop_front();
+    const size_t cost = call.get_cost();
+    flow.credit -= cost;
+    flow.queued_cost -= cost;
+    queued_cost_ -= cost;
+    budget_.consume_cost(cost);
+    flow.sink->process_append(std::move(call));
+  }
+}
+
+void AppendScheduler::serve_flows() {
+  // Flows whose partition is backlogged keep their turn.
+  std::vector<FlowMap::iterator> blocked_flows;
+  while (!service_order_.empty() && budget_.is_available()) {
+    const auto flow = service_order_.front();
+    service_order_.pop_front();
+    if (!has_capacity(*flow->second.sink, flow->second.queued_cost)) {
+      blocked_flows.push_back(flow);
+      continue;
+    }
+    serve_flow(flow->second);
+    if (flow->second.calls.empty()) {
+      flows_.erase(flow);
+    } else {
+      service_order_.push_back(flow);
+    }
+  }
+  service_order_.insert(service_order_.begin(), blocked_flows.begin(), blocked_flows.end());
+  if (!flows_.empty() && budget_.is_available()) budget_.schedule_renewal(kBacklogPollInterval);
+}
+
+std::vector<AppendCall> AppendScheduler::take_calls(PartitionId partition) {
+  std::erase_if(service_order_, [&](FlowMap::iterator flow) { return flow->first.first == partition; });
+  std::vector<AppendCall> calls;
+  auto flow = flows_.lower_bound({partition, StoryId()});
+  for (; flow != flows_.end() && flow->first.first == partition; flow = flows_.erase(flow)) {
+    queued_cost_ -= flow->second.queued_cost;
+    for (QueuedCall& queued_call : flow->second.calls) calls.push_back(std::move(queued_call.call));
+  }
+  return calls;
+}
+
+}  // namespace storylog::keeper

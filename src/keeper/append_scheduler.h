@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "keeper/keeper_options.h"
+#include "keeper/work_budget.h"
+#include "rpc/rpc_server.h"
+#include "schema/keeper_messages.h"
+
+namespace storylog::keeper {
+
+struct AppendCall {
+  AppendRequest request;
+  SharedBytes records;
+  size_t event_count = 0;
+  Responder<AppendReply> responder;
+
+  // Approximates both the processing time and the memory of the call, in bytes.
+  size_t get_cost() const { return records.size() + 256 * event_count + kKiB; }
+};
+
+// The leader of one partition.
+class AppendSink {
+ public:
+  virtual ~AppendSink() = default;
+
+  virtual PartitionId get_partition() const = 0;
+  virtual size_t get_backlog_bytes() const = 0;
+  virtual void process_append(AppendCall call) = 0;
+};
+
+// Admission control for all appends of a keeper.
+//
+// A call is processed at once unless the event loop's budget or its partition's commit backlog is exhausted. It then
+// waits in its story's queue. The queues are served by deficit round robin, so a quiet story overtakes a busy one,
+// and only a story whose own queue is too long or too old has its calls shed. Calls of one story keep their order.
+class AppendScheduler {
+ public:
+  AppendScheduler(Runtime& runtime, const KeeperOptions& options);
+
+  // Moves from `call` and returns true, or returns false if the call must be shed.
+  bool try_submit_call(AppendSink& sink, StoryId story, AppendCall& call);
+  // Removes the calls that wait for a partition. Required before its sink is destroyed.
+  std::vector<AppendCall> take_calls(PartitionId partition);
+
+ private:
+  struct QueuedCall {
+    AppendCall call;
+    MonotonicTime arrival_time;
+  };
+
+  struct Flow {
+    AppendSink* sink = nullptr;
+    std::deque<QueuedCall> calls;
+    size_t queued_cost = 0;
+    size_t credit = 0;
+  };
+  using FlowMap = std::map<std::pair<PartitionId, StoryId>, Flow>;
+
+  bool has_capacity(const AppendSink& sink, size_t flow_cost) const;
+  bool has_queue_space(size_t flow_cost, size_t call_cost) const;
+  void serve_flow(Flow& flow);
+  void serve_flows();
+
+  Runtime& runtime_;
+  const KeeperOptions& options_;
+  WorkBudget budget_;
+  FlowMap flows_;  // None is empty.
+  std::deque<FlowMap::iterator> service_order_;
+  size_t queued_cost_ = 0;
+};
+
+}  // namespace storylog::keeper

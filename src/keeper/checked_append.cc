@@ -1,0 +1,144 @@
+#include "keeper/checked_append.h"
+
+#include <algorithm>
+
+#include "core/coverage.h"
+#include "core/logging.h"
+
+namespace storylog::keeper {
+namespace {
+
+void add_outcome(std::vector<AppendOutcome>& groups, const AppendOutcome& outcome) {
+  const bool extends_group = !groups.empty() && groups.back().status == outcome.status &&
+                             (outcome.timestamp == Timestamp() ||
+                              outcome.timestamp == groups.back().timestamp + Duration(groups.back().count));
+  if (extends_group) {
+    ++groups.back().count;
+  } else {
+    groups.push_back(outcome);
+  }
+}
+
+}  // namespace
+
+Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
+  const HashRange hash_range = shard.record.shard.hash_range;
+  events_.reserve(call_.event_count);
+  for (const EventView event : EventRecords(call_.records.view())) {
+    if (auto valid = validate_event(event); !valid) {
+      return make_error(ErrorCode::kInvalidArgument, "event {}: {}", events_.size(), valid.error().message);
+    }
+    const IdFingerprint fingerprint = compute_id_fingerprint(event.operation_id);
+    if (!hash_range.contains(get_routing_hash(fingerprint))) {
+      return make_error(ErrorCode::kInvalidArgument, "event {}: routing hash {} is outside [{}, {}] of shard={}",
+                        events_.size(), get_routing_hash(fingerprint), hash_range.first, hash_range.last,
+                        shard.record.shard.id);
+    }
+    shard.ids->get_table().prefetch_bucket(fingerprint);
+    events_.push_back({event, fingerprint});
+  }
+  return {};
+}
+
+std::vector<std::string> CheckedAppend::start_duplicate_check(const StoredShard& shard, Timestamp partition_clock) {
+  checked_through_ = std::max(shard.record.get_closed_through(partition_clock), shard.ids->get_trim_point());
+  PublishedIds& published_ids = shard.ids->get_published_ids(shard.record.shard.id);
+  std::vector<std::string> lookup_ids;
+  for (size_t index = 0; index < events_.size(); ++index) {
+    CheckedEvent& event = events_[index];
+    if (const IdRecord* original = shard.ids->get_table().find_id(event.fingerprint)) {
+      event.original = *original;
+    } else if (published_ids.may_contain(event.view.operation_id, event.fingerprint)) {
+      lookup_indexes_.push_back(index);
+      lookup_ids.emplace_back(event.view.operation_id);
+    }
+  }
+  return lookup_ids;
+}
+
+void CheckedAppend::finish_lookup(const Result<std::vector<std::optional<IdRecord>>>& originals) {
+  if (originals) {
+    STORYLOG_CHECK(originals->size() == lookup_indexes_.size());
+    for (size_t index = 0; index < originals->size(); ++index) {
+      events_[lookup_indexes_[index]].original = (*originals)[index];
+    }
+  } else {
+    STORYLOG_COVER("keeper.id_lookup_failed");
+    lookup_result_ = make_error(ErrorCode::kUnavailable, "cannot check operation ids against published events: {}",
+                                originals.error().message);
+  }
+  lookup_indexes_.clear();
+}
+
+Result<void> CheckedAppend::confirm_duplicate_check(const StoredShard& shard) const {
+  if (shard.ids->get_trim_point() <= checked_through_) return lookup_result_;
+  STORYLOG_COVER("keeper.duplicate_check_outdated");
+  return Error{ErrorCode::kUnavailable, "the story was trimmed past the start of the request's duplicate check"};
+}
+
+const IdRecord* CheckedAppend::find_original(const StoredShard& shard, const CheckedEvent& event) {
+  return event.original ? &*event.original : shard.ids->get_table().find_id(event.fingerprint);
+}
+
+bool CheckedAppend::has_new_event(const StoredShard& shard) const {
+  return std::ranges::any_of(events_, [&](const auto& event) { return find_original(shard, event) == nullptr; });
+}
+
+bool CheckedAppend::needs_stamp(const StoredShard& shard) const {
+  return std::ranges::any_of(events_, [&](const CheckedEvent& event) {
+    return event.view.timestamp == kUnstamped && find_original(shard, event) == nullptr;
+  });
+}
+
+AppendOutcome CheckedAppend::decide_outcome(const StoredShard& shard, const CheckedEvent& event,
+                                            const AppendReply& bounds, Proposer& proposer) const {
+  if (const IdRecord* original = find_original(shard, event)) {
+    const bool has_same_content = original->content_checksum == compute_content_checksum(event.view);
+    return {has_same_content ? AppendStatus::kDuplicate : AppendStatus::kConflict, 1, original->timestamp};
+  }
+  if (bounds.cluster_time > call_.request.deadline) return {AppendStatus::kDeadlinePassed};
+  EventView stored_event = event.view;
+  if (stored_event.timestamp == kUnstamped) {
+    stored_event.timestamp = proposer.allocate_stamp();
+  } else if (stored_event.timestamp < bounds.window_start) {
+    return {AppendStatus::kTimestampTooEarly};
+  } else if (stored_event.timestamp > bounds.window_end) {
+    return {AppendStatus::kTimestampTooLate};
+  }
+  shard.ids->reserve_id(make_id_entry(stored_event, event.fingerprint));
+  return {AppendStatus::kStored, 1, stored_event.timestamp};
+}
+
+CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Timestamp partition_clock,
+                                                    Proposer& proposer) const {
+  Decision decision;
+  decision.reply.window_start = shard.record.get_closed_through(partition_clock);
+  decision.reply.window_end = partition_clock + shard.record.story.acceptance_window;
+  decision.reply.cluster_time = partition_clock;
+
+  // Each run of consecutive accepted records becomes one section, which refers to the request's bytes.
+  size_t run_offset = 0;
+  size_t run_bytes = 0;
+  Timestamp highest_timestamp;
+  const auto propose_run = [&] {
+    if (run_bytes == 0) return;
+    proposer.add_events(shard.record.shard.id, call_.records.substr(run_offset, run_bytes), highest_timestamp);
+    decision.stored_bytes += run_bytes;
+  };
+  for (const CheckedEvent& event : events_) {
+    const AppendOutcome outcome = decide_outcome(shard, event, decision.reply, proposer);
+    add_outcome(decision.reply.outcomes, outcome);
+    if (outcome.status == AppendStatus::kStored) {
+      ++decision.stored_count;
+      run_bytes += event.view.get_record_size();
+      highest_timestamp = std::max(highest_timestamp, outcome.timestamp);
+    } else {
+      propose_run();
+      run_offset += std::exchange(run_bytes, 0) + event.view.get_record_size();
+    }
+  }
+  propose_run();
+  return decision;
+}
+
+}  // namespace storylog::keeper

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "keeper/append_scheduler.h"
+#include "keeper/partition_state.h"
+#include "keeper/proposer.h"
+
+namespace storylog::keeper {
+
+// The events of one append request on their way from validation, through the duplicate check, into the log.
+// Every method's `shard` is the request's shard, which must be open.
+class CheckedAppend {
+ public:
+  struct Decision {
+    AppendReply reply;
+    size_t stored_count = 0;
+    size_t stored_bytes = 0;
+  };
+
+  explicit CheckedAppend(AppendCall call) : call_(std::move(call)) {}
+
+  const AppendCall& get_call() const { return call_; }
+
+  // Must succeed before any of the methods below is called.
+  Result<void> validate_events(const StoredShard& shard);
+
+  // Looks for the originals in memory, and returns the ids that need PublishedIds::find_ids.
+  std::vector<std::string> start_duplicate_check(const StoredShard& shard, Timestamp partition_clock);
+  void finish_lookup(const Result<std::vector<std::optional<IdRecord>>>& originals);
+  bool is_waiting_for_lookup() const { return !lookup_indexes_.empty(); }
+  // Fails if the lookup failed, or if an original could have been stored and trimmed since the check started.
+  Result<void> confirm_duplicate_check(const StoredShard& shard) const;
+
+  // Return whether an event that is not stored yet exists, and whether one needs a keeper stamp.
+  bool has_new_event(const StoredShard& shard) const;
+  bool needs_stamp(const StoredShard& shard) const;
+
+  // Decides every event's outcome, reserves the ids of the accepted ones, and passes them to `proposer`.
+  Decision store_events(const StoredShard& shard, Timestamp partition_clock, Proposer& proposer) const;
+
+ private:
+  struct CheckedEvent {
+    EventView view;
+    IdFingerprint fingerprint;
+    std::optional<IdRecord> original;  // As of the duplicate check.
+  };
+
+  static const IdRecord* find_original(const StoredShard& shard, const CheckedEvent& event);
+  AppendOutcome decide_outcome(const StoredShard& shard, const CheckedEvent& event, const AppendReply& bounds,
+                               Proposer& proposer) const;
+
+  AppendCall call_;
+  std::vector<CheckedEvent> events_;
+  std::vector<size_t> lookup_indexes_;
+  Result<void> lookup_result_;
+  Timestamp checked_through_;  // No event that was stored after the check started is earlier.
+};
+
+}  // namespace storylog::keeper

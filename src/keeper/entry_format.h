@@ -1,0 +1,59 @@
+// The payload of a log entry, as specified in docs/formats/log-entry.md.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "keeper/id_table.h"
+#include "keeper/shard_record.h"
+#include "replication/replicated_log.h"
+
+namespace storylog::keeper {
+
+enum class SectionType : uint8_t {
+  kEvents = 1,        // Stamped event records.
+  kImportedIds = 2,   // Id entries.
+  kShardRecord = 3,   // A serialized ShardRecord, which replaces the shard's previous one.
+  kShardRemoval = 4,  // Empty.
+};
+
+struct EntrySection {
+  SectionType type = SectionType::kEvents;
+  ShardId shard;
+  std::string_view body;
+};
+
+// Returns kDataLoss if `payload` is truncated or has an unknown format version. The sections refer to `payload`.
+Result<std::vector<EntrySection>> parse_entry_payload(std::string_view payload);
+
+// Collects sections without copying them, so that the payload is one allocation of the exact size.
+class EntryBuilder {
+ public:
+  void add_section(SectionType type, ShardId shard, SharedBytes body);
+  // The n-th call supplies the timestamp of the entry's n-th event record that has kUnstamped.
+  void add_stamp(Timestamp stamp) { stamps_.push_back(stamp); }
+
+  size_t get_size_bytes() const { return size_bytes_; }
+  // Resets the builder. The payload is empty if there is no section.
+  SharedBytes take_payload();
+
+ private:
+  struct Section {
+    SectionType type;
+    ShardId shard;
+    SharedBytes body;
+  };
+
+  std::vector<Section> sections_;
+  std::vector<Timestamp> stamps_;
+  size_t size_bytes_ = 0;
+};
+
+constexpr size_t kIdEntryBytes = sizeof(IdRecord) + 1;
+
+void append_id_entry(std::string& output, const IdEntry& entry);
+// Returns kInvalidArgument unless `bytes` holds whole entries.
+Result<std::vector<IdEntry>> parse_id_entries(std::string_view bytes);
+
+}  // namespace storylog::keeper

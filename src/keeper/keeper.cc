@@ -1,0 +1,31 @@
+#include "keeper/keeper.h"
+
+#include "client/session.h"
+#include "keeper/keeper_service.h"
+
+namespace storylog {
+
+struct Keeper::Implementation {
+  Implementation(const NodeContext& node, const KeeperOptions& options)
+      : session(node.runtime, node.coordinators),
+        published_ids(node, session, options.id_filter_bytes),
+        service(
+            node, options, session,
+            [this](StoryId story, HashRange range) { return published_ids.create_published_ids(story, range); },
+            [this] { return replication.get_wal_bytes(); }),
+        replication(node, options.replication, service) {}
+
+  Session session;
+  PublishedIdService published_ids;
+  keeper::KeeperService service;
+  ReplicationService replication;
+};
+
+Keeper::Keeper(const NodeContext& node, const KeeperOptions& options)
+    : implementation_(std::make_unique<Implementation>(node, options)) {}
+
+Keeper::~Keeper() = default;
+
+void Keeper::prepare_shutdown(Task on_stopped) { implementation_->replication.prepare_shutdown(std::move(on_stopped)); }
+
+}  // namespace storylog

@@ -1,0 +1,174 @@
+#include "keeper/keeper_service.h"
+
+#include <algorithm>
+
+#include "core/logging.h"
+
+namespace storylog::keeper {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 100ms;
+
+// Returns the number of event records. Their content is validated after admission.
+Result<size_t> validate_append_framing(const AppendCall& call) {
+  if (call.request.sequence == 0) return Error{ErrorCode::kInvalidArgument, "append request has sequence=0"};
+  if (call.records.size() > kMaxAppendRequestBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "append request has {} bytes of events; the limit is {}",
+                      call.records.size(), kMaxAppendRequestBytes);
+  }
+  Result<size_t> event_count = count_event_records(call.records.view());
+  if (event_count && *event_count > kMaxAppendEventCount) {
+    return make_error(ErrorCode::kInvalidArgument, "append request has {} events; the limit is {}", *event_count,
+                      kMaxAppendEventCount);
+  }
+  return event_count;
+}
+
+bool has_overloaded_shard(const KeeperLoad& report) {
+  return std::ranges::any_of(report.partitions, [](const PartitionLoad& partition) {
+    return std::ranges::any_of(partition.busiest_shards, &ShardLoad::is_overloaded);
+  });
+}
+
+}  // namespace
+
+KeeperService::KeeperService(const NodeContext& node, const KeeperOptions& options, Session& session,
+                             PublishedIdsFactory create_published_ids, std::function<uint64_t()> get_wal_bytes)
+    : context_{node, options, session},
+      create_published_ids_(std::move(create_published_ids)),
+      get_wal_bytes_(std::move(get_wal_bytes)),
+      resource_monitor_(context_.node, context_.options),
+      maintenance_timer_(node.runtime, kMaintenanceInterval, [this] { run_maintenance(); }) {
+  register_handlers();
+}
+
+StateMachine& KeeperService::create_state_machine(PartitionId partition, ReplicatedLog& log) {
+  const auto [replica, is_new] = replicas_.try_emplace(partition, context_, partition, log, create_published_ids_);
+  STORYLOG_CHECK(is_new, "partition={} already has a state machine", partition);
+  // The log may still be under construction, so its first route is read later.
+  context_.node.runtime.post_task(scope_.bind([this, partition] {
+    if (PartitionReplica* new_replica = find_replica(partition)) new_replica->handle_route_change();
+  }));
+  return replica->second;
+}
+
+void KeeperService::remove_state_machine(PartitionId partition) {
+  replicas_.at(partition).abandon_requests();
+  replicas_.erase(partition);
+}
+
+template <typename Request, typename Function>
+void KeeperService::register_partition_handler(Function get_partition) {
+  context_.node.server.register_handler<Request>(
+      [this, get_partition](Request request, Responder<typename Request::Reply> responder) {
+        const PartitionId partition = std::invoke(get_partition, request);
+        PartitionReplica* replica = find_replica(partition);
+        if (replica == nullptr) return send_rejection(responder, make_no_replica_rejection(partition));
+        replica->handle_request(std::move(request), std::move(responder));
+      });
+}
+
+void KeeperService::register_handlers() {
+  const auto get_shard_partition = [](const auto& request) { return request.shard.partition; };
+  register_partition_handler<ReadShardRequest>();
+  register_partition_handler<ResolveNowRequest>();
+  register_partition_handler<DescribeShardRequest>();
+  register_partition_handler<HandOffShardRequest>();
+  register_partition_handler<EndShardRequest>();
+  register_partition_handler<ListUnpublishedShardsRequest>();
+  register_partition_handler<TrimStoriesRequest>();
+  register_partition_handler<CreateShardRequest>(get_shard_partition);
+  register_partition_handler<TransferShardRequest>(get_shard_partition);
+  register_partition_handler<MergeShardsRequest>([](const auto& request) { return request.successor.partition; });
+
+  RpcServer& server = context_.node.server;
+  server.register_handler<AppendRequest>(
+      [this](AppendRequest request, SharedBytes records, Responder<AppendReply> responder) {
+        handle_append({.request = request, .records = std::move(records), .responder = std::move(responder)});
+      });
+  server.register_handler<GetRouteRequest>([this](GetRouteRequest request, Responder<PartitionRoute> responder) {
+    PartitionReplica* replica = find_replica(request.partition);
+    if (replica != nullptr) return replica->handle_request(request, std::move(responder));
+    responder.send_error({ErrorCode::kNotFound, make_no_replica_rejection(request.partition).message});
+  });
+  server.register_handler<BackPressureNotice>([this](const BackPressureNotice& notice) {
+    if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice.cause);
+  });
+  server.register_handler<GetKeeperLoadRequest>([this](GetKeeperLoadRequest request, Responder<KeeperLoad> responder) {
+    handle_load_poll(request, std::move(responder));
+  });
+}
+
+PartitionReplica* KeeperService::find_replica(PartitionId partition) {
+  const auto replica = replicas_.find(partition);
+  return replica == replicas_.end() ? nullptr : &replica->second;
+}
+
+Rejection KeeperService::make_no_replica_rejection(PartitionId partition) const {
+  return {RejectionReason::kWrongKeeper,
+          fmt::format("{} has no replica of partition={}", context_.node.self.name, partition)};
+}
+
+void KeeperService::handle_append(AppendCall call) {
+  const Result<size_t> event_count = validate_append_framing(call);
+  if (!event_count) return call.responder.send_error(event_count.error());
+  call.event_count = *event_count;
+  PartitionReplica* replica = find_replica(call.request.partition);
+  if (replica == nullptr) return send_rejection(call.responder, make_no_replica_rejection(call.request.partition));
+  replica->handle_append(std::move(call));
+}
+
+void KeeperService::handle_load_poll(const GetKeeperLoadRequest& request, Responder<KeeperLoad> responder) {
+  constexpr size_t kMaxPollCount = 16;
+  if (request.max_wait <= 0ns || load_polls_.size() >= kMaxPollCount) {
+    return responder.send_reply(make_load_report(request.max_shard_events_per_second));
+  }
+  const MonotonicTime deadline = context_.node.runtime.get_monotonic_time() + std::min(request.max_wait, kMaxReadWait);
+  load_polls_.push_back({request.max_shard_events_per_second, deadline, std::move(responder)});
+}
+
+size_t KeeperService::compute_index_bytes() const {
+  size_t index_bytes = 0;
+  for (const auto& [partition, replica] : replicas_) index_bytes += replica.get_index_bytes();
+  return index_bytes;
+}
+
+KeeperLoad KeeperService::make_load_report(uint64_t max_shard_events_per_second) const {
+  KeeperLoad report{.loop_utilization = resource_monitor_.get_loop_utilization(),
+                    .wal_bytes = get_wal_bytes_(),
+                    .index_bytes = compute_index_bytes(),
+                    .back_pressure_cause = back_pressure_cause_};
+  for (const auto& [partition, replica] : replicas_) {
+    report.partitions.push_back(replica.make_load_report(max_shard_events_per_second));
+  }
+  return report;
+}
+
+void KeeperService::answer_load_polls() {
+  const MonotonicTime next_run_time = context_.node.runtime.get_monotonic_time() + kMaintenanceInterval;
+  std::erase_if(load_polls_, [&](const LoadPoll& poll) {
+    const KeeperLoad report = make_load_report(poll.max_shard_events_per_second);
+    const bool is_due = poll.deadline < next_run_time || has_overloaded_shard(report);
+    if (is_due) poll.responder.send_reply(report);
+    return is_due;
+  });
+}
+
+void KeeperService::update_back_pressure() {
+  std::string cause = resource_monitor_.find_back_pressure_cause(compute_index_bytes());
+  if (cause.empty() != back_pressure_cause_.empty()) {
+    STORYLOG_LOG(kWarning, "back-pressure {}{}", cause.empty() ? "ended" : "started: ", cause);
+  }
+  back_pressure_cause_ = std::move(cause);
+  if (back_pressure_cause_.empty()) return;
+  for (auto& [partition, replica] : replicas_) replica.report_back_pressure(back_pressure_cause_);
+}
+
+void KeeperService::run_maintenance() {
+  const Duration interval = resource_monitor_.take_sample();
+  for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
+  update_back_pressure();
+  answer_load_polls();
+}
+
+}  // namespace storylog::keeper

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "keeper/partition_replica.h"
+#include "keeper/resource_monitor.h"
+#include "replication/replication_service.h"
+#include "runtime/periodic_timer.h"
+
+namespace storylog::keeper {
+
+// Owns a keeper's replicas and dispatches requests to them. It must outlive their logs.
+class KeeperService final : public StateMachineHost {
+ public:
+  KeeperService(const NodeContext& node, const KeeperOptions& options, Session& session,
+                PublishedIdsFactory create_published_ids, std::function<uint64_t()> get_wal_bytes);
+
+  StateMachine& create_state_machine(PartitionId partition, ReplicatedLog& log) override;
+  void remove_state_machine(PartitionId partition) override;
+
+ private:
+  struct LoadPoll {
+    uint64_t max_shard_events_per_second = 0;
+    MonotonicTime deadline;
+    Responder<KeeperLoad> responder;
+  };
+
+  // `get_partition` maps a request to its PartitionId.
+  template <typename Request, typename Function = PartitionId Request::*>
+  void register_partition_handler(Function get_partition = &Request::partition);
+  void register_handlers();
+
+  PartitionReplica* find_replica(PartitionId partition);
+  Rejection make_no_replica_rejection(PartitionId partition) const;
+  void handle_append(AppendCall call);
+  void handle_load_poll(const GetKeeperLoadRequest& request, Responder<KeeperLoad> responder);
+
+  size_t compute_index_bytes() const;
+  KeeperLoad make_load_report(uint64_t max_shard_events_per_second) const;
+  void answer_load_polls();
+  void update_back_pressure();
+  void run_maintenance();
+
+  KeeperContext context_;
+  PublishedIdsFactory create_published_ids_;
+  std::function<uint64_t()> get_wal_bytes_;
+  ResourceMonitor resource_monitor_;
+  std::map<PartitionId, PartitionReplica> replicas_;
+  std::vector<LoadPoll> load_polls_;
+  std::string back_pressure_cause_;
+  PeriodicTimer maintenance_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog::keeper

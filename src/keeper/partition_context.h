@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "keeper/append_scheduler.h"
+#include "keeper/keeper_options.h"
+#include "keeper/partition_state.h"
+#include "keeper/read_scheduler.h"
+#include "metadata/node_context.h"
+
+namespace storylog::keeper {
+
+// What all partitions of a keeper share. It outlives them.
+struct KeeperContext {
+  NodeContext node;
+  KeeperOptions options;
+  Session& session;
+  AppendScheduler append_scheduler{node.runtime, options};
+  ReadScheduler read_scheduler{node.runtime};
+};
+
+// What the components of one partition's replica share. It outlives them.
+struct PartitionContext {
+  KeeperContext& keeper;
+  PartitionId id;
+  ReplicatedLog& log;
+  PartitionState state;
+  std::string back_pressure_cause;  // Not empty while a member of the partition cannot take more events.
+};
+
+}  // namespace storylog::keeper

@@ -1,0 +1,137 @@
+#include "keeper/partition_replica.h"
+
+#include "client/session.h"
+#include "core/coverage.h"
+
+namespace storylog::keeper {
+
+PartitionReplica::Leadership::Leadership(PartitionContext& partition)
+    : proposer(partition.log, partition.state, partition.keeper.options),
+      appender(partition, proposer, load_meter),
+      commands(partition, proposer),
+      handoffs(partition, proposer) {}
+
+PartitionReplica::PartitionReplica(KeeperContext& keeper, PartitionId partition, ReplicatedLog& log,
+                                   PublishedIdsFactory create_published_ids)
+    : partition_{keeper, partition, log, PartitionState(std::move(create_published_ids))},
+      route_watchers_(keeper.node.runtime, partition),
+      reader_(partition_),
+      back_pressure_timer_(keeper.node.runtime.create_timer()) {}
+
+void PartitionReplica::apply_entry(const LogEntry& entry) {
+  const Timestamp previous_clock = partition_.state.get_clock();
+  if (auto applied = partition_.state.apply_entry(entry, reader_); !applied) {
+    return partition_.keeper.node.runtime.terminate_process(
+        make_error(ErrorCode::kDataLoss, "partition={} cannot apply the entry at index={}: {}", partition_.id,
+                   entry.index, applied.error().message));
+  }
+  if (leadership_) leadership_->proposer.handle_applied_entry(entry.index);
+  reader_.handle_applied_entry(previous_clock);
+}
+
+void PartitionReplica::start_leading() { leadership_ = std::make_unique<Leadership>(partition_); }
+
+void PartitionReplica::stop_leading() {
+  leadership_->proposer.fail_commit_callbacks();
+  leadership_->appender.reject_waiting_appends(make_not_leader_rejection());
+  leadership_->handoffs.abandon_handoffs();
+  leadership_.reset();
+  partition_.state.drop_reservations();
+}
+
+void PartitionReplica::handle_route_change() {
+  route_watchers_.update_route(partition_.log.get_route());
+  reader_.set_epoch(get_route().epoch);
+  if (!get_route().keepers.empty()) partition_.keeper.session.update_route(get_route());
+}
+
+void PartitionReplica::abandon_requests() {
+  if (leadership_) stop_leading();
+  reader_.reject_delayed_reads(make_wrong_keeper_rejection("the keeper no longer holds the partition", get_route()));
+  route_watchers_.answer_all_watchers();
+}
+
+Rejection PartitionReplica::make_not_leader_rejection() const {
+  return make_wrong_keeper_rejection(
+      fmt::format("{} does not lead partition={}", partition_.keeper.node.self.name, partition_.id), get_route());
+}
+
+const NodeEndpoint* PartitionReplica::find_remote_leader() const {
+  const PartitionRoute& route = get_route();
+  const bool is_remote = route.member_count > 0 && route.keepers.front().name != partition_.keeper.node.self.name;
+  return is_remote ? &route.keepers.front() : nullptr;
+}
+
+void PartitionReplica::handle_append(AppendCall call) {
+  if (leadership_) return leadership_->appender.submit_append(std::move(call));
+  const NodeEndpoint* leader = find_remote_leader();
+  if (leader != nullptr && call.request.allows_forwarding) return forward_append(std::move(call), leader->address);
+  send_rejection(call.responder, make_not_leader_rejection());
+}
+
+void PartitionReplica::forward_append(AppendCall call, const Address& leader_address) {
+  constexpr Duration kForwardingTimeout = 5s;
+  STORYLOG_COVER("keeper.append_forwarded");
+  call.request.allows_forwarding = false;
+  partition_.keeper.session.get_rpc_client().call(
+      leader_address, call.request, std::move(call.records), kForwardingTimeout,
+      [responder = std::move(call.responder)](const Result<AppendReply>& reply) { responder.send_result(reply); });
+}
+
+void PartitionReplica::handle_request(ReadShardRequest request, Responder<ReadShardReply> responder) {
+  reader_.read_shard(std::move(request), std::move(responder));
+}
+
+void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {
+  route_watchers_.watch_route(request, std::move(responder));
+}
+
+void PartitionReplica::handle_request(const HandOffShardRequest& request, Responder<ControlReply> responder) {
+  if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
+  Result<ControlReply> reply = leadership_->commands.execute_request(request);
+  if (!reply || reply->rejection) return leadership_->proposer.reply_after_commit(responder, std::move(reply));
+  leadership_->proposer.request_entry();
+  leadership_->handoffs.complete_handoff(request.shard, std::move(responder));
+}
+
+std::optional<Rejection> PartitionReplica::check_command_capacity() const {
+  if (!leadership_) return make_not_leader_rejection();
+  // Commands relieve overload, so their limit lies well above that of appends.
+  const size_t max_backlog_bytes = 4 * partition_.keeper.options.commit_backlog_bytes + 2 * kMaxEntryBytes;
+  if (leadership_->proposer.get_backlog_bytes() < max_backlog_bytes) return std::nullopt;
+  return make_overload_rejection("too many requests wait for the partition's log");
+}
+
+void PartitionReplica::apply_back_pressure(const std::string& cause) {
+  constexpr Duration kBackPressureDuration = 350ms;
+  partition_.back_pressure_cause = cause;
+  back_pressure_timer_->start(kBackPressureDuration, [this] { partition_.back_pressure_cause.clear(); });
+}
+
+void PartitionReplica::report_back_pressure(const std::string& cause) {
+  apply_back_pressure(cause);
+  if (const NodeEndpoint* leader = find_remote_leader()) {
+    partition_.keeper.session.get_rpc_client().notify(leader->address, BackPressureNotice{partition_.id, cause});
+  }
+}
+
+void PartitionReplica::run_maintenance(Duration interval) {
+  if (const auto snapshot_index = partition_.state.take_trimmable_snapshot()) {
+    partition_.log.trim_prefix(*snapshot_index);
+  }
+  if (!leadership_) return;
+  leadership_->load_meter.finish_interval(interval);
+  leadership_->proposer.maintain_snapshots();
+}
+
+PartitionLoad PartitionReplica::make_load_report(uint64_t max_shard_events_per_second) const {
+  PartitionLoad report{.partition = partition_.id,
+                       .epoch = get_route().epoch,
+                       .is_leader = leadership_ != nullptr,
+                       .is_caught_up = partition_.log.check_readable().has_value(),
+                       .shard_count = partition_.state.get_shards().size()};
+  if (leadership_) leadership_->load_meter.fill_report(partition_.state, max_shard_events_per_second, report);
+  return report;
+}
+
+}  // namespace storylog::keeper

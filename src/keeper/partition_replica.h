@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+
+#include "keeper/appender.h"
+#include "keeper/handoff_driver.h"
+#include "keeper/rejections.h"
+#include "keeper/route_watchers.h"
+#include "keeper/shard_commands.h"
+#include "keeper/shard_reader.h"
+
+namespace storylog::keeper {
+
+// One keeper's replica of one partition: its state machine, and the entry point of its requests.
+class PartitionReplica final : public StateMachine {
+ public:
+  // Does not call `log`.
+  PartitionReplica(KeeperContext& keeper, PartitionId partition, ReplicatedLog& log,
+                   PublishedIdsFactory create_published_ids);
+
+  void apply_entry(const LogEntry& entry) override;
+  void start_leading() override;
+  void stop_leading() override;
+  EntryContent take_entry_content() override { return leadership_->proposer.take_entry_content(); }
+  void handle_route_change() override;
+
+  void handle_append(AppendCall call);
+  void handle_request(ReadShardRequest request, Responder<ReadShardReply> responder);
+  void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
+  void handle_request(const HandOffShardRequest& request, Responder<ControlReply> responder);
+
+  // Handles the other requests of ShardCommands.
+  template <typename Request>
+  void handle_request(const Request& request, Responder<typename Request::Reply> responder) {
+    if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
+    leadership_->proposer.reply_after_commit(std::move(responder), leadership_->commands.execute_request(request));
+    leadership_->handoffs.stop_cancelled_handoffs();
+  }
+
+  // Makes this replica, if it leads, reject new events for a short time.
+  void apply_back_pressure(const std::string& cause);
+  // Calls apply_back_pressure here and on the leader.
+  void report_back_pressure(const std::string& cause);
+  // Trims the log, and does a leader's periodic work. `interval` is the time since the previous call.
+  void run_maintenance(Duration interval);
+  // Answers every waiting request, without calling the log, before the replica is removed.
+  void abandon_requests();
+
+  size_t get_index_bytes() const { return partition_.state.get_index_bytes(); }
+  PartitionLoad make_load_report(uint64_t max_shard_events_per_second) const;
+
+ private:
+  struct Leadership {
+    explicit Leadership(PartitionContext& partition);
+
+    Proposer proposer;
+    LoadMeter load_meter;
+    Appender appender;
+    ShardCommands commands;
+    HandoffDriver handoffs;
+  };
+
+  const PartitionRoute& get_route() const { return route_watchers_.get_route(); }
+  Rejection make_not_leader_rejection() const;
+  std::optional<Rejection> check_command_capacity() const;
+  // Returns null unless another keeper is known to lead.
+  const NodeEndpoint* find_remote_leader() const;
+  void forward_append(AppendCall call, const Address& leader_address);
+
+  PartitionContext partition_;
+  RouteWatchers route_watchers_;
+  ShardReader reader_;
+  std::unique_ptr<Leadership> leadership_;
+  std::unique_ptr<Timer> back_pressure_timer_;
+};
+
+}  // namespace storylog::keeper

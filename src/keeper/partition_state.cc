@@ -1,0 +1,187 @@
+#include "keeper/partition_state.h"
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "core/serialization.h"
+
+namespace storylog::keeper {
+
+Result<void> PartitionState::apply_entry(const LogEntry& entry, ShardObserver& observer) {
+  // Trimmed memory is released in steps, so that a large trim does not stall the event loop. The steps grow with the
+  // entries, so that the release keeps up during a replay of the log.
+  constexpr size_t kMinReleaseCount = 8192;
+  release_trimmed_memory(kMinReleaseCount + entry.content.payload.size() / 64);
+
+  const bool is_consecutive = entry.index == applied_index_ + 1;
+  applied_index_ = entry.index;
+  clock_ = entry.clock;
+  if (!is_consecutive) return restore_snapshot(entry, observer);
+  if (!entry.content.is_snapshot) return apply_sections(entry, observer);
+  track_snapshot(entry.index);
+  return {};
+}
+
+Result<void> PartitionState::restore_snapshot(const LogEntry& entry, ShardObserver& observer) {
+  STORYLOG_CHECK(entry.content.is_snapshot, "the log skipped to index={}, which is not a snapshot", entry.index);
+  STORYLOG_COVER("keeper.snapshot_restored");
+  shards_.clear();
+  stories_.clear();
+  unpublished_shards_.clear();
+  releasing_shards_.clear();
+  snapshots_.clear();
+  index_bytes_ = 0;
+  if (auto applied = apply_sections(entry, observer); !applied) return applied;
+  for (auto& [story_id, story] : stories_) story.ids.skip_trimmed_ids();
+  return {};
+}
+
+void PartitionState::track_snapshot(LogIndex index) {
+  constexpr size_t kMaxSnapshotCount = 64;
+  if (snapshots_.size() == kMaxSnapshotCount) {
+    // Dropping every second one keeps them spread over the log, so that a long backlog is freed in steps.
+    for (auto snapshot = snapshots_.begin(); snapshot != snapshots_.end();) snapshot = snapshots_.erase(snapshot) + 1;
+  }
+  UntrimmedSnapshot snapshot{.index = index};
+  for (const ShardId shard : unpublished_shards_) {
+    snapshot.required_trim_points.emplace_back(shard, shards_.at(shard).record.get_event_end());
+  }
+  snapshots_.push_back(std::move(snapshot));
+}
+
+std::optional<LogIndex> PartitionState::take_trimmable_snapshot() {
+  std::optional<LogIndex> index;
+  for (; !snapshots_.empty(); snapshots_.pop_front()) {
+    for (auto& required = snapshots_.front().required_trim_points; !required.empty(); required.pop_back()) {
+      const StoredShard* shard = find_shard(required.back().first);
+      if (shard != nullptr && shard->record.trimmed_through < required.back().second) return index;
+    }
+    index = snapshots_.front().index;
+  }
+  return index;
+}
+
+Result<void> PartitionState::apply_sections(const LogEntry& entry, ShardObserver& observer) {
+  const auto sections = parse_entry_payload(entry.content.payload.view());
+  if (!sections) return sections.error();
+  for (const EntrySection& section : *sections) {
+    if (auto applied = apply_section(entry, section, observer); !applied) return applied;
+  }
+  return {};
+}
+
+Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySection& section,
+                                           ShardObserver& observer) {
+  if (section.type == SectionType::kShardRecord) {
+    Result<ShardRecord> record = deserialize<ShardRecord>(section.body);
+    if (!record) return record.error();
+    // The log skips to a snapshot only if all earlier events are published.
+    if (entry.content.is_snapshot) record->trim_through(Timestamp::max());
+    apply_shard_record(std::move(*record), observer);
+    return {};
+  }
+  const auto shard = shards_.find(section.shard);
+  if (shard == shards_.end()) return make_error(ErrorCode::kDataLoss, "section names unknown shard={}", section.shard);
+  switch (section.type) {
+    case SectionType::kEvents:
+      return apply_events(shard->second, entry, section.body, observer);
+    case SectionType::kImportedIds:
+      return apply_imported_ids(shard->second, section.body);
+    case SectionType::kShardRemoval:
+      remove_shard(shard->second);
+      return {};
+    default:
+      return make_error(ErrorCode::kDataLoss, "section has unknown type={}", static_cast<int>(section.type));
+  }
+}
+
+void PartitionState::apply_shard_record(ShardRecord record, ShardObserver& observer) {
+  const ShardId shard_id = record.shard.id;
+  StoredStory& story = stories_[record.story.id];
+  StoredShard& shard = shards_[shard_id];
+  // A replica that started from a snapshot is temporarily ahead of the logged trim point.
+  record.trim_through(shard.record.trimmed_through);
+  story.shards.insert(shard_id);
+  story.ids.apply_shard_record(record, create_published_ids_);
+  releasing_shards_.insert(shard_id);
+  if (record.has_unpublished_events()) {
+    unpublished_shards_.insert(shard_id);
+  } else {
+    unpublished_shards_.erase(shard_id);
+  }
+  if (record.has_ended()) observer.handle_shard_end(shard_id);
+  shard.ids = &story.ids;
+  shard.record = std::move(record);
+}
+
+Result<void> PartitionState::apply_events(StoredShard& shard, const LogEntry& entry, std::string_view records,
+                                          ShardObserver& observer) {
+  if (auto count = count_event_records(records); !count) return count.error();
+  const bool was_unpublished = shard.record.has_unpublished_events();
+  index_bytes_ -= shard.index.get_memory_bytes();
+  new_events_.clear();
+  for (const EventView event : EventRecords(records)) {
+    shard.ids->commit_id([&] {
+      const IdFingerprint fingerprint = compute_id_fingerprint(event.operation_id);
+      shard.ids->get_table().prefetch_bucket(fingerprint);
+      return make_id_entry(event, fingerprint);
+    });
+    new_events_.push_back(make_index_entry(entry, event));
+    shard.index.insert_event(new_events_.back(), event.operation_id, entry.clock);
+    shard.record.highest_timestamp = std::max(shard.record.highest_timestamp, event.timestamp);
+  }
+  index_bytes_ += shard.index.get_memory_bytes() + new_events_.size() * IdTable::kBytesPerEntry;
+  if (!was_unpublished && shard.record.has_unpublished_events()) unpublished_shards_.insert(shard.record.shard.id);
+  observer.handle_new_events(shard.record.shard.id, new_events_);
+  return {};
+}
+
+Result<void> PartitionState::apply_imported_ids(StoredShard& shard, std::string_view ids) {
+  const Result<std::vector<IdEntry>> entries = parse_id_entries(ids);
+  if (!entries) return entries.error();
+  for (const IdEntry& entry : *entries) shard.ids->commit_id([&] { return entry; });
+  index_bytes_ += entries->size() * IdTable::kBytesPerEntry;
+  return {};
+}
+
+void PartitionState::remove_shard(StoredShard& shard) {
+  const ShardId shard_id = shard.record.shard.id;
+  release_shard_memory(shard, SIZE_MAX);
+  shard.ids->remove_shard(shard_id);
+  const auto story = stories_.find(shard.record.story.id);
+  story->second.shards.erase(shard_id);
+  if (story->second.shards.empty()) stories_.erase(story);
+  releasing_shards_.erase(shard_id);
+  shards_.erase(shard_id);
+}
+
+size_t PartitionState::release_shard_memory(StoredShard& shard, size_t max_count) {
+  const size_t previous_bytes = shard.index.get_memory_bytes();
+  const size_t event_count = shard.index.release_trimmed_events(shard.record.trimmed_through, max_count);
+  const size_t id_count = shard.ids->release_trimmed_ids(max_count);
+  index_bytes_ -= previous_bytes - shard.index.get_memory_bytes() + id_count * IdTable::kBytesPerEntry;
+  return std::max(event_count, id_count);
+}
+
+void PartitionState::release_trimmed_memory(size_t max_count) {
+  for (auto shard = releasing_shards_.begin(); shard != releasing_shards_.end();) {
+    max_count -= release_shard_memory(shards_.at(*shard), max_count);
+    if (max_count == 0) return;
+    shard = releasing_shards_.erase(shard);
+  }
+}
+
+void PartitionState::drop_reservations() {
+  for (auto& [story_id, story] : stories_) story.ids.drop_reservations();
+}
+
+const StoredShard* PartitionState::find_shard(ShardId shard) const {
+  const auto found = shards_.find(shard);
+  return found == shards_.end() ? nullptr : &found->second;
+}
+
+const std::set<ShardId>* PartitionState::find_story_shards(StoryId story) const {
+  const auto found = stories_.find(story);
+  return found == stories_.end() ? nullptr : &found->second.shards;
+}
+
+}  // namespace storylog::keeper

@@ -1,0 +1,57 @@
+#include "keeper/read_scheduler.h"
+
+#include <algorithm>
+
+namespace storylog::keeper {
+namespace {
+
+// Costs are in bytes of page content that take as long to send.
+constexpr size_t kCostPerIteration = 4 * kMiB;
+constexpr size_t kCostPerPage = 8 * kKiB;
+constexpr size_t kCostPerScannedEvent = 8;
+
+}  // namespace
+
+ReadScheduler::ReadScheduler(Runtime& runtime) : budget_(runtime, kCostPerIteration, [this] { run_jobs(); }) {}
+
+bool ReadScheduler::can_run_job(const JobQueue& queue) const {
+  return budget_.is_available() && in_flight_bytes_ < queue.max_in_flight_bytes;
+}
+
+bool ReadScheduler::try_submit_job(bool is_cold, Task job) {
+  JobQueue& queue = queues_[is_cold ? 1 : 0];
+  if (queue.jobs.size() >= queue.max_job_count) return false;
+  if (queue.jobs.empty() && can_run_job(queue)) {
+    job();
+  } else {
+    queue.jobs.push_back(std::move(job));
+  }
+  return true;
+}
+
+std::shared_ptr<void> ReadScheduler::charge_page(size_t size_bytes, size_t scanned_count) {
+  budget_.consume_cost(kCostPerPage + size_bytes + kCostPerScannedEvent * scanned_count);
+  in_flight_bytes_ += size_bytes;
+  return {nullptr, [this, size_bytes](void* /*pointer*/) {
+            in_flight_bytes_ -= size_bytes;
+            const bool has_jobs = std::ranges::any_of(queues_, [](const auto& queue) { return !queue.jobs.empty(); });
+            if (has_jobs && budget_.is_available()) budget_.schedule_renewal(0ms);
+          }};
+}
+
+void ReadScheduler::run_jobs() {
+  for (size_t idle_queue_count = 0; idle_queue_count < queues_.size() && budget_.is_available();) {
+    JobQueue& queue = queues_[next_queue_index_];
+    next_queue_index_ = (next_queue_index_ + 1) % queues_.size();
+    if (queue.jobs.empty() || !can_run_job(queue)) {
+      ++idle_queue_count;
+      continue;
+    }
+    idle_queue_count = 0;
+    const Task job = std::move(queue.jobs.front());
+    queue.jobs.pop_front();
+    job();
+  }
+}
+
+}  // namespace storylog::keeper

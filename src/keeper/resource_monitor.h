@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "keeper/keeper_options.h"
+#include "metadata/node_context.h"
+
+namespace storylog::keeper {
+
+// Samples a keeper's event loop utilization and free disk space.
+class ResourceMonitor {
+ public:
+  ResourceMonitor(const NodeContext& node, const KeeperOptions& options);
+
+  // Returns the time since the previous sample.
+  Duration take_sample();
+
+  double get_loop_utilization() const { return loop_utilization_; }
+  // Returns why the keeper cannot take more events, or an empty string.
+  std::string find_back_pressure_cause(size_t index_bytes) const;
+
+ private:
+  void refresh_disk_space();
+
+  const NodeContext& node_;
+  const KeeperOptions& options_;
+  MonotonicTime sample_time_;
+  Duration busy_time_;
+  double loop_utilization_ = 0;
+  std::optional<DiskSpace> disk_space_;
+  bool is_reading_disk_space_ = false;
+  std::unique_ptr<WorkerPool> worker_;
+};
+
+}  // namespace storylog::keeper

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "schema/keeper_peer_messages.h"
+
+namespace storylog::keeper {
+
+// The replicated state of one shard, apart from its events and ids. The leader logs the whole record at each change,
+// except that events raise `highest_timestamp` implicitly.
+struct ShardRecord {
+  StoryDescriptor story;
+  ShardDescriptor shard;
+  ShardState state = ShardState::kImporting;
+  Timestamp floor;              // No event of the shard is earlier. Once the shard has ended, its handoff time.
+  Timestamp min_stamp;          // No keeper stamp is earlier. Once the shard has ended, that of its successors.
+  Timestamp highest_timestamp;  // Over its events, its ancestors' events and imported ids; the epoch without any.
+  Timestamp trimmed_through;
+  Timestamp skipped_ids_through;               // Its predecessor did not transfer the ids below it.
+  Timestamp prefetched_ids_through;            // In state kEnding, every successor already has the ids below it.
+  Timestamp changed_at;                        // The partition clock when the record was last logged.
+  std::vector<ShardPredecessor> predecessors;  // Those with untrimmed events.
+  std::vector<ShardDescriptor> successors;
+
+  bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
+  bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
+  bool has_unpublished_events() const { return get_event_end() > trimmed_through; }
+
+  // Returns the lowest timestamp above all events, or the epoch if there is no event.
+  Timestamp get_event_end() const { return highest_timestamp == Timestamp() ? Timestamp() : highest_timestamp + 1ns; }
+  // Returns the handoff time if the shard has ended.
+  Timestamp get_closed_through(Timestamp partition_clock) const;
+  std::optional<ShardEnd> get_end() const;
+  // Returns what a successor inherits. Requires has_ended().
+  ShardInheritance get_inheritance() const;
+
+  // Opens the shard as a successor. A merge calls it once for each source.
+  void inherit_from(const ShardInheritance& inheritance);
+  // `end_state` is kEnding or kEnded.
+  void end_at(Timestamp partition_clock, ShardState end_state);
+  // Returns whether `trimmed_through` rose. It never passes get_event_end().
+  bool trim_through(Timestamp published_through);
+};
+
+}  // namespace storylog::keeper

@@ -1,0 +1,113 @@
+#include "keeper/shard_transfer.h"
+
+#include "client/session.h"
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "metadata/keys.h"
+#include "metadata/partition_route.h"
+#include "metadata/records.h"
+
+namespace storylog::keeper {
+namespace {
+
+constexpr size_t kMaxScannedCountPerHandoff = 524288;  // Shared by the concurrent requests to all successors.
+constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kPrefetchInterval = 20ms;
+constexpr Duration kRetryDelay = 20ms;
+
+}  // namespace
+
+ShardTransfer::ShardTransfer(PartitionContext& partition, const ShardRecord& source, ShardDescriptor successor,
+                             Task on_progress)
+    : partition_(partition),
+      source_(source.shard.id),
+      successor_(successor),
+      on_progress_(std::move(on_progress)),
+      max_scanned_count_(kMaxScannedCountPerHandoff / source.successors.size()),
+      is_successor_created_(source.has_ended()),
+      delivered_through_(source.prefetched_ids_through),
+      timer_(partition.keeper.node.runtime.create_timer()) {
+  refresh_route();
+  timer_->start(0ms, [this] { send_request(); });
+}
+
+void ShardTransfer::refresh_route() {
+  // Reading the record directly lets a handoff finish without a coordinator.
+  read_record<PartitionRecord>(partition_.keeper.node.metadata, make_partition_key(successor_.partition),
+                               scope_.bind([this](const Result<StoredRecord<PartitionRecord>>& stored) {
+                                 if (!stored || !stored->record) return;
+                                 partition_.keeper.session.update_route(make_partition_route(*stored->record));
+                               }));
+}
+
+uint64_t ShardTransfer::collect_ids(const StoryIds& ids, std::string& output) {
+  if (successor_.partition == partition_.id) return ids.get_committed_end_sequence();
+  const IdTable& table = ids.get_table();
+  uint64_t sequence = next_sequence_;
+  if (sequence < table.get_first_sequence()) {
+    sequence = table.get_first_sequence();
+    skipped_ids_through_ = ids.get_trim_point();
+  }
+  if (!is_successor_created_) return sequence;
+  const uint64_t end_sequence = std::min(ids.get_committed_end_sequence(), sequence + max_scanned_count_);
+  for (; sequence < end_sequence && output.size() < kMaxTransferredIdCount * kIdEntryBytes; ++sequence) {
+    const IdEntry entry = table.get_entry(sequence);
+    if (successor_.hash_range.contains(get_routing_hash(entry.record.fingerprint)) &&
+        entry.record.timestamp >= std::max(skipped_ids_through_, delivered_through_)) {
+      append_id_entry(output, entry);
+    }
+  }
+  return sequence;
+}
+
+void ShardTransfer::send_request() {
+  if (is_request_in_flight_ || is_successor_open_) return;
+  const StoredShard& source = *partition_.state.find_shard(source_);
+  TransferShardRequest request{.story = source.record.story,
+                               .shard = successor_,
+                               .deadline = partition_.state.get_clock() + kShardOpenTimeout,
+                               .is_first = !is_successor_created_};
+  Progress progress{.next_sequence = collect_ids(*source.ids, request.ids)};
+  request.skipped_ids_through = skipped_ids_through_;
+  if (progress.next_sequence == source.ids->get_committed_end_sequence()) {
+    progress.prefetched_through = source.record.get_closed_through(partition_.state.get_clock());
+    progress.is_successor_open = source.record.has_ended();
+    if (progress.is_successor_open) request.inheritance = source.record.get_inheritance();
+  }
+
+  timer_->cancel();
+  is_request_in_flight_ = true;
+  partition_.keeper.session.call_leader(successor_.partition, std::move(request), kRequestTimeout,
+                                        scope_.bind([this, progress](const Result<ControlReply>& reply) {
+                                          is_request_in_flight_ = false;
+                                          reply ? handle_success(progress) : handle_failure(reply.error());
+                                        }));
+}
+
+void ShardTransfer::handle_success(const Progress& progress) {
+  is_successor_created_ = true;
+  next_sequence_ = progress.next_sequence;
+  prefetched_through_ = progress.prefetched_through;
+  is_successor_open_ = progress.is_successor_open;
+  if (prefetched_through_ && partition_.state.find_shard(source_)->record.is_open()) {
+    timer_->start(kPrefetchInterval, [this] { send_request(); });
+  } else {
+    send_request();
+  }
+  on_progress_();
+}
+
+void ShardTransfer::handle_failure(const Error& error) {
+  STORYLOG_COVER("keeper.transfer_retried");
+  STORYLOG_LOG(kWarning, "transfer from shard={} to shard={} failed: {}", source_, successor_.id, error);
+  prefetched_through_.reset();
+  if (error.code == ErrorCode::kNotFound) {
+    is_successor_created_ = false;
+    delivered_through_ = {};
+    next_sequence_ = 0;
+  }
+  refresh_route();
+  timer_->start(error.code == ErrorCode::kUnavailable ? kRetryDelay : kRequestTimeout, [this] { send_request(); });
+}
+
+}  // namespace storylog::keeper

@@ -1,0 +1,45 @@
+// Requests between keepers, apart from those of replication.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "schema/keeper_control_messages.h"
+
+namespace storylog {
+
+constexpr size_t kMaxTransferredIdCount = 8192;  // Of one request.
+
+// What a successor takes over from an ended shard.
+struct ShardInheritance {
+  ShardPredecessor predecessor;
+  Timestamp floor;
+  Timestamp min_stamp;
+  Timestamp trimmed_through;
+};
+
+// Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to
+// the successor's leader. Idempotent, and without effect once the shard is open.
+struct TransferShardRequest {
+  static constexpr MethodId kMethod = 60;
+  using Reply = ControlReply;
+
+  StoryDescriptor story;
+  ShardDescriptor shard;
+  Timestamp deadline;  // As in CreateShardRequest.
+  // The first request has no ids and creates the shard. For any other, an unknown shard is the error kNotFound.
+  bool is_first = false;
+  Timestamp skipped_ids_through;                // A published watermark below which the source may omit ids.
+  std::string ids;                              // Encoded by append_id_entry.
+  std::optional<ShardInheritance> inheritance;  // Set in the last request.
+};
+
+// One-way. A member that lacks disk space or memory repeats it, and the leader meanwhile stores no new events.
+struct BackPressureNotice {
+  static constexpr MethodId kMethod = 61;
+
+  PartitionId partition;
+  std::string cause;
+};
+
+}  // namespace storylog
