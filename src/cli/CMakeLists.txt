@@ -4,3 +4,4 @@ target_compile_definitions(storylog PRIVATE STORYLOG_VERSION="${PROJECT_VERSION}
 target_link_libraries(storylog PRIVATE storylog_json storylog_linux_runtime)
 target_link_options(storylog PRIVATE -static-libgcc -static-libstdc++)
 target_link_libraries(storylog PRIVATE storylog_threaded_client)
+target_link_libraries(storylog PRIVATE storylog_local)

@@ -1,1 +1,2 @@
 storylog_add_library(metadata storylog_core)
+add_subdirectory(etcd)

@@ -62,6 +62,8 @@ class Runtime {
   virtual MonotonicTime get_monotonic_time() = 0;
   // The host's wall clock, which may be wrong and may step. Only the cluster clock's reference uses it.
   virtual Timestamp get_wall_time() = 0;
+  // Returns the total time for which the loop has not been sleeping.
+  virtual Duration get_busy_time() = 0;
   // Returns a uniformly distributed, non-zero value. Distinct runtimes yield independent sequences.
   virtual uint64_t generate_random() = 0;
 

@@ -22,6 +22,7 @@ class SimulatedProcess final : public Runtime {
 
   MonotonicTime get_monotonic_time() override;
   Timestamp get_wall_time() override;
+  Duration get_busy_time() override { return {}; }
   uint64_t generate_random() override;
   void post_task(Task task) override;
   std::unique_ptr<Timer> create_timer() override;

@@ -20,12 +20,12 @@ class LinuxRuntime final : public Runtime {
   // Like post_task, and thread-safe. The tasks of one thread run in order.
   void post_from_any_thread(Task task);
 
-  // Runs `task` on each SIGTERM and SIGINT. Call it at most once, before the process starts any thread.
+  // Runs `task` on each SIGTERM and SIGINT. Call it at most once, while worker pools own all other threads.
   void handle_termination_signals(Task task);
 
   MonotonicTime get_monotonic_time() override;
   Timestamp get_wall_time() override;
-  Duration get_busy_time();
+  Duration get_busy_time() override;
   uint64_t generate_random() override;
   void post_task(Task task) override;
   std::unique_ptr<Timer> create_timer() override;

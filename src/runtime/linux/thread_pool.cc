@@ -2,16 +2,24 @@
 
 #include <pthread.h>
 
+#include <csignal>
+
 namespace storylog::io {
 
 ThreadPool::ThreadPool(EventLoop& loop, std::string_view name, size_t thread_count) : loop_(loop) {
   constexpr size_t kMaxThreadNameBytes = 15;
   const std::string thread_name(name.substr(0, kMaxThreadNameBytes));
   threads_.reserve(thread_count);
+  // The threads inherit a full signal mask, which leaves the process's signals to the threads that expect them.
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
   while (threads_.size() < thread_count) {
     std::thread& thread = threads_.emplace_back([this] { run_jobs(); });
     ::pthread_setname_np(thread.native_handle(), thread_name.c_str());
   }
+  ::pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 }
 
 ThreadPool::~ThreadPool() {

@@ -1,0 +1,53 @@
+#include "cli/command.h"
+#include "server/configuration.h"
+#include "server/server.h"
+
+namespace storylog::cli {
+namespace {
+
+struct ServerArguments {
+  std::optional<std::string> role;
+  std::optional<std::string> config_path;
+  std::vector<std::string> assignments;
+  bool should_list_settings = false;
+};
+
+// Prints defaults only, because a configured value may be a secret.
+ExitStatus list_settings(Output& output) {
+  ServerOptions defaults;
+  for (const Setting& setting : defaults.list_settings()) {
+    const std::string value = format_setting_value(setting);
+    if (output.is_json()) {
+      output.write_json({{"key", setting.key}, {"default", value}, {"description", setting.description}});
+    } else {
+      output.write_line(fmt::format("{}={}\n    {}", setting.key, value, setting.description));
+    }
+  }
+  return ExitStatus::kSuccess;
+}
+
+ExitStatus run_server_command(const ServerArguments& arguments, Output& output) {
+  if (arguments.should_list_settings) return list_settings(output);
+  if (!arguments.role) return output.report_usage_error("--role is required; see 'storylog server --help'");
+  const Result<NodeRole> role = parse_role(*arguments.role);
+  if (!role) return output.report_usage_error(role.error().message);
+  Result<ServerOptions> options = load_server_options(arguments.config_path, arguments.assignments);
+  if (!options) return output.report_usage_error(options.error().message);
+  options->node.role = *role;
+  const Result<void> result = run_server(*options);
+  return result ? ExitStatus::kSuccess : output.report_error(result.error());
+}
+
+void declare_server_command(Command& root) {
+  Command& command = root.add_subcommand("server", "Run one node until SIGTERM");
+  auto& arguments = command.set_action(run_server_command);
+  command.add_option("--role", arguments.role, "keeper, merger or coordinator");
+  command.add_option("--config", arguments.config_path, "TOML file with settings");
+  command.add_option("--set", arguments.assignments, "KEY=VALUE; overrides the file");
+  command.add_flag("--list-settings", arguments.should_list_settings, "Print every setting with its default, and exit");
+}
+
+const CommandRegistration kRegistration(declare_server_command);
+
+}  // namespace
+}  // namespace storylog::cli

@@ -1,0 +1,1 @@
+storylog_add_library(local storylog_server)

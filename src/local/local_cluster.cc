@@ -1,0 +1,168 @@
+#include "local/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+#include "core/units.h"
+#include "local/node_commands.h"
+#include "local/readiness.h"
+#include "runtime/linux/linux_file_system.h"
+
+namespace storylog::local {
+namespace {
+
+constexpr Duration kRestartGracePeriod = 10s;
+// When all nodes stop, none can take over another's duties, so a long wait gains nothing.
+constexpr Duration kStopGracePeriod = 1s;
+constexpr uint64_t kMaxNodesPerRole = 500;
+
+struct RoleSpecification {
+  std::string_view role;
+  std::optional<uint64_t> StartOptions::*requested_count;
+  uint64_t minimum_count;
+  uint64_t default_count;
+};
+
+constexpr std::array<RoleSpecification, 4> kRoles = {{{kCoordinatorRole, &StartOptions::coordinator_count, 1, 1},
+                                                      {kKeeperRole, &StartOptions::keeper_count, 3, 3},
+                                                      {kMergerRole, &StartOptions::merger_count, 0, 2},
+                                                      {kEtcdRole, &StartOptions::etcd_member_count, 1, 1}}};
+
+// Waits for the lock, which lasts until the descriptor is closed.
+Result<FileDescriptor> acquire_lock(const std::string& path, int open_flags, int lock_mode) {
+  constexpr mode_t kPermissions = 0666;
+  FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | open_flags, kPermissions));
+  if (!descriptor || ::flock(descriptor.get(), lock_mode) != 0) return make_errno_error("lock", path);
+  return descriptor;
+}
+
+// Returns the number of ports that a new cluster needs.
+Result<size_t> count_ports(const StartOptions& options) {
+  size_t port_count = 0;
+  for (const auto& [role, requested_count, minimum_count, default_count] : kRoles) {
+    const uint64_t node_count = (options.*requested_count).value_or(default_count);
+    if (node_count < minimum_count || node_count > kMaxNodesPerRole) {
+      return make_error(ErrorCode::kInvalidArgument, "the {} count is {}, expected {} to {}", role, node_count,
+                        minimum_count, kMaxNodesPerRole);
+    }
+    port_count += node_count * kPortsPerNode;
+  }
+  return port_count;
+}
+
+// Adds the requested nodes. The caller keeps the reservation until they listen.
+Result<PortReservation> add_nodes(ClusterDefinition& definition, const StartOptions& options) {
+  const Result<size_t> port_count = count_ports(options);
+  if (!port_count) return port_count.error();
+  const bool is_new = definition.nodes.empty();
+  if (!is_new && options.base_port && options.base_port != definition.nodes.front().port) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot change the base port of an existing cluster from {} to {}",
+                      definition.nodes.front().port, *options.base_port);
+  }
+  Result<PortReservation> reservation = is_new && !options.base_port ? reserve_ports(*port_count) : PortReservation();
+  if (!reservation) return reservation;
+  for (const auto& [role, requested_count, minimum_count, default_count] : kRoles) {
+    if (!is_new && !(options.*requested_count)) continue;
+    const Result<void> result = definition.grow_role(role, (options.*requested_count).value_or(default_count),
+                                                     options.base_port.value_or(reservation->base_port));
+    if (!result) return result.error();
+  }
+  return reservation;
+}
+
+Result<void> check_ports_available(const std::vector<LocalNode>& nodes) {
+  for (const LocalNode& node : nodes) {
+    for (uint16_t offset = 0; offset < kPortsPerNode; ++offset) {
+      const Result<void> result = check_port_available(node.port + offset);
+      if (!result) return make_error(result.error().code, "{} {}", node.name, result.error().message);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const std::filesystem::path& directory)
+    : directory_(std::filesystem::weakly_canonical(std::filesystem::absolute(directory))), supervisor_(directory_) {}
+
+Result<void> LocalCluster::start_nodes(const StartOptions& options) const {
+  if (auto result = LinuxFileSystem().create_directories(directory_); !result) return result;
+  const Result<FileDescriptor> lock = acquire_lock(directory_, O_DIRECTORY, LOCK_EX);
+  if (!lock) return lock.error();
+
+  Result<ClusterDefinition> definition = read_definition();
+  if (!definition && definition.error().code == ErrorCode::kNotFound) definition = ClusterDefinition();
+  if (!definition) return definition.error();
+  const auto previous_settings = definition->settings;
+  if (auto result = definition->update_settings(options.assignments); !result) return result;
+  const Result<PortReservation> reservation = add_nodes(*definition, options);
+  if (!reservation) return reservation.error();
+  return start_stopped_nodes(*definition, previous_settings);
+}
+
+Result<void> LocalCluster::restart_node(std::string_view name) const {
+  const Result<ClusterDefinition> definition = read_definition();
+  if (!definition) return definition.error();
+  const auto node = std::ranges::find(definition->nodes, name, &LocalNode::name);
+  if (node == definition->nodes.end()) {
+    return make_error(ErrorCode::kNotFound, "the cluster in {} has no node '{}'", directory_.string(), name);
+  }
+  const Result<FileDescriptor> cluster_lock = acquire_lock(directory_, O_DIRECTORY, LOCK_SH);
+  if (!cluster_lock) return cluster_lock.error();
+  const Result<FileDescriptor> node_lock = acquire_lock(directory_ / "run" / (node->name + ".lock"), O_CREAT, LOCK_EX);
+  if (!node_lock) return node_lock.error();
+
+  if (auto result = supervisor_.stop_nodes({*node}, kRestartGracePeriod); !result) return result;
+  if (auto result = check_ports_available({*node}); !result) return result;
+  if (auto result = supervisor_.launch_nodes(*definition, {*node}); !result) return result;
+  return supervisor_.wait_until_ready({*node}, [&] { return check_node_readiness(*node); });
+}
+
+Result<void> LocalCluster::stop_nodes() const {
+  const Result<FileDescriptor> lock = acquire_lock(directory_, O_DIRECTORY, LOCK_EX);
+  const Result<ClusterDefinition> definition = read_definition();
+  if (!definition) return definition.error();  // It explains a missing directory better than the lock's error.
+  if (!lock) return lock.error();
+  return supervisor_.stop_nodes(definition->nodes, kStopGracePeriod);
+}
+
+Result<LocalClusterStatus> LocalCluster::get_status() const {
+  const Result<ClusterDefinition> definition = read_definition();
+  if (!definition) return definition.error();
+  LocalClusterStatus status{.endpoint = definition->join_addresses(kCoordinatorRole),
+                            .http_endpoint = "http://" + make_loopback_address(definition->nodes.front().port + 1)};
+  for (const LocalNode& node : definition->nodes) {
+    status.nodes.push_back({node, supervisor_.get_process(node).find_pid(), get_data_directory(directory_, node)});
+  }
+  return status;
+}
+
+Result<ClusterDefinition> LocalCluster::read_definition() const {
+  Result<ClusterDefinition> definition = read_cluster_definition(get_definition_path());
+  if (definition || definition.error().code != ErrorCode::kNotFound) return definition;
+  return make_error(ErrorCode::kNotFound, "{} contains no local cluster", directory_.string());
+}
+
+Result<void> LocalCluster::start_stopped_nodes(const ClusterDefinition& definition,
+                                               const std::map<std::string, std::string>& previous_settings) const {
+  std::vector<LocalNode> nodes = definition.nodes;
+  std::erase_if(nodes, [this](const LocalNode& node) { return supervisor_.get_process(node).find_pid().has_value(); });
+  std::stable_partition(nodes.begin(), nodes.end(), [](const LocalNode& node) { return node.role == kEtcdRole; });
+  if (auto result = check_ports_available(nodes); !result) return result;
+  if (auto result = write_cluster_definition(get_definition_path(), definition); !result) return result;
+
+  Result<void> result = supervisor_.launch_nodes(definition, nodes);
+  if (result)
+    result = supervisor_.wait_until_ready(definition.nodes, [&] { return check_cluster_readiness(definition); });
+  if (!result) {
+    std::ignore = supervisor_.stop_nodes(nodes, kStopGracePeriod);
+    std::ignore = write_cluster_definition(get_definition_path(), {definition.nodes, previous_settings});
+  }
+  return result;
+}
+
+}  // namespace storylog::local

@@ -1,0 +1,55 @@
+#include "local/node_commands.h"
+
+#include "local/ports.h"
+
+namespace storylog::local {
+namespace {
+
+std::string get_peer_url(const LocalNode& node) { return "http://" + make_loopback_address(node.port + 1); }
+
+std::vector<std::string> make_etcd_command(const std::filesystem::path& cluster_directory,
+                                           const ClusterDefinition& definition, const LocalNode& node) {
+  std::vector<std::string> members;
+  for (const LocalNode& member : definition.list_nodes(kEtcdRole)) {
+    members.push_back(member.name + "=" + get_peer_url(member));
+  }
+  const std::string client_url = "http://" + make_loopback_address(node.port);
+  return {"etcd",
+          "--name=" + node.name,
+          "--data-dir=" + get_data_directory(cluster_directory, node),
+          "--listen-client-urls=" + client_url,
+          "--advertise-client-urls=" + client_url,
+          "--listen-peer-urls=" + get_peer_url(node),
+          "--initial-advertise-peer-urls=" + get_peer_url(node),
+          fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+          "--heartbeat-interval=50",
+          "--election-timeout=500",
+          "--pre-vote",
+          "--auto-compaction-mode=periodic",
+          "--auto-compaction-retention=1m",
+          "--logger=zap"};
+}
+
+std::vector<std::string> make_server_command(const std::filesystem::path& cluster_directory,
+                                             const ClusterDefinition& definition, const LocalNode& node) {
+  std::map<std::string, std::string> settings = definition.settings;
+  settings["node.name"] = node.name;
+  settings["node.data_directory"] = get_data_directory(cluster_directory, node);
+  settings["node.listen_address"] = make_loopback_address(node.port);
+  settings["etcd.endpoints"] = definition.join_addresses(kEtcdRole);
+  if (!settings.contains("archive.s3.endpoints")) settings.emplace("archive.directory", cluster_directory / "archive");
+
+  std::vector<std::string> command = {std::filesystem::read_symlink("/proc/self/exe"), "server", "--role", node.role};
+  for (const auto& [key, value] : settings) command.insert(command.end(), {"--set", fmt::format("{}={}", key, value)});
+  return command;
+}
+
+}  // namespace
+
+std::vector<std::string> make_node_command(const std::filesystem::path& cluster_directory,
+                                           const ClusterDefinition& definition, const LocalNode& node) {
+  return node.role == kEtcdRole ? make_etcd_command(cluster_directory, definition, node)
+                                : make_server_command(cluster_directory, definition, node);
+}
+
+}  // namespace storylog::local

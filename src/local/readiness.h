@@ -1,0 +1,14 @@
+// Single readiness checks. The error says what is still missing.
+#pragma once
+
+#include "local/cluster_definition.h"
+
+namespace storylog::local {
+
+// A server is ready once its role runs. An etcd member is ready once it listens, even without a quorum.
+Result<void> check_node_readiness(const LocalNode& node);
+
+// Succeeds if every node is ready and the cluster accepts appends.
+Result<void> check_cluster_readiness(const ClusterDefinition& definition);
+
+}  // namespace storylog::local

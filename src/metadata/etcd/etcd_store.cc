@@ -1,0 +1,83 @@
+#include "metadata/etcd/etcd_store.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "metadata/etcd/etcd_watch.h"
+#include "metadata/etcd/gateway_client.h"
+
+namespace storylog {
+namespace {
+
+class EtcdStore final : public MetadataStore {
+ public:
+  EtcdStore(Runtime& runtime, const std::vector<Address>& endpoints, std::string key_prefix)
+      : runtime_(runtime), codec_(std::move(key_prefix)), client_(runtime, endpoints) {}
+
+  void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
+    read_range(codec_.encode_get_request(key), [callback = std::move(callback)](Result<etcd::RangePage> page) {
+      if (!page) return callback(page.error());
+      if (page->listing.entries.empty()) return callback(std::nullopt);
+      callback(std::move(page->listing.entries.front()));
+    });
+  }
+
+  void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
+    extend_listing(prefix, std::make_shared<KeyListing>(), std::move(callback));
+  }
+
+  void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
+    client_.send_request("/v3/kv/txn", codec_.encode_transaction_request(transaction),
+                         [callback = std::move(callback)](const Result<json::object>& reply) {
+                           callback(reply ? etcd::MessageCodec::decode_transaction_reply(*reply) : reply.error());
+                         });
+  }
+
+  std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
+                                            Callback<std::vector<KeyChange>> callback) override {
+    return std::make_unique<etcd::EtcdWatch>(runtime_, client_.get_preferred_endpoint(), codec_, prefix, revision,
+                                             std::move(callback));
+  }
+
+ private:
+  void read_range(SharedBytes request, Callback<etcd::RangePage> callback) {
+    client_.send_request("/v3/kv/range", std::move(request),
+                         [this, callback = std::move(callback)](const Result<json::object>& reply) {
+                           callback(reply ? codec_.decode_range_reply(*reply) : reply.error());
+                         });
+  }
+
+  // Every page is read at the revision of the first.
+  void extend_listing(const std::string& prefix, const std::shared_ptr<KeyListing>& listing,
+                      Callback<KeyListing> callback) {
+    const std::string first_key = listing->entries.empty() ? prefix : listing->entries.back().key + '\0';
+    read_range(codec_.encode_list_request(prefix, first_key, listing->revision),
+               [this, prefix, listing, callback = std::move(callback)](Result<etcd::RangePage> page) {
+                 if (!page) return callback(page.error());
+                 if (!listing->revision) listing->revision = page->listing.revision;
+                 std::ranges::move(page->listing.entries, std::back_inserter(listing->entries));
+                 page->has_more ? extend_listing(prefix, listing, callback) : callback(std::move(*listing));
+               });
+  }
+
+  Runtime& runtime_;
+  etcd::MessageCodec codec_;
+  etcd::GatewayClient client_;
+};
+
+}  // namespace
+
+std::vector<Setting> EtcdOptions::list_settings() {
+  return {
+      {"etcd.endpoints", &endpoints, "HOST:PORT of each etcd member's client listener"},
+      {"etcd.key_prefix", &key_prefix, "Prefix of all keys. Clusters that share etcd need different prefixes"},
+  };
+}
+
+Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, const EtcdOptions& options) {
+  if (options.endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "etcd.endpoints is empty");
+  const std::string& prefix = options.key_prefix;
+  return std::make_unique<EtcdStore>(runtime, options.endpoints, prefix.ends_with('/') ? prefix : prefix + '/');
+}
+
+}  // namespace storylog

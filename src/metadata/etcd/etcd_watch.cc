@@ -1,0 +1,67 @@
+#include "metadata/etcd/etcd_watch.h"
+
+#include <algorithm>
+
+namespace storylog::etcd {
+namespace {
+
+constexpr Duration kProbeInterval = 2s;
+constexpr Duration kProbeTimeout = 2s;
+
+}  // namespace
+
+EtcdWatch::EtcdWatch(Runtime& runtime, const Address& endpoint, MessageCodec codec, std::string_view prefix,
+                     Revision revision, Callback<std::vector<KeyChange>> callback)
+    : endpoint_(endpoint),
+      codec_(std::move(codec)),
+      start_revision_(revision),
+      callback_(std::move(callback)),
+      stream_connection_(std::in_place, runtime.get_network(), endpoint),
+      probe_connection_(std::in_place, runtime.get_network(), endpoint),
+      probe_timer_(runtime.create_timer()) {
+  // etcd 3.4 silently omits deletions from a watch that starts exactly at the compacted revision. Starting one
+  // revision early turns that case into a compaction error. Revision 0 would mean "from now on".
+  const Revision first_revision = std::max(revision, Revision{1});
+  stream_connection_->post_request(
+      "/v3/watch", codec_.encode_watch_request(prefix, first_revision),
+      [this](const Result<std::string>& remainder) {
+        end_watch(remainder ? "end of stream " + *remainder : remainder.error().message);
+      },
+      [this](std::string_view line) { handle_line(line); });
+  schedule_probe();
+}
+
+void EtcdWatch::handle_line(std::string_view line) {
+  const Result<json::object, GatewayError> reply = parse_reply(line);
+  if (!reply) return end_watch(reply.error().error.message);
+  Result<std::vector<KeyChange>> changes = codec_.decode_watch_reply(*reply);
+  if (!changes) return end_watch(changes.error().message);
+  std::erase_if(*changes, [this](const KeyChange& change) { return change.revision <= start_revision_; });
+  if (changes->empty()) return;
+  const auto callback = callback_;  // The call may destroy the watch.
+  callback(std::move(changes));
+}
+
+void EtcdWatch::schedule_probe() {
+  probe_timer_->start(kProbeInterval, [this] { send_probe(); });
+}
+
+// Any response counts, even an error: a member that stays without a leader ends the stream by itself.
+void EtcdWatch::send_probe() {
+  if (!probe_connection_->is_open()) return end_watch("the connection was closed");
+  probe_timer_->start(kProbeTimeout, [this] { end_watch(fmt::format("no response within {}", kProbeTimeout)); });
+  probe_connection_->post_request("/v3/maintenance/status", SharedBytes("{}"),
+                                  [this](const Result<std::string>& response) {
+                                    response ? schedule_probe() : end_watch(response.error().message);
+                                  });
+}
+
+void EtcdWatch::end_watch(std::string_view reason) {
+  const Error error = make_error(ErrorCode::kUnavailable, "etcd watch on {} ended: {}", endpoint_, reason);
+  stream_connection_.reset();
+  probe_connection_.reset();
+  probe_timer_->cancel();
+  std::exchange(callback_, {})(error);
+}
+
+}  // namespace storylog::etcd

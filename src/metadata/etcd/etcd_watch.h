@@ -1,0 +1,30 @@
+#pragma once
+
+#include "metadata/etcd/gateway_messages.h"
+#include "metadata/etcd/http_connection.h"
+
+namespace storylog::etcd {
+
+// A watch on one member. The gateway sends no heartbeat, so a silent stream is checked with requests on a second
+// connection, which fail if the member hangs, is cut off or has rebooted.
+class EtcdWatch final : public MetadataWatch {
+ public:
+  EtcdWatch(Runtime& runtime, const Address& endpoint, MessageCodec codec, std::string_view prefix, Revision revision,
+            Callback<std::vector<KeyChange>> callback);
+
+ private:
+  void handle_line(std::string_view line);
+  void schedule_probe();
+  void send_probe();
+  void end_watch(std::string_view reason);
+
+  const Address endpoint_;
+  const MessageCodec codec_;
+  const Revision start_revision_;
+  Callback<std::vector<KeyChange>> callback_;
+  std::optional<HttpConnection> stream_connection_;
+  std::optional<HttpConnection> probe_connection_;
+  std::unique_ptr<Timer> probe_timer_;
+};
+
+}  // namespace storylog::etcd

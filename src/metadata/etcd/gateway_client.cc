@@ -1,0 +1,109 @@
+#include "metadata/etcd/gateway_client.h"
+
+#include <algorithm>
+
+#include "metadata/etcd/gateway_messages.h"
+
+namespace storylog::etcd {
+namespace {
+
+constexpr Duration kRequestTimeout = 3s;
+// etcd drops a proposal that it forwarded to a failed leader, and reports that only after several seconds.
+constexpr Duration kHedgeDelay = 100ms;  // Per outstanding attempt.
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kConnectionCheckInterval = 1s;
+constexpr size_t kMaxActiveRequestCount = 64;
+constexpr size_t kMaxQueuedRequestCount = 32768;
+
+}  // namespace
+
+GatewayClient::GatewayClient(Runtime& runtime, const std::vector<Address>& endpoints)
+    : runtime_(runtime),
+      preferred_index_(runtime.generate_random() % endpoints.size()),
+      connection_timer_(runtime, kConnectionCheckInterval, [this] { prepare_idle_connections(); }) {
+  for (const Address& address : endpoints) members_.push_back({.address = address});
+  prepare_idle_connections();
+}
+
+void GatewayClient::send_request(std::string_view target, SharedBytes body, Callback<json::object> callback) {
+  if (queued_requests_.size() >= kMaxQueuedRequestCount) {
+    const Error error = make_error(ErrorCode::kUnavailable, "{} etcd requests are queued", queued_requests_.size());
+    return runtime_.post_task(scope_.bind(std::bind_front(std::move(callback), error)));
+  }
+  queued_requests_.push_back({.target = target,
+                              .body = std::move(body),
+                              .callback = std::move(callback),
+                              .deadline = runtime_.get_monotonic_time() + kRequestTimeout,
+                              .timer = runtime_.create_timer()});
+  start_queued_requests();
+}
+
+void GatewayClient::start_queued_requests() {
+  while (!queued_requests_.empty() && active_requests_.size() < kMaxActiveRequestCount) {
+    const auto request = active_requests_.insert(active_requests_.end(), std::move(queued_requests_.front()));
+    queued_requests_.pop_front();
+    request->first_member_index = preferred_index_;
+    schedule_attempt(request, 0ms);
+  }
+}
+
+void GatewayClient::schedule_attempt(RequestIterator request, Duration delay) {
+  request->timer->start(std::clamp(request->deadline - runtime_.get_monotonic_time(), 0ns, delay), [this, request] {
+    if (runtime_.get_monotonic_time() < request->deadline) return start_attempt(request);
+    finish_request(request, make_error(ErrorCode::kUnavailable, "etcd request did not succeed within {}: {}",
+                                       kRequestTimeout, request->last_failure));
+  });
+}
+
+void GatewayClient::start_attempt(RequestIterator request) {
+  const size_t attempt_index = request->attempts.size();
+  Member& member = members_[(request->first_member_index + attempt_index) % members_.size()];
+  request->attempts.push_back(acquire_connection(member));
+  request->attempts.back()->post_request(
+      request->target, request->body, std::bind_front(&GatewayClient::handle_response, this, request, attempt_index));
+  const auto outstanding_count =
+      std::ranges::count_if(request->attempts, [](const auto& attempt) { return !!attempt; });
+  schedule_attempt(request, outstanding_count * kHedgeDelay);
+}
+
+void GatewayClient::handle_response(RequestIterator request, size_t attempt_index,
+                                    const Result<std::string>& response) {
+  const size_t member_index = (request->first_member_index + attempt_index) % members_.size();
+  Member& member = members_[member_index];
+  std::unique_ptr<HttpConnection> connection = std::move(request->attempts[attempt_index]);
+  if (connection->is_open() && member.idle_connections.size() < kMaxActiveRequestCount) {
+    member.idle_connections.push_back(std::move(connection));
+  }
+
+  Result<json::object, GatewayError> reply = response ? parse_reply(*response) : GatewayError{response.error()};
+  if (reply) {
+    preferred_index_ = member_index;
+    return finish_request(request, std::move(*reply));
+  }
+  if (!reply.error().is_retryable) return finish_request(request, reply.error().error);
+  request->last_failure = fmt::format("{}: {}", member.address, reply.error().error.message);
+  schedule_attempt(request, request->attempts.size() < members_.size() ? 0ms : kRetryDelay);
+}
+
+void GatewayClient::finish_request(RequestIterator request, Result<json::object> result) {
+  const Callback<json::object> callback = std::move(request->callback);
+  active_requests_.erase(request);
+  start_queued_requests();
+  callback(std::move(result));
+}
+
+std::unique_ptr<HttpConnection> GatewayClient::acquire_connection(Member& member) {
+  while (!member.idle_connections.empty()) {
+    std::unique_ptr<HttpConnection> connection = std::move(member.idle_connections.back());
+    member.idle_connections.pop_back();
+    if (connection->is_open()) return connection;
+  }
+  return std::make_unique<HttpConnection>(runtime_.get_network(), member.address);
+}
+
+// Keeps a connection to every member open, so that a failover does not wait for a TCP handshake.
+void GatewayClient::prepare_idle_connections() {
+  for (Member& member : members_) member.idle_connections.push_back(acquire_connection(member));
+}
+
+}  // namespace storylog::etcd

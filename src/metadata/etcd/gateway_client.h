@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "json/json.h"
+#include "metadata/etcd/http_connection.h"
+#include "runtime/callback_scope.h"
+#include "runtime/periodic_timer.h"
+
+namespace storylog::etcd {
+
+// Sends requests to the JSON gateways of an etcd cluster. A request that fails or is slow is repeated on the next
+// member, without cancelling earlier attempts, and the first reply wins. So a request may execute more than once.
+// Destruction discards pending callbacks, and is allowed inside one.
+class GatewayClient {
+ public:
+  GatewayClient(Runtime& runtime, const std::vector<Address>& endpoints);
+
+  // Calls `callback` once, within a few seconds. `target` must outlive the request.
+  void send_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
+
+  // Returns the member that answered last.
+  const Address& get_preferred_endpoint() const { return members_[preferred_index_].address; }
+
+ private:
+  struct Member {
+    Address address;
+    std::vector<std::unique_ptr<HttpConnection>> idle_connections;
+  };
+
+  struct Request {
+    std::string_view target;
+    SharedBytes body;
+    Callback<json::object> callback;
+    MonotonicTime deadline;
+    size_t first_member_index = 0;
+    std::vector<std::unique_ptr<HttpConnection>> attempts;  // An attempt that has ended is null.
+    std::unique_ptr<Timer> timer;
+    std::string last_failure = "no reply";
+  };
+  using RequestIterator = std::list<Request>::iterator;
+
+  void start_queued_requests();
+  void schedule_attempt(RequestIterator request, Duration delay);
+  void start_attempt(RequestIterator request);
+  void handle_response(RequestIterator request, size_t attempt_index, const Result<std::string>& response);
+  void finish_request(RequestIterator request, Result<json::object> result);
+
+  std::unique_ptr<HttpConnection> acquire_connection(Member& member);
+  void prepare_idle_connections();
+
+  Runtime& runtime_;
+  std::vector<Member> members_;
+  size_t preferred_index_;
+  std::deque<Request> queued_requests_;
+  std::list<Request> active_requests_;
+  PeriodicTimer connection_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog::etcd

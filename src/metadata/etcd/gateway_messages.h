@@ -1,0 +1,52 @@
+// The JSON forms of etcd's v3 requests and replies.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "json/json.h"
+#include "metadata/metadata_store.h"
+
+namespace storylog::etcd {
+
+struct GatewayError {
+  Error error;
+  bool is_retryable = true;
+};
+
+// Returns the error that `body` describes, if any: etcd reports some errors with HTTP status 200.
+Result<json::object, GatewayError> parse_reply(std::string_view body);
+
+struct RangePage {
+  KeyListing listing;  // Its revision is the store's current one, even if the request named another.
+  bool has_more = false;
+};
+
+// Adds the cluster's key prefix to the keys of requests, and removes it from the keys of replies.
+class MessageCodec {
+ public:
+  // `key_prefix` ends with '/'.
+  explicit MessageCodec(std::string key_prefix) : key_prefix_(std::move(key_prefix)) {}
+
+  SharedBytes encode_get_request(std::string_view key) const;
+  // Requests one page of the keys with `prefix`, from `first_key` on. A zero `revision` means the current one.
+  SharedBytes encode_list_request(std::string_view prefix, std::string_view first_key, Revision revision) const;
+  SharedBytes encode_transaction_request(const Transaction& transaction) const;
+  SharedBytes encode_watch_request(std::string_view prefix, Revision first_revision) const;
+
+  Result<RangePage> decode_range_reply(const json::object& reply) const;
+  static Result<std::optional<Revision>> decode_transaction_reply(const json::object& reply);
+  // Returns an error if the reply ends the watch.
+  Result<std::vector<KeyChange>> decode_watch_reply(const json::object& reply) const;
+
+ private:
+  std::string encode_key(std::string_view key) const;
+  std::string encode_prefix_end(std::string_view prefix) const;
+  KeyValue decode_entry(const json::object& entry) const;
+
+  std::string key_prefix_;
+};
+
+}  // namespace storylog::etcd

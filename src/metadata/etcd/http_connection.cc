@@ -1,0 +1,93 @@
+#include "metadata/etcd/http_connection.h"
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+#include <limits>
+
+#include "core/format.h"
+
+namespace storylog::etcd {
+
+namespace http = boost::beast::http;
+
+struct HttpConnection::Exchange {
+  Result<void> parse_bytes(std::string_view bytes) {
+    unparsed_bytes.append(bytes);
+    boost::asio::const_buffer remainder = boost::asio::buffer(unparsed_bytes);
+    boost::beast::error_code status;
+    while (remainder.size() > 0 && !parser.is_done() && !status) remainder += parser.put(remainder, status);
+    if (status && status != http::error::need_more) {
+      return make_error(ErrorCode::kUnavailable, "malformed HTTP response: {}", status.message());
+    }
+    unparsed_bytes.erase(0, unparsed_bytes.size() - remainder.size());
+    return {};
+  }
+
+  // The body has no newline before `search_offset`.
+  void deliver_lines(size_t search_offset) {
+    std::string& body = parser.get().body();
+    size_t start = 0;
+    for (size_t end = body.find('\n', search_offset); end != std::string::npos && !is_abandoned;
+         end = body.find('\n', start)) {
+      on_line(std::string_view(body).substr(start, end - start));
+      start = end + 1;
+    }
+    body.erase(0, start);
+  }
+
+  http::response_parser<http::string_body> parser;
+  std::string unparsed_bytes;
+  Callback<std::string> on_response;
+  std::function<void(std::string_view)> on_line;
+  bool is_abandoned = false;
+};
+
+HttpConnection::HttpConnection(Network& network, const Address& address)
+    : address_(address), connection_(network.connect(address)) {
+  connection_->set_handlers({
+      .on_data = [this](std::string_view bytes) { handle_data(bytes); },
+      .on_closed = [this](const Error& error) { close_connection(error); },
+  });
+}
+
+HttpConnection::~HttpConnection() {
+  if (exchange_) exchange_->is_abandoned = true;
+}
+
+void HttpConnection::post_request(std::string_view target, SharedBytes body, Callback<std::string> on_response,
+                                  std::function<void(std::string_view)> on_line) {
+  exchange_ = std::make_shared<Exchange>();
+  exchange_->parser.body_limit(std::numeric_limits<uint64_t>::max());  // A watch's body never ends.
+  exchange_->on_response = std::move(on_response);
+  exchange_->on_line = std::move(on_line);
+  const std::string header = fmt::format(
+      "POST {} HTTP/1.1\r\n"
+      "Host: {}\r\n"
+      "Grpc-Metadata-hasleader: true\r\n"
+      "Content-Type: application/json\r\n"
+      "Content-Length: {}\r\n\r\n",
+      target, address_, body.size());
+  connection_->write(header, std::move(body));
+}
+
+void HttpConnection::handle_data(std::string_view bytes) {
+  const std::shared_ptr exchange = exchange_;
+  if (!exchange) return close_connection({ErrorCode::kUnavailable, "received data without a request"});
+  std::string& body = exchange->parser.get().body();
+  const size_t previous_size_bytes = body.size();
+  if (auto result = exchange->parse_bytes(bytes); !result) return close_connection(result.error());
+  if (exchange->on_line) exchange->deliver_lines(previous_size_bytes);
+  if (exchange->is_abandoned || !exchange->parser.is_done()) return;
+  exchange_.reset();
+  if (!exchange->parser.keep_alive()) connection_.reset();
+  exchange->on_response(std::move(body));
+}
+
+void HttpConnection::close_connection(const Error& error) {
+  Result<std::string> response = error;
+  connection_.reset();
+  if (exchange_) std::exchange(exchange_, nullptr)->on_response(std::move(response));
+}
+
+}  // namespace storylog::etcd

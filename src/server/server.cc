@@ -1,0 +1,59 @@
+#include "server/server.h"
+
+#include <csignal>
+
+#include "node/node.h"
+#include "process_statistics/process_statistics.h"
+#include "runtime/linux/linux_runtime.h"
+#include "schema/readiness_messages.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kShutdownTimeout = 8s;
+
+void register_process_handlers(const NodeContext& context) {
+  register_process_statistics_handler(context.server, context.runtime);
+  context.server.register_handler<CheckReadinessRequest>(
+      [](CheckReadinessRequest, const Responder<EmptyReply>& responder) { responder.send_reply({}); });
+}
+
+void start_shutdown(LinuxRuntime& runtime, Node& node, Timer& shutdown_timer) {
+  if (shutdown_timer.is_pending()) {
+    runtime.terminate_process({ErrorCode::kUnavailable, "received a second termination signal"});
+  }
+  STORYLOG_LOG(kInfo, "stopping");
+  shutdown_timer.start(kShutdownTimeout, [&runtime] {
+    runtime.terminate_process(make_error(ErrorCode::kUnavailable, "shutdown took over {}", kShutdownTimeout));
+  });
+  node.prepare_shutdown([&runtime] { runtime.stop(); });
+}
+
+}  // namespace
+
+Result<void> run_server(const ServerOptions& options) {
+  const Result<LogLevel> log_level = parse_log_level(options.log_level);
+  if (!log_level) return log_level.error();
+  set_log_level(*log_level);
+  std::signal(SIGPIPE, SIG_IGN);  // The node must survive the exit of a process that collects its log.
+
+  LinuxRuntime runtime;
+  const Result<std::unique_ptr<MetadataStore>> metadata = create_etcd_store(runtime, options.etcd);
+  if (!metadata) return metadata.error();
+  std::unique_ptr<ObjectStore> archive;
+  const auto open_archive = [&](ClusterId cluster) -> Result<ObjectStore*> {
+    Result<std::unique_ptr<ObjectStore>> store = create_archive_store(options.archive, runtime, cluster);
+    if (!store) return store.error();
+    archive = std::move(*store);
+    return archive.get();
+  };
+  Node node(runtime, **metadata, open_archive, options.node,
+            [&node] { register_process_handlers(*node.get_context()); });
+  const std::unique_ptr<Timer> shutdown_timer = runtime.create_timer();
+  runtime.handle_termination_signals([&] { start_shutdown(runtime, node, *shutdown_timer); });
+  runtime.run();
+  STORYLOG_LOG(kInfo, "stopped");
+  return {};
+}
+
+}  // namespace storylog

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "server/server_options.h"
+
+namespace storylog {
+
+// Runs one node until SIGTERM or SIGINT, then hands over its duties and returns. A second signal, a handover
+// that takes too long and a fatal error each end the process with status 1.
+Result<void> run_server(const ServerOptions& options);
+
+}  // namespace storylog

@@ -1,0 +1,83 @@
+#include "server/server_options.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "runtime/linux/socket_address.h"
+#include "server/configuration.h"
+
+namespace storylog {
+namespace {
+
+// Reads sequentially, so that `path` may be a pipe.
+Result<std::string> read_config_file(const std::string& path) {
+  constexpr size_t kMaxConfigBytes = kMiB;
+  std::string document(kMaxConfigBytes, '\0');
+  std::ifstream stream(path);
+  if (stream.read(document.data(), kMaxConfigBytes)) {
+    return make_error(ErrorCode::kInvalidArgument, "configuration file {} has {} bytes or more", path, kMaxConfigBytes);
+  }
+  if (!stream.eof()) return make_errno_error("read the configuration file", path);
+  document.resize(stream.gcount());
+  return document;
+}
+
+Result<void> validate_address(std::string_view key, const Address& address) {
+  const Result<io::HostAndPort> parts = io::split_address(address);
+  if (!parts) return make_error(ErrorCode::kInvalidArgument, "setting {}: {}", key, parts.error().message);
+  return {};
+}
+
+Result<void> validate_options(const ServerOptions& options) {
+  if (const auto level = parse_log_level(options.log_level); !level) return level.error();
+  for (const Address& endpoint : options.etcd.endpoints) {
+    if (auto result = validate_address("etcd.endpoints", endpoint); !result) return result;
+  }
+  if (auto result = validate_address("node.listen_address", options.node.listen_address); !result) return result;
+  if (options.node.advertise_address.empty()) return {};
+  return validate_address("node.advertise_address", options.node.advertise_address);
+}
+
+}  // namespace
+
+std::vector<Setting> ServerOptions::list_settings() {
+  std::vector<Setting> settings = {{"log.level", &log_level, "debug, info, warning or error"}};
+  for (const std::vector<Setting>& group : {node.list_settings(), etcd.list_settings(), archive.list_settings()}) {
+    settings.insert(settings.end(), group.begin(), group.end());
+  }
+  std::ranges::sort(settings, {}, &Setting::key);
+  return settings;
+}
+
+Result<ServerOptions> load_server_options(const std::optional<std::string>& config_path,
+                                          const std::vector<std::string>& assignments) {
+  ServerOptions options;
+  const std::vector<Setting> settings = options.list_settings();
+  if (config_path) {
+    const Result<std::string> document = read_config_file(*config_path);
+    if (!document) return document.error();
+    if (auto result = apply_toml(settings, *document, *config_path); !result) return result.error();
+  }
+  for (const std::string& assignment : assignments) {
+    if (auto result = apply_assignment(settings, assignment); !result) return result.error();
+  }
+  if (auto result = validate_options(options); !result) return result.error();
+  return options;
+}
+
+Result<NodeRole> parse_role(std::string_view name) {
+  for (const NodeRole role : {NodeRole::kKeeper, NodeRole::kMerger, NodeRole::kCoordinator}) {
+    if (get_role_name(role) == name) return role;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "role '{}' is not keeper, merger or coordinator", name);
+}
+
+Result<LogLevel> parse_log_level(std::string_view name) {
+  if (name == "debug") return LogLevel::kDebug;
+  if (name == "info") return LogLevel::kInfo;
+  if (name == "warning") return LogLevel::kWarning;
+  if (name == "error") return LogLevel::kError;
+  return make_error(ErrorCode::kInvalidArgument, "setting log.level: '{}' is not debug, info, warning or error", name);
+}
+
+}  // namespace storylog

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/logging.h"
+#include "metadata/etcd/etcd_store.h"
+#include "node/node_options.h"
+#include "storage/object_store/archive_options.h"
+
+namespace storylog {
+
+struct ServerOptions {
+  NodeOptions node;
+  EtcdOptions etcd;
+  ArchiveOptions archive;
+  std::string log_level = "info";
+
+  // Sorted by key.
+  std::vector<Setting> list_settings();
+};
+
+// Applies the TOML file, and then each "KEY=VALUE" of `assignments`, to the defaults.
+Result<ServerOptions> load_server_options(const std::optional<std::string>& config_path,
+                                          const std::vector<std::string>& assignments);
+
+Result<NodeRole> parse_role(std::string_view name);
+Result<LogLevel> parse_log_level(std::string_view name);
+
+}  // namespace storylog

@@ -1,0 +1,25 @@
+import contextlib
+
+import pytest
+
+from support.cluster import run_cluster
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory):
+    """One default cluster for the tests that inject no faults. Each test must use its own chronicle."""
+    with run_cluster(tmp_path_factory.mktemp("shared_cluster")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """A function that starts a cluster for this test alone; it takes the arguments of LocalCluster.start_nodes."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(run_cluster(tmp_path_factory.mktemp("cluster"), **options))
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A default cluster for this test alone."""
+    return start_cluster()
