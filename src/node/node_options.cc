@@ -14,7 +14,7 @@ std::vector<Setting> NodeOptions::list_settings() {
       {"node.core_count", &core_count, "Number of cores that the balancer assumes for the node"},
   };
   for (const std::vector<Setting>& group :
-       {clock.list_settings(), keeper.list_settings(), coordinator.list_settings()}) {
+       {clock.list_settings(), keeper.list_settings(), merger.list_settings(), coordinator.list_settings()}) {
     settings.insert(settings.end(), group.begin(), group.end());
   }
   return settings;

@@ -6,6 +6,7 @@
 #include "clock/clock_options.h"
 #include "coordinator/coordinator_options.h"
 #include "keeper/keeper_options.h"
+#include "merger/merger_options.h"
 #include "schema/topology.h"
 
 namespace storylog {
@@ -22,6 +23,7 @@ struct NodeOptions {
   uint64_t core_count = 1;
   ClockOptions clock;
   KeeperOptions keeper;
+  MergerOptions merger;
   CoordinatorOptions coordinator;
 
   std::vector<Setting> list_settings();
