@@ -1,0 +1,2 @@
+storylog_add_subdirectories(*)
+storylog_add_test(simulation storylog_simulation_harness)
