@@ -1,1 +1,2 @@
-add_subdirectory(events)
+storylog_add_library(bench storylog_bench_events storylog_json storylog_linux_runtime)
+storylog_add_subdirectories(*)

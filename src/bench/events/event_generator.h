@@ -12,6 +12,8 @@ namespace storylog::bench {
 // The kind of 1% of the events.
 constexpr std::string_view kRareKind = "crash";
 
+inline EventFilter make_rare_kind_filter() { return {.kinds = {std::string(kRareKind)}}; }
+
 constexpr size_t kMinPayloadBytes = 128;
 
 struct EventGeneratorOptions {

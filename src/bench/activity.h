@@ -1,0 +1,62 @@
+#pragma once
+
+#include <algorithm>
+#include <string_view>
+#include <vector>
+
+#include "bench/events/event_generator.h"
+#include "bench/events/split_mix.h"
+#include "bench/run_state.h"
+
+namespace storylog::bench {
+
+// What the activities of one event loop share. Not thread-safe.
+struct ThreadContext {
+  ThreadContext(Runtime& runtime, RunState& run);
+
+  // Reads the reference clock.
+  Duration get_time() const {
+    return runtime.get_monotonic_time().time_since_epoch() + run.reference_clock_offset.load(std::memory_order_relaxed);
+  }
+  Duration get_delay_until(Duration time) const { return std::max(time - get_time(), Duration::zero()); }
+  bool is_measured(Duration time) const { return time >= run.get_measurement_start() && time < run.get_load_end(); }
+
+  // Returns null unless `time` is measured. The pointer is valid until the next call.
+  TimelineEntry* find_timeline_entry(Duration time);
+  // Adds the time since `start_time` to a histogram, if `start_time` is measured.
+  void record_latency(LatencyHistogram Measurements::*histogram, Duration start_time);
+  void count_error(std::string_view operation, std::string_view error_name, uint64_t count = 1);
+
+  Runtime& runtime;
+  RunState& run;
+  const Workload& workload;
+  EventGenerator generator;
+  SplitMix random;
+  Measurements measurements;
+};
+
+// A part of a run that lives on one event loop. It is destroyed only after that loop's last iteration.
+class Activity {
+ public:
+  virtual ~Activity() = default;
+
+  // Connects and creates stories, before RunState::load_start is known. May call `callback` inside this call.
+  virtual void prepare_run(Callback<void> callback) { callback({}); }
+  // Called at or before RunState::load_start.
+  virtual void start_run() = 0;
+  // Polled from the end of the load.
+  virtual bool is_finished() = 0;
+  // Called after the event loop has stopped, also if the activity did not finish in time.
+  virtual void finish_run() {}
+};
+
+constexpr size_t kPreparationConcurrency = 8;
+
+using ActivityList = std::vector<std::unique_ptr<Activity>>;
+using IndexedOperation = std::function<void(size_t index, Callback<void>)>;
+
+// Runs `operation` for each index below `count`, `concurrency` at a time. Reports the first error, or success.
+void run_operations(Runtime& runtime, size_t count, size_t concurrency, IndexedOperation operation,
+                    Callback<void> callback);
+
+}  // namespace storylog::bench

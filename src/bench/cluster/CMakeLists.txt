@@ -1,0 +1,1 @@
+storylog_add_library(bench_cluster storylog_bench storylog_client)

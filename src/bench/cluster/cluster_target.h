@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/runner.h"
+
+namespace storylog::bench {
+
+// A running storylog cluster.
+class ClusterTarget final : public BenchTarget {
+ public:
+  // Requires at least one coordinator. The first must be the same in all processes of a run.
+  explicit ClusterTarget(std::vector<Address> coordinators) : coordinators_(std::move(coordinators)) {}
+
+  std::unique_ptr<LogClient> create_client(ThreadContext& context) override;
+  ActivityList create_probes(ThreadContext& context, const ThreadAssignment& assignment) override;
+  ActivityList create_monitors(ThreadContext& context, uint32_t process_index) override;
+
+ private:
+  const std::vector<Address> coordinators_;
+};
+
+}  // namespace storylog::bench

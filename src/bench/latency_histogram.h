@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "storylog/timestamp.h"
+
+namespace storylog::bench {
+
+// A serializable, mergeable log-linear histogram.
+struct LatencyHistogram {
+  std::vector<uint64_t> bin_counts;
+  uint64_t sample_count = 0;
+  Duration max{};
+
+  // A negative latency, which the error of a clock can cause, counts as zero.
+  void add_sample(Duration latency);
+  void add_histogram(const LatencyHistogram& other);
+
+  // Never underestimates, and overestimates by at most 1.6% or a microsecond. Zero without samples.
+  Duration get_quantile(double quantile) const;
+};
+
+}  // namespace storylog::bench

@@ -1,0 +1,99 @@
+#include "bench/measurements.h"
+
+#include <algorithm>
+#include <set>
+
+#include "core/serialization.h"
+
+namespace storylog::bench {
+namespace {
+
+constexpr size_t kMaxDescribedViolationCount = 20;
+
+void merge_value(uint64_t& total, uint64_t other) { total += other; }
+
+void merge_value(RoleUsage& total, const RoleUsage& other) {
+  total.cpu_time += other.cpu_time;
+  total.peak_resident_bytes = std::max(total.peak_resident_bytes, other.peak_resident_bytes);
+}
+
+void merge_value(StoryMeasurements& total, const StoryMeasurements& other) {
+  total.appends.add_history(other.appends);
+  total.reads.insert(total.reads.end(), other.reads.begin(), other.reads.end());
+  total.time_to_final.add_histogram(other.time_to_final);
+  total.longest_freeze = std::max(total.longest_freeze, other.longest_freeze);
+}
+
+void merge_value(TimelineEntry& total, const TimelineEntry& other) {
+  total.offered_count += other.offered_count;
+  total.error_count += other.error_count;
+  total.acknowledgement_latency.add_histogram(other.acknowledgement_latency);
+  total.time_to_final.add_histogram(other.time_to_final);
+  total.longest_freeze = std::max(total.longest_freeze, other.longest_freeze);
+}
+
+template <typename Map>
+void merge_map(Map& total, const Map& other) {
+  for (const auto& [key, value] : other) merge_value(total[key], value);
+}
+
+}  // namespace
+
+void Measurements::add_violation(std::string description) {
+  ++violation_count;
+  if (violations.size() < kMaxDescribedViolationCount) violations.push_back(std::move(description));
+}
+
+void Measurements::add_measurements(const Measurements& other) {
+  acknowledgement_latency.add_histogram(other.acknowledgement_latency);
+  send_delay.add_histogram(other.send_delay);
+  first_append_latency.add_histogram(other.first_append_latency);
+  idle_replay_latency.add_histogram(other.idle_replay_latency);
+  merge_map(stories, other.stories);
+  timeline.resize(std::max(timeline.size(), other.timeline.size()));
+  for (size_t second = 0; second < other.timeline.size(); ++second)
+    merge_value(timeline[second], other.timeline[second]);
+  merge_map(error_counts, other.error_counts);
+  merge_map(usage_by_role, other.usage_by_role);
+  repeated_replay_count += other.repeated_replay_count;
+  clock_error_bound = std::max(clock_error_bound, other.clock_error_bound);
+  for (const std::string& violation : other.violations) add_violation(violation);
+  violation_count += other.violation_count - other.violations.size();
+}
+
+Result<Measurements> merge_results(const std::vector<ProcessResult>& results) {
+  Measurements total;
+  std::set<uint64_t> process_indexes;
+  for (const ProcessResult& result : results) {
+    if (!result.process_index) return Error{ErrorCode::kInvalidArgument, "a result file is truncated"};
+    if (serialize(result.workload) != serialize(results.front().workload)) {
+      return make_error(ErrorCode::kInvalidArgument, "the result of process_index={} has different workload options",
+                        *result.process_index);
+    }
+    if (!process_indexes.insert(*result.process_index).second) {
+      return make_error(ErrorCode::kInvalidArgument, "two results have process_index={}", *result.process_index);
+    }
+    if (results.size() != result.workload.process_count) {
+      return make_error(ErrorCode::kInvalidArgument, "result_count={} differs from process_count={}", results.size(),
+                        result.workload.process_count);
+    }
+    total.add_measurements(result.measurements);
+  }
+  return total;
+}
+
+void verify_histories(const Workload& workload, Measurements& measurements) {
+  for (const auto& [story_index, story] : measurements.stories) {
+    const std::string prefix = fmt::format("story={}: ", workload.get_story_path(story_index));
+    if (!story.appends.buckets.empty() && std::ranges::all_of(story.reads, &ReadHistory::is_filtered)) {
+      measurements.add_violation(prefix + "no unfiltered follower read it to the end");
+    }
+    for (const ReadHistory& reads : story.reads) {
+      for (const std::string& violation : compare_histories(story.appends, reads)) {
+        measurements.add_violation(prefix + violation);
+      }
+    }
+  }
+}
+
+}  // namespace storylog::bench

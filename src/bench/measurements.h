@@ -1,0 +1,69 @@
+// What a thread, a process or a whole run observed. All of it is serializable and mergeable.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "bench/history.h"
+#include "bench/latency_histogram.h"
+#include "bench/workload.h"
+
+namespace storylog::bench {
+
+struct StoryMeasurements {
+  AppendHistory appends;
+  std::vector<ReadHistory> reads;
+  LatencyHistogram time_to_final;
+  Duration longest_freeze{};
+};
+
+// What happened during one second after the warm-up. Latencies count in the second in which they end.
+struct TimelineEntry {
+  uint64_t offered_count = 0;
+  uint64_t error_count = 0;
+  LatencyHistogram acknowledgement_latency;
+  LatencyHistogram time_to_final;
+  Duration longest_freeze{};
+};
+
+struct RoleUsage {
+  Duration cpu_time{};               // Summed over the role's processes.
+  uint64_t peak_resident_bytes = 0;  // Of its largest process.
+};
+
+struct Measurements {
+  // The histograms cover operations whose intended start is after the warm-up.
+  LatencyHistogram acknowledgement_latency;
+  LatencyHistogram send_delay;  // From the intended to the actual start of an append: the benchmark's own lag.
+  LatencyHistogram first_append_latency;
+  LatencyHistogram idle_replay_latency;
+  std::map<uint32_t, StoryMeasurements> stories;
+  std::vector<TimelineEntry> timeline;
+  std::map<std::string, uint64_t> error_counts;  // By name, such as "append_OVERLOADED".
+  std::map<std::string, RoleUsage> usage_by_role;
+  uint64_t repeated_replay_count = 0;
+  Duration clock_error_bound{};  // Of the least accurate process.
+  uint64_t violation_count = 0;
+  std::vector<std::string> violations;  // The first few.
+
+  void add_violation(std::string description);
+  void add_measurements(const Measurements& other);
+};
+
+// The content of a result file.
+struct ProcessResult {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  Workload workload;
+  Measurements measurements;
+  std::optional<uint64_t> process_index;  // Encoded last, so a truncated file lacks it.
+};
+
+// Requires exactly one result from each process of one run, and otherwise returns kInvalidArgument.
+Result<Measurements> merge_results(const std::vector<ProcessResult>& results);
+
+// Adds the violations that the histories reveal. `measurements` must include every process of the run.
+void verify_histories(const Workload& workload, Measurements& measurements);
+
+}  // namespace storylog::bench

@@ -1,0 +1,120 @@
+#include "bench/report.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/format.h"
+
+namespace storylog::bench {
+namespace {
+
+// With fewer samples, a story's p99 is merely its maximum.
+constexpr uint64_t kMinSamplesForStoryQuantile = 100;
+
+void add_latency(json::object& report, const std::string& name, const LatencyHistogram& histogram) {
+  if (histogram.sample_count == 0) return;
+  report[name + "_p50_us"] = count_microseconds(histogram.get_quantile(0.5));
+  report[name + "_p99_us"] = count_microseconds(histogram.get_quantile(0.99));
+  report[name + "_max_us"] = count_microseconds(histogram.max);
+}
+
+template <typename Function>
+void add_worst_story(json::object& report, const std::string& name, const Workload& workload,
+                     const Measurements& measurements, const Function& get_duration) {
+  const auto worst =
+      std::ranges::max_element(measurements.stories, {}, [&](const auto& entry) { return get_duration(entry.second); });
+  if (worst == measurements.stories.end() || get_duration(worst->second) == Duration::zero()) return;
+  report[name + "_us"] = count_microseconds(get_duration(worst->second));
+  report[name + "_story"] = workload.get_story_name(worst->first);
+}
+
+void add_reader_figures(json::object& report, const Workload& workload, const Measurements& measurements) {
+  LatencyHistogram time_to_final;
+  for (const auto& [story_index, story] : measurements.stories) time_to_final.add_histogram(story.time_to_final);
+  add_latency(report, "time_to_final", time_to_final);
+  if (const auto hot = measurements.stories.find(workload.get_hot_story_index()); hot != measurements.stories.end()) {
+    add_latency(report, "hot_time_to_final", hot->second.time_to_final);
+  }
+  add_worst_story(report, "worst_p99", workload, measurements, [](const StoryMeasurements& story) {
+    return story.time_to_final.sample_count < kMinSamplesForStoryQuantile ? 0ns
+                                                                          : story.time_to_final.get_quantile(0.99);
+  });
+  add_worst_story(report, "worst_freeze", workload, measurements,
+                  [](const StoryMeasurements& story) { return story.longest_freeze; });
+}
+
+void add_server_figures(json::object& report, const Measurements& measurements, uint64_t event_count) {
+  Duration cpu_time{};
+  for (const auto& [role, usage] : measurements.usage_by_role) {
+    cpu_time += usage.cpu_time;
+    report[role + "_cpu_ms"] = usage.cpu_time / 1ms;
+    if (usage.peak_resident_bytes > 0) report[role + "_peak_mib"] = usage.peak_resident_bytes / kMiB;
+  }
+  if (cpu_time > 0s) report["events_per_server_cpu_second"] = compute_rate_per_second(event_count, cpu_time);
+}
+
+void add_verification_figures(json::object& report, const Measurements& measurements) {
+  uint64_t error_count = 0;
+  for (const auto& [name, count] : measurements.error_counts) {
+    report["errors_" + name] = count;
+    error_count += count;
+  }
+  report["error_count"] = error_count;
+  uint64_t digest_checked_count = 0;
+  uint64_t count_checked_count = 0;
+  for (const auto& [story_index, story] : measurements.stories) {
+    for (const auto& [bucket_index, bucket] : story.appends.buckets) {
+      (bucket.unknown_count == 0 ? digest_checked_count : count_checked_count) += bucket.acknowledged.event_count;
+    }
+  }
+  report["events_checked_by_digest"] = digest_checked_count;
+  if (count_checked_count > 0) report["events_checked_by_count"] = count_checked_count;
+  if (measurements.repeated_replay_count > 0) report["repeated_replay_count"] = measurements.repeated_replay_count;
+  report["violation_count"] = measurements.violation_count;
+}
+
+}  // namespace
+
+int64_t compute_rate_per_second(uint64_t count, Duration duration) {
+  return duration > 0s ? std::llround(static_cast<double>(count) * 1s / duration) : 0;
+}
+
+json::object make_summary(const Workload& workload, const Measurements& measurements) {
+  uint64_t offered_count = 0;
+  uint64_t acknowledged_count = 0;
+  for (const TimelineEntry& entry : measurements.timeline) {
+    offered_count += entry.offered_count;
+    acknowledged_count += entry.acknowledgement_latency.sample_count;
+  }
+  json::object report;
+  report["chronicle"] = workload.chronicle;
+  report["offered_per_second"] = compute_rate_per_second(offered_count, workload.duration);
+  report["goodput_per_second"] = compute_rate_per_second(acknowledged_count, workload.duration);
+  add_latency(report, "ack", measurements.acknowledgement_latency);
+  add_reader_figures(report, workload, measurements);
+  add_latency(report, "first_append", measurements.first_append_latency);
+  add_latency(report, "idle_replay", measurements.idle_replay_latency);
+  add_latency(report, "send_delay", measurements.send_delay);
+  // A latency is the difference of two clock readings.
+  report["clock_error_bound_us"] = count_microseconds(2 * measurements.clock_error_bound);
+  add_server_figures(report, measurements, acknowledged_count);
+  add_verification_figures(report, measurements);
+  return report;
+}
+
+std::vector<json::object> make_timeline(const Measurements& measurements) {
+  std::vector<json::object> rows;
+  for (const TimelineEntry& entry : measurements.timeline) {
+    rows.push_back({{"second", rows.size()},
+                    {"offered", entry.offered_count},
+                    {"acknowledged", entry.acknowledgement_latency.sample_count},
+                    {"read", entry.time_to_final.sample_count},
+                    {"errors", entry.error_count},
+                    {"ack_p99_us", count_microseconds(entry.acknowledgement_latency.get_quantile(0.99))},
+                    {"time_to_final_p99_us", count_microseconds(entry.time_to_final.get_quantile(0.99))},
+                    {"worst_freeze_us", count_microseconds(entry.longest_freeze)}});
+  }
+  return rows;
+}
+
+}  // namespace storylog::bench

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "bench/measurements.h"
+#include "runtime/runtime.h"
+
+namespace storylog::bench {
+
+// Tells followers how far they must read. Thread-safe.
+class AppendProgress {
+ public:
+  explicit AppendProgress(size_t thread_count) : unfinished_thread_count_(thread_count) {}
+
+  // Each thread calls it once, when all of its appends have an outcome.
+  void add_finished_thread(const Measurements& measurements);
+
+  // Returns a bound on the timestamps of this process's events in the story: Timestamp::max() if an append failed,
+  // and nothing while a thread is unfinished.
+  std::optional<Timestamp> get_highest_timestamp(uint32_t story_index);
+
+ private:
+  std::mutex mutex_;
+  size_t unfinished_thread_count_;
+  std::map<uint32_t, Timestamp> highest_timestamps_;
+};
+
+// What the threads of one process share. The plain fields are set before the load starts.
+//
+// Times are readings of the run's reference clock, which is the monotonic clock of one machine.
+struct RunState {
+  RunState(const Workload& workload, size_t thread_count)
+      : workload(workload), story_distribution(workload.story_count, workload.zipf_exponent), progress(thread_count) {}
+
+  Duration get_measurement_start() const { return load_start + workload.warmup; }
+  Duration get_load_end() const { return get_measurement_start() + workload.duration; }
+  // A writer that is behind schedule skips the appends that it has not started by then.
+  Duration get_last_send_time() const { return get_load_end() + 500ms; }
+  // No append of any process is accepted after it. The margin covers the error of reference_clock_epoch.
+  Duration get_last_deadline() const { return get_last_send_time() + workload.append_timeout + 500ms; }
+
+  const Workload& workload;
+  const ZipfDistribution story_distribution;
+  std::atomic<Duration> reference_clock_offset{};  // From this machine's monotonic clock.
+  Timestamp reference_clock_epoch;                 // The approximate cluster time at which that clock read zero.
+  Duration load_start = Duration::max() / 2;       // In the far future until all clients are prepared.
+  AppendProgress progress;
+};
+
+}  // namespace storylog::bench

@@ -1,0 +1,174 @@
+#include "bench/runner.h"
+
+#include <deque>
+#include <thread>
+
+#include "bench/story_follower.h"
+#include "bench/writer_group.h"
+#include "core/format.h"
+#include "runtime/linux/linux_runtime.h"
+#include "runtime/periodic_timer.h"
+
+namespace storylog::bench {
+namespace {
+
+// How long followers may take to catch up after the deadline of the last append.
+constexpr Duration kDrainTimeout = 60s;
+
+// An event loop with its activities.
+class Worker {
+ public:
+  explicit Worker(RunState& run) : context_(runtime_, run) {}
+
+  ThreadContext& get_context() { return context_; }
+  const Result<void>& get_preparation_result() const { return preparation_result_; }
+
+  void add_activities(ActivityList activities) { std::ranges::move(activities, std::back_inserter(activities_)); }
+
+  void add_writers(BenchTarget& target, const ThreadAssignment& assignment, size_t max_pending_count) {
+    const Workload& workload = context_.workload;
+    add_writer_group(target, assignment, 0,
+                     {workload.writer_count, workload.rate, workload.ramp, workload.is_saturating, max_pending_count});
+    if (!workload.has_hot_story()) return;
+    add_writer_group(target, assignment, workload.writer_count,
+                     {workload.hot_writer_count, 0, workload.hot_ramp, false, max_pending_count});
+  }
+
+  // Every Zipf story gets a follower and every reader gets a story, whichever of the two counts is higher.
+  void add_followers(BenchTarget& target, const ThreadAssignment& assignment) {
+    const Workload& workload = context_.workload;
+    const uint32_t idle_count = std::min(workload.idle_story_count, workload.followed_idle_story_count);
+    for (const uint32_t reader_index : assignment.list_indexes(workload.reader_count)) {
+      const std::shared_ptr<LogClient> client = target.create_client(context_);
+      const uint32_t first_index = reader_index % workload.story_count;
+      for (uint32_t index = first_index; index < workload.story_count; index += workload.reader_count) {
+        add_follower(client, index, false);
+      }
+      for (uint32_t index = reader_index; index < idle_count; index += workload.reader_count) {
+        add_follower(client, workload.get_idle_story_index(index), false);
+      }
+    }
+    if (!workload.has_hot_story()) return;
+    for (const uint32_t index :
+         assignment.list_indexes(workload.hot_follower_count + workload.hot_filtered_follower_count)) {
+      add_follower(target.create_client(context_), workload.get_hot_story_index(),
+                   index >= workload.hot_follower_count);
+    }
+  }
+
+  void prepare_activities() {
+    run_operations(
+        runtime_, activities_.size(), kPreparationConcurrency,
+        [this](size_t index, Callback<void> callback) { activities_[index]->prepare_run(std::move(callback)); },
+        [this](Result<void> result) {
+          preparation_result_ = std::move(result);
+          runtime_.stop();
+        });
+    runtime_.run();
+  }
+
+  void run_activities() {
+    for (const auto& activity : activities_) activity->start_run();
+    run_until([this] { return std::ranges::all_of(writer_groups_, &Activity::is_finished); });
+    context_.run.progress.add_finished_thread(context_.measurements);
+    run_until([this] { return std::ranges::all_of(activities_, &Activity::is_finished); });
+    for (const auto& activity : activities_) activity->finish_run();
+  }
+
+ private:
+  void add_writer_group(BenchTarget& target, const ThreadAssignment& assignment, uint32_t first_writer_index,
+                        const WriterGroupOptions& options) {
+    auto group = std::make_unique<WriterGroup>(context_, options);
+    for (const uint32_t index : assignment.list_indexes(options.total_writer_count)) {
+      group->add_writer(target.create_client(context_), first_writer_index + index);
+    }
+    writer_groups_.push_back(group.get());
+    activities_.push_back(std::move(group));
+  }
+
+  void add_follower(std::shared_ptr<LogClient> client, uint32_t story_index, bool is_filtered) {
+    activities_.push_back(std::make_unique<StoryFollower>(context_, std::move(client), story_index, is_filtered));
+  }
+
+  // Runs the event loop until the load has ended and `is_finished` holds.
+  void run_until(const std::function<bool()>& is_finished) {
+    const PeriodicTimer timer(runtime_, 50ms, [&] {
+      const Duration now = context_.get_time();
+      if (now < context_.run.get_load_end()) return;
+      if (is_finished()) return runtime_.stop();
+      if (now < context_.run.get_last_deadline() + kDrainTimeout) return;
+      context_.measurements.add_violation(
+          fmt::format("operations are pending {} after the last deadline", kDrainTimeout));
+      runtime_.stop();
+    });
+    runtime_.run();
+  }
+
+  LinuxRuntime runtime_;
+  ThreadContext context_;
+  ActivityList activities_;
+  std::vector<Activity*> writer_groups_;
+  Result<void> preparation_result_;
+};
+
+void run_in_parallel(std::deque<Worker>& workers, void (Worker::*phase)()) {
+  std::deque<std::jthread> threads;
+  for (Worker& worker : workers) threads.emplace_back(phase, &worker);
+}
+
+size_t compute_max_pending_count(const Workload& workload, const ProcessOptions& options) {
+  const size_t writer_count = workload.writer_count + (workload.has_hot_story() ? workload.hot_writer_count : 0);
+  const size_t local_writer_count = (writer_count + workload.process_count - 1) / workload.process_count;
+  return std::max<size_t>(1, options.max_pending_mib * kMiB / workload.payload_bytes / local_writer_count);
+}
+
+Result<Duration> choose_load_start(const RunState& run, Duration now) {
+  if (!run.workload.start_time) return now + 10ms;
+  const Duration load_start = *run.workload.start_time - run.reference_clock_epoch;
+  if (load_start < now || load_start > now + 1h) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--start-time={} must be within an hour after the clients are ready, at cluster time {}",
+                      *run.workload.start_time, run.reference_clock_epoch + now);
+  }
+  return load_start;
+}
+
+}  // namespace
+
+std::vector<uint32_t> ThreadAssignment::list_indexes(uint32_t count) const {
+  std::vector<uint32_t> indexes;
+  for (uint64_t position = thread_index; position * process_count + process_index < count; position += thread_count) {
+    indexes.push_back(position * process_count + process_index);
+  }
+  return indexes;
+}
+
+Result<Measurements> run_workload(const Workload& workload, const ProcessOptions& options, BenchTarget& target) {
+  RunState run(workload, options.thread_count + 1);
+  std::deque<Worker> workers;
+  Worker& monitor = workers.emplace_back(run);
+  monitor.add_activities(target.create_monitors(monitor.get_context(), options.process_index));
+  for (uint32_t thread_index = 0; thread_index < options.thread_count; ++thread_index) {
+    const ThreadAssignment assignment{options.process_index, workload.process_count, thread_index,
+                                      options.thread_count};
+    Worker& worker = workers.emplace_back(run);
+    worker.add_writers(target, assignment, compute_max_pending_count(workload, options));
+    worker.add_followers(target, assignment);
+    worker.add_activities(target.create_probes(worker.get_context(), assignment));
+  }
+
+  run_in_parallel(workers, &Worker::prepare_activities);
+  for (const Worker& worker : workers) {
+    if (!worker.get_preparation_result()) return worker.get_preparation_result().error();
+  }
+  const Result<Duration> load_start = choose_load_start(run, monitor.get_context().get_time());
+  if (!load_start) return load_start.error();
+  run.load_start = *load_start;
+  run_in_parallel(workers, &Worker::run_activities);
+
+  Measurements total;
+  for (Worker& worker : workers) total.add_measurements(worker.get_context().measurements);
+  return total;
+}
+
+}  // namespace storylog::bench

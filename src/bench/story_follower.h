@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include <memory>
+
+#include "bench/activity.h"
+#include "bench/log_client.h"
+#include "bench/stream_verifier.h"
+
+namespace storylog::bench {
+
+// Follows one story for the whole run. It verifies the stream, records its history, and measures time-to-final and
+// freezes. Failing to read to the end is a violation, because the story then remains unverified.
+class StoryFollower final : public Activity {
+ public:
+  StoryFollower(ThreadContext& context, std::shared_ptr<LogClient> client, uint32_t story_index, bool is_filtered);
+
+  void prepare_run(Callback<void> callback) override;
+  void start_run() override;
+  bool is_finished() override;
+  void finish_run() override;
+
+ private:
+  void read_next_batch();
+  Result<void> record_batch(const EventBatch& batch);
+  void record_event(const Event& event, const PayloadHeader& header, Duration now);
+  void record_freeze(Duration now);
+
+  ThreadContext& context_;
+  const std::shared_ptr<LogClient> client_;
+  const uint32_t story_index_;
+  const std::string path_;
+  StoryMeasurements& story_;
+  std::unique_ptr<EventSource> source_;
+  StreamVerifier verifier_;
+  ReadHistory history_;
+  boost::unordered_flat_map<uint32_t, uint64_t> last_sequences_by_writer_;
+  Duration last_advance_time_{};
+  Result<void> status_;
+};
+
+}  // namespace storylog::bench

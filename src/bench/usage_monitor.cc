@@ -1,0 +1,20 @@
+#include "bench/usage_monitor.h"
+
+namespace storylog::bench {
+
+void UsageMonitor::record_sample(const std::string& role, const ProcessStatistics& statistics) {
+  Duration& cpu_time = cpu_times_by_instance_.try_emplace(statistics.instance_id, statistics.cpu_time).first->second;
+  RoleUsage& usage = context_.measurements.usage_by_role[role];
+  usage.cpu_time += statistics.cpu_time - std::exchange(cpu_time, statistics.cpu_time);
+  usage.peak_resident_bytes = std::max(usage.peak_resident_bytes, statistics.peak_resident_bytes);
+}
+
+void UsageMonitor::schedule_samples(Duration time) {
+  timer_->start(context_.get_delay_until(time), [this, time] {
+    request_samples();
+    const Duration load_end = context_.run.get_load_end();
+    if (time < load_end) schedule_samples(std::min(time + 1s, load_end));
+  });
+}
+
+}  // namespace storylog::bench

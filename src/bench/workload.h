@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/units.h"
+#include "storylog/timestamp.h"
+
+namespace storylog::bench {
+
+enum class IdKind : uint8_t { kGenerated, kTagged, kUntagged, kMixed };
+
+// A linear change to `rate` events per second. `start` counts from the end of the warm-up.
+struct RateRamp {
+  double rate = 0;  // Zero disables the ramp.
+  Duration start{};
+  Duration duration{};
+
+  double get_rate(double initial_rate, Duration elapsed) const;
+};
+
+// The load that all processes of one run generate together. Counts and rates are totals over the processes.
+struct Workload {
+  std::string chronicle;
+  uint64_t seed = 0;
+  uint64_t process_count = 1;
+  std::optional<Timestamp> start_time;  // Of the warm-up, in cluster time. If absent, as soon as clients are ready.
+  Duration warmup = 2s;
+  Duration duration = 10s;
+  Duration append_timeout = 10s;
+
+  uint64_t writer_count = 1000;
+  uint64_t reader_count = 100;
+  uint64_t story_count = 100;
+  double zipf_exponent = 1;
+  double rate = 50'000;
+  RateRamp ramp{.duration = 5s};
+  uint64_t batch_size = 1;     // Events that a writer appends at once.
+  bool is_saturating = false;  // Replaces the rates with a closed loop of `pipeline_depth` events per writer.
+  uint64_t pipeline_depth = 1;
+  IdKind id_kind = IdKind::kGenerated;
+  uint64_t payload_bytes = 1024;
+  bool is_incompressible = false;
+
+  RateRamp hot_ramp{.duration = 2s};  // Of the hot story, which starts at rate zero.
+  uint64_t hot_writer_count = 1000;
+  uint64_t hot_follower_count = 3;
+  uint64_t hot_filtered_follower_count = 100;
+
+  uint64_t idle_story_count = 10;
+  uint64_t followed_idle_story_count = 100;  // An upper limit.
+  double story_creation_rate = 0;
+  uint64_t replayer_count = 0;
+
+  bool has_hot_story() const { return hot_ramp.rate > 0; }
+
+  // Story indexes number the Zipf stories from the busiest, then the hot story, then the idle stories.
+  uint32_t get_hot_story_index() const { return story_count; }
+  uint32_t get_idle_story_index(uint32_t idle_index) const { return story_count + 1 + idle_index; }
+  std::string get_story_name(uint32_t story_index) const;
+  std::string get_story_path(uint32_t story_index) const { return chronicle + "/" + get_story_name(story_index); }
+
+  // Returns the digest bucket of an event's send time. A run has about 64 buckets at most.
+  int64_t get_bucket_index(Duration send_time) const;
+};
+
+// The error message names the command-line option.
+Result<void> validate_workload(const Workload& workload);
+
+// Gives the story of index i a share proportional to (i + 1) ^ -exponent.
+class ZipfDistribution {
+ public:
+  ZipfDistribution(uint32_t story_count, double exponent);
+
+  // Inverts the cumulative distribution. `quantile` is in [0, 1].
+  uint32_t get_story_index(double quantile) const;
+
+ private:
+  std::vector<double> cumulative_weights_;
+};
+
+}  // namespace storylog::bench

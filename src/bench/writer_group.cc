@@ -1,0 +1,67 @@
+#include "bench/writer_group.h"
+
+#include <algorithm>
+
+namespace storylog::bench {
+
+WriterGroup::WriterGroup(ThreadContext& context, const WriterGroupOptions& options)
+    : context_(context), options_(options), start_timer_(context.runtime.create_timer()) {}
+
+void WriterGroup::add_writer(std::unique_ptr<LogClient> client, uint32_t writer_index) {
+  writers_.emplace_back(context_, std::move(client), writer_index, [this](LoadWriter& writer) {
+    if (options_.is_saturating) fill_pipeline(writer);
+  });
+}
+
+void WriterGroup::prepare_run(Callback<void> callback) {
+  run_operations(
+      context_.runtime, writers_.size(), kPreparationConcurrency,
+      [this](size_t index, Callback<void> on_opened) { writers_[index].open_stories(std::move(on_opened)); },
+      std::move(callback));
+}
+
+void WriterGroup::start_run() {
+  if (options_.is_saturating) {
+    start_timer_->start(context_.get_delay_until(context_.run.load_start), [this] {
+      for (LoadWriter& writer : writers_) fill_pipeline(writer);
+    });
+    return;
+  }
+  const double scale =
+      static_cast<double>(writers_.size()) / options_.total_writer_count / context_.workload.batch_size;
+  arrivals_.emplace(context_, options_.initial_rate, options_.ramp, scale,
+                    [this](Duration due_time) { handle_arrival(due_time); });
+}
+
+bool WriterGroup::is_finished() {
+  return (!arrivals_ || arrivals_->is_finished()) &&
+         std::ranges::all_of(writers_, [](const LoadWriter& writer) { return writer.get_pending_count() == 0; });
+}
+
+void WriterGroup::handle_arrival(Duration due_time) {
+  LoadWriter& writer = writers_[context_.random.generate_index(writers_.size())];
+  const Duration now = context_.get_time();
+  count_offered_batch(due_time);
+  context_.record_latency(&Measurements::send_delay, due_time);
+  if (writer.get_pending_count() >= options_.max_pending_count || now > context_.run.get_last_send_time()) {
+    context_.count_error("append", "SKIPPED", context_.workload.batch_size);
+  } else {
+    writer.append_batch(due_time);
+  }
+}
+
+void WriterGroup::fill_pipeline(LoadWriter& writer) {
+  while (writer.get_pending_count() + context_.workload.batch_size <= context_.workload.pipeline_depth) {
+    const Duration now = context_.get_time();
+    if (now >= context_.run.get_load_end()) return;
+    count_offered_batch(now);
+    writer.append_batch(now);
+  }
+}
+
+void WriterGroup::count_offered_batch(Duration due_time) {
+  if (TimelineEntry* entry = context_.find_timeline_entry(due_time))
+    entry->offered_count += context_.workload.batch_size;
+}
+
+}  // namespace storylog::bench

@@ -1,0 +1,167 @@
+// storylog bench, storylog bench merge and storylog bench replay.
+#include "bench/cluster/cluster_target.h"
+#include "bench/cluster/verified_replay.h"
+#include "bench/report.h"
+#include "cli/bench/load_arguments.h"
+#include "cli/bench/report_output.h"
+#include "runtime/files.h"
+#include "runtime/linux/linux_runtime.h"
+
+namespace storylog::cli {
+namespace {
+
+struct BenchArguments {
+  LoadArguments load;
+  std::string endpoint;
+};
+
+ExitStatus run_bench(const BenchArguments& arguments, Output& output) {
+  const Result<std::vector<Address>> coordinators = parse_endpoint(arguments.endpoint);
+  if (!coordinators) return output.report_usage_error(coordinators.error().message);
+  bench::ClusterTarget target(*coordinators);
+  return run_load(arguments.load, target, output);
+}
+
+struct MergeArguments {
+  std::vector<std::string> paths;
+  bool prints_timeline = false;
+};
+
+ExitStatus run_merge(const MergeArguments& arguments, Output& output) {
+  LinuxRuntime runtime;
+  std::vector<bench::ProcessResult> results;
+  for (const std::string& path : arguments.paths) {
+    const Result<std::string> content = read_file(runtime.get_file_system(), path);
+    if (!content) return output.report_error(content.error());
+    Result<bench::ProcessResult> result = deserialize_versioned<bench::ProcessResult>(*content);
+    if (!result)
+      return output.report_usage_error(fmt::format("{} is not a result file: {}", path, result.error().message));
+    results.push_back(std::move(*result));
+  }
+  Result<bench::Measurements> total = merge_results(results);
+  if (!total) return output.report_usage_error(total.error().message);
+  return write_run_report(results.front().workload, std::move(*total), arguments.prints_timeline, output);
+}
+
+struct ReplayArguments {
+  std::vector<std::string> sources;
+  std::optional<std::string> start;
+  std::string end = "now";
+  std::optional<std::string> tier;
+  std::string endpoint;
+};
+
+Result<ReplayOptions> make_replay_options(const ReplayArguments& arguments) {
+  const Result<TimeBound> end = parse_time_bound(arguments.end);
+  if (!end) return end.error();
+  ReplayOptions options{.end = *end};
+  if (arguments.start) {
+    const Result<TimeBound> start = parse_time_bound(*arguments.start);
+    if (!start) return start.error();
+    options.start = *start;
+  }
+  if (arguments.tier) {
+    const Result<Tier> tier = parse_choice<Tier>(
+        "--tier", *arguments.tier, {{"keeper", Tier::kKeeper}, {"merged", Tier::kMerged}, {"archive", Tier::kArchive}});
+    if (!tier) return tier.error();
+    options.tier = *tier;
+  }
+  return options;
+}
+
+// Uses a new session, so that the time to the first event includes connecting and resolving the story.
+Result<bench::ReplayOutcome> measure_replay(const std::vector<Address>& coordinators,
+                                            const std::vector<std::string>& sources, const ReplayOptions& options) {
+  LinuxRuntime runtime;
+  Session session(runtime, coordinators);
+  std::optional<Result<bench::ReplayOutcome>> outcome;
+  bench::VerifiedReplay replay(session, sources, options, [&](Result<bench::ReplayOutcome> result) {
+    outcome = std::move(result);
+    runtime.stop();
+  });
+  runtime.run();
+  return *outcome;
+}
+
+json::object make_replay_figures(const bench::ReplayOutcome& unfiltered, const bench::ReplayOutcome& filtered) {
+  using bench::compute_rate_per_second;
+  const uint64_t event_count = unfiltered.digest.event_count;
+  return {{"event_count", event_count},
+          {"digest", fmt::format("{:016x}", unfiltered.digest.hash_sum)},
+          {"first_event_us", bench::count_microseconds(unfiltered.first_event_latency)},
+          {"events_per_second", compute_rate_per_second(event_count, unfiltered.elapsed_time)},
+          {"payload_bytes_per_second", compute_rate_per_second(unfiltered.payload_bytes, unfiltered.elapsed_time)},
+          {"filter_match_count", filtered.digest.event_count},
+          {"filter_covered_per_second", compute_rate_per_second(event_count, filtered.elapsed_time)}};
+}
+
+ExitStatus run_replay(const ReplayArguments& arguments, Output& output) {
+  const Result<std::vector<Address>> coordinators = parse_endpoint(arguments.endpoint);
+  Result<ReplayOptions> options = coordinators ? make_replay_options(arguments) : coordinators.error();
+  if (!options) return output.report_usage_error(options.error().message);
+  const Result<bench::ReplayOutcome> unfiltered = measure_replay(*coordinators, arguments.sources, *options);
+  if (!unfiltered) return output.report_error(unfiltered.error());
+
+  options->start = unfiltered->verdict.start;
+  options->end = unfiltered->verdict.end;
+  options->filter = bench::make_rare_kind_filter();
+  const Result<bench::ReplayOutcome> filtered = measure_replay(*coordinators, arguments.sources, *options);
+  if (!filtered) return output.report_error(filtered.error());
+  if (filtered->digest != unfiltered->rare_digest) {
+    return output.report_error(make_error(
+        ErrorCode::kDataLoss, "the filtered replay has an unexpected digest: read_count={} expected_count={}",
+        filtered->digest.event_count, unfiltered->rare_digest.event_count));
+  }
+  write_figures(make_replay_figures(*unfiltered, *filtered), output);
+  return ExitStatus::kSuccess;
+}
+
+void add_cluster_options(Command& command, LoadArguments& arguments) {
+  bench::Workload& workload = arguments.workload;
+  command.add_option("--chronicle", workload.chronicle, "Chronicle of all stories; a new one by default");
+  command.add_option("--ids", arguments.id_kind, "Operation ids: generated, tagged, untagged or mixed");
+  command.add_option("--append-timeout", workload.append_timeout, "Timeout of each append");
+  command.add_option("--hot-rate", workload.hot_ramp.rate,
+                     "Add a story that ramps from 0 to this many events per second");
+  command.add_option("--hot-start", workload.hot_ramp.start, "Start of that ramp, after the warm-up");
+  command.add_option("--hot-ramp-duration", workload.hot_ramp.duration, "Length of that ramp");
+  command.add_option("--hot-writers", workload.hot_writer_count, "Additional writers of the hot story");
+  command.add_option("--hot-followers", workload.hot_follower_count, "Additional readers of all of its events");
+  command.add_option("--hot-filtered-followers", workload.hot_filtered_follower_count,
+                     "Additional readers of its rarest kind");
+  command.add_option("--idle-stories", workload.idle_story_count, "Additional stories without events");
+  command.add_option("--followed-idle-stories", workload.followed_idle_story_count, "Follow at most this many of them");
+  command.add_option("--story-creation-rate", workload.story_creation_rate, "First appends to new stories per second");
+  command.add_option("--replayers", workload.replayer_count, "Readers that replay old ranges and compare digests");
+  command.add_option("--process-count", workload.process_count, "Processes that share this workload");
+  command.add_option("--process-index", arguments.process.process_index, "Index of this process, from 0");
+  command.add_option("--start-time", arguments.start_time, "Common start of the warm-up, in cluster time");
+  command.add_option("--result-file", arguments.result_path, "Write the input of 'storylog bench merge' here");
+}
+
+void declare_bench_commands(Command& root) {
+  Command& bench =
+      root.add_subcommand("bench", "Load a cluster, verify every answer and report latency and throughput");
+  auto& bench_arguments = bench.set_action(run_bench);
+  bench.add_endpoint_option(bench_arguments.endpoint);
+  add_load_options(bench, bench_arguments.load);
+  add_cluster_options(bench, bench_arguments.load);
+
+  Command& merge = bench.add_subcommand("merge", "Verify and summarize a run of several processes");
+  auto& merge_arguments = merge.set_action(run_merge);
+  merge.add_required_option("files", merge_arguments.paths, "The result file of every process");
+  merge.add_flag("--timeline", merge_arguments.prints_timeline, "Also print each second's figures");
+
+  Command& replay = bench.add_subcommand("replay", "Measure one reader on events that the benchmark has written");
+  auto& replay_arguments = replay.set_action(run_replay);
+  replay.add_required_option("sources", replay_arguments.sources, "CHRONICLE or CHRONICLE/STORY");
+  replay.add_option("--start", replay_arguments.start, "Start of the range; the oldest retained time by default");
+  replay.add_option("--end", replay_arguments.end, "End of the range");
+  replay.add_option("--tier", replay_arguments.tier, "Read only this tier: keeper, merged or archive");
+  replay.add_endpoint_option(replay_arguments.endpoint);
+}
+
+const CommandRegistration kRegistration(declare_bench_commands);
+
+}  // namespace
+}  // namespace storylog::cli

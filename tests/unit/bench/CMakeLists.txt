@@ -1,0 +1,1 @@
+storylog_add_test(bench storylog_bench_cluster storylog_simulator)

@@ -1,0 +1,97 @@
+#include <gmock/gmock.h>
+
+#include "bench/arrival_process.h"
+#include "bench/cluster/reference_clock_monitor.h"
+#include "bench/runner.h"
+#include "simulator/simulator.h"
+
+namespace storylog::bench {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(LatencyHistogram, MergedQuantilesAreTightUpperBounds) {
+  LatencyHistogram odd;
+  LatencyHistogram total;
+  for (int index = 1; index <= 100'000; ++index) (index % 2 == 1 ? odd : total).add_sample(index * 10us);
+  total.add_histogram(odd);
+  for (const double quantile : {0.001, 0.5, 0.99}) {
+    EXPECT_GE(total.get_quantile(quantile), quantile * 1s);
+    EXPECT_LE(total.get_quantile(quantile), quantile * 1016ms);
+  }
+  EXPECT_EQ(total.get_quantile(1), 1s);
+}
+
+TEST(ZipfDistribution, SharesAreInverselyProportionalToRank) {
+  const ZipfDistribution distribution(3, 1);
+  std::vector<int> counts(3);
+  for (int index = 0; index < 1100; ++index) ++counts.at(distribution.get_story_index((index + 0.5) / 1100));
+  EXPECT_THAT(counts, testing::ElementsAre(600, 300, 200));
+  EXPECT_EQ(distribution.get_story_index(1), 2);
+}
+
+TEST(ThreadAssignment, CoversEachIndexOnceWithDifferentThreadCounts) {
+  std::vector<int> counts(100);
+  for (uint32_t process = 0; process < 3; ++process) {
+    for (uint32_t thread = 0; thread <= process; ++thread) {
+      for (const uint32_t index : ThreadAssignment{process, 3, thread, process + 1}.list_indexes(100))
+        ++counts.at(index);
+    }
+  }
+  EXPECT_THAT(counts, testing::Each(1));
+}
+
+TEST(ArrivalProcess, FollowsRampAndKeepsScheduleThroughPause) {
+  Simulator simulator(1);
+  SimulatedProcess& process = simulator.start_process("host");
+  const Workload workload{.warmup = 0s, .duration = 3s};
+  RunState run(workload, 1);
+  ThreadContext context(process, run);
+  run.load_start = context.get_time();
+  std::vector<double> counts(3);
+  Duration max_delay{};
+  ArrivalProcess arrivals(context, 10'000, {.rate = 50'000, .start = 1s, .duration = 1s}, 0.5, [&](Duration due_time) {
+    ++counts.at((due_time - run.load_start) / 1s);
+    max_delay = std::max(max_delay, context.get_time() - due_time);
+  });
+  process.pause();
+  simulator.run_for(1s);
+  process.resume();
+  simulator.run_for(3s);
+  EXPECT_NEAR(counts[0], 5000, 300);
+  EXPECT_NEAR(counts[1], 15'000, 500);
+  EXPECT_NEAR(counts[2], 25'000, 700);
+  EXPECT_GT(max_delay, 900ms);
+}
+
+TEST(ClockOffsetEstimator, PrefersShortRoundTripsUntilTheyAge) {
+  ClockOffsetEstimator estimator;
+  estimator.add_sample(MonotonicTime(0ms), 1h + 1ms, MonotonicTime(2ms));
+  estimator.add_sample(MonotonicTime(10ms), 1h + 11ms, MonotonicTime(50ms));
+  EXPECT_EQ(estimator.get_offset(), 1h);
+  EXPECT_EQ(estimator.get_error_bound(MonotonicTime(2ms)), 1ms);
+  EXPECT_EQ(estimator.get_error_bound(MonotonicTime(10s + 2ms)), 3ms);
+
+  estimator.add_sample(MonotonicTime(20s), 1h + 20s + 3ms, MonotonicTime(20s + 4ms));
+  EXPECT_EQ(estimator.get_offset(), 1h + 1ms);
+}
+
+TEST(ClockOffsetEstimator, IgnoresRebootedReference) {
+  ClockOffsetEstimator estimator;
+  estimator.add_sample(MonotonicTime(0ms), 1h + 1ms, MonotonicTime(2ms));
+  estimator.add_sample(MonotonicTime(30s), 5s, MonotonicTime(30s));
+  EXPECT_EQ(estimator.get_offset(), 1h);
+}
+
+TEST(MergeResults, RequiresEachProcessOfOneRunExactlyOnce) {
+  const Workload workload{.process_count = 2};
+  const ProcessResult first{workload, {}, 0};
+  EXPECT_TRUE(merge_results({first, {workload, {}, 1}}));
+  EXPECT_THAT(merge_results({first}).error().message, HasSubstr("result_count=1"));
+  EXPECT_THAT(merge_results({first, first}).error().message, HasSubstr("two results"));
+  EXPECT_THAT(merge_results({first, {workload}}).error().message, HasSubstr("truncated"));
+  EXPECT_THAT(merge_results({first, {{.seed = 1, .process_count = 2}, {}, 1}}).error().message, HasSubstr("different"));
+}
+
+}  // namespace
+}  // namespace storylog::bench
