@@ -1,0 +1,188 @@
+#include "simulator/simulator.h"
+#include "unit/object_store/store_fixture.h"
+
+namespace storylog {
+namespace {
+
+using enum ErrorCode;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+
+class ObjectStoreContract : public StoreFixture, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    if (GetParam() == "Directory") options_.directory = directory_ / "archive";
+    if (GetParam() == "Http") start_minio({"first", "second"});
+    if (GetParam() == "Https") start_minio({"first"}, true);
+    store_ = create_store();
+    ASSERT_THAT(store_->put_object("a/x", "x"), FailsWith(kUnavailable, "lacks marker"));
+    ASSERT_TRUE(store_->initialize_store());
+    ASSERT_TRUE(create_store()->initialize_store());
+  }
+
+  std::unique_ptr<ObjectStore> store_;
+};
+
+TEST_P(ObjectStoreContract, ReadsExactRanges) {
+  std::string content;
+  while (content.size() < 5 * kMiB) content += view_bytes(runtime_.generate_random());
+  ASSERT_TRUE(store_->put_object("a/large", content));
+  ASSERT_TRUE(store_->put_object("a/empty", ""));
+  EXPECT_TRUE(*create_store()->read_object("a/large", 0, content.size()) == content);
+  EXPECT_EQ(*store_->read_object("a/large", 1001, 77), content.substr(1001, 77));
+  EXPECT_EQ(*store_->read_object("a/large", 5, 0), "");
+  EXPECT_EQ(*store_->read_object("a/empty", 0, 0), "");
+  EXPECT_THAT(store_->read_object("a/large", content.size() - 1, 2), FailsWith(kDataLoss, ""));
+  EXPECT_THAT(store_->read_object("a/large", content.size() + 9, 1), FailsWith(kDataLoss, ""));
+  EXPECT_THAT(store_->read_object("a/empty", 0, 1), FailsWith(kDataLoss, ""));
+  EXPECT_THAT(store_->read_object("b/absent", 0, 1), FailsWith(kNotFound, ""));
+}
+
+TEST_P(ObjectStoreContract, ListsDirectChildrenAndDeletesIdempotently) {
+  for (const char* key : {"a/2", "a/10", "a/1", "a/nested/3", "ab/4"}) ASSERT_TRUE(store_->put_object(key, key));
+  for (const char* key : {"a/1", "a/1", "absent/1"}) EXPECT_TRUE(store_->delete_object(key));
+  EXPECT_THAT(*store_->list_objects("a/"), ElementsAre(FieldsAre("a/10", 4), FieldsAre("a/2", 3)));
+  EXPECT_THAT(*store_->list_objects("absent/"), IsEmpty());
+}
+
+TEST_P(ObjectStoreContract, RejectsInvalidKeysAndOtherClusters) {
+  for (const char* key : {"", "../x", "/x", "a//x", "a/", "a b"}) {
+    EXPECT_THAT(store_->put_object(key, "x"), FailsWith(kInvalidArgument, "key="));
+  }
+  EXPECT_THAT(create_store({2})->read_object("a/absent", 0, 1), FailsWith(kUnavailable, "lacks marker"));
+  EXPECT_THAT(create_store({2})->initialize_store(), FailsWith(kInvalidArgument, "another cluster"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, ObjectStoreContract, testing::Values("Directory", "Http", "Https"),
+                         [](const auto& test) { return test.param; });
+
+void expect_unavailable(ObjectStore& store, const char* cause) {
+  EXPECT_THAT(store.put_object("a/x", "x"), FailsWith(kUnavailable, cause));
+  EXPECT_THAT(store.read_object("a/x", 0, 1), FailsWith(kUnavailable, cause));
+  EXPECT_THAT(store.delete_object("a/x"), FailsWith(kUnavailable, cause));
+  EXPECT_THAT(store.list_objects("a/"), FailsWith(kUnavailable, cause));
+}
+
+using ArchiveStoreTest = StoreFixture;
+
+TEST_F(ArchiveStoreTest, VanishedOrEmptyRootIsUnavailableAndStaysUntouched) {
+  options_.directory = directory_ / "archive";
+  const auto store = create_store();
+  ASSERT_TRUE(store->initialize_store());
+  ASSERT_TRUE(store->put_object("a/x", "x"));
+  std::filesystem::rename(options_.directory, directory_ / "unmounted");
+  expect_unavailable(*store, "not mounted");
+  EXPECT_TRUE(std::filesystem::create_directory(options_.directory));
+  expect_unavailable(*create_store(), "not mounted");
+  EXPECT_TRUE(std::filesystem::is_empty(options_.directory));
+  std::filesystem::rename(directory_ / "unmounted", options_.directory);
+  EXPECT_EQ(*store->read_object("a/x", 0, 1), "x");
+}
+
+TEST(DirectoryStore, ObjectSurvivesPowerLoss) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Simulator simulator(seed);
+    SimulatedProcess& process = simulator.start_process("host");
+    auto store = *create_archive_store({.directory = "/archive"}, process, {1});
+    ASSERT_TRUE(store->initialize_store());
+    ASSERT_TRUE(store->put_object("a/b/x", "content"));
+    process.get_machine().cut_power();
+    store = *create_archive_store({.directory = "/archive"}, simulator.start_process("host"), {1});
+    EXPECT_EQ(*store->read_object("a/b/x", 0, 7), "content");
+  }
+}
+
+TEST_F(ArchiveStoreTest, ChangedBucketListNeverMakesObjectsLookAbsent) {
+  start_minio({"first", "second", "third"});
+  options_.s3.buckets = {"first", "second"};
+  const auto original = create_store();
+  ASSERT_TRUE(original->initialize_store());
+  for (int index = 0; index < 16; ++index) ASSERT_TRUE(original->put_object(fmt::format("a/{}", index), "x"));
+  for (const auto& buckets :
+       std::vector<std::vector<std::string>>{{"second", "first"}, {"first"}, {"first", "second", "third"}}) {
+    options_.s3.buckets = buckets;
+    const auto store = create_store();
+    int failure_count = 0;
+    for (int index = 0; index < 16; ++index) {
+      const Result<std::string> content = store->read_object(fmt::format("a/{}", index), 0, 1);
+      if (content) continue;
+      EXPECT_THAT(content, FailsWith(kUnavailable, "settings differ"));
+      ++failure_count;
+    }
+    EXPECT_GT(failure_count, 0);
+    expect_unavailable(*store, "settings differ");
+    EXPECT_THAT(store->initialize_store(), FailsWith(kInvalidArgument, "member list"));
+  }
+}
+
+TEST_F(ArchiveStoreTest, ListsMoreThanOnePage) {
+  start_minio({"first"});
+  const auto store = create_store();
+  ASSERT_TRUE(store->initialize_store());
+  constexpr int kObjectCount = 1010;
+  const auto pool = runtime_.create_worker_pool("put", 8);
+  int finished_count = 0;
+  for (int index = 0; index < kObjectCount; ++index) {
+    pool->submit_job([&, index] { EXPECT_TRUE(store->put_object(fmt::format("a/{:04}", index), "x")); },
+                     [&] {
+                       if (++finished_count == kObjectCount) runtime_.stop();
+                     });
+  }
+  runtime_.run();
+  const std::vector<ObjectInfo> objects = *store->list_objects("a/");
+  ASSERT_EQ(objects.size(), kObjectCount);
+  EXPECT_EQ(objects.back().key, "a/1009");
+}
+
+TEST_F(ArchiveStoreTest, NamesTheCauseOfEachS3Failure) {
+  start_minio({"first"});
+  const auto store = create_store();
+  ASSERT_TRUE(store->initialize_store());
+  options_.s3.buckets = {"absent"};
+  expect_unavailable(*create_store(), "NoSuchBucket");
+  options_.s3.secret_access_key = "wrong-secret";
+  expect_unavailable(*create_store(), "SignatureDoesNotMatch");
+  stop_minio();
+  EXPECT_THAT(store->read_object("a/x", 0, 1), FailsWith(kUnavailable, "refused"));
+}
+
+TEST_F(ArchiveStoreTest, ServerRejectsBodyThatChangedAfterSigning) {
+  start_minio({"first"});
+  s3::HttpRequest request = make_signed_request({.method = "PUT", .path = "/first/x", .body = "abc"});
+  EXPECT_EQ(send_request(request), 200);
+  request.body = "abd";
+  EXPECT_EQ(send_request(request), 400);
+}
+
+TEST_F(ArchiveStoreTest, VerifiesCertificateAndHostName) {
+  start_minio({"first"}, true);
+  const std::string ca_file = std::exchange(options_.s3.ca_file, "");
+  EXPECT_THAT(create_store()->initialize_store(), FailsWith(kUnavailable, "certificate verify failed"));
+  options_.s3.ca_file = ca_file;
+  std::string& endpoint = options_.s3.endpoints[0];
+  endpoint = "https://localhost" + endpoint.substr(endpoint.rfind(':'));
+  EXPECT_THAT(create_store()->initialize_store(), FailsWith(kUnavailable, "certificate verify failed"));
+}
+
+TEST_F(ArchiveStoreTest, ValidatesOptionsWithoutPrintingSecrets) {
+  EXPECT_EQ(create_store(), nullptr);
+  const auto expect_invalid = [this](const char* cause) {
+    const auto store = create_archive_store(options_, runtime_, {1});
+    ASSERT_THAT(store, FailsWith(kInvalidArgument, cause));
+    EXPECT_THAT(store.error().message, testing::Not(testing::HasSubstr("hidden")));
+  };
+  options_.s3.endpoints = {"http://user:hidden@127.0.0.1"};
+  expect_invalid("archive.s3.buckets");
+  options_.s3.buckets = {"Bad/Name"};
+  expect_invalid("Bad/Name");
+  options_.s3.buckets = {"first"};
+  expect_invalid("http://HOST[:PORT]");
+  options_.s3.secret_access_key = "hidden\n";
+  expect_invalid("secret_access_key");
+  options_.directory = directory_;
+  expect_invalid("mutually exclusive");
+}
+
+}  // namespace
+}  // namespace storylog
