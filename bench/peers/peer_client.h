@@ -1,0 +1,30 @@
+// Adapts a message log to the load generator. A message holds one or more event records.
+#pragma once
+
+#include <memory>
+
+#include "bench/log_client.h"
+
+namespace storylog::bench {
+
+// One independent client of a peer system. A message's position in its log serves as its events' timestamp.
+class MessageLog {
+ public:
+  using MessageHandler = std::function<void(Timestamp position, std::string_view message)>;
+
+  virtual ~MessageLog() = default;
+
+  // Calls `on_stored` once the message is as durable as the peer can make it, never inside this call.
+  virtual void publish_message(const std::string& story, std::string_view message, Callback<Timestamp> on_stored) = 0;
+  // Delivers the story's messages in order. Calls `on_subscribed` once the server has confirmed the subscription.
+  virtual void subscribe_story(const std::string& story, MessageHandler on_message, Task on_subscribed) = 0;
+};
+
+// The appends of one loop iteration share messages of up to `events_per_message` events. Filters are unsupported.
+std::unique_ptr<LogClient> create_peer_client(Runtime& runtime, std::unique_ptr<MessageLog> log,
+                                              size_t events_per_message);
+
+// Returns the number at the end of a name. Placing stories by it spreads the busiest ones evenly over shards.
+size_t parse_name_index(const std::string& name);
+
+}  // namespace storylog::bench

@@ -1,0 +1,114 @@
+// storylog-peer-bench valkey|nats: the load of `storylog bench` on servers that bench/run_peer.py has started.
+#include <ctime>
+
+#include "bench/usage_monitor.h"
+#include "cli/bench/load_arguments.h"
+#include "core/logging.h"
+#include "peers/nats_log.h"
+#include "peers/valkey_log.h"
+
+namespace storylog::bench {
+namespace {
+
+struct PeerArguments {
+  cli::LoadArguments load;
+  std::vector<Address> addresses;
+  std::vector<std::string> server_pids;
+  uint64_t events_per_message = 1;
+  uint64_t stream_count = 8;
+};
+
+class ProcessUsageMonitor final : public UsageMonitor {
+ public:
+  ProcessUsageMonitor(ThreadContext& context, const std::vector<std::string>& pids)
+      : UsageMonitor(context), pids_(pids) {}
+
+ private:
+  void request_samples() override {
+    for (const std::string& pid : pids_) {
+      clockid_t clock{};
+      timespec time{};
+      STORYLOG_CHECK(clock_getcpuclockid(std::stoi(pid), &clock) == 0 && clock_gettime(clock, &time) == 0,
+                     "cannot read the CPU time of pid={}", pid);
+      record_sample("server", {std::stoul(pid), std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)});
+    }
+  }
+
+  const std::vector<std::string>& pids_;
+};
+
+class PeerTarget : public BenchTarget {
+ public:
+  using LogFactory = std::unique_ptr<MessageLog> (*)(Runtime&, const std::vector<Address>&);
+
+  PeerTarget(const PeerArguments& arguments, LogFactory create_log, std::vector<Address> shard_addresses)
+      : arguments_(arguments), create_log_(create_log), shard_addresses_(std::move(shard_addresses)) {}
+
+  std::unique_ptr<LogClient> create_client(ThreadContext& context) override {
+    return create_peer_client(context.runtime, create_log_(context.runtime, shard_addresses_),
+                              arguments_.events_per_message);
+  }
+
+  ActivityList create_monitors(ThreadContext& context, uint32_t /*process_index*/) override {
+    // Positions are not times, so no deadline may end a follower before the last acknowledged position.
+    context.run.reference_clock_epoch = Timestamp(Duration::max() / 4);
+    ActivityList monitors;
+    monitors.push_back(std::make_unique<ProcessUsageMonitor>(context, arguments_.server_pids));
+    return monitors;
+  }
+
+ protected:
+  const PeerArguments& arguments_;
+  const LogFactory create_log_;
+  const std::vector<Address> shard_addresses_;
+};
+
+class ValkeyTarget final : public PeerTarget {
+ public:
+  explicit ValkeyTarget(const PeerArguments& arguments)
+      : PeerTarget(arguments, create_valkey_log, arguments.addresses) {}
+
+  ActivityList create_probes(ThreadContext& context, const ThreadAssignment& assignment) override {
+    ActivityList pollers;
+    for (const uint32_t index : assignment.list_indexes(shard_addresses_.size())) {
+      pollers.push_back(create_replica_poller(context.runtime, shard_addresses_[index]));
+    }
+    return pollers;
+  }
+};
+
+cli::ExitStatus run_valkey(const PeerArguments& arguments, cli::Output& output) {
+  ValkeyTarget target(arguments);
+  return run_load(arguments.load, target, output);
+}
+
+cli::ExitStatus run_nats(const PeerArguments& arguments, cli::Output& output) {
+  if (arguments.stream_count == 0) return output.report_usage_error("--streams must be positive");
+  const Result<std::vector<Address>> leaders = create_nats_streams(arguments.addresses, arguments.stream_count);
+  if (!leaders) return output.report_error(leaders.error());
+  PeerTarget target(arguments, create_nats_log, *leaders);
+  return run_load(arguments.load, target, output);
+}
+
+void add_peer_options(cli::Command& command, PeerArguments& arguments) {
+  arguments.load.workload.idle_story_count = 0;  // Neither peer reports progress without events.
+  command.add_required_option("--address", arguments.addresses, "A Valkey primary or a NATS server; repeatable");
+  command.add_option("--server-pid", arguments.server_pids, "A process whose CPU time counts; repeatable");
+  command.add_option("--events-per-message", arguments.events_per_message, "Pack up to this many events together");
+  add_load_options(command, arguments.load);
+}
+
+void declare_peer_commands(cli::Command& root) {
+  set_log_level(LogLevel::kWarning);
+  cli::Command& valkey = root.add_subcommand("valkey", "Load Valkey streams");
+  add_peer_options(valkey, valkey.set_action(run_valkey));
+  cli::Command& nats = root.add_subcommand("nats", "Load NATS JetStream");
+  PeerArguments& nats_arguments = nats.set_action(run_nats);
+  add_peer_options(nats, nats_arguments);
+  nats.add_option("--streams", nats_arguments.stream_count, "Streams over which the stories are spread");
+}
+
+const cli::CommandRegistration kRegistration(declare_peer_commands);
+
+}  // namespace
+}  // namespace storylog::bench

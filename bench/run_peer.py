@@ -1,0 +1,140 @@
+#!/usr/bin/env python3
+"""Starts Valkey or NATS on loopback, applies the load of `storylog bench`, and cleans up.
+
+Unrecognized arguments go to storylog-peer-bench. valkey-server or nats-server must be on PATH.
+"""
+
+import argparse
+import contextlib
+import json
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+BINARY = Path(__file__).resolve().parents[1] / "build/release/bin/storylog-peer-bench"
+HOST = "127.0.0.1"
+STARTUP_TIMEOUT_SECONDS = 30
+
+
+class ServerGroup(contextlib.ExitStack):
+    """Server processes and their data directory, all removed on exit."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="storylog-peer-")))
+        self.pids: list[int] = []
+
+    def start_server(self, program: str, config: str, port: int, probe: bytes, expected_reply: bytes) -> None:
+        """Starts a server and waits until it answers `probe` with `expected_reply`."""
+        directory = self.directory / str(port)
+        directory.mkdir()
+        (directory / "server.conf").write_text(config)
+        log_path = directory / "server.log"
+        with log_path.open("w") as log:
+            process = subprocess.Popen([*program.split(), "server.conf"], cwd=directory, stdout=log, stderr=log)
+        self.enter_context(process)
+        self.callback(process.kill)
+        self.pids.append(process.pid)
+        deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
+        while expected_reply not in send_probe(port, probe):
+            if process.poll() is not None or time.monotonic() > deadline:
+                sys.exit(f"{program} did not become ready:\n{log_path.read_text()}")
+            time.sleep(0.05)
+
+
+def send_probe(port: int, probe: bytes) -> bytes:
+    try:
+        with socket.create_connection((HOST, port), timeout=1) as connection:
+            connection.sendall(probe)
+            return connection.recv(65536)
+    except OSError:
+        return b""
+
+
+def find_free_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as stack:
+        return [stack.enter_context(socket.create_server((HOST, 0))).getsockname()[1] for _ in range(count)]
+
+
+def make_valkey_config(port: int, io_thread_count: int) -> str:
+    # Snapshots, log rewrites and a disconnected replica would all cost throughput.
+    return f"""
+        bind {HOST}
+        port {port}
+        io-threads {io_thread_count}
+        appendonly yes
+        appendfsync always
+        auto-aof-rewrite-percentage 0
+        save ""
+        hz 500
+        repl-diskless-sync-delay 0
+        client-output-buffer-limit replica 0 0 0
+    """
+
+
+def start_valkey(servers: ServerGroup, shard_count: int, io_thread_count: int) -> list[int]:
+    ports = find_free_ports(2 * shard_count)
+    primary_ports = ports[:shard_count]
+    for primary_port, replica_port in zip(primary_ports, ports[shard_count:], strict=True):
+        config = make_valkey_config(primary_port, io_thread_count)
+        servers.start_server("valkey-server", config, primary_port, b"PING\r\n", b"PONG")
+        config = make_valkey_config(replica_port, io_thread_count) + f"replicaof {HOST} {primary_port}\n"
+        servers.start_server("valkey-server", config, replica_port, b"INFO replication\r\n", b"link_status:up")
+    return primary_ports
+
+
+def supports_nats_fsync() -> bool:
+    version = subprocess.check_output(["nats-server", "--version"], text=True)
+    return [int(number) for number in re.findall(r"\d+", version)] >= [2, 10]
+
+
+def start_nats(servers: ServerGroup) -> list[int]:
+    ports = find_free_ports(6)
+    client_ports, route_ports = ports[:3], ports[3:]
+    jetstream = {"store_dir": "data"}
+    if supports_nats_fsync():
+        jetstream["sync_interval"] = "always"
+    else:
+        print(json.dumps({"warning": "nats-server before 2.10 acknowledges without fsync"}), flush=True)
+    routes = [f"nats://{HOST}:{port}" for port in route_ports]
+    for index, port in enumerate(client_ports):
+        config = {
+            "server_name": f"server-{index}",
+            "listen": f"{HOST}:{port}",
+            "max_payload": 8 << 20,
+            "max_pending": 1 << 30,
+            "jetstream": jetstream,
+            "cluster": {"name": "bench", "listen": f"{HOST}:{route_ports[index]}", "routes": routes},
+        }
+        servers.start_server("nats-server --config", json.dumps(config, indent=2), port, b"", b"INFO")
+    return client_ports
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("peer", choices=["valkey", "nats"])
+    parser.add_argument("--shards", type=int, default=8, help="Valkey primaries or NATS streams")
+    parser.add_argument("--io-threads", type=int, default=1, help="I/O threads of each Valkey server")
+    arguments, bench_arguments = parser.parse_known_args()
+    if not shutil.which(f"{arguments.peer}-server"):
+        parser.error(f"{arguments.peer}-server is not on PATH")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with ServerGroup() as servers:
+        if arguments.peer == "valkey":
+            ports = start_valkey(servers, arguments.shards, arguments.io_threads)
+        else:
+            ports = start_nats(servers)
+            bench_arguments.append(f"--streams={arguments.shards}")
+        bench_arguments += [f"--address={HOST}:{port}" for port in ports]
+        bench_arguments += [f"--server-pid={pid}" for pid in servers.pids]
+        return subprocess.call([BINARY, arguments.peer, "--json", *bench_arguments])
+
+
+if __name__ == "__main__":
+    sys.exit(main())
