@@ -40,7 +40,7 @@ def run_storylog(*arguments: str) -> Any:
 @contextlib.contextmanager
 def start_cluster(arguments: argparse.Namespace) -> Iterator[dict[str, int]]:
     """Sets STORYLOG_ENDPOINT, and yields the pid of each node by name."""
-    options = [f"--keepers={arguments.keepers}", f"--mergers={arguments.mergers}", "--base-port=0"]
+    options = [f"--keepers={arguments.keepers}", f"--mergers={arguments.mergers}"]
     options += [f"--set={setting}" for setting in TIER_SETTINGS.get(arguments.replay_tier, []) + arguments.set]
     with tempfile.TemporaryDirectory(prefix="storylog-bench-") as directory:
         try:

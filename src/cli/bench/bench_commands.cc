@@ -4,6 +4,7 @@
 #include "bench/report.h"
 #include "cli/bench/load_arguments.h"
 #include "cli/bench/report_output.h"
+#include "client/threaded/endpoint.h"
 #include "runtime/files.h"
 #include "runtime/linux/linux_runtime.h"
 
