@@ -12,6 +12,7 @@ using testing::IsEmpty;
 class ObjectStoreContract : public StoreFixture, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
+    if (GetParam() != "Directory" && !is_minio_installed()) GTEST_SKIP() << kMinioMissingMessage;
     if (GetParam() == "Directory") options_.directory = directory_ / "archive";
     if (GetParam() == "Http") start_minio({"first", "second"});
     if (GetParam() == "Https") start_minio({"first"}, true);
@@ -66,6 +67,12 @@ void expect_unavailable(ObjectStore& store, const char* cause) {
 
 using ArchiveStoreTest = StoreFixture;
 
+class MinioTest : public StoreFixture {
+  void SetUp() override {
+    if (!is_minio_installed()) GTEST_SKIP() << kMinioMissingMessage;
+  }
+};
+
 TEST_F(ArchiveStoreTest, VanishedOrEmptyRootIsUnavailableAndStaysUntouched) {
   options_.directory = directory_ / "archive";
   const auto store = create_store();
@@ -93,7 +100,7 @@ TEST(DirectoryStore, ObjectSurvivesPowerLoss) {
   }
 }
 
-TEST_F(ArchiveStoreTest, ChangedBucketListNeverMakesObjectsLookAbsent) {
+TEST_F(MinioTest, ChangedBucketListNeverMakesObjectsLookAbsent) {
   start_minio({"first", "second", "third"});
   options_.s3.buckets = {"first", "second"};
   const auto original = create_store();
@@ -116,7 +123,7 @@ TEST_F(ArchiveStoreTest, ChangedBucketListNeverMakesObjectsLookAbsent) {
   }
 }
 
-TEST_F(ArchiveStoreTest, ListsMoreThanOnePage) {
+TEST_F(MinioTest, ListsMoreThanOnePage) {
   start_minio({"first"});
   const auto store = create_store();
   ASSERT_TRUE(store->initialize_store());
@@ -135,7 +142,7 @@ TEST_F(ArchiveStoreTest, ListsMoreThanOnePage) {
   EXPECT_EQ(objects.back().key, "a/1009");
 }
 
-TEST_F(ArchiveStoreTest, NamesTheCauseOfEachS3Failure) {
+TEST_F(MinioTest, NamesTheCauseOfEachS3Failure) {
   start_minio({"first"});
   const auto store = create_store();
   ASSERT_TRUE(store->initialize_store());
@@ -147,7 +154,7 @@ TEST_F(ArchiveStoreTest, NamesTheCauseOfEachS3Failure) {
   EXPECT_THAT(store->read_object("a/x", 0, 1), FailsWith(kUnavailable, "refused"));
 }
 
-TEST_F(ArchiveStoreTest, ServerRejectsBodyThatChangedAfterSigning) {
+TEST_F(MinioTest, ServerRejectsBodyThatChangedAfterSigning) {
   start_minio({"first"});
   s3::HttpRequest request = make_signed_request({.method = "PUT", .path = "/first/x", .body = "abc"});
   EXPECT_EQ(send_request(request), 200);
@@ -155,7 +162,7 @@ TEST_F(ArchiveStoreTest, ServerRejectsBodyThatChangedAfterSigning) {
   EXPECT_EQ(send_request(request), 400);
 }
 
-TEST_F(ArchiveStoreTest, VerifiesCertificateAndHostName) {
+TEST_F(MinioTest, VerifiesCertificateAndHostName) {
   start_minio({"first"}, true);
   const std::string ca_file = std::exchange(options_.s3.ca_file, "");
   EXPECT_THAT(create_store()->initialize_store(), FailsWith(kUnavailable, "certificate verify failed"));

@@ -23,15 +23,20 @@ pid_t start_program(std::vector<std::string> arguments) {
   _exit(127);
 }
 
-void create_certificate(const std::filesystem::path& directory) {
-  const pid_t pid = start_program({"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
-                                   "-nodes", "-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout",
-                                   directory / "private.key", "-out", directory / "public.crt"});
+bool run_program(std::vector<std::string> arguments) {
   int status = 0;
-  STORYLOG_CHECK(waitpid(pid, &status, 0) == pid && status == 0, "openssl failed");
+  return waitpid(start_program(std::move(arguments)), &status, 0) > 0 && status == 0;
+}
+
+void create_certificate(const std::filesystem::path& directory) {
+  STORYLOG_CHECK(run_program({"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                              "-nodes", "-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout",
+                              directory / "private.key", "-out", directory / "public.crt"}));
 }
 
 }  // namespace
+
+bool is_minio_installed() { return run_program({"sh", "-c", "command -v minio >/dev/null"}); }
 
 StoreFixture::StoreFixture()
     : directory_(std::filesystem::temp_directory_path() /
@@ -62,7 +67,7 @@ void StoreFixture::start_minio(const std::vector<std::string>& buckets, bool use
   const auto deadline = std::chrono::steady_clock::now() + 60s;
   for (const std::string& bucket : buckets) {
     while (send_request(make_signed_request({.method = "PUT", .path = "/" + bucket})) != 200) {
-      STORYLOG_CHECK(waitpid(minio_pid_, nullptr, WNOHANG) == 0, "minio exited, or is not on PATH");
+      STORYLOG_CHECK(waitpid(minio_pid_, nullptr, WNOHANG) == 0, "minio exited");
       STORYLOG_CHECK(std::chrono::steady_clock::now() < deadline, "minio did not become ready");
       std::this_thread::sleep_for(20ms);
     }

@@ -16,6 +16,9 @@ MATCHER_P2(FailsWith, code, text, "") {
   return arg.error().code == code && arg.error().message.find(text) != std::string::npos;
 }
 
+bool is_minio_installed();
+constexpr const char* kMinioMissingMessage = "minio is not on PATH; 'make tools' installs it";
+
 // Provides a temporary directory and, on request, a MinIO server on loopback.
 class StoreFixture : public testing::Test {
  protected:
