@@ -8,6 +8,13 @@ namespace {
 constexpr Duration kProbeInterval = 2s;
 constexpr Duration kProbeTimeout = 2s;
 
+// The gateway ends a stream with an error object that has no final newline.
+std::string describe_stream_end(const Result<std::string>& remainder) {
+  if (!remainder) return remainder.error().message;
+  const Result<json::object, GatewayError> reply = parse_reply(*remainder);
+  return reply || remainder->empty() ? "end of stream" : reply.error().error.message;
+}
+
 }  // namespace
 
 EtcdWatch::EtcdWatch(Runtime& runtime, const Address& endpoint, MessageCodec codec, std::string_view prefix,
@@ -24,9 +31,7 @@ EtcdWatch::EtcdWatch(Runtime& runtime, const Address& endpoint, MessageCodec cod
   const Revision first_revision = std::max(revision, Revision{1});
   stream_connection_->post_request(
       "/v3/watch", codec_.encode_watch_request(prefix, first_revision),
-      [this](const Result<std::string>& remainder) {
-        end_watch(remainder ? "end of stream " + *remainder : remainder.error().message);
-      },
+      [this](const Result<std::string>& remainder) { end_watch(describe_stream_end(remainder)); },
       [this](std::string_view line) { handle_line(line); });
   schedule_probe();
 }

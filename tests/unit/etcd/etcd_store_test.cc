@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "metadata/etcd/gateway_client.h"
+#include "unit/etcd/etcd_fixture.h"
+
+namespace storylog {
+namespace {
+
+using testing::HasSubstr;
+
+TEST_F(EtcdTest, TransactionAppliesOnlyIfItsConditionsHold) {
+  start_members(1);
+  const std::string binary_value("\0\xff\n", 3);
+  const Revision revision = write_keys({{"key", binary_value}, {"empty", ""}});
+  EXPECT_FALSE(commit_transaction({{{"key", {}}}, {{"key", "wrong"}}}));
+  EXPECT_FALSE(commit_transaction({{{"key", revision}, {"absent", revision}}, {{"key", "wrong"}}}));
+  EXPECT_EQ(get_key("key").value().value, binary_value);
+  EXPECT_EQ(get_key("empty").value().value, "");
+  commit_transaction({{{"key", revision}}, {{"key", std::nullopt}}});
+  EXPECT_FALSE(get_key("key"));
+}
+
+TEST_F(EtcdTest, AcceptsTheLargestTransactionAndRefusesTooManyOperations) {
+  start_members(1);
+  write_keys({{"large", std::string(Transaction::kMaxSizeBytes, 'v')}});
+  EXPECT_EQ(get_key("large").value().value.size(), Transaction::kMaxSizeBytes);
+  Transaction transaction;
+  transaction.conditions.resize(Transaction::kMaxOperationCount + 1, {"key", {}});
+  const auto result = wait_for_result<std::optional<Revision>>(
+      [&](auto callback) { store->commit_transaction(transaction, callback); });
+  EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(EtcdTest, ListsSeveralPagesWithinThePrefixAndTheCluster) {
+  start_members(1);
+  std::vector<std::string> expected_keys;
+  while (expected_keys.size() < 2100) {
+    std::vector<Transaction::Write> writes(100, {"", "value"});
+    for (auto& write : writes) write.key = expected_keys.emplace_back(fmt::format("a/{:04}", expected_keys.size()));
+    write_keys(writes);
+  }
+  const Revision revision = write_keys({{"a", "before"}, {"a0", "after"}});
+  const KeyListing listing = list_keys("a/");
+  EXPECT_EQ(listing.revision, revision);
+  EXPECT_TRUE(std::ranges::equal(listing.entries, expected_keys, {}, &KeyValue::key));
+  store = *create_etcd_store(runtime, {endpoints, "/tes"});
+  EXPECT_TRUE(list_keys("").entries.empty());
+}
+
+TEST_F(EtcdTest, WatchReportsPastAndLiveChangesAfterItsRevision) {
+  start_members(1);
+  const Revision first_revision = write_keys({{"a/1", "old"}});
+  const Revision second_revision = write_keys({{"a/1", std::nullopt}, {"b/1", "unrelated"}});
+  start_watch("a/", first_revision);
+  ASSERT_TRUE(run_until(runtime, [&] { return !changes.empty(); }));
+  write_keys({{"a/2", std::string(kMiB, 'v')}});
+  ASSERT_TRUE(run_until(runtime, [&] { return changes.size() == 2; }));
+  EXPECT_THAT(changes[0], testing::FieldsAre("a/1", std::nullopt, second_revision));
+  EXPECT_EQ(changes[1].value.value().size(), kMiB);
+}
+
+TEST_F(EtcdTest, WatchFailsInsteadOfMissingADeletionAtTheCompactedRevision) {
+  start_members(1);
+  const Revision revision = write_keys({{"a/1", "value"}});
+  const json::object compaction{{"revision", write_keys({{"a/1", std::nullopt}}).value}, {"physical", true}};
+  etcd::GatewayClient client(runtime, endpoints);
+  std::ignore = wait_for_result<json::object>([&](auto callback) {
+    client.send_request("/v3/kv/compaction", SharedBytes(json::serialize(compaction)), callback);
+  });
+  start_watch("a/", revision);
+  ASSERT_TRUE(run_until(runtime, [&] { return !watch; }));
+  EXPECT_THAT(watch_error, HasSubstr("compacted"));
+}
+
+TEST_F(EtcdTest, SuspendedMemberFailsRequestsAndWatches) {
+  start_members(1);
+  start_watch("a/", write_keys({{"key", "value"}}));
+  supervisor.get_process(definition.nodes[0]).send_signal(SIGSTOP);
+  ASSERT_TRUE(run_until(runtime, [&] { return !watch; }));
+  EXPECT_THAT(watch_error, HasSubstr("no response"));
+  const auto result = wait_for_result<KeyListing>([&](auto callback) { store->list_keys("", callback); });
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+  supervisor.get_process(definition.nodes[0]).send_signal(SIGCONT);
+  EXPECT_TRUE(get_key("key"));
+}
+
+TEST_F(EtcdTest, CommitsWhileAnyOneMemberIsSuspended) {
+  start_members(3);
+  for (const local::LocalNode& member : definition.nodes) {
+    supervisor.get_process(member).send_signal(SIGSTOP);
+    write_keys({{"a/" + member.name, "value"}});
+    supervisor.get_process(member).send_signal(SIGCONT);
+  }
+  EXPECT_EQ(list_keys("a/").entries.size(), 3);
+}
+
+TEST_F(EtcdTest, WatchEndsWhenItsMemberLosesTheQuorum) {
+  start_members(2);
+  store = *create_etcd_store(runtime, {{endpoints[0]}, "/test"});
+  start_watch("a/", {});
+  write_keys({{"a/1", "value"}});
+  ASSERT_TRUE(run_until(runtime, [&] { return !changes.empty() || !watch; }));
+  supervisor.get_process(definition.nodes[1]).send_signal(SIGKILL);
+  ASSERT_TRUE(run_until(runtime, [&] { return !watch; }));
+  EXPECT_THAT(watch_error, HasSubstr("ended: etcdserver: no leader"));
+}
+
+}  // namespace
+}  // namespace storylog

@@ -1,0 +1,1 @@
+storylog_add_test(linux_runtime storylog_linux_runtime storylog_rpc)

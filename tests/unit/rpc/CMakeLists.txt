@@ -1,0 +1,1 @@
+storylog_add_test(rpc storylog_rpc storylog_simulator)

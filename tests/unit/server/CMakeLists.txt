@@ -1,0 +1,1 @@
+storylog_add_test(server storylog_server)
