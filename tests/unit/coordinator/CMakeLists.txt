@@ -1,1 +1,1 @@
-storylog_add_test(coordinator storylog_coordinator storylog_simulator)
+storylog_add_test(coordinator storylog_simulation_harness)

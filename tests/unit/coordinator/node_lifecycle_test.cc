@@ -1,0 +1,112 @@
+#include "unit/coordinator/cluster_fixture.h"
+
+namespace storylog {
+namespace {
+
+class NodeLifecycleTest : public ClusterFixture {
+ protected:
+  NodeLifecycleTest() { scenario_.node_options.coordinator.replace_after = 5s; }
+
+  // Stores events in every partition.
+  void store_events() {
+    ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep", {.expected_events_per_second = UINT64_MAX}}),
+                Succeeds());
+    for (int index = 0; index < 40; ++index) {
+      operation_ids_.push_back(std::to_string(operation_ids_.size()));
+      ASSERT_THAT(append_event("lab/sweep", operation_ids_.back()), Succeeds());
+    }
+  }
+
+  void expect_working_story() {
+    store_events();
+    expect_operation_ids("lab/sweep", operation_ids_);
+  }
+
+  std::vector<std::string> list_assignment_keys() {
+    std::vector<std::string> keys;
+    for (const KeyValue& entry : simulator_.get_metadata().list_keys("assignments/").entries) keys.push_back(entry.key);
+    return keys;
+  }
+
+ private:
+  std::vector<std::string> operation_ids_;
+};
+
+TEST_F(NodeLifecycleTest, RemovedKeepersCanBeDestroyed) {
+  start_cluster(6);
+  store_events();
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
+    ASSERT_THAT(change_node(name, NodeChange::kRemove), Succeeds());
+    stop_node(name);
+    EXPECT_EQ(count_assignments(name), 0U);
+  }
+  expect_working_story();
+  EXPECT_EQ(call_coordinator(GetClusterStatusRequest{})->keepers.registered_count, 3U);
+}
+
+TEST_F(NodeLifecycleTest, CancelledDrainPutsKeeperBackToWork) {
+  start_cluster(3);
+  store_events();
+  ASSERT_THAT(change_node("keeper-1", NodeChange::kDrain), Succeeds());
+  EXPECT_THAT(change_node("keeper-2", NodeChange::kDrain), FailsWith(ErrorCode::kInvalidArgument));
+  store_events();
+  ASSERT_THAT(change_node("keeper-1", NodeChange::kCancelDrain), Succeeds());
+  ASSERT_TRUE(wait_until([&] { return count_assignments("keeper-1") == 3; }));
+  ASSERT_TRUE(wait_until_ready(3));
+  stop_node("keeper-0");
+  expect_working_story();
+}
+
+TEST_F(NodeLifecycleTest, ReplacesDeadKeepersAfterTheBalancerDies) {
+  start_cluster(5, 2);
+  store_events();
+  stop_node(call_coordinator(GetClusterStatusRequest{})->balancer);
+  size_t live_keeper_count = 5;
+  for (const char* name : {"keeper-0", "keeper-1"}) {
+    stop_node(name);
+    ASSERT_TRUE(wait_until([&] { return count_assignments(name) == 0; }));
+    ASSERT_TRUE(wait_until_ready(--live_keeper_count));
+  }
+  stop_node("keeper-2");
+  expect_working_story();
+}
+
+TEST_F(NodeLifecycleTest, KeepsPlacementWhileBalancerCannotReachKeepers) {
+  start_cluster(8);
+  simulator_.run_for(5s);
+  const std::vector<std::string> expected_keys = list_assignment_keys();
+  for (int index = 0; index < 4; ++index)
+    simulator_.get_network().cut_link("coordinator-0", fmt::format("keeper-{}", index));
+  simulator_.run_for(15s);
+  simulator_.get_network().heal_all();
+  ASSERT_TRUE(wait_until_ready(8));
+  EXPECT_EQ(list_assignment_keys(), expected_keys);
+}
+
+TEST_F(NodeLifecycleTest, KeepsPlacementWhenAllKeepersRestartAfterLongOutage) {
+  start_cluster(8);
+  store_events();
+  simulator_.run_for(5s);
+  const std::vector<std::string> expected_keys = list_assignment_keys();
+  for (int index = 0; index < 8; ++index) stop_node(fmt::format("keeper-{}", index), 10s + index * 1s);
+  simulator_.run_for(20s);
+  expect_working_story();
+  EXPECT_EQ(list_assignment_keys(), expected_keys);
+}
+
+TEST_F(NodeLifecycleTest, DeclaringKeeperLostRecoversRestartedCluster) {
+  start_cluster(4);
+  store_events();
+  EXPECT_THAT(change_node("keeper-0", NodeChange::kRemoveLost), FailsWith(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(change_node("keeper-9", NodeChange::kRemoveLost), FailsWith(ErrorCode::kNotFound));
+  stop_node("keeper-0");
+  for (const char* name : {"keeper-1", "keeper-2", "keeper-3"}) stop_node(name, 1s);
+  simulator_.run_for(10s);
+  EXPECT_FALSE(call_coordinator(GetClusterStatusRequest{})->is_ready);
+  ASSERT_THAT(change_node("keeper-0", NodeChange::kRemoveLost), Succeeds());
+  expect_working_story();
+  EXPECT_TRUE(wait_until([&] { return count_assignments("keeper-0") == 0; }));
+}
+
+}  // namespace
+}  // namespace storylog

@@ -1,0 +1,154 @@
+#include "coordinator/story_record.h"
+#include "unit/coordinator/cluster_fixture.h"
+
+namespace storylog {
+namespace {
+
+class StoryLifecycleTest : public ClusterFixture {
+ protected:
+  // Kills the only coordinator `delay` after it has recorded the request. No client repeats the request.
+  template <typename Request>
+  void interrupt_operation(const Request& request, Duration delay) {
+    const std::string previous = serialize(read_story_record(request.path));
+    send_request(0, request);
+    ASSERT_TRUE(simulator_.run_until([&] { return serialize(read_story_record(request.path)) != previous; }));
+    simulator_.run_for(delay);
+    stop_node("coordinator-0", 0s);
+    ASSERT_TRUE(wait_until([&] { return is_settled(read_story_record(request.path)); }));
+    ASSERT_TRUE(wait_until_ready(scenario_.keeper_count));
+  }
+
+  template <typename Request>
+  void send_to_all_coordinators(const Request& request) {
+    for (size_t index = 0; index < scenario_.coordinator_count; ++index) send_request(index, request);
+  }
+};
+
+TEST_F(StoryLifecycleTest, FirstAppendCreatesStoryAndChronicle) {
+  start_cluster(3);
+  EXPECT_THAT(replay_operation_ids("lab/sweep"), FailsWith(ErrorCode::kNotFound));
+  EXPECT_THAT(replay_operation_ids("lab"), FailsWith(ErrorCode::kNotFound));
+  ASSERT_THAT(append_event("lab/sweep", "a"), Succeeds());
+  ASSERT_THAT(append_event("lab/probe", "b"), Succeeds());
+  expect_operation_ids("lab", {"a", "b"});
+}
+
+TEST_F(StoryLifecycleTest, BalancerFinishesOperationsInterruptedAtAnyStep) {
+  start_cluster(4);
+  for (Duration delay = 0ms; delay <= 30ms; delay += 3ms) {
+    SCOPED_TRACE(format_duration(delay));
+    const std::string path = "lab/" + format_duration(delay);
+    interrupt_operation(CreateStoryRequest{path}, delay);
+    const Timestamp timestamp = *append_event(path, "a");
+    for (const uint32_t shard_count : {4, 1}) {
+      interrupt_operation(ReshardStoryRequest{path, shard_count}, delay);
+      EXPECT_EQ(read_story_record(path).shards.size(), shard_count);
+      EXPECT_EQ(*append_event(path, "a"), timestamp);
+    }
+    expect_operation_ids(path, {"a"});
+    interrupt_operation(DeleteStoryRequest{path, read_story_record(path).story.id}, delay);
+    EXPECT_GT(read_story_record(path).deleted_at, timestamp);
+  }
+}
+
+TEST_F(StoryLifecycleTest, RacingCoordinatorsAgreeDespiteAmbiguousCommits) {
+  start_cluster(4, 3);
+  simulator_.get_metadata().get_faults() = {
+      .error_probability = 0.1, .lost_reply_probability = 0.3, .late_commit_probability = 0.5};
+  std::vector<std::string> operation_ids;
+  for (int index = 0; index < 10; ++index) {
+    const std::string path = fmt::format("lab/story-{}", index);
+    send_to_all_coordinators(ResolveStoryRequest{path, true});
+    for (const uint32_t shard_count : {5, 2}) {
+      ASSERT_THAT(append_event(path, operation_ids.emplace_back(std::to_string(shard_count))), Succeeds());
+      send_to_all_coordinators(ReshardStoryRequest{path, shard_count});
+      ASSERT_THAT(call_coordinator(ReshardStoryRequest{path, shard_count}), Succeeds());
+    }
+  }
+  expect_operation_ids("lab", operation_ids);
+}
+
+TEST_F(StoryLifecycleTest, OnlyExplicitCreationReusesDeletedName) {
+  start_cluster(3);
+  const Timestamp timestamp = *append_event("lab/sweep", "old");
+  const StoryId old_story = read_story_record("lab/sweep").story.id;
+  ASSERT_THAT(delete_story("lab/sweep"), Succeeds());
+  EXPECT_THAT(append_event("lab/sweep", "straggler"), FailsWith(ErrorCode::kNotFound));
+  EXPECT_THAT(replay_operation_ids("lab/sweep"), FailsWith(ErrorCode::kExpired));
+
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep"}), Succeeds());
+  ASSERT_THAT(append_event("lab/sweep", "new"), Succeeds());
+  expect_operation_ids("lab/sweep", {"new"});
+  expect_operation_ids("lab", {"new"}, {.start = timestamp, .skip_expired = true});
+  EXPECT_THAT(replay_operation_ids("lab/sweep", {.start = timestamp}), FailsWith(ErrorCode::kExpired));
+  EXPECT_THAT(replay_operation_ids("lab", {.start = timestamp}), FailsWith(ErrorCode::kExpired));
+  EXPECT_TRUE(call_coordinator(GetStoryRequest{old_story})->status.is_deleted);
+  EXPECT_FALSE(call_coordinator(GetStoryRequest{read_story_record("lab/sweep").story.id})->status.is_deleted);
+}
+
+TEST_F(StoryLifecycleTest, UnknownStoryIdIsNotReportedAsDeleted) {
+  start_cluster(3);
+  EXPECT_THAT(call_coordinator(GetStoryRequest{StoryId{7}}), FailsWith(ErrorCode::kNotFound));
+  EXPECT_THAT(call_coordinator(GetStoryStatusesRequest{{StoryId{7}}})->statuses, testing::IsEmpty());
+}
+
+TEST_F(StoryLifecycleTest, ExpiredRangeStaysExpiredWhenRetentionIsTurnedOff) {
+  start_cluster(3);
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep", {.retention = 5s}}), Succeeds());
+  const Timestamp timestamp = *append_event("lab/sweep", "old");
+  EXPECT_EQ(call_coordinator(ResolveStoryRequest{"lab/sweep"})->layout.expired_through, Timestamp());
+  simulator_.run_for(6s);
+  ASSERT_THAT(append_event("lab/sweep", "new"), Succeeds());
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{"lab/sweep", 0s}), Succeeds());
+  simulator_.run_for(6s);
+  session_->invalidate_story("lab/sweep");
+  EXPECT_THAT(replay_operation_ids("lab/sweep", {.start = timestamp}), FailsWith(ErrorCode::kExpired));
+  expect_operation_ids("lab/sweep", {"new"});
+}
+
+TEST_F(StoryLifecycleTest, MergesIdleShardsUnlessPinnedOrExpected) {
+  scenario_.node_options.coordinator.merge_after = 2s;
+  start_cluster(4);
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/expected", {.expected_events_per_second = 50'000}}), Succeeds());
+  for (const char* path : {"lab/pinned", "lab/automatic"}) {
+    ASSERT_THAT(append_event(path, "a"), Succeeds());
+    ASSERT_THAT(call_coordinator(ReshardStoryRequest{path, 4}), Succeeds());
+  }
+  ASSERT_THAT(call_coordinator(ReshardStoryRequest{"lab/automatic"}), Succeeds());
+  simulator_.run_for(5s);
+  EXPECT_EQ(read_story_record("lab/expected").shards.size(), 3U);
+  EXPECT_EQ(read_story_record("lab/pinned").shards.size(), 4U);
+  EXPECT_EQ(read_story_record("lab/automatic").shards.size(), 1U);
+}
+
+TEST_F(StoryLifecycleTest, ListsStoriesOfOneChronicleAcrossPages) {
+  constexpr size_t kStoryCount = 1100;
+  start_cluster(3);
+  size_t created_count = 0;
+  for (size_t index = 0; index < kStoryCount; ++index) {
+    session_->call_coordinator(CreateStoryRequest{fmt::format("lab/{}", index)}, kTimeout,
+                               [&](const Result<StorySummary>& summary) { created_count += summary ? 1 : 0; });
+  }
+  ASSERT_TRUE(wait_until([&] { return created_count == kStoryCount; }));
+  ASSERT_THAT(append_event("lab2/other", "a"), Succeeds());
+  std::vector<std::string> paths;
+  for (std::optional<std::string> token = ""; token;) {
+    const Page<StorySummary> page = *call_coordinator(ListStoriesRequest{"lab", *token});
+    for (const StorySummary& story : page.items) paths.push_back(story.path);
+    token = page.next_token;
+  }
+  EXPECT_EQ(paths.size(), kStoryCount);
+  EXPECT_EQ(std::ranges::adjacent_find(paths, std::greater_equal()), paths.end());
+  EXPECT_EQ(call_coordinator(ListChroniclesRequest{})->items.at(0).story_count, kStoryCount);
+}
+
+TEST_F(StoryLifecycleTest, ResolvesExistingStoryWithoutMetadataStore) {
+  start_cluster(3);
+  ASSERT_THAT(append_event("lab/sweep", "a"), Succeeds());
+  simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+  EXPECT_THAT(call_coordinator(ResolveStoryRequest{"lab/other"}), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(call_coordinator(ResolveStoryRequest{"lab/sweep"}), Succeeds());
+}
+
+}  // namespace
+}  // namespace storylog

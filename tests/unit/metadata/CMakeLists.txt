@@ -1,0 +1,1 @@
+storylog_add_test(metadata storylog_metadata storylog_simulator)
