@@ -8,13 +8,17 @@ ResourceMonitor::ResourceMonitor(const NodeContext& node, const KeeperOptions& o
     : node_(node),
       options_(options),
       sample_time_(node.runtime.get_monotonic_time()),
+      busy_time_(node.runtime.get_busy_time()),
       worker_(node.runtime.create_worker_pool("disk-space", 1)) {
   refresh_disk_space();
 }
 
 Duration ResourceMonitor::take_sample() {
   const MonotonicTime now = node_.runtime.get_monotonic_time();
+  const Duration busy_time = node_.runtime.get_busy_time();
   const Duration interval = std::max<Duration>(now - std::exchange(sample_time_, now), 1ms);
+  const double utilization = std::chrono::duration<double>(busy_time - std::exchange(busy_time_, busy_time)) / interval;
+  loop_utilization_ = (loop_utilization_ + std::clamp(utilization, 0.0, 1.0)) / 2;
   refresh_disk_space();
   return interval;
 }
