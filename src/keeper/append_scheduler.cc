@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kCostPerIteration = 2 * kMiB;
 constexpr size_t kCreditPerRound = 32 * kKiB;
+constexpr size_t kBypassCostPerInterval = 32 * kKiB;
+constexpr Duration kBypassInterval = 50ms;
 constexpr Duration kBacklogPollInterval = 500us;
 
 }  // namespace
@@ -14,10 +16,19 @@ constexpr Duration kBacklogPollInterval = 500us;
 AppendScheduler::AppendScheduler(Runtime& runtime, const KeeperOptions& options)
     : runtime_(runtime), options_(options), budget_(runtime, kCostPerIteration, [this] { serve_flows(); }) {}
 
-bool AppendScheduler::has_capacity(const AppendSink& sink, size_t flow_cost) const {
-  // Busy stories keep both limits exhausted, so a story with little to append may exceed them.
-  const size_t limit_factor = flow_cost <= kCreditPerRound ? 2 : 1;
+bool AppendScheduler::has_capacity(const AppendSink& sink, size_t limit_factor) const {
   return budget_.is_available(limit_factor) && sink.get_backlog_bytes() < limit_factor * options_.commit_backlog_bytes;
+}
+
+bool AppendScheduler::try_bypass_queues(const AppendSink& sink, StoryId story, size_t cost) {
+  if (flows_.empty() && has_capacity(sink)) return true;
+  // Busy stories keep both limits exhausted, so a quiet one may exceed them.
+  if (!has_capacity(sink, 2)) return false;
+  if (const MonotonicTime now = runtime_.get_monotonic_time(); now >= bypass_interval_end_) {
+    bypass_interval_end_ = now + kBypassInterval;
+    bypass_costs_.clear();
+  }
+  return (bypass_costs_[story] += cost) <= kBypassCostPerInterval;
 }
 
 bool AppendScheduler::has_queue_space(size_t flow_cost, size_t call_cost) const {
@@ -32,7 +43,7 @@ bool AppendScheduler::try_submit_call(AppendSink& sink, StoryId story, AppendCal
   const FlowMap::key_type key(sink.get_partition(), story);
   auto flow = flows_.find(key);
   const bool is_new = flow == flows_.end();
-  if (is_new && has_capacity(sink, cost) && (flows_.empty() || cost <= kCreditPerRound)) {
+  if (is_new && try_bypass_queues(sink, story, cost)) {
     budget_.consume_cost(cost);
     sink.process_append(std::move(call));
     return true;
@@ -75,7 +86,7 @@ void AppendScheduler::serve_flows() {
   while (!service_order_.empty() && budget_.is_available()) {
     const auto flow = service_order_.front();
     service_order_.pop_front();
-    if (!has_capacity(*flow->second.sink, flow->second.queued_cost)) {
+    if (!has_capacity(*flow->second.sink)) {
       blocked_flows.push_back(flow);
       continue;
     }

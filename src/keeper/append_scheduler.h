@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <deque>
 #include <map>
 #include <vector>
@@ -34,8 +36,8 @@ class AppendSink {
 // Admission control for all appends of a keeper.
 //
 // A call is processed at once unless the event loop's budget or its partition's commit backlog is exhausted. It then
-// waits in its story's queue. The queues are served by deficit round robin, so a quiet story overtakes a busy one,
-// and only a story whose own queue is too long or too old has its calls shed. Calls of one story keep their order.
+// waits in its story's queue. The queues are served by deficit round robin, and a quiet story bypasses them.
+// Only a story whose own queue is too long or too old has its calls shed. Calls of one story keep their order.
 class AppendScheduler {
  public:
   AppendScheduler(Runtime& runtime, const KeeperOptions& options);
@@ -59,7 +61,8 @@ class AppendScheduler {
   };
   using FlowMap = std::map<std::pair<PartitionId, StoryId>, Flow>;
 
-  bool has_capacity(const AppendSink& sink, size_t flow_cost) const;
+  bool has_capacity(const AppendSink& sink, size_t limit_factor = 1) const;
+  bool try_bypass_queues(const AppendSink& sink, StoryId story, size_t cost);
   bool has_queue_space(size_t flow_cost, size_t call_cost) const;
   void serve_flow(Flow& flow);
   void serve_flows();
@@ -70,6 +73,9 @@ class AppendScheduler {
   FlowMap flows_;  // None is empty.
   std::deque<FlowMap::iterator> service_order_;
   size_t queued_cost_ = 0;
+  // What each story has appended ahead of the queues in the current interval.
+  boost::unordered_flat_map<StoryId, size_t> bypass_costs_;
+  MonotonicTime bypass_interval_end_;
 };
 
 }  // namespace storylog::keeper

@@ -1,0 +1,1 @@
+storylog_add_test(keeper storylog_keeper storylog_simulator)

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "keeper/published_ids.h"
+
+namespace storylog::keeper {
+
+struct FakeIdRuns {
+  std::map<IdFingerprint, IdRecord> records;
+  Duration lookup_delay = 30ms;
+  bool is_reachable = true;
+  bool has_false_positives = false;
+};
+
+// Knows no more than the PublishedIds contract entitles it to, so a keeper that breaks it stores a duplicate.
+class FakePublishedIds final : public PublishedIds {
+ public:
+  FakePublishedIds(Runtime& runtime, const FakeIdRuns& runs) : runtime_(runtime), runs_(runs) {}
+
+  void add_trimmed_id(IdFingerprint fingerprint, Timestamp /*timestamp*/) override { trimmed_ids_.insert(fingerprint); }
+  void advance_trim_point(Timestamp time) override { trim_point_ = std::max(trim_point_, time); }
+  void skip_trim_point(Timestamp time) override {
+    skipped_through_ = std::max(skipped_through_, time);
+    advance_trim_point(time);
+  }
+
+  bool may_contain(std::string_view /*operation_id*/, IdFingerprint fingerprint) override {
+    return runs_.has_false_positives || trimmed_ids_.contains(fingerprint) || find_id(fingerprint, skipped_through_);
+  }
+
+  void find_ids(std::vector<std::string> operation_ids,
+                Callback<std::vector<std::optional<IdRecord>>> callback) override {
+    std::vector<std::optional<IdRecord>> records(operation_ids.size());
+    std::ranges::transform(operation_ids, records.begin(),
+                           [&](const std::string& id) { return find_id(compute_id_fingerprint(id), trim_point_); });
+    timers_.emplace_back(runtime_.create_timer())->start(runs_.lookup_delay, [this, callback, records] {
+      runs_.is_reachable ? callback(records) : callback(Error{ErrorCode::kUnavailable, "no merger answers"});
+    });
+  }
+
+ private:
+  std::optional<IdRecord> find_id(IdFingerprint fingerprint, Timestamp end) const {
+    const auto record = runs_.records.find(fingerprint);
+    if (record == runs_.records.end() || record->second.timestamp >= end) return std::nullopt;
+    return record->second;
+  }
+
+  Runtime& runtime_;
+  const FakeIdRuns& runs_;
+  std::set<IdFingerprint> trimmed_ids_;
+  Timestamp trim_point_;
+  Timestamp skipped_through_;
+  std::vector<std::unique_ptr<Timer>> timers_;
+};
+
+}  // namespace storylog::keeper

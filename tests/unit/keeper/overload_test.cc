@@ -1,0 +1,109 @@
+#include "unit/keeper/keeper_fixture.h"
+
+namespace storylog::keeper {
+namespace {
+
+// A partition that commits 100 KB per millisecond.
+class ThrottledSink final : public AppendSink {
+ public:
+  static constexpr size_t kBytesPerMillisecond = 100'000;
+
+  explicit ThrottledSink(Runtime& runtime)
+      : timer_(runtime, 1ms, [this] { backlog_bytes_ -= std::min(backlog_bytes_, kBytesPerMillisecond); }) {}
+
+  PartitionId get_partition() const override { return PartitionId{1}; }
+  size_t get_backlog_bytes() const override { return backlog_bytes_; }
+  void process_append(AppendCall call) override {
+    EXPECT_GT(call.request.sequence, std::exchange(last_sequences_[call.request.shard], call.request.sequence));
+    backlog_bytes_ += call.records.size();
+    processed_bytes_[call.request.shard] += call.records.size();
+  }
+
+  size_t get_processed_bytes(uint64_t story) { return processed_bytes_[ShardId{story}]; }
+
+ private:
+  size_t backlog_bytes_ = 0;
+  std::map<ShardId, uint64_t> last_sequences_;
+  std::map<ShardId, size_t> processed_bytes_;
+  PeriodicTimer timer_;
+};
+
+class AppendSchedulerTest : public testing::Test {
+ protected:
+  bool submit_call(uint64_t story, size_t size_bytes) {
+    AppendCall call{{.shard = ShardId{story}, .sequence = ++last_sequence_}, bytes_.substr(0, size_bytes), 1};
+    return scheduler_.try_submit_call(sink_, StoryId{story}, call);
+  }
+
+  Simulator simulator_;
+  SimulatedProcess& process_ = simulator_.start_process("keeper");
+  KeeperOptions options_;
+  ThrottledSink sink_{process_};
+  AppendScheduler scheduler_{process_, options_};
+  SharedBytes bytes_{std::string(kMiB, 'x')};
+  uint64_t last_sequence_ = 0;
+};
+
+TEST_F(AppendSchedulerTest, SharesCapacityEquallyAndNeverDelaysAQuietStory) {
+  constexpr size_t kDurationMs = 3000;
+  constexpr size_t kQuietIntervalMs = 5;
+  for (size_t elapsed_ms = 1; elapsed_ms <= kDurationMs; ++elapsed_ms) {
+    submit_call(1, 250'000);
+    for (int count = 0; count < 4; ++count) submit_call(2, 20'000);
+    if (elapsed_ms % kQuietIntervalMs == 0) submit_call(3, 1000);
+    ASSERT_EQ(sink_.get_processed_bytes(3), elapsed_ms / kQuietIntervalMs * 1000);
+    simulator_.run_for(1ms);
+  }
+  const double fair_share_bytes = 0.5 * kDurationMs * ThrottledSink::kBytesPerMillisecond;
+  EXPECT_NEAR(sink_.get_processed_bytes(1), fair_share_bytes, 0.1 * fair_share_bytes);
+  EXPECT_NEAR(sink_.get_processed_bytes(2), fair_share_bytes, 0.1 * fair_share_bytes);
+}
+
+TEST_F(AppendSchedulerTest, BoundsQueuedBytesAndKeepsRoomForOtherStories) {
+  size_t accepted_count = 0;
+  while (accepted_count < 1000 && submit_call(1, kMiB)) ++accepted_count;
+  EXPECT_TRUE(submit_call(2, kMiB));
+  for (uint64_t story = 3; story < 1000; ++story) submit_call(story, kMiB);
+  const size_t queued_bytes = scheduler_.take_calls(sink_.get_partition()).size() * kMiB;
+  EXPECT_GT(queued_bytes, options_.append_queue_bytes / 2);
+  EXPECT_LE(queued_bytes, options_.append_queue_bytes);
+}
+
+using KeeperLoadTest = KeeperFixture;
+
+TEST_F(KeeperLoadTest, ReportsAnOverloadedShardWithoutWaiting) {
+  const ShardDescriptor quiet_shard = create_story(2);
+  const auto response = send_request(0, GetKeeperLoadRequest{5s, 10'000});
+  append_events({{"a"}}, quiet_shard);
+  simulator_.run_for(150ms);
+  EXPECT_FALSE(response->result);
+
+  AppendRequest request = make_append_request();
+  request.offered_event_count = 5000;
+  request.backlog_event_count = 4990;
+  send_append(request, make_events("a", 10));
+  simulator_.run_for(150ms);
+  const PartitionLoad partition = response->result.value()->partitions.at(0);
+  EXPECT_TRUE(partition.is_leader && partition.is_caught_up);
+  ASSERT_EQ(partition.busiest_shards.size(), 2);
+  EXPECT_EQ(partition.busiest_shards[0].shard, kShard);
+  EXPECT_TRUE(partition.busiest_shards[0].is_overloaded);
+  EXPECT_EQ(partition.busiest_shards[0].load.backlog_event_count, 4990);
+  EXPECT_FALSE(partition.busiest_shards[1].is_overloaded);
+}
+
+TEST_F(KeeperLoadTest, ShedsAppendsWhileCommitsStallAndRejectsTheQueueWhenDeposed) {
+  partitions_[kFirstPartition].is_commit_paused = true;
+  PendingResponse<AppendReply> queued_response;
+  for (TestEvent& event : make_events("a", 8)) {
+    event.payload.resize(kMaxPayloadBytes);
+    queued_response = send_append(make_append_request(), {event});
+  }
+  simulator_.run_for(1s);
+  EXPECT_THAT(try_append({{"b"}}), IsRejected(RejectionReason::kOverloaded));
+  change_leader(kFirstPartition, 1);
+  EXPECT_THAT(wait_for_reply(queued_response), IsRejected(RejectionReason::kWrongKeeper));
+}
+
+}  // namespace
+}  // namespace storylog::keeper

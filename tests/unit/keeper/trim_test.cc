@@ -1,0 +1,129 @@
+#include "unit/keeper/keeper_fixture.h"
+
+namespace storylog::keeper {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class KeeperTrimTest : public KeeperFixture {
+ protected:
+  KeeperTrimTest() {
+    options_.snapshot_interval = 300ms;
+    options_.tombstone_retention = 2s;
+    options_.index_bytes = 50'000;
+  }
+
+  std::vector<ShardDescription> list_unpublished_shards() {
+    return call_leader(kFirstPartition, ListUnpublishedShardsRequest{kFirstPartition})->shards;
+  }
+
+  size_t count_untrimmed_entries() {
+    const FakePartition& partition = partitions_[kFirstPartition];
+    return partition.entries.size() + 1 - partition.first_index;
+  }
+};
+
+TEST_F(KeeperTrimTest, ListsAShardUntilAllItsEventsArePublished) {
+  EXPECT_THAT(list_unpublished_shards(), IsEmpty());
+  const auto outcomes = append_events({{"a"}, {"b"}, {"c"}});
+  publish_events();
+  trim_story(kFirstPartition, outcomes[1].second);
+  const ShardDescription description = list_unpublished_shards().at(0);
+  EXPECT_EQ(description.story.path, story_.path);
+  EXPECT_EQ(description.oldest_timestamp, outcomes[1].second);
+  EXPECT_EQ(description.highest_timestamp, outcomes[2].second);
+  EXPECT_EQ(description.size_bytes, encode_events({{"b"}, {"c"}}).size());
+  EXPECT_GT(description.closed_through, outcomes[2].second);
+  trim_story(kFirstPartition, description.closed_through);
+  EXPECT_THAT(list_unpublished_shards(), IsEmpty());
+}
+
+TEST_F(KeeperTrimTest, MakesNoProgressBelowTheTrimPoint) {
+  const Timestamp stamp = append_events({{"a"}}).at(0).second;
+  trim_story(kFirstPartition, publish_events());
+  append_events({{"b"}});
+  EXPECT_THAT(read_final_ids(), IsEmpty());
+  const ReadShardReply reply = *wait_for_reply(send_read(make_read_request()));
+  EXPECT_EQ(reply.trimmed_through, stamp + 1ns);
+  EXPECT_EQ(reply.next_position, StoryPosition());
+}
+
+TEST_F(KeeperTrimTest, TrimsTheLogUnlessAnEventIsUnpublished) {
+  create_story(2);
+  simulator_.run_for(2s);
+  EXPECT_LT(count_untrimmed_entries(), 600);
+  append_events({{"a"}});
+  simulator_.run_for(2s);
+  EXPECT_GT(count_untrimmed_entries(), 1500);
+  restart_follower(kFirstPartition);
+  EXPECT_THAT(read_final_ids(), ElementsAre("a"));
+  trim_story(kFirstPartition, publish_events());
+  simulator_.run_for(1s);
+  EXPECT_LT(count_untrimmed_entries(), 600);
+}
+
+TEST_F(KeeperTrimTest, ReplicaThatStartsFromASnapshotStillDeduplicates) {
+  const ShardDescriptor idle_shard = create_story(2);
+  const auto published_outcomes = append_events({{"a"}});
+  simulator_.run_for(500ms);
+  const Timestamp watermark = publish_events();
+  const auto unpublished_outcomes = append_events({{"b"}});
+  trim_story(kFirstPartition, watermark);
+  simulator_.run_for(200ms);
+  ASSERT_GT(partitions_[kFirstPartition].first_index, 1);
+  restart_follower(kFirstPartition);
+  EXPECT_EQ(wait_for_reply(send_read(make_read_request()))->trimmed_through, watermark);
+
+  change_leader(kFirstPartition, 1);
+  EXPECT_EQ(append_events({{"a"}}), convert_to_duplicates(published_outcomes));
+  EXPECT_EQ(append_events({{"b"}}), convert_to_duplicates(unpublished_outcomes));
+  EXPECT_THAT(try_append({{"c"}}, idle_shard), IsAccepted());
+}
+
+TEST_F(KeeperTrimTest, DeletionFreesTheDataAndLaterTheTombstone) {
+  append_events(make_events("a", 100));
+  const TrimStoriesRequest deletion{kFirstPartition, {{.story = story_.id, .is_deleted = true}}};
+  ASSERT_THAT(call_leader(kFirstPartition, deletion), IsAccepted());
+  const CreateShardRequest delayed_creation{story_, kShard, simulator_.get_time() + 1s};
+  EXPECT_THAT(call_leader(kFirstPartition, delayed_creation), IsAccepted());
+  EXPECT_THAT(try_append({{"b"}}), IsRejected(RejectionReason::kShardEnded));
+  EXPECT_EQ(wait_for_reply(send_request(1, GetKeeperLoadRequest()))->index_bytes, 0);
+
+  simulator_.run_for(3s);
+  EXPECT_EQ(wait_for_reply(send_request(1, GetKeeperLoadRequest()))->partitions.at(0).shard_count, 0);
+  EXPECT_THAT(call_leader(kFirstPartition, delayed_creation), IsRejected(RejectionReason::kUnavailable));
+  EXPECT_THAT(call_leader(kFirstPartition, EndShardRequest{kFirstPartition, kShard.id}), IsError(ErrorCode::kExpired));
+}
+
+TEST_F(KeeperTrimTest, RefusesNewEventsButAnswersRetriesAtTheIndexLimit) {
+  const std::vector<TestEvent> events = make_events("a", 1000);
+  const auto outcomes = append_events(events);
+  simulator_.run_for(200ms);
+  const Result<AppendReply> reply = try_append({{"b"}});
+  ASSERT_THAT(reply, IsRejected(RejectionReason::kOverloaded));
+  EXPECT_THAT(reply->rejection->message, HasSubstr("keeper.index_bytes"));
+  EXPECT_EQ(append_events(events), convert_to_duplicates(outcomes));
+  trim_story(kFirstPartition, publish_events());
+  simulator_.run_for(1s);
+  EXPECT_THAT(try_append({{"b"}}), IsAccepted());
+}
+
+TEST_F(KeeperTrimTest, RefusesNewEventsWhileAFollowersDiskIsNearlyFull) {
+  SimulatedMachine& machine = simulator_.get_machine("keeper-1");
+  const auto file = *machine.start_process("filler").get_file_system().open_file("/filler", OpenMode::kTruncate);
+  const std::string content(900 * kKiB, 'x');
+  ASSERT_TRUE(file->write(0, std::array{std::string_view(content)}));
+  machine.get_disk().get_faults().capacity_bytes = kMiB;
+  simulator_.run_for(1s);
+  const Result<AppendReply> reply = try_append({{"a"}});
+  ASSERT_THAT(reply, IsRejected(RejectionReason::kOverloaded));
+  EXPECT_THAT(reply->rejection->message, HasSubstr("disk of keeper-1"));
+  machine.get_disk().get_faults().capacity_bytes = kGiB;
+  simulator_.run_for(1s);
+  EXPECT_THAT(try_append({{"a"}}), IsAccepted());
+}
+
+}  // namespace
+}  // namespace storylog::keeper
