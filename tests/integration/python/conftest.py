@@ -1,0 +1,34 @@
+import signal
+import uuid
+
+import pytest
+
+import storylog
+
+
+@pytest.fixture
+def client(shared_cluster):
+    with storylog.connect(shared_cluster.endpoint) as client:
+        yield client
+
+
+@pytest.fixture
+def chronicle_name():
+    return str(uuid.uuid4())
+
+
+@pytest.fixture
+def story(client, chronicle_name):
+    return client.story(f"{chronicle_name}/story")
+
+
+@pytest.fixture
+def signal_keepers(cluster):
+    """A function that sends a signal to every keeper of `cluster`."""
+
+    def send_signal(signal_number):
+        for keeper in cluster.list_nodes("keeper"):
+            cluster.signal_node(keeper["name"], signal_number)
+
+    yield send_signal
+    send_signal(signal.SIGCONT)

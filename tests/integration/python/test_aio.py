@@ -1,0 +1,56 @@
+import asyncio
+
+import pytest
+
+import storylog
+
+
+@pytest.fixture
+def run_with_story(shared_cluster, chronicle_name):
+    async def connect_and_run(scenario):
+        async with storylog.aio.connect(shared_cluster.endpoint) as client:
+            await scenario(client.story(f"{chronicle_name}/story"))
+
+    return lambda scenario: asyncio.run(connect_and_run(scenario))
+
+
+def test_concurrent_calls_get_their_own_results(run_with_story):
+    async def run_scenario(story):
+        acks = await asyncio.gather(*(story.append(index) for index in range(100)))
+        result = await story.replay()
+        assert result.complete
+        assert {event.json(): event.timestamp for event in result.events} == dict(
+            enumerate(ack.timestamp for ack in acks)
+        )
+        claims = await asyncio.gather(*(story.claim("launch", "agent") for _ in range(5)))
+        assert sum(claim.won for claim in claims) == 1
+        with pytest.raises(storylog.OperationIdConflictError, match="not a claim"):
+            await story.claim(acks[0].operation_id, "agent")
+
+    run_with_story(run_scenario)
+
+
+def test_writer_waits_for_capacity_and_raises_on_exit(run_with_story):
+    async def run_scenario(story):
+        with pytest.raises(storylog.OutsideAcceptanceWindowError):
+            async with story.writer(max_buffered_bytes=10_000) as writer:
+                futures = [await writer.append(index) for index in range(500)]
+                assert futures[0].done()
+                assert (await futures[-1]).timestamp > (await futures[0]).timestamp
+                await writer.append("late", timestamp=1)
+        assert [event.json() async for event in story.scan()] == list(range(500))
+
+    run_with_story(run_scenario)
+
+
+def test_cancelled_follow_steps_lose_no_event(run_with_story):
+    async def run_scenario(story):
+        await story.append("before")
+        async with story.follow(start="now") as stream:
+            for index in range(5):
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(anext(stream), 0.01)
+                await story.append(index)
+                assert (await anext(stream)).json() == index
+
+    run_with_story(run_scenario)

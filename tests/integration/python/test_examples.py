@@ -1,0 +1,30 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import storylog
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[3] / "examples"
+BUILD_DIRECTORY = Path(storylog.__file__).parents[2]
+
+
+def run_example(*command):
+    environment = os.environ | {"PYTHONPATH": str(BUILD_DIRECTORY / "python")}
+    return subprocess.check_output(command, env=environment, text=True)
+
+
+def test_restarted_steering_agent_launches_nothing_twice(shared_cluster, story):
+    arguments = [EXAMPLES_DIRECTORY / "steering_agent.py", "--endpoint", shared_cluster.endpoint, "--story", story.path]
+    assert [run_example(sys.executable, *arguments).count("launching") for _ in range(2)] == [12, 0]
+
+
+def test_cpp_example_appends_its_checkpoints_once(shared_cluster):
+    outputs = [run_example(BUILD_DIRECTORY / "examples/append_and_replay", shared_cluster.endpoint) for _ in range(2)]
+    assert outputs[0] == outputs[1]
+    assert outputs[0].endswith('{"step":3}\ncomplete\n')
+
+
+def test_demo_passes_its_checks():
+    output = run_example(sys.executable, EXAMPLES_DIRECTORY / "demo.py", BUILD_DIRECTORY / "bin/storylog")
+    assert output.count("ok: ") == 4
