@@ -8,7 +8,7 @@ namespace storylog {
 struct Keeper::Implementation {
   Implementation(const NodeContext& node, const KeeperOptions& options)
       : session(node.runtime, node.coordinators),
-        published_ids(node, session, options.id_filter_bytes),
+        published_ids(node, session, options.id_filter_bytes, options.id_run_interval),
         service(
             node, options, session,
             [this](StoryId story, HashRange range) { return published_ids.create_published_ids(story, range); },

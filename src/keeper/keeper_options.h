@@ -13,6 +13,7 @@ struct KeeperOptions {
   ReplicationOptions replication;
   uint64_t index_bytes = kGiB;
   uint64_t id_filter_bytes = 512 * kMiB;
+  Duration id_run_interval = 10min;
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t append_queue_bytes = 64 * kMiB;
   uint64_t commit_backlog_bytes = 4 * kMiB;
@@ -26,6 +27,7 @@ struct KeeperOptions {
         {"keeper.index_bytes", &index_bytes,
          "Memory for the index and ids of unpublished events; appends are refused above it"},
         {"keeper.id_filter_bytes", &id_filter_bytes, "Memory for the filters over published operation ids"},
+        {"keeper.id_run_interval", &id_run_interval, "Published time range of a quiet story that becomes one id run"},
         {"keeper.disk_reserve_bytes", &disk_reserve_bytes, "Free disk space below which appends are refused"},
         {"keeper.append_queue_bytes", &append_queue_bytes, "Memory for append requests that wait to be processed"},
         {"keeper.commit_backlog_bytes", &commit_backlog_bytes,

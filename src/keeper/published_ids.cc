@@ -1,60 +1,254 @@
 #include "keeper/published_ids.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
 
-#include "runtime/callback_scope.h"
+#include "core/coverage.h"
+#include "keeper/id_filter_set.h"
+#include "keeper/merger_caller.h"
+#include "runtime/periodic_timer.h"
+#include "storage/id_run/id_run_store.h"
 
 namespace storylog {
+namespace keeper {
 namespace {
+
+// A shard asks for newer id runs once it has trimmed this many indexed ids, or this much time, beyond its runs.
+constexpr size_t kRefreshKeyCount = size_t{1} << 18;
+constexpr size_t kMaxActiveRefreshes = 8;
+constexpr Duration kRefreshTimeout = 10s;
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kLookupTimeout = 3s;
+
+// What the shards of one keeper share.
+struct SharedIdState {
+  SharedIdState(const NodeContext& node, Session& session, uint64_t memory_quota_bytes, Duration id_run_interval)
+      : refresh_age(id_run_interval),
+        filters(node.runtime, node.data_directory + "/id_filters", memory_quota_bytes),
+        mergers(session),
+        retry_timer(node.runtime, kRetryInterval, [this] {
+          for (const Task& retry : std::exchange(retries, {})) retry();
+          if (std::exchange(has_released_filters, false)) filters.evict_unreferenced_filters();
+          start_refreshes();
+        }) {}
+
+  void start_refreshes() {
+    while (!queued_refreshes.empty() && active_refresh_count < kMaxActiveRefreshes) {
+      const Task start = std::move(queued_refreshes.front());
+      queued_refreshes.pop_front();
+      start();
+    }
+  }
+
+  const Duration refresh_age;
+  IdFilterCache filters;
+  MergerCaller mergers;
+  std::deque<Task> queued_refreshes;
+  std::vector<Task> retries;
+  size_t active_refresh_count = 0;
+  bool has_released_filters = false;
+  PeriodicTimer retry_timer;
+};
 
 class ShardPublishedIds final : public PublishedIds {
  public:
-  explicit ShardPublishedIds(Runtime& runtime) : runtime_(runtime) {}
+  ShardPublishedIds(SharedIdState& shared, StoryId story, HashRange hash_range)
+      : shared_(shared), story_(story), hash_range_(hash_range) {}
 
-  void add_trimmed_id(IdFingerprint fingerprint, Timestamp /*timestamp*/) override {
-    recent_ids_.insert(fingerprint.low);
+  ~ShardPublishedIds() override {
+    if (state_ == RefreshState::kActive) --shared_.active_refresh_count;
+    shared_.has_released_filters = true;
   }
+
+  void add_trimmed_id(IdFingerprint fingerprint, Timestamp timestamp) override {
+    filters_.add_recent_key(make_id_key(fingerprint), timestamp);
+    queue_refresh_if_needed();
+  }
+
   void advance_trim_point(Timestamp published_through) override {
+    if (first_trim_point_ == Timestamp()) first_trim_point_ = published_through;
     trim_point_ = std::max(trim_point_, published_through);
+    queue_refresh_if_needed();
   }
+
   void skip_trim_point(Timestamp published_through) override {
-    has_gap_ = has_gap_ || published_through > Timestamp();
+    filters_.skip_through(published_through);
     advance_trim_point(published_through);
   }
 
   bool may_contain(std::string_view operation_id, IdFingerprint fingerprint) override {
-    const std::optional<GeneratedId> id = parse_generated_id(operation_id);
-    return has_gap_ || (id && id->time < trim_point_ + kMaxIdLead) || recent_ids_.contains(fingerprint.low);
+    if (trim_point_ == Timestamp()) return false;
+    std::vector<const RunFilters::Part*> spilled_parts;
+    return !filters_.probe_key(make_id_key(fingerprint), spilled_parts).is_empty() || !spilled_parts.empty() ||
+           has_trimmed_time(operation_id);
   }
 
-  void find_ids(std::vector<std::string> /*operation_ids*/,
+  void find_ids(std::vector<std::string> operation_ids,
                 Callback<std::vector<std::optional<IdRecord>>> callback) override {
-    runtime_.post_task(scope_.bind([callback] {
-      callback(Error{ErrorCode::kUnavailable, "no merger serves id runs"});
-    }));
+    if (state_ == RefreshState::kQueued) start_refresh();  // A shard that is in use does not wait for its turn.
+    auto lookup = std::make_shared<Lookup>(Lookup{std::move(operation_ids), std::move(callback)});
+    std::vector<IdFilterCache::SpilledProbe> probes;
+    std::vector<std::pair<size_t, IdRunPartReference>> probe_sources;
+    for (const std::string& id : lookup->operation_ids) {
+      const IdKey key = make_id_key(compute_id_fingerprint(id));
+      std::vector<const RunFilters::Part*> spilled_parts;
+      lookup->times.push_back(filters_.probe_key(key, spilled_parts));
+      for (const RunFilters::Part* part : spilled_parts) {
+        probes.push_back({part->filter, key});
+        probe_sources.emplace_back(lookup->times.size() - 1, part->reference);
+      }
+    }
+    shared_.filters.probe_spilled_filters(
+        std::move(probes),
+        scope_.bind([this, lookup, probe_sources = std::move(probe_sources)](const std::vector<bool>& matches) {
+          for (size_t index = 0; index < matches.size(); ++index) {
+            const auto& [id_index, part] = probe_sources[index];
+            if (matches[index]) lookup->times[id_index].add_interval(part.start, part.end);
+          }
+          ask_merger(lookup);
+        }));
   }
 
  private:
-  Runtime& runtime_;
+  enum class RefreshState { kIdle, kQueued, kActive, kDelayed };
+
+  struct Lookup {
+    std::vector<std::string> operation_ids;
+    Callback<std::vector<std::optional<IdRecord>>> callback;
+    std::vector<TimeHull> times;  // Where the filters admit each id.
+  };
+
+  // Returns whether the id is generated, and its own time admits an event below the trim point.
+  bool has_trimmed_time(std::string_view operation_id) const {
+    const std::optional<GeneratedId> id = parse_generated_id(operation_id);
+    return id && id->time - kMaxIdLead < trim_point_;
+  }
+
+  void ask_merger(const std::shared_ptr<Lookup>& lookup) {
+    FindIdsRequest request{.story = story_, .through = trim_point_};
+    TimeHull times;
+    for (size_t index = 0; index < lookup->operation_ids.size(); ++index) {
+      if (lookup->times[index].is_empty() && !has_trimmed_time(lookup->operation_ids[index])) continue;
+      request.operation_ids.push_back(lookup->operation_ids[index]);
+      times.add_interval(lookup->times[index].start, lookup->times[index].end);
+    }
+    request.indexed_start = times.start;
+    request.indexed_end = times.end;
+    if (request.operation_ids.empty()) return report_originals(*lookup, {});
+    STORYLOG_COVER("ids.merger_lookup");
+    shared_.mergers.call_merger(
+        story_, std::move(request), kLookupTimeout,
+        scope_.bind([lookup](const Result<FindIdsReply>& reply, const SharedBytes& /*attachment*/) {
+          if (reply) return report_originals(*lookup, reply->records);
+          lookup->callback(
+              make_error(ErrorCode::kUnavailable, "cannot check the id against published events: {}", reply.error()));
+        }));
+  }
+
+  static void report_originals(const Lookup& lookup, const std::vector<IdRecord>& records) {
+    std::map<IdFingerprint, std::optional<IdRecord>> records_by_id;
+    for (const IdRecord& record : records) records_by_id[record.fingerprint] = record;
+    std::vector<std::optional<IdRecord>> originals;
+    originals.reserve(lookup.operation_ids.size());
+    for (const std::string& id : lookup.operation_ids) originals.push_back(records_by_id[compute_id_fingerprint(id)]);
+    lookup.callback(std::move(originals));
+  }
+
+  void queue_refresh_if_needed() {
+    if (state_ != RefreshState::kIdle || trim_point_ <= filters_.get_covered_through()) return;
+    const Duration age = trim_point_ - std::max(filters_.get_covered_through(), first_trim_point_);
+    if (!filters_.has_gap() && filters_.get_recent_key_count() < kRefreshKeyCount && age < shared_.refresh_age) return;
+    state_ = RefreshState::kQueued;
+    shared_.queued_refreshes.emplace_back(scope_.bind([this] {
+      if (state_ == RefreshState::kQueued) start_refresh();
+    }));
+    shared_.start_refreshes();
+  }
+
+  void start_refresh() {
+    state_ = RefreshState::kActive;
+    ++shared_.active_refresh_count;
+    shared_.mergers.call_merger(story_, GetIdRunsRequest{story_, trim_point_}, kRefreshTimeout,
+                                scope_.bind([this](const Result<IdRunChain>& chain, const SharedBytes& /*attachment*/) {
+                                  if (!chain) return finish_refresh();
+                                  for (const IdRun& run : chain->runs) select_parts(run);
+                                  load_next_filter(chain->end);
+                                }));
+  }
+
+  void select_parts(const IdRun& run) {
+    RunFilters selected;
+    for (size_t index = 0; index < run.parts.size(); ++index) {
+      const IdRunPart& part = run.parts[index];
+      if (part.last_key < get_first_id_key(hash_range_) || part.first_key > get_last_id_key(hash_range_)) continue;
+      selected.parts.push_back({part.first_key, part.last_key, nullptr, make_part_reference(run, index)});
+    }
+    if (!selected.parts.empty()) loading_runs_.push_back(std::move(selected));
+  }
+
+  void load_next_filter(Timestamp covered_through) {
+    for (RunFilters& run : loading_runs_) {
+      for (RunFilters::Part& part : run.parts) {
+        if (!part.filter) part.filter = shared_.filters.find_filter(part.reference);
+        if (!part.filter) return fetch_filter(part, covered_through);
+      }
+    }
+    STORYLOG_COVER("ids.runs_loaded");
+    filters_.replace_runs(std::exchange(loading_runs_, {}), covered_through);
+    finish_refresh();
+    shared_.start_refreshes();
+  }
+
+  void fetch_filter(RunFilters::Part& part, Timestamp covered_through) {
+    const auto on_cached = scope_.bind([this, &part, covered_through](CachedFilterPointer filter) {
+      part.filter = std::move(filter);
+      load_next_filter(covered_through);
+    });
+    shared_.mergers.call_merger(
+        story_, GetIdFilterRequest{part.reference}, kRefreshTimeout,
+        scope_.bind([this, &part, on_cached](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
+          auto filter = reply ? IdFilter::decode_filter(bytes.view()) : reply.error();
+          if (!filter) return finish_refresh();
+          shared_.filters.insert_filter(part.reference, std::move(*filter), on_cached);
+        }));
+  }
+
+  void finish_refresh() {
+    loading_runs_.clear();
+    state_ = RefreshState::kDelayed;
+    --shared_.active_refresh_count;
+    shared_.has_released_filters = true;
+    shared_.retries.emplace_back(scope_.bind([this] {
+      state_ = RefreshState::kIdle;
+      queue_refresh_if_needed();
+    }));
+  }
+
+  SharedIdState& shared_;
+  const StoryId story_;
+  const HashRange hash_range_;
+  IdFilterSet filters_;
+  Timestamp first_trim_point_;
   Timestamp trim_point_;
-  bool has_gap_ = false;
-  boost::unordered_flat_set<uint64_t> recent_ids_;
+  RefreshState state_ = RefreshState::kIdle;
+  std::vector<RunFilters> loading_runs_;
   CallbackScope scope_;
 };
 
 }  // namespace
+}  // namespace keeper
 
-struct PublishedIdService::Implementation {
-  Runtime& runtime;
+struct PublishedIdService::Implementation : keeper::SharedIdState {
+  using SharedIdState::SharedIdState;
 };
 
-PublishedIdService::PublishedIdService(const NodeContext& node, Session& /*session*/, uint64_t /*memory_quota_bytes*/)
-    : implementation_(new Implementation{node.runtime}) {}
+PublishedIdService::PublishedIdService(const NodeContext& node, Session& session, uint64_t memory_quota_bytes,
+                                       Duration id_run_interval)
+    : implementation_(std::make_unique<Implementation>(node, session, memory_quota_bytes, id_run_interval)) {}
 
 PublishedIdService::~PublishedIdService() = default;
 
-std::unique_ptr<PublishedIds> PublishedIdService::create_published_ids(StoryId /*story*/, HashRange /*hash_range*/) {
-  return std::make_unique<ShardPublishedIds>(implementation_->runtime);
+std::unique_ptr<PublishedIds> PublishedIdService::create_published_ids(StoryId story, HashRange hash_range) {
+  return std::make_unique<keeper::ShardPublishedIds>(*implementation_, story, hash_range);
 }
 
 }  // namespace storylog

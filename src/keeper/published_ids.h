@@ -40,7 +40,7 @@ class PublishedIds {
 // Shares connections and a memory quota between the PublishedIds of one keeper, and outlives them.
 class PublishedIdService {
  public:
-  PublishedIdService(const NodeContext& node, Session& session, uint64_t memory_quota_bytes);
+  PublishedIdService(const NodeContext& node, Session& session, uint64_t memory_quota_bytes, Duration id_run_interval);
   ~PublishedIdService();
 
   std::unique_ptr<PublishedIds> create_published_ids(StoryId story, HashRange hash_range);

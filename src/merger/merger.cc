@@ -1,5 +1,6 @@
 #include "merger/merger.h"
 
+#include "merger/ids/id_service.h"
 #include "merger/maintenance/archive_collector.h"
 #include "merger/maintenance/file_maintainer.h"
 #include "merger/maintenance/scrubber.h"
@@ -14,7 +15,8 @@ struct Merger::Components {
   Components(const NodeContext& node, const MergerOptions& options, ObjectStore* store)
       : session(node.runtime, node.coordinators),
         context{node, options, session},
-        archive(node.runtime, node.metadata, store) {}
+        archive(node.runtime, node.metadata, store),
+        id_index(context, directory, catalog, id_sections, archive, store) {}
 
   MergerStatus get_status() const {
     MergerStatus status{.is_drained = directory.is_draining(context.self.disk) && local_files.get_files().empty(),
@@ -49,6 +51,10 @@ struct Merger::Components {
   FileMaintainer maintainer{context, policy, local_files, replicator, catalog, mover};
   Scrubber scrubber{context, directory, local_files};
   ArchiveCollector collector{context, directory, catalog, locator, archive};
+
+  IdSectionReader id_sections{locator, fetcher};
+  IdIndex id_index;
+  IdService id_service{context, catalog, id_sections, id_index, scans};
 };
 
 Merger::Merger(const NodeContext& node, const MergerOptions& options, ObjectStore* archive)

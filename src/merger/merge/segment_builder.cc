@@ -3,6 +3,7 @@
 #include "core/coverage.h"
 #include "merger/concurrent_loop.h"
 #include "merger/merge/story_plan.h"
+#include "storage/id_run/id_location.h"
 #include "storage/segment/segment_writer.h"
 
 namespace storylog {
@@ -17,7 +18,8 @@ constexpr size_t kMaxQueuedBuildCount = 16;
 SegmentFileDraft encode_segments(const std::vector<SliceContent>& contents) {
   SegmentFileDraft draft;
   for (const SliceContent& content : contents) {
-    draft.add_segment(encode_segment(content.story, content.start, content.end, content.events, {}));
+    draft.add_segment(
+        encode_segment(content.story, content.start, content.end, content.events, build_id_section(content.events)));
   }
   draft.finish_content();
   return draft;

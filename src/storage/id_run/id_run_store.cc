@@ -68,9 +68,9 @@ std::span<const IdRun> plan_id_run_merge(std::span<const IdRun> runs) {
   return runs.last(merge_count);
 }
 
-IdRunStore::IdRunStore(ObjectStore& store, ClusterId cluster)
+IdRunStore::IdRunStore(ObjectStore& store)
     : store_(store),
-      prefix_(fmt::format("{:016x}/ids-v{}/", cluster.value, IdRun::kFormatVersion)),
+      prefix_(fmt::format("ids-v{}/", IdRun::kFormatVersion)),
       story_list_prefix_(prefix_ + "stories/") {}
 
 std::string IdRunStore::make_run_prefix(StoryId story, Timestamp start, Timestamp end) const {

@@ -21,7 +21,7 @@ std::span<const IdRun> plan_id_run_merge(std::span<const IdRun> runs);
 // which shortens the chain until that range is indexed again, and the operation fails with kUnavailable.
 class IdRunStore {
  public:
-  IdRunStore(ObjectStore& store, ClusterId cluster);
+  explicit IdRunStore(ObjectStore& store);
 
   // Returns the longest gap-free chain from `expired_through` on.
   Result<IdRunChain> load_chain(StoryId story, Timestamp expired_through) const;

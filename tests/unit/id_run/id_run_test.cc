@@ -59,11 +59,11 @@ class IdRunStoreTest : public testing::Test {
     return matches;
   }
 
-  std::vector<ObjectInfo> list_objects() { return *objects_.list_objects("0000000000000001/ids-v1/0000000000000005/"); }
+  std::vector<ObjectInfo> list_objects() { return *objects_.list_objects("ids-v1/0000000000000005/"); }
 
   Simulator simulator_;
   ObjectStore& objects_ = simulator_.get_object_store();
-  IdRunStore store_{objects_, ClusterId{1}};
+  IdRunStore store_{objects_};
 };
 
 TEST_F(IdRunStoreTest, ChainEndsAtFirstGap) {

@@ -1,0 +1,208 @@
+#include "merger/ids/id_index.h"
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "merger/concurrent_loop.h"
+#include "storage/object_store/directory_object_store.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kChainCacheBytes = 16 * kMiB;
+constexpr size_t kMaxActiveExtensions = 4;
+constexpr size_t kMaxQueuedExtensions = 256;
+constexpr size_t kMaxActiveMerges = 3;
+// A sweep reads the catalog record of every story that has runs.
+constexpr int kCollectIntervalsPerSweep = 10;
+
+std::unique_ptr<ObjectStore> create_local_store(const MergerContext& context) {
+  return create_directory_object_store(context.runtime.get_file_system(), context.data_directory,
+                                       context.self.incarnation.value);
+}
+
+size_t estimate_size_bytes(const IdRunChain& chain) {
+  size_t size_bytes = kKiB;
+  for (const IdRun& run : chain.runs) size_bytes += run.parts.size() * sizeof(IdRunPart);
+  return size_bytes;
+}
+
+}  // namespace
+
+IdIndex::IdIndex(const MergerContext& context, const MergerDirectory& directory, Catalog& catalog,
+                 IdSectionReader& sections, const Archive& archive, ObjectStore* archive_store)
+    : context_(context),
+      directory_(directory),
+      catalog_(catalog),
+      sections_(sections),
+      archive_(archive),
+      local_store_(archive_store != nullptr ? nullptr : create_local_store(context)),
+      store_(archive_store != nullptr ? *archive_store : *local_store_),
+      chains_(kChainCacheBytes),
+      collect_timer_(context.runtime, 1s, [this] { collect_garbage(); }),
+      read_pool_(context.runtime.create_worker_pool("id-read", 4)),
+      write_pool_(context.runtime.create_worker_pool("id-write", 2)),
+      merge_pool_(context.runtime.create_worker_pool("id-merge", kMaxActiveMerges)) {}
+
+template <typename T, typename Job>
+void IdIndex::run_job(WorkerPool& pool, StoryId story, Job job, const Callback<T>& callback) {
+  if (archive_.is_configured() && !archive_.get_status()) return callback(archive_.get_status().error());
+  pool.compute_result(std::move(job), [this, story, callback](Result<T> result) {
+    if (!result) chains_.erase(story);
+    callback(std::move(result));
+  });
+}
+
+void IdIndex::load_chain(StoryId story, Timestamp expired_through, Timestamp through,
+                         const Callback<IdRunChain>& callback) {
+  if (const IdRunChain* cached = chains_.find(story); cached != nullptr && cached->end >= through)
+    return callback(*cached);
+  run_job<IdRunChain>(
+      *read_pool_, story, [this, story, expired_through] { return store_.load_chain(story, expired_through); },
+      [this, story, callback](const Result<IdRunChain>& chain) {
+        if (chain) chains_.insert(story, *chain, estimate_size_bytes(*chain));
+        callback(chain);
+      });
+}
+
+void IdIndex::find_keys(StoryId story, std::vector<IdRun> runs, std::vector<IdKey> keys,
+                        const Callback<std::vector<IdLocation>>& callback) {
+  if (runs.empty()) return callback(std::vector<IdLocation>());
+  auto search_runs = [this, runs = std::move(runs), keys = std::move(keys)]() -> Result<std::vector<IdLocation>> {
+    std::vector<IdLocation> matches;
+    for (const IdRun& run : runs) {
+      if (auto found = store_.find_keys(run, keys, matches); !found) return found.error();
+    }
+    return matches;
+  };
+  run_job(*read_pool_, story, std::move(search_runs), callback);
+}
+
+void IdIndex::read_filter(const IdRunPartReference& part, const Callback<std::string>& callback) {
+  run_job(
+      *read_pool_, part.story, [this, part] { return store_.read_filter(part); }, callback);
+}
+
+void IdIndex::extend_chain(StoryId story, Timestamp through, Callback<IdRunChain> callback) {
+  if (const IdRunChain* cached = chains_.find(story); cached != nullptr && cached->end >= through)
+    return callback(*cached);
+  if (!extension_callbacks_.contains(story)) {
+    if (queued_extensions_.size() >= kMaxQueuedExtensions) {
+      return callback(
+          make_error(ErrorCode::kOverloaded, "{} stories already wait to be indexed", kMaxQueuedExtensions));
+    }
+    queued_extensions_.push_back(story);
+  }
+  extension_callbacks_[story].push_back(std::move(callback));
+  start_extensions();
+}
+
+void IdIndex::start_extensions() {
+  while (!queued_extensions_.empty() &&
+         extension_callbacks_.size() - queued_extensions_.size() < kMaxActiveExtensions) {
+    const StoryId story = queued_extensions_.front();
+    queued_extensions_.pop_front();
+    catalog_.read_record(story, Freshness::kCurrent, [this, story](const Result<CatalogRecordPointer>& record) {
+      if (!record) return finish_extension(story, record.error());
+      load_chain(story, (*record)->expired_through, (*record)->merged_through,
+                 [this, story, record = *record](const Result<IdRunChain>& chain) {
+                   if (!chain || chain->end >= record->merged_through) return finish_extension(story, chain);
+                   add_run(story, record, *chain);
+                 });
+    });
+  }
+}
+
+void IdIndex::add_run(StoryId story, const CatalogRecordPointer& record, const IdRunChain& chain) {
+  const auto on_written = [this, story, record](const Result<void>& written) {
+    if (!written) return finish_extension(story, written.error());
+    STORYLOG_COVER("ids.run_written");
+    load_chain(story, record->expired_through, record->merged_through,
+               [this, story, record](const Result<IdRunChain>& extended) {
+                 if (extended) merge_runs(story, record->expired_through, *extended);
+                 finish_extension(story, extended);
+               });
+  };
+  sections_.read_ids(story, chain.end, record->merged_through,
+                     [this, story, start = chain.end, on_written](const Result<SegmentIds>& ids) {
+                       if (!ids) return finish_extension(story, ids.error());
+                       const auto write_run = [this, story, start, ids = *ids] {
+                         std::vector<IdLocation> locations;
+                         for (const IdLocationsPointer& segment : ids.segments) {
+                           std::ranges::copy_if(
+                               *segment, std::back_inserter(locations),
+                               [start](const IdLocation& location) { return location.timestamp >= start; });
+                         }
+                         return store_.write_run(story, start, ids.end, std::move(locations));
+                       };
+                       run_job<void>(*write_pool_, story, write_run, on_written);
+                     });
+}
+
+void IdIndex::finish_extension(StoryId story, const Result<IdRunChain>& chain) {
+  const auto callbacks = extension_callbacks_.extract(story);
+  for (const Callback<IdRunChain>& callback : callbacks.mapped()) callback(chain);
+  start_extensions();
+}
+
+void IdIndex::merge_runs(StoryId story, Timestamp expired_through, const IdRunChain& chain) {
+  Timestamp merging_through;
+  for (auto [merge, end] = merge_ends_.equal_range(story); merge != end; ++merge)
+    merging_through = std::max(merging_through, merge->second);
+  const auto first_free = std::ranges::upper_bound(chain.runs, merging_through, {}, &IdRun::end);
+  const std::span<const IdRun> inputs = plan_id_run_merge({first_free, chain.runs.end()});
+  if (inputs.empty() || merge_ends_.size() >= kMaxActiveMerges) return;
+  run_job<void>(
+      *merge_pool_, story,
+      [this, expired_through, runs = std::vector(inputs.begin(), inputs.end())] {
+        return store_.merge_runs(runs, expired_through);
+      },
+      [this, story, merge = merge_ends_.emplace(story, inputs.back().end)](const Result<void>& merged) {
+        constexpr Duration kDeletionDelay = 5s;
+        merge_ends_.erase(merge);
+        if (!merged) return STORYLOG_LOG(kWarning, "cannot merge the id runs of story {}: {}", story, merged.error());
+        STORYLOG_COVER("ids.runs_merged");
+        chains_.erase(story);
+        pending_deletions_.emplace_back(context_.get_monotonic_time() + kDeletionDelay, story);
+      });
+}
+
+void IdIndex::delete_obsolete_runs(std::vector<StoryId> stories, Task on_done) {
+  const size_t story_count = stories.size();
+  auto process_story = [this, stories = std::move(stories)](size_t index, const Task& on_processed) {
+    catalog_.read_record(
+        stories[index], Freshness::kCurrent,
+        [this, story = stories[index], on_processed](const Result<CatalogRecordPointer>& record) {
+          if (!record) return on_processed();
+          // The next sweep repeats a deletion that fails.
+          run_job<void>(
+              *write_pool_, story,
+              [this, story, record = *record] { return store_.delete_obsolete_runs(story, record->expired_through); },
+              [on_processed](const Result<void>& /*deleted*/) { on_processed(); });
+        });
+  };
+  run_concurrent_loop(story_count, 1, std::move(process_story), std::move(on_done));
+}
+
+void IdIndex::collect_garbage() {
+  if (std::exchange(is_collecting_, true)) return;
+  const MonotonicTime now = context_.get_monotonic_time();
+  const Task on_done = [this] { is_collecting_ = false; };
+  if (now < next_sweep_time_) {
+    std::vector<StoryId> stories;
+    for (; !pending_deletions_.empty() && pending_deletions_.front().first <= now; pending_deletions_.pop_front())
+      stories.push_back(pending_deletions_.front().second);
+    return delete_obsolete_runs(std::move(stories), on_done);
+  }
+  next_sweep_time_ = now + kCollectIntervalsPerSweep * context_.options.collect_interval;
+  run_job<std::vector<StoryId>>(
+      *write_pool_, StoryId(), [this] { return store_.list_stories(); },
+      [this, on_done](Result<std::vector<StoryId>> stories) {
+        if (!stories) return on_done();
+        std::erase_if(*stories, [this](StoryId story) {
+          return archive_.is_configured() && !directory_.is_assigned_to_self(story.value);
+        });
+        delete_obsolete_runs(std::move(*stories), on_done);
+      });
+}
+
+}  // namespace storylog

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "merger/files/archive.h"
+#include "merger/ids/id_section_reader.h"
+#include "merger/merger_directory.h"
+#include "storage/id_run/id_run_store.h"
+
+namespace storylog {
+
+// Builds, merges and deletes id runs, when keepers ask for them. The runs are in the archive or, if none is
+// configured, on this merger's disk. Callbacks may run inside the call.
+class IdIndex {
+ public:
+  IdIndex(const MergerContext& context, const MergerDirectory& directory, Catalog& catalog, IdSectionReader& sections,
+          const Archive& archive, ObjectStore* archive_store);
+
+  // Yields the story's chain, which is a cached one if that reaches `through`.
+  void load_chain(StoryId story, Timestamp expired_through, Timestamp through, const Callback<IdRunChain>& callback);
+  // Like load_chain, but first adds one run if the chain ends below `through`.
+  void extend_chain(StoryId story, Timestamp through, Callback<IdRunChain> callback);
+
+  // `keys` are sorted.
+  void find_keys(StoryId story, std::vector<IdRun> runs, std::vector<IdKey> keys,
+                 const Callback<std::vector<IdLocation>>& callback);
+  void read_filter(const IdRunPartReference& part, const Callback<std::string>& callback);
+
+ private:
+  // A failure also discards the cached chain of `story`.
+  template <typename T, typename Job>
+  void run_job(WorkerPool& pool, StoryId story, Job job, const Callback<T>& callback);
+
+  void start_extensions();
+  void add_run(StoryId story, const CatalogRecordPointer& record, const IdRunChain& chain);
+  void finish_extension(StoryId story, const Result<IdRunChain>& chain);
+  void merge_runs(StoryId story, Timestamp expired_through, const IdRunChain& chain);
+  void delete_obsolete_runs(std::vector<StoryId> stories, Task on_done);
+  void collect_garbage();
+
+  const MergerContext& context_;
+  const MergerDirectory& directory_;
+  Catalog& catalog_;
+  IdSectionReader& sections_;
+  const Archive& archive_;
+  const std::unique_ptr<ObjectStore> local_store_;
+  const IdRunStore store_;
+  LruCache<StoryId, IdRunChain> chains_;
+  std::map<StoryId, std::vector<Callback<IdRunChain>>> extension_callbacks_;
+  std::deque<StoryId> queued_extensions_;
+  std::multimap<StoryId, Timestamp> merge_ends_;  // Of the merges in progress.
+  // Merged runs are deleted a little later, so that keepers can finish loading their filters.
+  std::deque<std::pair<MonotonicTime, StoryId>> pending_deletions_;
+  MonotonicTime next_sweep_time_;
+  bool is_collecting_ = false;
+  PeriodicTimer collect_timer_;
+  std::unique_ptr<WorkerPool> read_pool_;
+  std::unique_ptr<WorkerPool> write_pool_;
+  std::unique_ptr<WorkerPool> merge_pool_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,99 @@
+#include "merger/ids/id_section_reader.h"
+
+#include "merger/concurrent_loop.h"
+#include "storage/segment/sealed_record.h"
+#include "storage/segment/segment_reader.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kCacheBytes = 64 * kMiB;
+constexpr size_t kMaxIdCount = size_t{1} << 21;
+constexpr size_t kMaxSegmentCount = 1024;
+constexpr size_t kSegmentsPerStep = 4;
+
+Result<IdLocationsPointer> decode_sections(const std::vector<IdSection>& sections, std::string_view bytes) {
+  auto locations = std::make_shared<std::vector<IdLocation>>();
+  locations->reserve(bytes.size() / sizeof(IdLocation));
+  for (const IdSection& section : sections) {
+    const std::string_view content = bytes.substr(0, section.bytes.size_bytes);
+    if (auto valid = verify_checksum("id section", content, section.checksum); !valid) return valid.error();
+    const auto sorted_count = std::ssize(*locations);
+    decode_id_locations(content, *locations);
+    std::inplace_merge(locations->begin(), locations->begin() + sorted_count, locations->end());
+    bytes.remove_prefix(content.size());
+  }
+  return locations;
+}
+
+}  // namespace
+
+struct IdSectionReader::Read {
+  StoryId story;
+  Timestamp end;
+  Callback<SegmentIds> callback;
+  SegmentIds result;
+  size_t id_count = 0;
+  std::optional<Error> error;
+};
+
+IdSectionReader::IdSectionReader(SegmentLocator& locator, SegmentFetcher& fetcher)
+    : locator_(locator), fetcher_(fetcher), cache_(kCacheBytes) {}
+
+void IdSectionReader::read_ids(StoryId story, Timestamp start, Timestamp end, Callback<SegmentIds> callback) {
+  read_next_segments(std::make_shared<Read>(Read{story, end, std::move(callback), {.end = start}}));
+}
+
+void IdSectionReader::read_next_segments(const std::shared_ptr<Read>& read) {
+  if (read->error) return read->callback(*read->error);
+  if (read->result.end >= read->end || read->id_count >= kMaxIdCount ||
+      read->result.segments.size() >= kMaxSegmentCount) {
+    return read->callback(std::move(read->result));
+  }
+  locator_.list_segments(
+      read->story, read->result.end, Freshness::kCached, [this, read](const Result<SegmentListing>& listing) {
+        if (!listing) return read->callback(listing.error());
+        if (listing->segments.empty()) return read->callback(std::move(read->result));
+        std::vector<Extent> extents;
+        for (const Extent& extent : listing->segments) {
+          if (extent.start < read->end && extents.size() < kSegmentsPerStep) extents.push_back(extent);
+        }
+        read->result.end = extents.back().end;
+        const auto read_extent = [this, read, extents](size_t index, const Task& on_done) {
+          read_segment(read->story, extents[index], [read, on_done](const Result<IdLocationsPointer>& locations) {
+            if (locations) {
+              read->result.segments.push_back(*locations);
+              read->id_count += (*locations)->size();
+            } else {
+              read->error = locations.error();
+            }
+            on_done();
+          });
+        };
+        run_concurrent_loop(extents.size(), kSegmentsPerStep, read_extent, [this, read] { read_next_segments(read); });
+      });
+}
+
+void IdSectionReader::read_segment(StoryId story, const Extent& extent, const Callback<IdLocationsPointer>& callback) {
+  const std::tuple key(story, extent.start, extent.end);
+  if (const IdLocationsPointer* cached = cache_.find(key)) return callback(*cached);
+  const auto on_decoded = [this, key, callback](const Result<IdLocationsPointer>& locations) {
+    if (locations) cache_.insert(key, *locations, kKiB + (*locations)->size() * sizeof(IdLocation));
+    callback(locations);
+  };
+  fetcher_.fetch_ranges<SegmentIndex>(
+      extent, {get_index_range(extent)},
+      [story, extent](const std::string& bytes) { return decode_segment_index(bytes, story, extent); },
+      [this, extent, on_decoded](const Result<SegmentIndex>& index) {
+        if (!index) return on_decoded(index.error());
+        std::vector<ByteRange> ranges;
+        for (const IdSection& section : index->id_sections) ranges.push_back(section.bytes);
+        if (ranges.empty()) return on_decoded(decode_sections({}, ""));
+        const auto decode = [sections = index->id_sections](const std::string& bytes) {
+          return decode_sections(sections, bytes);
+        };
+        fetcher_.fetch_ranges<IdLocationsPointer>(extent, std::move(ranges), decode, on_decoded);
+      });
+}
+
+}  // namespace storylog

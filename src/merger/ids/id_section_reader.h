@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <tuple>
+#include <vector>
+
+#include "merger/catalog/segment_locator.h"
+#include "merger/files/segment_fetcher.h"
+#include "storage/id_run/id_location.h"
+
+namespace storylog {
+
+using IdLocationsPointer = std::shared_ptr<const std::vector<IdLocation>>;
+
+struct SegmentIds {
+  // The sorted locations of each segment. They may extend beyond the requested range on both sides.
+  std::vector<IdLocationsPointer> segments;
+  Timestamp end;  // They are complete from the requested start up to here.
+};
+
+// Reads and caches the id sections of published segments.
+class IdSectionReader {
+ public:
+  IdSectionReader(SegmentLocator& locator, SegmentFetcher& fetcher);
+
+  // Reads a prefix of [start, end), bounded in ids and in segments. `callback` may run inside the call.
+  void read_ids(StoryId story, Timestamp start, Timestamp end, Callback<SegmentIds> callback);
+
+ private:
+  struct Read;
+
+  void read_next_segments(const std::shared_ptr<Read>& read);
+  void read_segment(StoryId story, const Extent& extent, const Callback<IdLocationsPointer>& callback);
+
+  SegmentLocator& locator_;
+  SegmentFetcher& fetcher_;
+  LruCache<std::tuple<StoryId, Timestamp, Timestamp>, IdLocationsPointer> cache_;
+};
+
+}  // namespace storylog

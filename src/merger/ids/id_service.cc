@@ -1,0 +1,122 @@
+#include "merger/ids/id_service.h"
+
+#include "core/coverage.h"
+
+namespace storylog {
+
+struct IdService::Lookup {
+  FindIdsRequest request;
+  Responder<FindIdsReply> responder;
+  MonotonicTime deadline;
+  std::vector<IdKey> keys;  // Sorted.
+  Freshness freshness = Freshness::kCached;
+  Timestamp expired_through;
+  std::vector<IdLocation> matches;
+};
+
+IdService::IdService(const MergerContext& context, Catalog& catalog, IdSectionReader& sections, IdIndex& index,
+                     ScanPool& scans)
+    : runtime_(context.runtime),
+      catalog_(catalog),
+      sections_(sections),
+      index_(index),
+      scanner_(context.runtime, scans) {
+  context.server.register_handler<GetIdRunsRequest>(
+      [this](const GetIdRunsRequest& request, const Responder<IdRunChain>& responder) {
+        index_.extend_chain(request.story, request.through,
+                            [responder](const Result<IdRunChain>& chain) { responder.send_result(chain); });
+      });
+  context.server.register_handler<GetIdFilterRequest>(
+      [this](const GetIdFilterRequest& request, const Responder<EmptyReply>& responder) {
+        index_.read_filter(request.part, [responder](Result<std::string> filter) {
+          filter ? responder.send_reply({}, SharedBytes(std::move(*filter))) : responder.send_error(filter.error());
+        });
+      });
+  context.server.register_handler<FindIdsRequest>(
+      [this](FindIdsRequest request, const Responder<FindIdsReply>& responder) {
+        auto lookup = std::make_shared<Lookup>(
+            Lookup{std::move(request), responder, runtime_.get_monotonic_time() + kMergerCallTimeout});
+        for (const std::string& id : lookup->request.operation_ids)
+          lookup->keys.push_back(make_id_key(compute_id_fingerprint(id)));
+        std::ranges::sort(lookup->keys);
+        start_lookup(lookup);
+      });
+}
+
+void IdService::start_lookup(const LookupPointer& lookup) {
+  catalog_.read_record(lookup->request.story, lookup->freshness,
+                       [this, lookup](const Result<CatalogRecordPointer>& record) {
+                         if (!record) return handle_error(lookup, record.error());
+                         const FindIdsRequest& request = lookup->request;
+                         lookup->expired_through = (*record)->expired_through;
+                         const Timestamp start = std::max(request.indexed_start, lookup->expired_through);
+                         if (start >= request.indexed_end) return search_events(lookup);
+                         index_.load_chain(request.story, lookup->expired_through, request.indexed_end,
+                                           [this, lookup, start](const Result<IdRunChain>& chain) {
+                                             // Without the archive, the id sections of the merged tier still answer for
+                                             // recent events.
+                                             search_runs(lookup, start, chain ? *chain : IdRunChain());
+                                           });
+                       });
+}
+
+void IdService::search_runs(const LookupPointer& lookup, Timestamp start, IdRunChain chain) {
+  std::erase_if(chain.runs,
+                [&](const IdRun& run) { return run.end <= start || run.start >= lookup->request.indexed_end; });
+  index_.find_keys(
+      lookup->request.story, std::move(chain.runs), lookup->keys,
+      [this, lookup, unindexed_start = std::max(start, chain.end)](Result<std::vector<IdLocation>> matches) {
+        if (!matches) return handle_error(lookup, matches.error());
+        lookup->matches = std::move(*matches);
+        if (!lookup->matches.empty()) STORYLOG_COVER("ids.found_in_run");
+        search_sections(lookup, unindexed_start);
+      });
+}
+
+void IdService::search_sections(const LookupPointer& lookup, Timestamp start) {
+  if (start >= lookup->request.indexed_end) return search_events(lookup);
+  sections_.read_ids(
+      lookup->request.story, start, lookup->request.indexed_end, [this, lookup, start](const Result<SegmentIds>& ids) {
+        if (!ids) return handle_error(lookup, ids.error());
+        for (const IdLocationsPointer& segment : ids->segments)
+          select_id_locations(*segment, lookup->keys, lookup->matches);
+        if (ids->end == start || runtime_.get_monotonic_time() > lookup->deadline) {
+          return handle_error(lookup,
+                              make_error(ErrorCode::kUnavailable, "the ids from {} on are not indexed yet", ids->end));
+        }
+        search_sections(lookup, ids->end);
+      });
+}
+
+void IdService::search_events(const LookupPointer& lookup) {
+  const FindIdsRequest& request = lookup->request;
+  std::ranges::sort(lookup->matches);
+  std::vector<IdCandidate> candidates;
+  for (const std::string& id : request.operation_ids) {
+    const IdFingerprint fingerprint = compute_id_fingerprint(id);
+    const auto add_candidate = [&](Timestamp start, Timestamp end) {
+      const IdCandidate candidate{std::max(start, lookup->expired_through), std::min(end, request.through),
+                                  fingerprint};
+      if (candidate.start < candidate.end) candidates.push_back(candidate);
+    };
+    std::vector<IdLocation> locations;
+    select_id_locations(lookup->matches, std::array{make_id_key(fingerprint)}, locations);
+    for (const IdLocation& location : locations) add_candidate(location.timestamp, location.timestamp + 1ns);
+    if (const auto generated = parse_generated_id(id); generated && generated->time <= Timestamp::max() - kMaxIdLag) {
+      add_candidate(generated->time - kMaxIdLead, generated->time + kMaxIdLag);
+    }
+  }
+  scanner_.find_ids(request.story, std::move(candidates), [this, lookup](Result<std::vector<IdRecord>> records) {
+    if (!records) return handle_error(lookup, records.error());
+    if (!records->empty()) STORYLOG_COVER("ids.published_original_found");
+    lookup->responder.send_reply({std::move(*records)});
+  });
+}
+
+void IdService::handle_error(const LookupPointer& lookup, const Error& error) {
+  // A segment or run may have moved or expired since the catalog record was cached.
+  if (std::exchange(lookup->freshness, Freshness::kCurrent) == Freshness::kCached) return start_lookup(lookup);
+  lookup->responder.send_error(error);
+}
+
+}  // namespace storylog

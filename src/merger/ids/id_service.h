@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "merger/ids/event_id_scanner.h"
+#include "merger/ids/id_index.h"
+
+namespace storylog {
+
+// Serves the requests of schema/id_messages.h.
+//
+// A lookup collects the times at which each id may be stored: from the id runs, from the id sections of later
+// segments, and from a generated id's own time. It then reads the events at those times.
+class IdService {
+ public:
+  IdService(const MergerContext& context, Catalog& catalog, IdSectionReader& sections, IdIndex& index, ScanPool& scans);
+
+ private:
+  struct Lookup;
+  using LookupPointer = std::shared_ptr<Lookup>;
+
+  void start_lookup(const LookupPointer& lookup);
+  void search_runs(const LookupPointer& lookup, Timestamp start, IdRunChain chain);
+  void search_sections(const LookupPointer& lookup, Timestamp start);
+  void search_events(const LookupPointer& lookup);
+  void handle_error(const LookupPointer& lookup, const Error& error);
+
+  Runtime& runtime_;
+  Catalog& catalog_;
+  IdSectionReader& sections_;
+  IdIndex& index_;
+  EventIdScanner scanner_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,84 @@
+"""A retry gets its original timestamp after the event has left the keepers."""
+
+import json
+import shutil
+
+import pytest
+
+from support.waiting import wait_until
+
+STORY = "ids/story"
+FAST_TIERS = {
+    "tiers.merge_after": "100ms",
+    "tiers.archive_after": "200ms",
+    "keeper.snapshot_interval": "100ms",
+    "keeper.id_run_interval": "100ms",
+}
+
+
+def append_events(cluster, events):
+    lines = "".join(json.dumps(event) + "\n" for event in events)
+    return cluster.run_client_command("append", STORY, "--file", "-", stdin=lines.encode()).records
+
+
+def publish_events(cluster, watermark):
+    """Stores events with both kinds of id in several segments. Returns them with their ids, and their timestamps."""
+    events, timestamps = [], []
+    for batch_index in range(4):
+        batch = [{"payload": f"{batch_index}/{index}"} for index in range(400)]
+        for event in batch[::2]:
+            event["operation_id"] = "chosen/" + event["payload"]
+        for event, acknowledgement in zip(batch, append_events(cluster, batch), strict=True):
+            events.append({**event, "operation_id": acknowledgement["operation_id"]})
+            timestamps.append(acknowledgement["timestamp"])
+        wait_until(
+            lambda: (cluster.run_client_command("story", "describe", STORY).record[watermark] or "") > timestamps[-1]
+        )
+    last_event_on_keepers = ("replay", STORY, "--tier", "keeper", "--start", timestamps[-1])
+    wait_until(lambda: cluster.run_client_command(*last_event_on_keepers, expected_status=None).exit_status == 1)
+    return events, timestamps
+
+
+def check_retries(cluster, events, timestamps):
+    results = append_events(cluster, events)
+    assert [result["timestamp"] for result in results] == timestamps
+    assert all(result["duplicate"] for result in results)
+    for event, timestamp in zip(events[:2], timestamps[:2], strict=True):
+        arguments = ("append", STORY, "--operation-id", event["operation_id"], "other content")
+        conflict = cluster.run_client_command(*arguments, expected_status=4).record
+        assert (conflict["error"], conflict["timestamp"]) == ("OPERATION_ID_CONFLICT", timestamp)
+    assert len(cluster.run_client_command("replay", STORY).records) == len(events) + 1
+
+
+@pytest.mark.parametrize(
+    ("settings", "watermark"),
+    [
+        pytest.param({}, "archived_through", id="filters_in_memory"),
+        pytest.param({"keeper.id_filter_bytes": 0}, "archived_through", id="filters_on_disk"),
+        pytest.param({"archive.directory": ""}, "merged_through", id="no_archive"),
+    ],
+)
+def test_retry_gets_original_timestamp_across_restart(start_cluster, settings, watermark):
+    cluster = start_cluster(settings={**FAST_TIERS, **settings})
+    events, timestamps = publish_events(cluster, watermark)
+    check_retries(cluster, events, timestamps)
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    check_retries(cluster, events, timestamps)
+    new_events = [{"payload": "new", "operation_id": f"new/{index}"} for index in range(100)]
+    assert not any(result["duplicate"] for result in append_events(cluster, new_events))
+
+
+@pytest.mark.parametrize("damage", ["zeroed", "deleted"])
+def test_damaged_id_runs_are_rebuilt(start_cluster, damage):
+    cluster = start_cluster(settings=FAST_TIERS)
+    events, timestamps = publish_events(cluster, "archived_through")
+    run_directory = wait_until(lambda: list((cluster.directory / "archive").rglob("*.run")))[0].parent
+    cluster.stop_nodes()
+    if damage == "deleted":
+        shutil.rmtree(run_directory)
+    else:
+        for path in run_directory.glob("*.0"):
+            path.write_bytes(bytes(path.stat().st_size))
+    cluster.start_nodes()
+    check_retries(cluster, events, timestamps)
