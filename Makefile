@@ -55,7 +55,7 @@ build/tools/bin/ruff:
 configure:
 	@scripts/install-packages $$(grep -v '^#' scripts/apt-packages.txt)
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=Release \
-	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DPython_EXECUTABLE=$(PYTHON)
+	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
 clean:
 	rm -rf build

@@ -1,8 +1,10 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(storylog ${sources})
 target_compile_definitions(storylog PRIVATE STORYLOG_VERSION="${PROJECT_VERSION}")
-target_link_libraries(storylog PRIVATE storylog_json storylog_linux_runtime)
 target_link_options(storylog PRIVATE -static-libgcc -static-libstdc++)
-target_link_libraries(storylog PRIVATE storylog_threaded_client)
-target_link_libraries(storylog PRIVATE storylog_local)
-target_link_libraries(storylog PRIVATE storylog_bench_cluster)
+target_link_libraries(storylog PRIVATE
+  storylog_bench_cluster
+  storylog_json
+  storylog_linux_runtime
+  storylog_local
+  storylog_threaded_client)

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include <algorithm>
+#include <span>
 
 #include "core/format.h"
 
@@ -15,6 +16,18 @@ std::vector<void (*)(Command&)>& get_registered_declarations() {
   static std::vector<void (*)(Command&)> declarations;
   return declarations;
 }
+
+// CLI11 splits "[a,b]" into a list, takes "++" as a separator, and gives "--option=" the next argument as its value.
+// A trailing NUL, which no real argument has, prevents all three. Returns the reverse order that CLI11 expects.
+std::vector<std::string> escape_arguments(std::span<const char* const> arguments) {
+  std::vector<std::string> escaped_arguments(arguments.rbegin(), arguments.rend());
+  for (std::string& argument : escaped_arguments) {
+    if (argument.starts_with('[') || argument == "++" || argument.ends_with('=')) argument += '\0';
+  }
+  return escaped_arguments;
+}
+
+std::string unescape_argument(const std::string& argument) { return argument.substr(0, argument.find('\0')); }
 
 }  // namespace
 
@@ -31,16 +44,17 @@ ExitStatus Command::run_program(int argument_count, const char* const* arguments
   for (const auto declare_commands : get_registered_declarations()) declare_commands(root);
 
   try {
-    parser.parse(argument_count, arguments);
+    parser.parse(escape_arguments({arguments + 1, arguments + argument_count}));
   } catch (const CLI::Success& request) {
     parser.exit(request);
     return ExitStatus::kSuccess;
   } catch (const CLI::ParseError& error) {
     // A mistyped word is the likely cause of any other error.
     const std::vector<std::string> unknown_arguments = parser.remaining(true);
-    const std::string cause = parser.remaining_size(true) == 0
-                                  ? error.what()
-                                  : fmt::format("unexpected argument '{}'", unknown_arguments.front());
+    const std::string cause =
+        parser.remaining_size(true) == 0
+            ? error.what()
+            : fmt::format("unexpected argument '{}'", unescape_argument(unknown_arguments.front()));
     Output output(std::count(arguments, arguments + argument_count, kJsonFlag) > 0);
     return output.report_usage_error(fmt::format("{}; see '{} --help'", cause, root.find_selected_command().path_));
   }
@@ -65,7 +79,7 @@ Command& Command::add_subcommand(const std::string& name, const std::string& des
 
 void Command::add_option(const std::string& name, std::vector<std::string>& target, const std::string& description) {
   const bool is_positional = !name.starts_with('-');
-  parser_->add_option(name, target, description)->allow_extra_args(is_positional);
+  parser_->add_option(name, target, description)->allow_extra_args(is_positional)->transform(unescape_argument);
 }
 
 void Command::add_required_option(const std::string& name, std::vector<std::string>& target,
@@ -82,6 +96,7 @@ void Command::add_endpoint_option(std::string& target) {
   target = "127.0.0.1:7400";
   parser_->add_option("--endpoint", target, "Coordinator addresses")
       ->type_name("HOST:PORT[,...]")
+      ->transform(unescape_argument)
       ->envname("STORYLOG_ENDPOINT")
       ->capture_default_str();
 }
@@ -99,6 +114,7 @@ void Command::add_parsed_option(const std::string& name, const std::string& desc
     if (const auto result = parser(text); !result) throw CLI::ValidationError(name, result.error().message);
   };
   parser_->add_option_function<std::string>(name, parse_text, description)
+      ->transform(unescape_argument)
       ->type_name(type_name)
       ->default_str(default_text);
 }

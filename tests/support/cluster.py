@@ -36,6 +36,8 @@ class LocalCluster:
         self.endpoint = None
 
     def run_local_command(self, verb, *arguments, **options):
+        if verb == "start" and self.base_port:
+            arguments += (f"--base-port={self.base_port}",)
         return run_storylog("local", verb, "--directory", self.directory, *arguments, **options)
 
     def run_client_command(self, *arguments, **options):
@@ -46,7 +48,6 @@ class LocalCluster:
         """`node_counts` may have keepers, mergers, coordinators and etcd_members."""
         arguments = [f"--{name.replace('_', '-')}={count}" for name, count in node_counts.items()]
         arguments += [f"--set={key}={value}" for key, value in (settings or {}).items()]
-        arguments += [f"--base-port={self.base_port}"] if self.base_port else []
         self.endpoint = self.run_local_command("start", *arguments).record["endpoint"]
 
     def stop_nodes(self):
