@@ -48,9 +48,9 @@ void HedgedCall::report_success(const std::string& node_name) {
   // to the leader.
   if (asks_all_nodes_) return cancel_call();
   for (const auto& [name, attempts] : attempts_) {
-    if (attempts.is_pending && name != node_name) {
+    if (attempts.is_pending && attempts.sent_at < attempts_.at(node_name).sent_at) {
       STORYLOG_COVER("read.hedged_attempt_won");
-      session_.get_node_health().mark_suspect(name, session_.get_runtime().get_monotonic_time());
+      report_lag(name);
     }
   }
   preferred_node_ = node_name;
@@ -62,6 +62,10 @@ void HedgedCall::report_stall(const std::string& node_name) {
   asks_all_nodes_ = true;
   deadline_ = session_.get_runtime().get_monotonic_time() + timeout_;
   timer_->start(kRetryDelayStep, [this] { send_next_attempts(); });
+}
+
+void HedgedCall::report_lag(const std::string& node_name) {
+  session_.get_node_health().mark_suspect(node_name, session_.get_runtime().get_monotonic_time());
 }
 
 void HedgedCall::report_failure(const std::string& node_name, const Error& error, Duration retry_delay) {
@@ -90,13 +94,15 @@ void HedgedCall::send_next_attempts() {
                                 nodes.size(), timeout_, last_failure_));
   }
 
-  MonotonicTime next_attempt_time = std::min(now + hedge_delay_, deadline_);
+  // Without nodes, the handler is fetching them.
+  MonotonicTime next_attempt_time = std::min(now + (nodes.empty() ? kRetryDelayStep : hedge_delay_), deadline_);
   for (const NodeEndpoint& node : nodes) {
     const MonotonicTime retry_at = attempts_[node.name].retry_at;
     if (retry_at > now) next_attempt_time = std::min(next_attempt_time, retry_at);
   }
   for (const NodeEndpoint& node : select_nodes(std::move(nodes), now)) {
     attempts_[node.name].is_pending = true;
+    attempts_[node.name].sent_at = now;
     next_attempt_time = std::min(now + hedge_delay_, deadline_);
     handler_.send_attempt(node);
   }

@@ -45,6 +45,8 @@ class HedgedCall {
   void report_success(const std::string& node_name);
   // The node is responsive but has no new data. Restarts the timeout and asks all nodes.
   void report_stall(const std::string& node_name);
+  // Makes all reads of the session prefer other nodes for a few seconds.
+  void report_lag(const std::string& node_name);
   void report_failure(const std::string& node_name, const Error& error, Duration retry_delay = {});
 
  private:
@@ -52,6 +54,7 @@ class HedgedCall {
     uint32_t failure_count = 0;
     bool is_pending = false;
     bool has_lost_data = false;
+    MonotonicTime sent_at;
     MonotonicTime retry_at;
   };
 

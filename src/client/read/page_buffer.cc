@@ -52,9 +52,13 @@ Result<void> PageBuffer::append_page(const std::string& story_path, SharedBytes 
   return {};
 }
 
+void PageBuffer::append_empty_range(Timestamp end) {
+  if (fetch_position_.timestamp < end) fetch_position_ = {end, {}};
+}
+
 void PageBuffer::skip_to(Timestamp timestamp) {
   while (!is_empty() && first_event_.timestamp < timestamp) pop_event();
-  if (fetch_position_.timestamp < timestamp) fetch_position_ = {timestamp, {}};
+  append_empty_range(timestamp);
 }
 
 bool PageBuffer::evict_if_over_budget() {

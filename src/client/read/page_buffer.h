@@ -29,6 +29,8 @@ class PageBuffer {
 
   // Adds the events in [fetch position, `next_position`). Fails if `records` is malformed.
   Result<void> append_page(const std::string& story_path, SharedBytes records, const StoryPosition& next_position);
+  // Raises the fetch position to `end`.
+  void append_empty_range(Timestamp end);
   // Discards the events below `timestamp`, and raises the fetch position to it.
   void skip_to(Timestamp timestamp);
   // If the read exceeds its budget and the merge cannot use these events yet, discards them, to be fetched again.

@@ -5,6 +5,7 @@
 
 #include "client/read/hedged_call.h"
 #include "client/read/page_buffer.h"
+#include "client/read/partition_watch.h"
 
 namespace storylog {
 
@@ -13,6 +14,7 @@ struct StorySelection {
   StoryLayout layout;
   const EventFilter& filter;
   std::optional<Tier> tier;
+  PartitionWatches* watches = nullptr;  // If null, idle shards are polled individually.
 };
 
 // Fills a PageBuffer with consecutive pages, one request at a time.

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace storylog {
+namespace {
+
+// How far an idle shard advances between replies, so that a follow reports progress within 100 ms.
+constexpr Duration kIdleProgressInterval = 85ms;
+
+}  // namespace
 
 ReadContext::ReadContext(Session& session, ReadParameters parameters, Task on_update)
     : session_(session),
@@ -43,6 +49,12 @@ Duration ReadContext::get_remaining_wait(Duration acceptance_window) const {
   if (remaining_wait <= 0ns) return 0ns;
   const bool is_due = parameters_.end - session_.estimate_cluster_time() <= remaining_wait - acceptance_window;
   return is_due ? remaining_wait : 0ns;
+}
+
+Timestamp ReadContext::choose_wait_through(Timestamp closed_through) const {
+  const Timestamp wait_through = std::min(closed_through + kIdleProgressInterval, parameters_.end);
+  if (!is_follow() || oldest_pending_ < closed_through) return wait_through;
+  return std::min(wait_through, *oldest_pending_ + 1ns);
 }
 
 void ReadContext::set_merge_progress(Timestamp frontier, std::optional<Timestamp> oldest_pending) {

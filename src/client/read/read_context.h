@@ -72,7 +72,9 @@ class ReadContext {
   // The merge has all events below `frontier`. `oldest_pending` is the earliest buffered event, if any.
   void set_merge_progress(Timestamp frontier, std::optional<Timestamp> oldest_pending);
   Timestamp get_frontier() const { return frontier_; }
-  std::optional<Timestamp> get_oldest_pending() const { return oldest_pending_; }
+
+  // Returns the time through which an open shard must close before the read needs to hear from it, even without events.
+  Timestamp choose_wait_through(Timestamp closed_through) const;
 
  private:
   Session& session_;

@@ -4,16 +4,14 @@
 #include <limits>
 
 #include "core/coverage.h"
+#include "core/names.h"
 
 namespace storylog {
 namespace {
 
-// Slightly less than the 100 ms within which a follow reports progress.
-constexpr Duration kLongPollDuration = 90ms;
 constexpr Duration kHedgeDelay = 100ms;
-constexpr Duration kLongPollHedgeDelay = kLongPollDuration + 50ms;
-// A replica is overdue if it has not closed a time this long after its acceptance window ended.
-constexpr Duration kMaxCloseDelay = 150ms;
+// A narrower read polls each shard, which delivers an event with one request instead of two.
+constexpr size_t kMinWideSourceCount = 16;
 // Twice the time within which a failover is expected to finish.
 constexpr Duration kBarrierTimeout = 1s;
 constexpr Duration kExpectedRecoveryDuration = 500ms;
@@ -26,7 +24,7 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
       observer_(observer),
       shard_(shard),
       handoff_time_(handoff_time),
-      replica_offset_(context.get_session().get_runtime().generate_random()),
+      replicas_(context.get_session(), shard.partition),
       is_caught_up_(handoff_time != Timestamp()) {}
 
 bool ShardSource::has_fetched_all() const {
@@ -36,50 +34,73 @@ bool ShardSource::has_fetched_all() const {
 }
 
 void ShardSource::skip_to(Timestamp timestamp) {
-  if (buffer_.get_fetch_position().timestamp < timestamp) {
-    end_request();
-    is_caught_up_ = false;
-  }
+  if (buffer_.get_fetch_position().timestamp < timestamp) handle_position_change();
   buffer_.skip_to(timestamp);
   closed_through_ = std::max(closed_through_, timestamp);
 }
 
+void ShardSource::handle_position_change() {
+  end_request();
+  leave_watch();
+  is_caught_up_ = false;
+}
+
 void ShardSource::request_page() {
-  if (phase_ != Phase::kAbandoned && buffer_.evict_if_over_budget()) {
-    end_request();
-    is_caught_up_ = false;
-  }
-  if (has_fetched_all() || phase_ == Phase::kBarrier || !buffer_.should_fetch()) return;
-
-  if (phase_ == Phase::kFinal && is_caught_up_) {
-    const Duration remaining_wait = context_.get_remaining_wait(story_.layout.story.acceptance_window);
-    if (remaining_wait == 0ns) return start_barrier();
-    const bool is_idle_poll = wait_through_ == Timestamp::max();
-    if (!call_.is_active() || (is_idle_poll && blocks_pending_event())) start_long_poll(remaining_wait);
-  } else if (!call_.is_active() && acquire_request_slot()) {
-    const Duration timeout = context_.get_parameters().timeout;
-    wait_through_ = {};
-    max_wait_ = {};
-    call_.start_call(kHedgeDelay, phase_ == Phase::kLeaderless ? std::min(timeout, kBarrierTimeout) : timeout);
-  }
+  if (phase_ != Phase::kAbandoned && buffer_.evict_if_over_budget()) handle_position_change();
+  if (has_fetched_all()) return leave_watch();
+  if (phase_ == Phase::kBarrier || !buffer_.should_fetch()) return;
+  if (phase_ == Phase::kFinal && is_caught_up_) return wait_for_close();
+  if (call_.is_active() || !acquire_request_slot()) return;
+  const Duration timeout = context_.get_parameters().timeout;
+  wait_through_ = {};
+  max_wait_ = {};
+  call_.start_call(kHedgeDelay, phase_ == Phase::kLeaderless ? std::min(timeout, kBarrierTimeout) : timeout);
 }
 
-Timestamp ShardSource::choose_wait_through() const {
-  if (!context_.is_follow()) return context_.get_parameters().end;
-  if (blocks_pending_event()) return *context_.get_oldest_pending() + 1ns;
-  // Replacing the idle poll of a busy shard would transfer its next page twice.
-  if (!was_last_page_empty_ && context_.get_usage().source_count > 1) return get_final_through() + 1ns;
-  return Timestamp::max();
-}
+void ShardSource::wait_for_close() {
+  const Duration remaining_wait = context_.get_remaining_wait(story_.layout.story.acceptance_window);
+  if (remaining_wait == 0ns) return start_barrier();
+  if (watch_ != nullptr) return;
+  const size_t source_count = context_.get_usage().source_count;
+  if (idle_index_ && story_.watches != nullptr && source_count >= kMinWideSourceCount) return join_watch();
 
-void ShardSource::start_long_poll(Duration remaining_wait) {
-  wait_through_ = choose_wait_through();
+  // Replacing the pending request of a busy shard would transfer its next page twice, so it replies at every close.
+  const bool is_busy = !was_last_page_empty_ && source_count > 1 && context_.is_follow();
+  const Timestamp wait_through =
+      is_busy ? get_final_through() + 1ns : context_.choose_wait_through(get_final_through());
+  if (call_.is_active() && wait_through_ <= wait_through) return;
+  wait_through_ = wait_through;
   max_wait_ = std::min(remaining_wait, kLongPollDuration);
   call_.start_call(kLongPollHedgeDelay, context_.get_parameters().timeout + max_wait_);
 }
 
+void ShardSource::join_watch() {
+  const StoryDescriptor& story = story_.layout.story;
+  call_.cancel_call();
+  watch_ = &story_.watches->try_emplace(shard_.partition, context_, shard_.partition).first->second;
+  watch_->add_shard(shard_.id, get_chronicle_name(story.path),
+                    {this, *idle_index_, closed_through_, story.acceptance_window});
+}
+
+void ShardSource::leave_watch() {
+  if (watch_ != nullptr) watch_->remove_shard(shard_.id);
+  handle_shard_change();
+}
+
+void ShardSource::handle_shard_change() {
+  watch_ = nullptr;
+  idle_index_.reset();
+}
+
+void ShardSource::handle_idle_progress(Timestamp closed_through) {
+  closed_through_ = std::max(closed_through_, closed_through);
+  was_last_page_empty_ = true;
+  buffer_.append_empty_range(std::min(closed_through, context_.get_parameters().end));
+}
+
 void ShardSource::start_barrier() {
   call_.cancel_call();
+  leave_watch();
   phase_ = Phase::kBarrier;
   context_.get_session().call_leader(shard_.partition, ResolveNowRequest{shard_.partition, shard_.id},
                                      std::min(context_.get_parameters().timeout, kBarrierTimeout),
@@ -92,15 +113,6 @@ void ShardSource::start_barrier() {
                                              reply->rejection ? std::numeric_limits<LogIndex>::max() : reply->index;
                                        context_.schedule_update();
                                      }));
-}
-
-std::vector<NodeEndpoint> ShardSource::list_nodes() {
-  const PartitionRoute* route = context_.get_session().find_route(shard_.partition);
-  if (route == nullptr) {
-    refresh_route();
-    return {};
-  }
-  return list_replicas(*route, replica_offset_);
 }
 
 void ShardSource::send_attempt(const NodeEndpoint& node) {
@@ -116,34 +128,20 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
   context_.get_session().get_rpc_client().call(
       node.address, request, max_wait_ + HedgedCall::kAttemptTimeout,
       call_.get_scope().bind([this, node_name = node.name](const Result<ReadShardReply>& reply, SharedBytes records) {
-        if (!reply) return call_.report_failure(node_name, reply.error());
-        if (reply->rejection) return handle_rejection(node_name, *reply->rejection);
-        handle_reply(node_name, *reply, std::move(records));
+        if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
+          is_reported_unknown_ = true;
+        }
+        if (replicas_.check_reply(call_, node_name, reply)) handle_reply(node_name, *reply, std::move(records));
       }));
 }
 
-void ShardSource::handle_rejection(const std::string& node_name, const Rejection& rejection) {
-  if (rejection.route) {
-    context_.get_session().update_route(*rejection.route);
-  } else if (rejection.reason == RejectionReason::kWrongKeeper) {
-    refresh_route();
-  }
-  if (rejection.reason == RejectionReason::kShardNotOpen) is_reported_unknown_ = true;
-  call_.report_failure(node_name, {ErrorCode::kUnavailable, rejection.message}, rejection.retry_delay);
-}
-
 void ShardSource::handle_reply(const std::string& node_name, const ReadShardReply& reply, SharedBytes records) {
-  Session& session = context_.get_session();
-  const PartitionRoute* route = session.find_route(shard_.partition);
-  if (route == nullptr || reply.epoch > route->epoch) refresh_route();
-  session.observe_cluster_time(reply.cluster_time);
-
   if (buffer_.get_fetch_position().timestamp < reply.trimmed_through) {
     call_.report_success(node_name);
     end_request();
     return observer_.handle_trim(reply.trimmed_through);
   }
-  if (is_overdue(reply)) session.get_node_health().mark_suspect(node_name, session.get_runtime().get_monotonic_time());
+  if (is_overdue(reply)) call_.report_lag(node_name);
   if (includes_provisional()) {
     if (is_behind_barrier(reply)) {
       STORYLOG_COVER("read.replica_behind_barrier");
@@ -175,6 +173,8 @@ void ShardSource::accept_page(const ReadShardReply& reply) {
   const StoryPosition closed_position{reply.closed_through, {}};
   closed_through_ = std::max(closed_through_, reply.closed_through);
   is_caught_up_ = buffer_.get_fetch_position() >= closed_position;
+  const bool is_idle = is_caught_up_ && reply.highest_timestamp < buffer_.get_fetch_position().timestamp;
+  idle_index_ = is_idle ? std::optional(reply.applied_index) : std::nullopt;
   if (includes_provisional() && buffer_.get_fetch_position() > closed_position) {
     freeze_read(reply.close_delay, phase_ == Phase::kLeaderless || is_overdue(reply));
   }
@@ -187,7 +187,7 @@ bool ShardSource::is_behind_barrier(const ReadShardReply& reply) const {
 }
 
 bool ShardSource::is_overdue(const ReadShardReply& reply) const {
-  return reply.closed_through < reply.cluster_time - story_.layout.story.acceptance_window - kMaxCloseDelay;
+  return reply.closed_through < reply.cluster_time - story_.layout.story.acceptance_window - kMaxReplicaLag;
 }
 
 void ShardSource::freeze_read(Duration close_delay, bool is_leader_overdue) {
@@ -209,7 +209,7 @@ void ShardSource::freeze_read(Duration close_delay, bool is_leader_overdue) {
 }
 
 void ShardSource::handle_call_delay() {
-  refresh_route();
+  replicas_.refresh_route();
   if (std::exchange(is_reported_unknown_, false)) observer_.refresh_layout();
 }
 
@@ -222,24 +222,6 @@ void ShardSource::handle_call_failure(const Error& error) {
   }
   context_.fail_read(make_error(error.code, "cannot read story {} from partition={}: {}", story_.layout.story.path,
                                 shard_.partition, error.message));
-}
-
-void ShardSource::refresh_route() {
-  if (std::exchange(is_refreshing_route_, true)) return;
-  const PartitionRoute* route = context_.get_session().find_route(shard_.partition);
-  context_.get_session().wait_for_newer_route(shard_.partition, route != nullptr ? route->epoch : Epoch{},
-                                              kExpectedRecoveryDuration,
-                                              scope_.bind([this] { is_refreshing_route_ = false; }));
-}
-
-std::vector<NodeEndpoint> list_replicas(const PartitionRoute& route, uint64_t replica_offset) {
-  std::vector<NodeEndpoint> keepers = route.keepers;
-  const auto member_count = static_cast<ptrdiff_t>(std::min<size_t>(route.member_count, keepers.size()));
-  if (member_count > 0) {
-    std::rotate(keepers.begin(), keepers.begin() + static_cast<ptrdiff_t>(replica_offset % member_count),
-                keepers.begin() + member_count);
-  }
-  return keepers;
 }
 
 }  // namespace storylog

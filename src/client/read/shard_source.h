@@ -1,14 +1,16 @@
 #pragma once
 
 #include "client/read/page_source.h"
+#include "client/read/replica_set.h"
 
 namespace storylog {
 
 // Reads one shard from the replicas of its partition.
 //
-// It reads final pages, and long-polls once it has reached closed_through. When a replay stops waiting, it has the
-// leader commit an entry (the barrier) and reads the open remainder from a replica that has applied that entry.
-class ShardSource final : public PageSource {
+// It reads final pages, and once it has reached closed_through it long-polls, or joins its partition's watch. When a
+// replay stops waiting, it has the leader commit an entry (the barrier) and reads the open remainder from a replica
+// that has applied that entry.
+class ShardSource final : public PageSource, private PartitionWatch::Subscriber {
  public:
   class Observer {
    public:
@@ -25,6 +27,7 @@ class ShardSource final : public PageSource {
   // A successor passes its predecessor's `handoff_time`, through which it counts as closed even if it is not open.
   ShardSource(ReadContext& context, const StorySelection& story, Observer& observer, const ShardDescriptor& shard,
               StoryPosition position, Timestamp handoff_time);
+  ~ShardSource() { leave_watch(); }
 
   ShardId get_shard_id() const { return shard_.id; }
   // The shard has no event below this time.
@@ -46,42 +49,41 @@ class ShardSource final : public PageSource {
     kAbandoned,   // No replica answered either; the replay ends as incomplete without this shard's open part.
   };
 
-  std::vector<NodeEndpoint> list_nodes() override;
+  std::vector<NodeEndpoint> list_nodes() override { return replicas_.list_replicas(); }
   void send_attempt(const NodeEndpoint& node) override;
   void handle_call_delay() override;
   void handle_call_failure(const Error& error) override;
+  void handle_idle_progress(Timestamp closed_through) override;
+  void handle_shard_change() override;
 
   bool includes_provisional() const { return phase_ == Phase::kProvisional || phase_ == Phase::kLeaderless; }
-  bool blocks_pending_event() const { return context_.get_oldest_pending() >= get_final_through(); }
-  Timestamp choose_wait_through() const;
-  void start_long_poll(Duration remaining_wait);
+  void handle_position_change();
+  void wait_for_close();
+  void join_watch();
+  void leave_watch();
   void start_barrier();
   void handle_reply(const std::string& node_name, const ReadShardReply& reply, SharedBytes records);
-  void handle_rejection(const std::string& node_name, const Rejection& rejection);
   void handle_stall(const std::string& node_name);
   void accept_page(const ReadShardReply& reply);
   bool is_behind_barrier(const ReadShardReply& reply) const;
   bool is_overdue(const ReadShardReply& reply) const;
   void freeze_read(Duration close_delay, bool is_leader_overdue);
-  void refresh_route();
 
   Observer& observer_;
   ShardDescriptor shard_;
   Timestamp handoff_time_;
-  uint64_t replica_offset_;
+  ReplicaSet replicas_;
   Phase phase_ = Phase::kFinal;
   bool is_caught_up_;       // The last page reached closed_through.
   bool is_frozen_ = false;  // A page has passed closed_through.
   bool was_last_page_empty_ = true;
   bool is_reported_unknown_ = false;
-  bool is_refreshing_route_ = false;
+  std::optional<LogIndex> idle_index_;  // As of this entry, the shard was open and had no unfetched event.
+  PartitionWatch* watch_ = nullptr;
   Timestamp wait_through_;  // Of the pending request.
   Duration max_wait_{};
   LogIndex barrier_index_ = 0;
   CallbackScope scope_;
 };
-
-// Returns the keepers of `route`, with its members rotated by `replica_offset` so that readers spread over them.
-std::vector<NodeEndpoint> list_replicas(const PartitionRoute& route, uint64_t replica_offset);
 
 }  // namespace storylog

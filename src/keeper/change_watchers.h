@@ -1,0 +1,49 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "keeper/change_log.h"
+#include "keeper/partition_context.h"
+
+namespace storylog::keeper {
+
+// Serves WatchPartitionRequest, with which wide reads learn which of their idle shards have changed.
+class ChangeWatchers final : public ShardObserver {
+ public:
+  // Passes every notification on to `next_observer`.
+  ChangeWatchers(PartitionContext& partition, ShardObserver& next_observer);
+
+  void watch_partition(const WatchPartitionRequest& request, Responder<WatchPartitionReply> responder);
+  void reject_watches(const Rejection& rejection);
+
+  void handle_new_events(ShardId shard, std::span<const IndexEntry> events) override;
+  void handle_shard_end(ShardId shard) override;
+  // Must be called after each entry was applied. Does not call the log.
+  void handle_applied_entry();
+
+ private:
+  struct Watch {
+    Responder<WatchPartitionReply> responder;
+    ChronicleSet chronicles;
+    LogIndex after_index = 0;
+    Timestamp wake_clock;
+    std::unique_ptr<Timer> timer;
+  };
+
+  void record_change(ShardId shard);
+  void schedule_check();
+  void finish_due_watches();
+  void finish_watch(std::list<Watch>::iterator watch);
+
+  PartitionContext& partition_;
+  ShardObserver& next_observer_;
+  ChangeLog change_log_;
+  std::vector<ShardId> changed_shards_;  // By the entry that is being applied.
+  std::list<Watch> watches_;
+  bool is_check_scheduled_ = false;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog::keeper

@@ -1,0 +1,42 @@
+// The request with which a wide read follows all of its idle shards in one partition at once.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "schema/keeper_messages.h"
+
+namespace storylog {
+
+// The last entry that added events to a shard or ended it.
+struct ShardChange {
+  ShardId shard;
+  LogIndex index = 0;
+};
+
+struct WatchPartitionReply {
+  std::optional<Rejection> rejection;
+  // Every shard of the requested chronicles that changed in (`listed_after_index`, `applied_index`].
+  std::vector<ShardChange> changes;
+  LogIndex listed_after_index = 0;  // Above the request's `after_index` if the replica does not know older changes.
+  LogIndex applied_index = 0;
+  Timestamp partition_clock;  // At `applied_index`. An open shard is closed through it, less the acceptance window.
+  Epoch epoch;
+  Timestamp cluster_time;
+};
+
+// Any caught-up replica replies once its partition clock reaches `wait_clock`, a few milliseconds after a change, or
+// after `max_wait`. The keeper keeps no state between requests.
+struct WatchPartitionRequest {
+  static constexpr MethodId kMethod = 44;
+  using Reply = WatchPartitionReply;
+
+  PartitionId partition;
+  std::vector<std::string> chronicles;
+  LogIndex after_index = 0;
+  Timestamp wait_clock;
+  Duration max_wait{};
+};
+
+}  // namespace storylog
