@@ -71,6 +71,7 @@ void KeeperService::register_partition_handler(Function get_partition) {
 void KeeperService::register_handlers() {
   const auto get_shard_partition = [](const auto& request) { return request.shard.partition; };
   register_partition_handler<ReadShardRequest>();
+  register_partition_handler<WatchPartitionRequest>();
   register_partition_handler<ResolveNowRequest>();
   register_partition_handler<DescribeShardRequest>();
   register_partition_handler<HandOffShardRequest>();

@@ -16,17 +16,19 @@ PartitionReplica::PartitionReplica(KeeperContext& keeper, PartitionId partition,
     : partition_{keeper, partition, log, PartitionState(std::move(create_published_ids))},
       route_watchers_(keeper.node.runtime, partition),
       reader_(partition_),
+      change_watchers_(partition_, reader_),
       back_pressure_timer_(keeper.node.runtime.create_timer()) {}
 
 void PartitionReplica::apply_entry(const LogEntry& entry) {
   const Timestamp previous_clock = partition_.state.get_clock();
-  if (auto applied = partition_.state.apply_entry(entry, reader_); !applied) {
+  if (auto applied = partition_.state.apply_entry(entry, change_watchers_); !applied) {
     return partition_.keeper.node.runtime.terminate_process(
         make_error(ErrorCode::kDataLoss, "partition={} cannot apply the entry at index={}: {}", partition_.id,
                    entry.index, applied.error().message));
   }
   if (leadership_) leadership_->proposer.handle_applied_entry(entry.index);
   reader_.handle_applied_entry(previous_clock);
+  change_watchers_.handle_applied_entry();
 }
 
 void PartitionReplica::start_leading() { leadership_ = std::make_unique<Leadership>(partition_); }
@@ -47,7 +49,9 @@ void PartitionReplica::handle_route_change() {
 
 void PartitionReplica::abandon_requests() {
   if (leadership_) stop_leading();
-  reader_.reject_delayed_reads(make_wrong_keeper_rejection("the keeper no longer holds the partition", get_route()));
+  const Rejection rejection = make_wrong_keeper_rejection("the keeper no longer holds the partition", get_route());
+  reader_.reject_delayed_reads(rejection);
+  change_watchers_.reject_watches(rejection);
   route_watchers_.answer_all_watchers();
 }
 
@@ -80,6 +84,10 @@ void PartitionReplica::forward_append(AppendCall call, const Address& leader_add
 
 void PartitionReplica::handle_request(ReadShardRequest request, Responder<ReadShardReply> responder) {
   reader_.read_shard(std::move(request), std::move(responder));
+}
+
+void PartitionReplica::handle_request(const WatchPartitionRequest& request, Responder<WatchPartitionReply> responder) {
+  change_watchers_.watch_partition(request, std::move(responder));
 }
 
 void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "keeper/appender.h"
+#include "keeper/change_watchers.h"
 #include "keeper/handoff_driver.h"
 #include "keeper/rejections.h"
 #include "keeper/route_watchers.h"
@@ -26,6 +27,7 @@ class PartitionReplica final : public StateMachine {
 
   void handle_append(AppendCall call);
   void handle_request(ReadShardRequest request, Responder<ReadShardReply> responder);
+  void handle_request(const WatchPartitionRequest& request, Responder<WatchPartitionReply> responder);
   void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
   void handle_request(const HandOffShardRequest& request, Responder<ControlReply> responder);
 
@@ -70,6 +72,7 @@ class PartitionReplica final : public StateMachine {
   PartitionContext partition_;
   RouteWatchers route_watchers_;
   ShardReader reader_;
+  ChangeWatchers change_watchers_;
   std::unique_ptr<Leadership> leadership_;
   std::unique_ptr<Timer> back_pressure_timer_;
 };

@@ -1,9 +1,7 @@
-#include <map>
-
 #include "cli/command.h"
 #include "cli/commands/read_output.h"
 #include "cli/deferred_interrupt.h"
-#include "core/format.h"
+#include "cli/read_options.h"
 #include "json/json_forms.h"
 #include "storylog/client.h"
 
@@ -24,27 +22,6 @@ struct ReplayArguments : ReadArguments<ReplayOptions> {
 };
 
 using FollowArguments = ReadArguments<FollowOptions>;
-
-// Sets `target` if `text` is present.
-template <typename Target>
-Result<void> parse_time_option(std::string_view name, const std::optional<std::string>& text, Target& target) {
-  if (!text) return {};
-  const Result<TimeBound> bound = parse_time_bound(*text);
-  if (!bound) return make_error(ErrorCode::kInvalidArgument, "{}: {}", name, bound.error().message);
-  target = *bound;
-  return {};
-}
-
-Result<void> parse_tier_option(const std::optional<std::string>& text, std::optional<Tier>& target) {
-  if (!text) return {};
-  const std::map<std::string, Tier> tiers = {
-      {"keeper", Tier::kKeeper}, {"merged", Tier::kMerged}, {"archive", Tier::kArchive}};
-  if (!tiers.contains(*text)) {
-    return make_error(ErrorCode::kInvalidArgument, "--tier: \"{}\" is not keeper, merged or archive", *text);
-  }
-  target = tiers.at(*text);
-  return {};
-}
 
 ExitStatus write_batches(const Reader& reader, bool writes_progress_marks, Output& output) {
   while (true) {

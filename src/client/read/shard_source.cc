@@ -173,7 +173,8 @@ void ShardSource::accept_page(const ReadShardReply& reply) {
   const StoryPosition closed_position{reply.closed_through, {}};
   closed_through_ = std::max(closed_through_, reply.closed_through);
   is_caught_up_ = buffer_.get_fetch_position() >= closed_position;
-  const bool is_idle = is_caught_up_ && reply.highest_timestamp < buffer_.get_fetch_position().timestamp;
+  const bool is_idle = is_caught_up_ && reply.closed_through == closed_through_ &&
+                       reply.highest_timestamp < buffer_.get_fetch_position().timestamp;
   idle_index_ = is_idle ? std::optional(reply.applied_index) : std::nullopt;
   if (includes_provisional() && buffer_.get_fetch_position() > closed_position) {
     freeze_read(reply.close_delay, phase_ == Phase::kLeaderless || is_overdue(reply));
