@@ -1,0 +1,1 @@
+storylog_add_test(client_read storylog_client storylog_simulator)

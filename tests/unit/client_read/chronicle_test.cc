@@ -1,0 +1,55 @@
+#include "unit/client_read/read_fixture.h"
+
+namespace storylog {
+namespace {
+
+using ChronicleTest = ReadTest;
+
+TEST_F(ChronicleTest, OrdersEqualTimestampsByStoryAndReadsOverlappingSourcesOnce) {
+  model.create_story("c/a");
+  model.create_story("c2/a");
+  for (const char* path : {"c2/a", "c/s", "c/a", "c/s", "c/a"}) model.append_event(path);
+  const auto read = run_replay({}, {"c/s", "c", "c2/a", "c2/a"});
+  expect_complete(*read, "c");
+  EXPECT_THAT(read->final_events, testing::SizeIs(5));
+}
+
+TEST_F(ChronicleTest, NamesADeletedStoryOnlyIfTheRangeOverlapsIt) {
+  model.create_story("c/deleted");
+  append_events(5, "c/deleted");
+  append_events(5);
+  model.delete_story("c/deleted");
+  const Timestamp deletion_time = simulator.get_time();
+  append_events(5);
+
+  const auto failed_read = run_replay({}, {"c"});
+  EXPECT_EQ(failed_read->get_error_code(), ErrorCode::kExpired);
+  EXPECT_THAT(failed_read->error.value().message, testing::HasSubstr("c/deleted"));
+
+  const auto skipping_read = run_replay({.skip_expired = true}, {"c"});
+  expect_complete(*skipping_read, "c/");
+  EXPECT_THAT(skipping_read->verdict.value().skipped_stories, testing::ElementsAre("c/deleted"));
+
+  expect_complete(*run_replay({.start = deletion_time}, {"c"}), "c/");
+  expect_complete(*run_replay({.end = deletion_time - 100ms}, {"c"}), "c/");
+}
+
+TEST_F(ChronicleTest, RefetchesEventsThatExceedTheMemoryBudget) {
+  constexpr size_t kStoryCount = 100;
+  for (size_t index = 0; index < kStoryCount; ++index) model.create_story(fmt::format("c/{}", index));
+  for (size_t index = 0; index < kStoryCount; ++index) {
+    simulator.run_for(1ms);
+    model.append_event(fmt::format("c/{}", index), "large", std::string(kMaxPayloadBytes, 'x'));
+  }
+  model.replace_shards("c/s", 0, 1, 1, 3s);  // Holds back the merge while the other stories are fetched.
+  simulator.run_for(100ms);
+  const auto read = run_replay({.end = simulator.get_time() - kWindow}, {"c"});
+  expect_complete(*read, "c/");
+  size_t sent_bytes = 0;
+  for (const FakeNode& keeper : cluster.keepers) sent_bytes += keeper.sent_bytes;
+  EXPECT_GT(sent_bytes, (2 * kStoryCount - 64) * kMiB);
+  EXPECT_LT(sent_bytes, 3 * kStoryCount * kMiB);
+}
+
+}  // namespace
+}  // namespace storylog

@@ -1,0 +1,119 @@
+#include "unit/client_read/fake_cluster.h"
+
+#include "core/logging.h"
+
+namespace storylog {
+
+FakeCluster::FakeCluster(Simulator& simulator, StoryModel& model) : simulator_(simulator), model_(model) {
+  for (size_t index = 0; index < keepers.size(); ++index) {
+    RpcServer& server = start_node(keepers.at(index), fmt::format("keeper-{}", index));
+    serve_shard_reads(keepers.at(index), server);
+    serve_partition_requests(keepers.at(index), server);
+  }
+  for (size_t index = 0; index < mergers.size(); ++index) {
+    serve_tier_reads(mergers.at(index), start_node(mergers.at(index), fmt::format("merger-{}", index)));
+  }
+  serve_layouts(start_node(coordinator, "coordinator"));
+}
+
+size_t FakeCluster::count_keeper_requests() const {
+  return keepers[0].request_count + keepers[1].request_count + keepers[2].request_count;
+}
+
+RpcServer& FakeCluster::start_node(FakeNode& node, const std::string& name) {
+  node.endpoint = {name, name + ":7000"};
+  node.process = &simulator_.start_process(name);
+  auto& server = node.process->emplace<RpcServer>(*node.process);
+  STORYLOG_CHECK(server.listen(node.endpoint.address).has_value());
+  server.register_handler<GetRouteRequest>(
+      [this](const GetRouteRequest& request, const Responder<PartitionRoute>& responder) {
+        responder.send_reply(get_route(request.partition));
+      });
+  return server;
+}
+
+void FakeCluster::serve_shard_reads(FakeNode& keeper, RpcServer& server) {
+  server.register_handler<ReadShardRequest>(
+      [&](const ReadShardRequest& request, const Responder<ReadShardReply>& responder) {
+        ++keeper.request_count;
+        if (keeper.error) return responder.send_error(*keeper.error);
+        poll_for_reply(keeper, request.max_wait, [this, &keeper, request, responder](bool is_due) {
+          std::string records;
+          ReadShardReply reply = model_.read_shard(request, get_view_time(keeper), records);
+          const bool is_redirect = reply.rejection || reply.trimmed_through > request.position.timestamp;
+          const bool is_closed = reply.closed_through >= std::min(request.wait_through, request.end);
+          if (!is_due && !is_redirect && !is_closed && records.empty()) return false;
+          reply.cluster_time = simulator_.get_time();
+          keeper.sent_bytes += records.size();
+          responder.send_reply(reply, SharedBytes(std::move(records)));
+          return true;
+        });
+      });
+}
+
+void FakeCluster::serve_partition_requests(FakeNode& keeper, RpcServer& server) {
+  server.register_handler<ResolveNowRequest>(
+      [this](const ResolveNowRequest& request, const Responder<ResolveNowReply>& responder) {
+        if (stalled_at_ == Timestamp::max()) responder.send_reply(model_.resolve_now(request.shard));
+      });
+  server.register_handler<WatchPartitionRequest>(
+      [&](const WatchPartitionRequest& request, const Responder<WatchPartitionReply>& responder) {
+        ++keeper.request_count;
+        poll_for_reply(keeper, request.max_wait, [this, &keeper, request, responder](bool is_due) {
+          WatchPartitionReply reply = model_.list_changes(request, get_view_time(keeper));
+          if (!is_due && reply.changes.empty() && reply.partition_clock < request.wait_clock) return false;
+          reply.cluster_time = simulator_.get_time();
+          responder.send_reply(reply);
+          return true;
+        });
+      });
+}
+
+void FakeCluster::serve_tier_reads(FakeNode& merger, RpcServer& server) {
+  server.register_handler<ReadTierRequest>(
+      [&](const ReadTierRequest& request, const Responder<ReadTierReply>& responder) {
+        ++merger.request_count;
+        std::string records;
+        const Result<ReadTierReply> reply = merger.error ? *merger.error : model_.read_tier(request, records);
+        reply ? responder.send_reply(*reply, SharedBytes(std::move(records))) : responder.send_error(reply.error());
+      });
+}
+
+void FakeCluster::serve_layouts(RpcServer& server) {
+  server.register_handler<ResolveStoryRequest>([this](const ResolveStoryRequest& request,
+                                                      const Responder<ResolveStoryReply>& responder) {
+    const StoryId expected_story = request.expected_story;
+    const StoryLayout* layout = expected_story ? model_.find_layout(expected_story) : model_.find_layout(request.path);
+    if (layout == nullptr)
+      return responder.send_error({expected_story ? ErrorCode::kExpired : ErrorCode::kNotFound, request.path});
+    responder.send_reply({.layout = add_endpoints(*layout), .cluster_time = simulator_.get_time()});
+  });
+  server.register_handler<GetStoryRequest>(
+      [this](const GetStoryRequest& request, const Responder<GetStoryReply>& responder) {
+        GetStoryReply reply;
+        if (const StoryLayout* layout = model_.find_layout(request.story)) reply.layout = add_endpoints(*layout);
+        responder.send_reply(reply);
+      });
+}
+
+void FakeCluster::poll_for_reply(FakeNode& node, Duration max_wait, const std::function<bool(bool)>& try_reply) {
+  if (!node.process->is_paused() && try_reply(max_wait <= 0ms)) return;
+  simulator_.schedule_task(1ms,
+                           [this, &node, max_wait, try_reply] { poll_for_reply(node, max_wait - 1ms, try_reply); });
+}
+
+Timestamp FakeCluster::get_view_time(const FakeNode& keeper) const {
+  return std::min(simulator_.get_time() - keeper.lag, stalled_at_);
+}
+
+PartitionRoute FakeCluster::get_route(PartitionId partition) const {
+  return {partition, Epoch{1}, {keepers[0].endpoint, keepers[1].endpoint, keepers[2].endpoint}, 3};
+}
+
+StoryLayout FakeCluster::add_endpoints(StoryLayout layout) const {
+  for (const ShardDescriptor& shard : layout.shards) layout.routes.push_back(get_route(shard.partition));
+  layout.mergers = {mergers[0].endpoint, mergers[1].endpoint};
+  return layout;
+}
+
+}  // namespace storylog

@@ -1,0 +1,122 @@
+#include "unit/client_read/read_fixture.h"
+
+namespace storylog {
+namespace {
+
+class FollowTest : public ReadTest {
+ protected:
+  std::unique_ptr<RecordedRead> start_idle_follow(std::vector<std::string> sources = {"c/s"}) {
+    auto read = start_read(FollowOptions{}, std::move(sources));
+    simulator.run_for(1s);
+    return read;
+  }
+
+  size_t count_requests_in_one_second() {
+    const size_t initial_count = cluster.count_keeper_requests();
+    simulator.run_for(1s);
+    return cluster.count_keeper_requests() - initial_count;
+  }
+
+  void expect_prompt_delivery(const RecordedRead& read) {
+    for (size_t event_count = 1; event_count <= 20; ++event_count) {
+      model.append_event("c/s");
+      ASSERT_TRUE(simulator.run_until([&] { return read.final_events.size() == event_count; }, kWindow + 6ms));
+      simulator.run_for(37ms);
+    }
+  }
+
+  void create_stories(int story_count) {
+    for (int index = 0; index < story_count; ++index) model.create_story(fmt::format("c/idle-{}", index));
+  }
+};
+
+TEST_F(FollowTest, ReportsIdleProgressWithFewRequests) {
+  model.replace_shards("c/s", 0, 1, 4);
+  const auto read = start_idle_follow();
+  EXPECT_LE(count_requests_in_one_second(), 4 * 12);
+  EXPECT_LE(read->get_longest_freeze(), 100ms);
+}
+
+TEST_F(FollowTest, DeliversAnEventOnceItIsFinalDespiteQuietShards) {
+  model.replace_shards("c/s", 0, 1, 4);
+  expect_prompt_delivery(*start_idle_follow());
+}
+
+TEST_F(FollowTest, WatchesAWideChronicleWithOneRequestPerPartition) {
+  create_stories(500);
+  const auto read = start_idle_follow({"c"});
+  EXPECT_LE(count_requests_in_one_second(), (StoryModel::kPartitionCount + 1) * 12);
+  expect_prompt_delivery(*read);
+  EXPECT_LE(read->get_longest_freeze(), 100ms);
+}
+
+TEST_F(FollowTest, LeavesAPausedOrLaggingReplica) {
+  create_stories(20);
+  for (FakeNode& keeper : cluster.keepers) {
+    simulator.run_for(10s);
+    const auto read = start_idle_follow({"c"});
+    keeper.process->pause();
+    simulator.run_for(12s);
+    keeper.process->resume();
+    keeper.lag = 2s;
+    simulator.run_for(12s);
+    EXPECT_LE(read->get_longest_freeze(), 160ms);
+    EXPECT_GT(read->marks.back().complete_through, simulator.get_time() - 200ms);
+    keeper.lag = 0s;
+  }
+}
+
+TEST_F(FollowTest, ContinuesAsSoonAsAFailoverEnds) {
+  model.replace_shards("c/s", 0, 1, 8);
+  const auto read = start_idle_follow();
+  cluster.keepers[0].process->pause();
+  cluster.stall_log();
+  simulator.run_for(300ms);
+  cluster.resume_log();
+  simulator.run_for(10ms);
+  EXPECT_GT(read->marks.back().complete_through, simulator.get_time() - kWindow - 15ms);
+}
+
+TEST_F(FollowTest, FailsIfAllReplicasAreSilentForTheTimeout) {
+  const auto read = start_read(FollowOptions{.timeout = 2s});
+  for (const FakeNode& keeper : cluster.keepers) keeper.process->pause();
+  wait_until_finished(*read);
+  EXPECT_EQ(read->get_error_code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(FollowTest, ReportsNothingBeforeAFutureStart) {
+  const Timestamp start = simulator.get_time() + 300ms;
+  const auto read = start_read(FollowOptions{.start = start});
+  append_events(400);
+  simulator.run_for(100ms);
+  EXPECT_GE(read->marks.at(0).complete_through, start);
+  EXPECT_EQ(read->final_events, model.list_events("c/s", start));
+}
+
+TEST_F(FollowTest, EndsWhenItsStoryIsDeletedButNotWhenAChronicleMemberIs) {
+  const auto story_read = start_idle_follow();
+  const auto chronicle_read = start_idle_follow({"c"});
+  append_events(3);
+  model.delete_story("c/s");
+  model.create_story("c/next");
+  append_events(2, "c/next");
+  simulator.run_for(1s);
+  EXPECT_EQ(story_read->get_error_code(), ErrorCode::kExpired);
+  EXPECT_EQ(chronicle_read->get_error_code(), std::nullopt);
+  EXPECT_THAT(chronicle_read->final_events, testing::SizeIs(5));
+}
+
+TEST_F(FollowTest, RejectsADamagedCursor) {
+  const std::string cursor = make_cursor(simulator.get_time());
+  std::string modified_cursor = cursor;
+  modified_cursor[8] = cursor[8] == '0' ? '1' : '0';
+  for (const std::string& invalid_cursor :
+       {std::string(), std::string("text"), cursor.substr(1), cursor + "00", modified_cursor}) {
+    const auto read = start_read(FollowOptions{.cursor = invalid_cursor});
+    wait_until_finished(*read);
+    EXPECT_EQ(read->get_error_code(), ErrorCode::kInvalidArgument) << invalid_cursor;
+  }
+}
+
+}  // namespace
+}  // namespace storylog
