@@ -6,6 +6,7 @@
 
 #include "keeper/change_log.h"
 #include "keeper/partition_context.h"
+#include "runtime/callback_scope.h"
 
 namespace storylog::keeper {
 

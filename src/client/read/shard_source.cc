@@ -136,6 +136,7 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
 }
 
 void ShardSource::handle_reply(const std::string& node_name, const ReadShardReply& reply, SharedBytes records) {
+  is_reported_unknown_ = false;
   if (buffer_.get_fetch_position().timestamp < reply.trimmed_through) {
     call_.report_success(node_name);
     end_request();
@@ -211,7 +212,7 @@ void ShardSource::freeze_read(Duration close_delay, bool is_leader_overdue) {
 
 void ShardSource::handle_call_delay() {
   replicas_.refresh_route();
-  if (std::exchange(is_reported_unknown_, false)) observer_.refresh_layout();
+  if (is_reported_unknown_) observer_.refresh_layout();
 }
 
 void ShardSource::handle_call_failure(const Error& error) {

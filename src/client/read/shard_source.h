@@ -35,6 +35,8 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   // Makes the merge wait for a reply of this shard, which names its predecessors.
   void clear_handoff_time() { handoff_time_ = {}; }
 
+  // Returns whether a replica has rejected the shard as not open since the last answer.
+  bool is_reported_unknown() const { return is_reported_unknown_; }
   bool has_fetched_all() const;
   // Leaves the events below `timestamp`, which must be final, to another source.
   void skip_to(Timestamp timestamp);

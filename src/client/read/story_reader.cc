@@ -163,7 +163,12 @@ void StoryReader::refresh_layout() {
 }
 
 void StoryReader::replace_layout(StoryLayout layout) {
-  bool must_reopen = layout.shards != story_.layout.shards;
+  // Reopening restarts the sources' timeouts, so it is done only if a shard may have been forgotten.
+  bool must_reopen =
+      layout.shards != story_.layout.shards && std::ranges::any_of(shard_sources_, [&](const auto& source) {
+        return source->is_reported_unknown() &&
+               std::ranges::count(layout.shards, source->get_shard_id(), &ShardDescriptor::id) == 0;
+      });
   story_.layout = std::move(layout);
   if (expiration_ && story_.layout.expired_through > position_.timestamp) {
     STORYLOG_COVER("read.skipped_expired_range");

@@ -97,9 +97,10 @@ void FakeCluster::serve_layouts(RpcServer& server) {
 }
 
 void FakeCluster::poll_for_reply(FakeNode& node, Duration max_wait, const std::function<bool(bool)>& try_reply) {
-  if (!node.process->is_paused() && try_reply(max_wait <= 0ms)) return;
-  simulator_.schedule_task(1ms,
-                           [this, &node, max_wait, try_reply] { poll_for_reply(node, max_wait - 1ms, try_reply); });
+  if (try_reply(max_wait <= 0ms)) return;
+  simulator_.schedule_task(1ms, [this, &node, max_wait, try_reply] {
+    node.process->post_task([this, &node, max_wait, try_reply] { poll_for_reply(node, max_wait - 1ms, try_reply); });
+  });
 }
 
 Timestamp FakeCluster::get_view_time(const FakeNode& keeper) const {

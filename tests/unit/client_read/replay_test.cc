@@ -129,6 +129,18 @@ TEST_F(ReplayTest, IsUnavailableIfNoMergerServesATrimmedRange) {
   EXPECT_THAT(read->final_events, SizeIs(0));
 }
 
+TEST_F(ReplayTest, TimesOutOnUnreachableMergersWhileTheStoryIsResharded) {
+  append_events(50);
+  model.trim_story("c/s");
+  for (const FakeNode& merger : cluster.mergers) merger.process->pause();
+  const auto read = start_read(ReplayOptions{.timeout = 3s});
+  for (int index = 0; index < 8; ++index) {
+    model.replace_shards("c/s", 0, 1, 1);
+    simulator.run_for(500ms);
+  }
+  EXPECT_EQ(read->get_error_code(), ErrorCode::kUnavailable);
+}
+
 TEST_F(ReplayTest, ReadsOneTierOnlyIfItHoldsTheWholeRange) {
   append_events(50);
   model.trim_story("c/s");

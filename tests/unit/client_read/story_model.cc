@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/names.h"
+#include "core/serialization.h"
 
 namespace storylog {
 namespace {
