@@ -20,3 +20,6 @@ condition although the first committed. `MetadataStore` states this, and callers
 
 The first version assumed that every stream message ends with a newline. The quorum-loss test showed that the final
 error object, which arrives under HTTP status 200, does not.
+
+The compaction case is real: after deleting a key at revision 23, compacting to 23 and writing the key again,
+`etcdctl watch --rev 23` printed the write, but neither the deletion nor an error.
