@@ -1,0 +1,35 @@
+# Benchmark method
+
+## Events
+
+Speed work trades CPU for compression, so the events must compress like real ones: 4-5x with zstd and about 2.6x with
+lz4. Ratios are for 64 KiB blocks of one story with 1,000 writers. The dictionary column is single events with a 110 KB
+zstd dictionary trained on other stories. Times are single runs on a busy machine.
+
+| Generator | zstd level 1 | lz4 | Dictionary | ns per event |
+|---|---|---|---|---|
+| Fixed metric names per story, 4-8 digit values | 6.7x | 4.0x | 4.1x | 315 |
+| Plus trace ids, doubles, and metrics that are sometimes absent | 5.1x | 2.9x | 3.6x | 627 |
+| Plus a batch hash, more doubles and more absent metrics (chosen) | 4.6x | 2.6x | 3.4x | 585 |
+
+The first version looked realistic and would have overstated every compression gain by half. A single event without a
+dictionary compresses 1.5x. The vocabulary has only about 110 entries, so a dictionary trained on this generator still
+does better than it would on a real fleet.
+
+## Verification
+
+A list of all events does not fit at 1.2 M events/s. Digests bucketed by keeper timestamp cannot hold an unknown
+outcome, because its writer never learns the timestamp. Bucketing by the send time in the payload can. The remaining
+gap: in one bucket, a stored event with an unknown outcome can hide the loss of an acknowledged one. The summary counts
+the events of such buckets separately; the simulator's history checker has no such gap.
+
+## Clock
+
+Cluster time was the obvious reference for latency across machines. It follows the coordinators' wall clocks and slews
+by up to 10%, exactly in the runs that inject clock faults. The benchmark uses one coordinator's monotonic clock instead,
+and cluster time only to agree on the start and the end.
+
+## Peers
+
+The peers implement the load generator's client interface, so they share its schedule, events and verifier. Their own
+benchmark tools would have differed in all three.

@@ -1,0 +1,108 @@
+"""`storylog bench` and the scripts in bench/, at small rates. No test asserts a speed."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cli import REPOSITORY_ROOT, run_storylog
+
+SMALL_LOAD = ["--rate=1000", "--writers=30", "--readers=3", "--stories=5", "--threads=2"]
+SHORT_RUN = [*SMALL_LOAD, "--warmup=0s", "--duration=2s"]
+
+
+def run_script(name, *arguments, temporary_directory):
+    output = subprocess.check_output(
+        [sys.executable, REPOSITORY_ROOT / "bench" / name, *arguments],
+        env={**os.environ, "TMPDIR": str(temporary_directory)},
+    )
+    assert not list(temporary_directory.glob("storylog-*"))
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def test_verified_event_count_matches_an_independent_replay(shared_cluster):
+    hot_story = ["--hot-rate=1000", "--hot-writers=5", "--hot-filtered-followers=2"]
+    *timeline, summary = shared_cluster.run_client_command(
+        "bench", *SHORT_RUN, *hot_story, "--chronicle=bench-single", "--ids=mixed", "--replayers=2", "--timeline"
+    ).records
+    assert [row["second"] for row in timeline] == [0, 1]
+    assert summary["offered_per_second"] == pytest.approx(1500, rel=0.15)
+    assert (summary["error_count"], summary["violation_count"]) == (0, 0)
+    assert summary["events_per_server_cpu_second"] > 0
+
+    *events, _ = shared_cluster.run_client_command("replay", "bench-single").records
+    assert len(events) == summary["events_checked_by_digest"]
+    assert {event["operation_id"][0] for event in events} == {"~", "{", "r"}
+    assert all(json.loads(event["payload"])["values"] for event in events)
+
+    replay = shared_cluster.run_client_command("bench", "replay", "bench-single").record
+    assert replay["event_count"] == len(events)
+    assert replay["filter_match_count"] == sum(event["kind"] == "crash" for event in events)
+
+
+def test_measures_first_appends_in_a_reused_chronicle(shared_cluster):
+    for options in (["--shape=bulk"], ["--saturate", "--payload-bytes=128", "--incompressible"]):
+        summary = shared_cluster.run_client_command(
+            "bench", *SHORT_RUN, *options, "--chronicle=bench-reused", "--ids=untagged", "--story-creation-rate=15"
+        ).record
+        assert summary["first_append_max_us"] > 0
+        assert summary["events_checked_by_digest"] > 0
+
+
+def test_event_that_no_writer_sent_fails_the_run(shared_cluster):
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(
+            shared_cluster.run_client_command, "bench", *SHORT_RUN, "--chronicle=bench-foreign", expected_status=1
+        )
+        while not run.done():
+            shared_cluster.run_client_command("append", "bench-foreign/story-0", "foreign")
+    assert "wrong checksum" in run.result().records[0]["violation"]
+
+
+def test_merges_processes_that_share_a_workload(shared_cluster, tmp_path):
+    paths = [tmp_path / "first", tmp_path / "second"]
+    start_time = time.time_ns() + 8 * 10**9
+    shared = ["--chronicle=bench-merged", "--process-count=2", "--append-timeout=3s", f"--start-time={start_time}"]
+
+    def run_process(index):
+        options = [f"--process-index={index}", f"--result-file={paths[index]}"]
+        return shared_cluster.run_client_command("bench", *SHORT_RUN, *shared, *options).record["result_file"]
+
+    with ThreadPoolExecutor() as executor:
+        summary = run_storylog("bench", "merge", *executor.map(run_process, range(2))).record
+    assert summary["offered_per_second"] == pytest.approx(1000, rel=0.15)
+    assert summary["clock_error_bound_us"] > 0
+    replay = shared_cluster.run_client_command("bench", "replay", "bench-merged").record
+    assert replay["event_count"] == summary["events_checked_by_digest"]
+
+    assert "process_count=2" in run_storylog("bench", "merge", paths[0], expected_status=2).record["message"]
+    paths[1].write_bytes(paths[1].read_bytes()[:500])
+    assert "not a result file" in run_storylog("bench", "merge", *paths, expected_status=2).record["message"]
+
+
+@pytest.mark.parametrize(
+    "option", ["--writers=0", "--rate=-1", "--shape=wide", "--ids=none", "--process-count=2", "--threads=0"]
+)
+def test_rejects_invalid_option(shared_cluster, option):
+    assert option in shared_cluster.run_client_command("bench", option, expected_status=2).record["message"]
+
+
+def test_local_script_kills_a_keeper_and_cleans_up(tmp_path):
+    options = ["--duration=4s", "--fault=kill", "--fault-after-seconds=3"]
+    fault, summary = run_script("run_local.py", *SMALL_LOAD, *options, temporary_directory=tmp_path)
+    assert fault["fault"] == "kill"
+    assert summary["events_checked_by_digest"] > 0
+
+
+@pytest.mark.parametrize("peer", ["valkey", "nats"])
+def test_peer_script_verifies_the_same_load(peer, tmp_path):
+    if not shutil.which(f"{peer}-server"):
+        pytest.skip(f"{peer}-server is not on PATH")
+    options = ["--shards=2", "--batch-size=4", "--events-per-message=3"]
+    summary = run_script("run_peer.py", peer, *SHORT_RUN, *options, temporary_directory=tmp_path)[-1]
+    assert summary["events_checked_by_digest"] == 2 * summary["offered_per_second"]
