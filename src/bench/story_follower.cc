@@ -17,8 +17,11 @@ void StoryFollower::prepare_run(Callback<void> callback) {
   client_->open_story(path_, [this, callback](const Result<void>& result) {
     if (!result) return callback(result);
     source_ = client_->create_source(path_, history_.is_filtered ? make_rare_kind_filter() : EventFilter());
-    source_->read_batch(
-        [this, callback](const Result<EventBatch>& batch) { callback(batch ? record_batch(*batch) : batch.error()); });
+    source_->read_batch([this, callback](const Result<EventBatch>& batch) {
+      if (!batch) return callback(batch.error());
+      status_ = record_batch(*batch);
+      callback({});
+    });
   });
 }
 
@@ -47,9 +50,10 @@ void StoryFollower::finish_run() {
 }
 
 void StoryFollower::read_next_batch() {
+  if (!status_) return;
   source_->read_batch([this](const Result<EventBatch>& batch) {
     status_ = batch ? record_batch(*batch) : batch.error();
-    if (status_) read_next_batch();
+    read_next_batch();
   });
 }
 

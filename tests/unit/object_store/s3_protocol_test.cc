@@ -23,7 +23,7 @@ constexpr const char* kEtagHeader = "ETag: \"1\"\r\n";
 
 class S3ProtocolTest : public StoreFixture {
  protected:
-  ~S3ProtocolTest() override { stop_server(); }
+  void TearDown() override { stop_server(); }
 
   // Answers requests, which must have no body, with `responses` in order, and then repeats the last.
   void start_server(const std::vector<std::string>& responses) {

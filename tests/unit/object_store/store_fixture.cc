@@ -38,17 +38,9 @@ void create_certificate(const std::filesystem::path& directory) {
 
 bool is_minio_installed() { return run_program({"sh", "-c", "command -v minio >/dev/null"}); }
 
-StoreFixture::StoreFixture()
-    : directory_(std::filesystem::temp_directory_path() /
-                 fmt::format("storylog-store-{:x}", runtime_.generate_random())) {
-  std::filesystem::create_directory(directory_);
+StoreFixture::StoreFixture() {
   options_.s3.access_key_id = "test-access-key";
   options_.s3.secret_access_key = "test/secret+key";
-}
-
-StoreFixture::~StoreFixture() {
-  stop_minio();
-  std::filesystem::remove_all(directory_);
 }
 
 void StoreFixture::start_minio(const std::vector<std::string>& buckets, bool uses_tls) {

@@ -7,6 +7,7 @@
 #include "runtime/linux/linux_runtime.h"
 #include "storage/object_store/archive_options.h"
 #include "storage/object_store/http_client.h"
+#include "support/temporary_directory.h"
 
 namespace storylog {
 
@@ -23,7 +24,7 @@ constexpr const char* kMinioMissingMessage = "minio is not on PATH; 'make tools'
 class StoreFixture : public testing::Test {
  protected:
   StoreFixture();
-  ~StoreFixture() override;
+  void TearDown() override { stop_minio(); }
 
   // Creates the buckets, and points `options_` at them.
   void start_minio(const std::vector<std::string>& buckets, bool uses_tls = false);
@@ -37,7 +38,8 @@ class StoreFixture : public testing::Test {
   }
 
   LinuxRuntime runtime_;
-  const std::filesystem::path directory_;
+  const TemporaryDirectory temporary_directory_;
+  const std::filesystem::path directory_ = temporary_directory_.get_path();
   ArchiveOptions options_;
 
  private:
