@@ -147,9 +147,15 @@ class PartitionPlanner {
       if (keeper->leader_count > 0 || surplus_count-- > 0) continue;
       PartitionRecord partition{.id = {++last_id}, .homes = {keeper->get_endpoint()}};
       for (size_t index = 1; index < kHomeCount; ++index) add_home(partition);
-      choose_spares(partition);
       count_usage(partition, 1);
       partitions.push_back(std::move(partition));
+    }
+    // The last partitions had little choice. Correcting that is free until they are committed.
+    for (PartitionRecord& partition : partitions) {
+      count_usage(partition, -1);
+      balance_followers(partition);
+      choose_spares(partition);
+      count_usage(partition, 1);
     }
     return partitions;
   }
@@ -230,7 +236,7 @@ class PartitionPlanner {
     const int leader_count = peers.front()->leader_count;
     peers.erase(peers.begin());
     KeeperUsage* keeper = choose_keeper(peers, compute_leader_cost);
-    return keeper != nullptr && keeper->leader_count < leader_count && move_home(partition.homes.front(), *keeper);
+    return keeper != nullptr && keeper->leader_count < leader_count && move_home(partition, 0, *keeper);
   }
 
   void balance_followers(PartitionRecord& partition) {
@@ -240,14 +246,14 @@ class PartitionPlanner {
       std::erase(peers, follower);
       KeeperUsage* keeper = choose_keeper(peers, compute_home_cost);
       if (keeper == nullptr || compute_home_cost(*keeper, peers) >= compute_home_cost(*follower, peers)) continue;
-      if (move_home(partition.homes[index], *keeper)) return;
+      if (move_home(partition, index, *keeper)) return;
     }
   }
 
   // Optional moves make a keeper copy only one partition at a time.
-  static bool move_home(NodeEndpoint& home, KeeperUsage& destination) {
-    if (std::exchange(destination.is_catching_up, true)) return false;
-    home = destination.get_endpoint();
+  static bool move_home(PartitionRecord& partition, size_t home_index, KeeperUsage& destination) {
+    if (std::exchange(destination.is_catching_up, true) && !partition.epochs.empty()) return false;
+    partition.homes[home_index] = destination.get_endpoint();
     return true;
   }
 

@@ -59,6 +59,15 @@ TEST_F(PartitionPlannerTest, CreatesNothingForOneKeeper) {
   EXPECT_THAT(plan_changes(), IsEmpty());
 }
 
+TEST_F(PartitionPlannerTest, KeepersThatStartTogetherNeedNoLaterMove) {
+  for (int keeper_count = 2; keeper_count <= 25; ++keeper_count) {
+    get_view() = {};
+    for (int index = 0; index < keeper_count; ++index) add_keeper(index);
+    apply_plan();
+    EXPECT_THAT(plan_changes(), IsEmpty()) << keeper_count;
+  }
+}
+
 TEST_F(PartitionPlannerTest, GrowsFromTwoHomesToThree) {
   start_keepers(2);
   expect_distinct_homes(&NodeRecord::name, 2);
