@@ -89,9 +89,9 @@ PartitionId LoadModel::place_shard(ShardCounts& shard_counts, double cost) {
   return partition;
 }
 
-size_t LoadModel::count_partitions_below(double utilization) const {
+size_t LoadModel::count_partitions_below(double utilization, const ShardCounts& excluded) const {
   return std::ranges::count_if(partitions_, [&](const auto& entry) {
-    return keepers_[entry.second.member_indexes.front()].utilization < utilization;
+    return !excluded.contains(entry.first) && keepers_[entry.second.member_indexes.front()].utilization < utilization;
   });
 }
 

@@ -29,8 +29,8 @@ class LoadModel {
   PartitionId choose_partition(const ShardCounts& shard_counts) const;
   // Like choose_partition, and accounts for a shard with `cost` there, in the model and in `shard_counts`.
   PartitionId place_shard(ShardCounts& shard_counts, double cost = kNewShardCost);
-  // Counts the partitions whose leader's utilization is below `utilization`.
-  size_t count_partitions_below(double utilization) const;
+  // Counts the partitions outside `excluded` whose leader's utilization is below `utilization`.
+  size_t count_partitions_below(double utilization, const ShardCounts& excluded) const;
 
   // These require has_partition(`partition`).
   double get_leader_utilization(PartitionId partition) const;

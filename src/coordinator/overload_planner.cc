@@ -68,14 +68,27 @@ bool OverloadPlanner::reduce_keeper_load(const NodeView& keeper, double max_util
   return has_planned;
 }
 
-size_t OverloadPlanner::choose_successor_count(const ShardEstimate& source, const StoryRecord& record) {
-  const size_t shard_count = record.shards.size() + added_shard_counts_[source.story];
+ShardCounts OverloadPlanner::count_other_shards(const ShardEstimate& source, const StoryRecord& record) const {
+  std::vector<ShardDescriptor> shards = record.shards;
+  if (const auto planned = handoffs_.find(source.story); planned != handoffs_.end()) {
+    for (const HandoffIntent& handoff : planned->second) apply_handoff(shards, handoff);
+  }
+  ShardCounts shard_counts;
+  for (const ShardDescriptor& shard : shards) {
+    if (shard != source.shard) ++shard_counts[shard.partition];
+  }
+  return shard_counts;
+}
+
+// A second shard of the story in one partition adds no capacity, and doubles the requests of the story's followers.
+size_t OverloadPlanner::choose_successor_count(const ShardEstimate& source, const ShardCounts& other_shards) const {
+  size_t shard_count = 1;
+  for (const auto& [partition, count] : other_shards) shard_count += count;
   const size_t max_shard_count =
-      std::min({size_t{kMaxShardCount}, 2 * model_.get_partition_count(),
-                count_required_shards(kMaxShardSurplusFactor * get_story_demand(source.story))});
-  if (record.is_shard_count_pinned || source.demand <= kTargetShardCost || shard_count >= max_shard_count) return 1;
-  const size_t destination_count =
-      model_.count_partitions_below(model_.get_leader_utilization(source.shard.partition) - kMinUtilizationGap);
+      std::min<size_t>(kMaxShardCount, count_required_shards(kMaxShardSurplusFactor * get_story_demand(source.story)));
+  if (source.demand <= kTargetShardCost || shard_count >= max_shard_count) return 1;
+  const size_t destination_count = model_.count_partitions_below(
+      model_.get_leader_utilization(source.shard.partition) - kMinUtilizationGap, other_shards);
   return std::min({count_required_shards(source.demand * (shard_count == 1 ? kFirstSplitFactor : 1)),
                    max_shard_count - shard_count + 1, destination_count + 1, get_hash_count(source.shard.hash_range)});
 }
@@ -83,20 +96,19 @@ size_t OverloadPlanner::choose_successor_count(const ShardEstimate& source, cons
 bool OverloadPlanner::plan_handoff(const ShardEstimate& source) {
   const StoryRecord* record = find_story_(source.story);
   if (record == nullptr || !is_settled(*record) || std::ranges::count(record->shards, source.shard) == 0) return false;
-  const size_t successor_count = choose_successor_count(source, *record);
+  ShardCounts shard_counts = count_other_shards(source, *record);
+  const size_t successor_count = record->is_shard_count_pinned ? 1 : choose_successor_count(source, shard_counts);
   if (successor_count == 1) {
     // A move must lower the peak, or the shard would move back and forth.
-    const double expected_utilization = model_.get_leader_utilization(model_.choose_partition({})) + source.demand;
+    const double expected_utilization =
+        model_.get_leader_utilization(model_.choose_partition(shard_counts)) + source.demand;
     if (expected_utilization + kMinUtilizationGap > model_.get_leader_utilization(source.shard.partition)) return false;
   }
   model_.add_cost(source.shard.partition, -source.cost);
-  ShardCounts shard_counts;
   std::vector<PartitionId> partitions(successor_count);
   for (PartitionId& partition : partitions) {
     partition = model_.place_shard(shard_counts, source.demand / static_cast<double>(successor_count));
   }
-  if (partitions == std::vector{source.shard.partition}) return false;
-  added_shard_counts_[source.story] += successor_count - 1;
   handoffs_[source.story].push_back({{source.shard}, divide_hash_range(source.shard.hash_range, partitions)});
   return true;
 }

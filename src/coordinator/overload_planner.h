@@ -41,13 +41,14 @@ class OverloadPlanner {
   };
 
   std::vector<ShardEstimate> estimate_shards(const NodeView& keeper) const;
-  size_t choose_successor_count(const ShardEstimate& source, const StoryRecord& record);
+  // Counts the story's shards other than `source`, as they will be after the planned handoffs.
+  ShardCounts count_other_shards(const ShardEstimate& source, const StoryRecord& record) const;
+  size_t choose_successor_count(const ShardEstimate& source, const ShardCounts& other_shards) const;
   bool plan_handoff(const ShardEstimate& source);
 
   LoadModel& model_;
   StoryFinder find_story_;
   std::map<StoryId, double> story_demands_;
-  std::map<StoryId, size_t> added_shard_counts_;
   std::map<StoryId, std::vector<HandoffIntent>> handoffs_;
 };
 

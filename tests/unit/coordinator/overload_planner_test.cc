@@ -10,7 +10,7 @@ namespace {
 using testing::IsEmpty;
 using testing::SizeIs;
 
-// Every story has one shard, which keeper 0 leads.
+// A new story has one shard, which keeper 0 leads.
 class OverloadPlannerTest : public testing::Test, public ClusterViewBuilder {
  protected:
   OverloadPlannerTest() { start_keepers(100); }
@@ -59,6 +59,16 @@ TEST_F(OverloadPlannerTest, KeepsShardIfAllKeepersAreBusy) {
   for (auto& [name, node] : get_view().nodes) node.utilization = 0.9;
   add_story(50'000, 200'000);
   EXPECT_THAT(plan_handoffs(1), IsEmpty());
+}
+
+TEST_F(OverloadPlannerTest, SplitsOnlyOntoPartitionsWithoutTheStory) {
+  StoryRecord& record = add_story(50'000, 400'000);
+  for (uint64_t id = 4; id <= 100; ++id) record.shards.push_back({ShardId{id}, PartitionId{id}});
+  record.target_shard_count = record.shards.size();
+  const std::vector<HandoffIntent> handoffs = plan_handoffs(1);
+  ASSERT_THAT(handoffs, SizeIs(1));
+  EXPECT_THAT(handoffs.front().successors, SizeIs(3));
+  for (const ShardDescriptor& shard : handoffs.front().successors) EXPECT_LT(shard.partition.value, 4U);
 }
 
 TEST_F(OverloadPlannerTest, KeepsQuietShardOfKeeperThatIsBusyForAnotherReason) {
