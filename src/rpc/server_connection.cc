@@ -44,6 +44,10 @@ void ServerConnection::handle_data(std::string_view bytes) {
       return reject_stream(
           make_error(ErrorCode::kInvalidArgument, "frame has type={}, expected a request", static_cast<int>(type)));
     }
+    if (const uint64_t call_id = (*frame)->header.call_id; call_id != rpc::kNoCallId) {
+      // A rejection proves that a call had no effect only if the call is executed at most once.
+      if (call_id == std::exchange(last_call_id_, call_id)) continue;
+    }
     handlers_.on_request(*this, std::move(**frame));
   }
 }

@@ -38,6 +38,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   std::unique_ptr<Connection> connection_;
   Handlers handlers_;
   rpc::FrameDecoder decoder_;
+  uint64_t last_call_id_ = rpc::kNoCallId;
   std::unique_ptr<Timer> close_timer_;  // Exists after a malformed frame.
 };
 

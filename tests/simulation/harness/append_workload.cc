@@ -26,7 +26,10 @@ AppendWorkload::AppendWorkload(ClientContext& client)
 
 Timestamp AppendWorkload::get_progress_time() const {
   Timestamp progress_time = Timestamp::max();
-  for (const auto& [story, writer] : writers_) progress_time = std::min(progress_time, writer.acknowledged_call_time);
+  for (const auto& [story, writer] : writers_) {
+    if (story != client_.scenario.temporary_story)
+      progress_time = std::min(progress_time, writer.acknowledged_call_time);
+  }
   return progress_time;
 }
 

@@ -1,5 +1,8 @@
 #include "simulation/harness/fault_injector.h"
 
+#include "core/coverage.h"
+#include "core/logging.h"
+
 namespace storylog::simulation {
 
 FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster)

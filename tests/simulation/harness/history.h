@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -63,6 +64,7 @@ struct ReadCall {
   Timestamp start;
   std::optional<Timestamp> end;  // Absent for a follow, and for a replay that ends now.
   bool has_tier = false;
+  bool skips_expired = false;
   Timestamp call_time;
   std::vector<ReadEvent> events;
   Timestamp complete_through;
@@ -75,6 +77,7 @@ struct History {
   std::deque<AppendCall> appends;
   std::deque<ClaimCall> claims;
   std::deque<ReadCall> reads;
+  std::set<std::string> deleted_stories;  // Their deletion was requested, with any outcome.
 };
 
 }  // namespace storylog::simulation

@@ -25,8 +25,16 @@ StoredEvent make_event(const AppendCall& call) { return {call.timestamp, call.st
 
 bool is_refusal(const std::optional<Error>& error) { return error && error->code != ErrorCode::kOutcomeUnknown; }
 
+bool indicates_deletion(const Error& error) {
+  return error.code == ErrorCode::kExpired || error.code == ErrorCode::kNotFound;
+}
+
 bool is_in_source(const std::string& story, const std::string& source) {
   return story == source || story.starts_with(source + "/");
+}
+
+bool includes_story(const ReadCall& read, const std::string& story) {
+  return std::ranges::any_of(read.sources, [&](const std::string& source) { return is_in_source(story, source); });
 }
 
 bool is_selected(const ReadCall& read, const StoredEvent& event) {
@@ -35,8 +43,7 @@ bool is_selected(const ReadCall& read, const StoredEvent& event) {
   };
   return event.timestamp >= read.start && event.timestamp < read.end.value_or(Timestamp::max()) &&
          matches(read.filter.kinds, event.content.kind) && matches(read.filter.run_ids, event.content.run_id) &&
-         std::ranges::any_of(read.sources,
-                             [&](const std::string& source) { return is_in_source(event.story, source); });
+         includes_story(read, event.story);
 }
 
 class HistoryChecker {
@@ -44,6 +51,7 @@ class HistoryChecker {
   explicit HistoryChecker(const History& history) : history_(history) {}
 
   std::vector<std::string> check_all() && {
+    collect_final_events();
     index_history();
     for (const AppendCall& call : history_.appends) check_append(call);
     check_claims();
@@ -75,11 +83,23 @@ class HistoryChecker {
            (!call.is_duplicate || attempts_[call.content.payload_hash].size() == 1);
   }
 
+  bool is_deleted(const std::string& story) const { return history_.deleted_stories.contains(story); }
+
+  // A deleted story counts as holding the events that any call saw in it.
+  void collect_final_events() {
+    for (const ReadCall& read : history_.reads) {
+      for (const ReadEvent& returned : read.events) {
+        if (&read == &history_.reads.back() || is_deleted(returned.event.story)) final_events_.insert(returned.event);
+      }
+    }
+    for (const AppendCall& call : history_.appends) {
+      if (!call.error && is_deleted(call.story)) final_events_.insert(make_event(call));
+    }
+  }
+
   void index_history() {
     std::set<uint64_t> payload_hashes;
-    for (const ReadEvent& returned : history_.reads.back().events) {
-      const StoredEvent& event = returned.event;
-      final_events_.insert(event);
+    for (const StoredEvent& event : final_events_) {
       if (!events_by_id_.emplace(OperationKey(event.story, event.operation_id), &event).second ||
           !payload_hashes.insert(event.content.payload_hash).second) {
         report_violation("exactly once: {} is stored twice", describe_event(event));
@@ -92,9 +112,10 @@ class HistoryChecker {
     const StoredEvent expected = make_event(call);
     const StoredEvent* stored = find_event({call.story, call.operation_id});
     if (call.error) {
-      check_append_error(call.operation_id, *call.error);
-      const bool has_conflict =
-          stored != nullptr && stored->content != call.content && stored->timestamp == call.timestamp;
+      check_append_error(call.story, call.operation_id, *call.error);
+      const bool has_conflict = stored == nullptr
+                                    ? is_deleted(call.story)
+                                    : stored->content != call.content && stored->timestamp == call.timestamp;
       if (call.error->code == ErrorCode::kOperationIdConflict && !has_conflict) {
         report_violation("exactly once: no stored event explains the conflict of {}", describe_event(expected));
       }
@@ -108,7 +129,8 @@ class HistoryChecker {
     }
   }
 
-  void check_append_error(const std::string& operation_id, const Error& error) {
+  void check_append_error(const std::string& story, const std::string& operation_id, const Error& error) {
+    if (is_deleted(story) && indicates_deletion(error)) return;
     constexpr std::array kExpectedCodes = {ErrorCode::kOutsideAcceptanceWindow, ErrorCode::kOperationIdConflict,
                                            ErrorCode::kOutcomeUnknown, ErrorCode::kOverloaded, ErrorCode::kUnavailable};
     if (std::ranges::count(kExpectedCodes, error.code) == 0)
@@ -118,7 +140,7 @@ class HistoryChecker {
   void check_claims() {
     std::map<OperationKey, std::string> winners;
     for (const ClaimCall& call : history_.claims) {
-      if (call.error) check_append_error(call.operation_id, *call.error);
+      if (call.error) check_append_error(call.story, call.operation_id, *call.error);
       const bool may_have_won = call.claim ? call.claim->won : !is_refusal(call.error);
       if (may_have_won) possible_winners_[{call.story, call.operation_id}].insert(call.owner);
     }
@@ -127,7 +149,8 @@ class HistoryChecker {
       const Claim& claim = *call.claim;
       const OperationKey key(call.story, call.operation_id);
       const StoredEvent* stored = find_event(key);
-      if (stored == nullptr || stored->timestamp != claim.timestamp || claim.won != (claim.owner == call.owner) ||
+      const bool is_stored = stored == nullptr ? is_deleted(call.story) : stored->timestamp == claim.timestamp;
+      if (!is_stored || claim.won != (claim.owner == call.owner) ||
           winners.emplace(key, claim.owner).first->second != claim.owner ||
           !possible_winners_[key].contains(claim.owner)) {
         report_violation("one winner: owner={} of id={} was told won={} winner={} timestamp={}", call.owner,
@@ -198,6 +221,9 @@ class HistoryChecker {
       const bool has_later_event = next_returned != read.events.end();
       if (has_later_event && next_returned->event == *event) {
         ++next_returned;
+      } else if (read.skips_expired && is_deleted(event->story) &&
+                 (!read.verdict || std::ranges::count(read.verdict->skipped_stories, event->story) > 0)) {
+        continue;
       } else if (event->timestamp < read.complete_through || (has_later_event && !next_returned->is_provisional)) {
         return report_violation("final: {} is missing from {}", describe_event(*event), describe_read(read));
       } else if (read.verdict && !read.end && was_stamped_before(*event, read.call_time)) {
@@ -217,6 +243,9 @@ class HistoryChecker {
 
   void check_read_error(const ReadCall& read, const Error& error) {
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) return;
+    for (const std::string& story : history_.deleted_stories) {
+      if (indicates_deletion(error) && includes_story(read, story)) return;
+    }
     const auto existed_before_read = [&](const std::string& source) {
       return std::ranges::any_of(history_.appends, [&](const AppendCall& call) {
         return !call.error && call.return_time < read.call_time && is_in_source(call.story, source);

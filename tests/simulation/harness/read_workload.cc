@@ -54,6 +54,7 @@ Options ReadWorkload::draw_common_options() {
   if (random_.draw_bool(0.2)) options.filter.kinds = {client_.draw_kind()};
   if (random_.draw_bool(0.2)) options.filter.run_ids = {client_.draw_run_id(), client_.draw_run_id()};
   if (random_.draw_bool()) options.page_bytes = random_.draw_choice({1, 500, 10'000});
+  options.skip_expired = random_.draw_bool(0.3);
   options.timeout = random_.draw_choice<Duration>({1s, 10s});
   return options;
 }

@@ -14,11 +14,14 @@ RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>
            .filter = filter,
            .start = std::get<Timestamp>(start.value_or(Timestamp{})),
            .call_time = client.simulator.get_time()};
+  STORYLOG_LOG(kDebug, "the read called at {} has sources={} start={}", call_.call_time, fmt::join(sources, ","),
+               call_.start);
 }
 
 RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>& sources, const ReplayOptions& options)
     : RecordedRead(client, sources, options.start, options.filter) {
   if (const auto* end = std::get_if<Timestamp>(&options.end)) call_.end = *end;
+  call_.skips_expired = options.skip_expired;
   call_.has_tier = options.tier.has_value();
   reader_ = std::make_unique<RangeReader>(client.session, sources, options);
   request_batch();
@@ -26,6 +29,7 @@ RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>
 
 RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>& sources, const FollowOptions& options)
     : RecordedRead(client, sources, options.start, options.filter) {
+  call_.skips_expired = options.skip_expired;
   is_follow_ = true;
   follow_options_ = options;
   resume_follow();
@@ -37,6 +41,8 @@ void RecordedRead::request_batch() {
 }
 
 void RecordedRead::handle_batch(const EventBatch& batch) {
+  STORYLOG_LOG(kDebug, "the read called at {} got event_count={} complete_through={} has_verdict={}", call_.call_time,
+               batch.events.size(), batch.complete_through, batch.verdict.has_value());
   SeededRandom& random = client_.random;
   for (const Event& event : batch.events) {
     record_event(event);

@@ -24,6 +24,12 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, options.keeper.snapshot_interval_bytes, {16 * kKiB});
   vary_setting(random, options.coordinator.acceptance_window, {2ms, 200ms});
   vary_setting(random, options.coordinator.replace_after, {2s, 5s});
+  options.merger.merge_after = random.draw_choice<Duration>({100ms, 500ms, 2s, 5s});
+  options.merger.archive_after = random.draw_choice<Duration>({500ms, 3s, 30s});
+  vary_setting(random, options.merger.repair_after, {2s});
+  vary_setting(random, options.merger.collect_interval, {1s});
+  vary_setting(random, options.merger.scrub_interval, {3s});
+  vary_setting(random, options.keeper.tombstone_retention, {1s});
   return options;
 }
 
@@ -34,15 +40,17 @@ Scenario draw_scenario(SeededRandom& random) {
   stories.resize(random.draw_integer(1, stories.size()));
   return {.keeper_count = random.draw_choice<size_t>({2, 3, 3, 3, 4, 5}),
           .coordinator_count = random.draw_integer(1, 3),
-          .merger_count = 0,
+          .merger_count = random.draw_choice<size_t>({0, 2, 2, 3, 3}),
           .client_count = random.draw_integer(2, 4),
           .has_archive = random.draw_bool(0.7),
           .node_options = draw_node_options(random),
-          .stories = std::move(stories),
+          .stories = stories,
+          .temporary_story = stories.size() > 1 && random.draw_bool(0.3) ? stories[1] : "",
           .max_append_interval = random.draw_choice<Duration>({30ms, 100ms, 1s}),
           .max_read_interval = random.draw_choice<Duration>({200ms, 1s}),
           .max_payload_bytes = random.draw_choice<size_t>({32, 300, 4000}),
           .has_resharding = random.draw_bool(),
+          .has_drains = random.draw_bool(0.3),
           .fault_phase_duration = random.draw_duration({5s, 25s}),
           .max_fault_interval = random.draw_choice<Duration>({400ms, 2s, 5s})};
 }

@@ -18,10 +18,12 @@ struct Scenario {
   NodeOptions node_options;
 
   std::vector<std::string> stories;
+  std::string temporary_story;     // The element of `stories` that may be deleted, or empty.
   Duration max_append_interval{};  // Per client, as is the next.
   Duration max_read_interval{};
   size_t max_payload_bytes = 0;
   bool has_resharding = false;
+  bool has_drains = false;
 
   Duration fault_phase_duration{};
   Duration max_fault_interval{};

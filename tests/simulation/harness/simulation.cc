@@ -1,5 +1,6 @@
 #include "simulation/harness/simulation.h"
 
+#include "core/logging.h"
 #include "simulation/harness/fault_injector.h"
 #include "simulation/harness/history_checker.h"
 
@@ -60,11 +61,11 @@ class Simulation {
   Result<void> wait_for_progress() {
     const Timestamp healing_time = simulator_.get_time();
     Result<void> appended = wait_for_clients("cannot append to every story", [&](const SimulatedClient& client) {
-      return client.get_appends().get_progress_time() > healing_time;
+      return client.appends.get_progress_time() > healing_time;
     });
     if (!appended) return appended;
     return wait_for_clients("cannot complete a replay", [&](const SimulatedClient& client) {
-      return client.get_reads().get_progress_time() > healing_time;
+      return client.reads.get_progress_time() > healing_time;
     });
   }
 
@@ -73,15 +74,17 @@ class Simulation {
     workload_.end_timestamp =
         std::ranges::max_element(workload_.history.appends, {}, &AppendCall::timestamp)->timestamp;
     Result<void> drained = wait_for_clients("has an append that never returns", [](const SimulatedClient& client) {
-      return client.get_appends().get_pending_count() == 0;
+      return client.appends.get_pending_count() == 0;
     });
     if (!drained) return drained;
     return wait_for_clients("has a read that never finishes",
-                            [](const SimulatedClient& client) { return client.get_reads().get_pending_count() == 0; });
+                            [](const SimulatedClient& client) { return client.reads.get_pending_count() == 0; });
   }
 
   Result<void> read_everything() {
-    const RecordedRead read(cluster_.get_hosts().back().client->get_context(), scenario_.stories,
+    std::vector<std::string> stories = scenario_.stories;
+    std::erase_if(stories, [&](const std::string& story) { return workload_.history.deleted_stories.contains(story); });
+    const RecordedRead read(cluster_.get_hosts().back().client->context, stories,
                             ReplayOptions{.wait = kRecoveryTimeout, .timeout = kRecoveryTimeout / 2});
     simulator_.run_until([&] { return read.is_finished(); }, kRecoveryTimeout);
     if (read.is_complete()) return {};

@@ -60,6 +60,15 @@ TEST_F(RpcTest, DeliversRequestsInOrderAndRepliesInAnyOrder) {
   EXPECT_EQ(get_error_code(3), ErrorCode::kExpired);
 }
 
+TEST_F(RpcTest, ExecutesARepeatedFrameOnce) {
+  simulator.get_network().get_faults().duplication_probability = 1;
+  start_server();
+  start_call(1);
+  start_call(2);
+  simulator.run_for(10ms);
+  EXPECT_THAT(received_numbers, testing::ElementsAre(1, 2));
+}
+
 TEST_F(RpcTest, RefusedConnectionAndMissingHandlerAreUnavailable) {
   start_call(1);
   simulator.run_for(10ms);

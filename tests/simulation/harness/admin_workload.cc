@@ -1,0 +1,53 @@
+#include "simulation/harness/admin_workload.h"
+
+#include "client/admin_operations.h"
+#include "core/coverage.h"
+#include "core/logging.h"
+
+namespace storylog::simulation {
+namespace {
+
+constexpr Duration kMaxInterval = 6s;
+constexpr Duration kTimeout = 2s;
+
+}  // namespace
+
+AdminWorkload::AdminWorkload(ClientContext& client)
+    : client_(client), timer_(client, kMaxInterval, [this] { start_random_operation(); }) {}
+
+void AdminWorkload::start_random_operation() {
+  const Scenario& scenario = client_.scenario;
+  if (scenario.has_resharding && client_.random.draw_bool(0.7)) reshard_story();
+  if (scenario.has_drains && client_.random.draw_bool(0.3)) change_random_node();
+  if (!scenario.temporary_story.empty() && client_.random.draw_bool(0.15)) delete_temporary_story();
+}
+
+void AdminWorkload::reshard_story() {
+  const std::string& story = client_.random.draw_element(client_.scenario.stories);
+  const auto shard_count = client_.random.draw_choice<uint32_t>({1, 1, 2, 3, 5});
+  STORYLOG_LOG(kInfo, "resharding story={} to shard_count={}", story, shard_count);
+  client_.session.call_coordinator(ReshardStoryRequest{story, shard_count}, kTimeout,
+                                   [](const Result<StorySummary>& summary) {
+                                     if (summary) STORYLOG_COVER("workload.resharded");
+                                   });
+}
+
+void AdminWorkload::change_random_node() {
+  const ChangeNodeRequest request{client_.random.draw_choice({"keeper-0", "keeper-1", "merger-0"}),
+                                  client_.random.draw_choice({NodeChange::kDrain, NodeChange::kCancelDrain})};
+  STORYLOG_LOG(kInfo, "changing node={} to is_draining={}", request.name, request.change == NodeChange::kDrain);
+  client_.session.call_coordinator(request, kTimeout, [](const Result<ChangeNodeReply>& reply) {
+    if (reply) STORYLOG_COVER("workload.node_changed");
+  });
+}
+
+void AdminWorkload::delete_temporary_story() {
+  const std::string& story = client_.scenario.temporary_story;
+  STORYLOG_LOG(kInfo, "deleting story={}", story);
+  client_.state.history.deleted_stories.insert(story);
+  delete_story(client_.session, story, kTimeout, [](const Result<void>& deleted) {
+    if (deleted) STORYLOG_COVER("workload.story_deleted");
+  });
+}
+
+}  // namespace storylog::simulation

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "simulation/harness/client_context.h"
+
+namespace storylog::simulation {
+
+// Reshards stories, drains nodes and cancels that, and deletes a story, as far as the scenario enables each.
+class AdminWorkload {
+ public:
+  explicit AdminWorkload(ClientContext& client);
+
+ private:
+  void start_random_operation();
+  void reshard_story();
+  void change_random_node();
+  void delete_temporary_story();
+
+  ClientContext& client_;
+  WorkloadTimer timer_;
+};
+
+}  // namespace storylog::simulation
