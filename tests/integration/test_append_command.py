@@ -1,0 +1,99 @@
+import json
+import signal
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.streaming import read_record, stream_command
+
+
+@pytest.fixture
+def story():
+    return f"{uuid.uuid4()}/story"
+
+
+def replay_events(cluster, story):
+    return cluster.run_client_command("replay", story).records[:-1]
+
+
+def test_retry_gets_the_original_timestamp_and_other_content_conflicts(shared_cluster, story):
+    arguments = ["append", story, "--operation-id", "launch-1"]
+    original = shared_cluster.run_client_command(*arguments, "a").record
+    assert original == {"timestamp": original["timestamp"], "operation_id": "launch-1", "duplicate": False}
+    assert shared_cluster.run_client_command(*arguments, "a").record == {**original, "duplicate": True}
+    conflict = shared_cluster.run_client_command(*arguments, "b", expected_status=4).record
+    assert (conflict["error"], conflict["timestamp"]) == ("OPERATION_ID_CONFLICT", original["timestamp"])
+
+
+@pytest.mark.parametrize("timestamp", ["now-1h", "now+1h", "2020-01-01T00:00:00+02:00"])
+def test_timestamp_outside_the_window_is_refused(shared_cluster, story, timestamp):
+    result = shared_cluster.run_client_command("append", story, "--timestamp", timestamp, "a", expected_status=4)
+    assert result.record["error"] == "OUTSIDE_ACCEPTANCE_WINDOW"
+    assert replay_events(shared_cluster, story) == []
+
+
+@pytest.mark.parametrize("payload", ["", "[1, 2]", "[]", "{}", '"quoted"', "--flag", " é\n"])
+def test_payload_argument_is_stored_exactly(shared_cluster, story, payload):
+    shared_cluster.run_client_command("append", story, "--", payload)
+    assert [event["payload"] for event in replay_events(shared_cluster, story)] == [payload]
+
+
+@pytest.mark.parametrize("arguments", [[], ["a", "--file=-"], ["--file=-", "--operation-id=x"], ["a", "--timestamp=x"]])
+def test_contradictory_arguments_are_usage_errors(shared_cluster, story, arguments):
+    result = shared_cluster.run_client_command("append", story, *arguments, expected_status=2)
+    assert result.record["error"] == "INVALID_ARGUMENT"
+
+
+def test_bad_lines_get_their_line_numbers_and_lose_no_other_line(shared_cluster, story):
+    lines = [
+        b'\xef\xbb\xbf{"payload": {"loss": 0.10, "step": 12345678901234567890123}}',
+        b"",
+        b'{"payload": "a", "runid": "r"}',
+        b"not JSON",
+        b"x" * 20_000_000,
+        json.dumps({"payload": "x" * (2**20 + 1)}).encode(),
+        b'{"payload_base64": "/wA=", "kind": "own"}',
+    ]
+    results = shared_cluster.run_client_command(
+        "append", story, "--file=-", "--kind=default", stdin=b"\r\n".join(lines), expected_status=1
+    ).records
+    assert [result.get("line") for result in results] == [None, 3, 4, 5, 6, None]
+    first, last = replay_events(shared_cluster, story)
+    assert (first["kind"], first["payload"]) == ("default", '{"loss": 0.10, "step": 12345678901234567890123}')
+    assert (last["kind"], last["payload_base64"]) == ("own", "/wA=")
+
+
+def test_file_keeps_its_order_in_results_and_story(shared_cluster, story, tmp_path):
+    identifiers = [str(index) for index in range(70_000)]
+    path = tmp_path / "events.jsonl"
+    path.write_text("\n".join(json.dumps({"operation_id": name, "payload": name}) for name in identifiers))
+    results = shared_cluster.run_client_command("append", story, "--file", path, "--timeout=2m").records
+    assert [result["operation_id"] for result in results] == identifiers
+    assert [event["payload"] for event in replay_events(shared_cluster, story)] == identifiers
+
+
+def test_missing_file_is_named(shared_cluster, story, tmp_path):
+    result = shared_cluster.run_client_command("append", story, "--file", tmp_path / "absent", expected_status=1)
+    assert "absent: No such file" in result.record["message"]
+
+
+def test_results_arrive_before_the_input_ends(shared_cluster, story):
+    with stream_command(shared_cluster, "append", story, "--file", "-") as process:
+        for name in "ab":
+            process.stdin.write(json.dumps({"operation_id": name, "payload": 1}).encode() + b"\n")
+            process.stdin.flush()
+            assert read_record(process, "duplicate")["operation_id"] == name
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == -signal.SIGINT
+
+
+def test_exactly_one_claim_wins(shared_cluster, story):
+    def run_claim(owner):
+        return shared_cluster.run_client_command("claim", story, "launch/9", "--owner", owner, expected_status=None)
+
+    with ThreadPoolExecutor(6) as executor:
+        results = dict(zip("abcdef", executor.map(run_claim, "abcdef"), strict=True))
+    (winner,) = [owner for owner, result in results.items() if result.record["won"]]
+    for owner, result in results.items():
+        assert (result.record["owner"], result.exit_status) == (winner, 0 if owner == winner else 4)
