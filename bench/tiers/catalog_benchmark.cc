@@ -1,0 +1,122 @@
+// Measures how long a merger with empty caches takes to locate a timestamp in a very long story.
+// Usage: catalog_benchmark NEW_DIRECTORY [SEGMENT_COUNT]
+//
+// The manifest pages are real objects in a directory archive; the segments are not written. The catalog record is
+// held in memory, so a cluster adds one etcd read.
+#include <algorithm>
+#include <random>
+
+#include "core/logging.h"
+#include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/segment_locator.h"
+#include "merger/files/archive.h"
+#include "runtime/linux/linux_runtime.h"
+#include "storage/object_store/directory_object_store.h"
+#include "storage/segment/sealed_record.h"
+
+namespace storylog {
+namespace {
+
+constexpr StoryId kStory{1};
+constexpr Duration kYear = 365 * 24h;
+// One segment in every 64 MiB object of a year at 780 TB of payload a month.
+constexpr int64_t kDefaultSegmentCount = 36'000'000;
+constexpr size_t kLookupCount = 1000;
+
+class MemoryMetadataStore final : public MetadataStore {
+ public:
+  void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override { callback(entries_[key]); }
+  void list_keys(const std::string& /*prefix*/, Callback<KeyListing> /*callback*/) override { STORYLOG_CHECK(false); }
+  void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
+    for (const auto& [key, value] : transaction.writes) put_key(key, value.value());
+    callback(Revision{1});
+  }
+  std::unique_ptr<MetadataWatch> watch_keys(const std::string& /*prefix*/, Revision /*revision*/,
+                                            Callback<std::vector<KeyChange>> /*callback*/) override {
+    return nullptr;
+  }
+  void put_key(const std::string& key, const std::string& value) { entries_[key] = KeyValue{key, value, Revision{1}}; }
+
+ private:
+  std::map<std::string, std::optional<KeyValue>> entries_;
+};
+
+class CatalogBenchmark {
+ public:
+  explicit CatalogBenchmark(const std::string& directory)
+      : store_(create_directory_object_store(runtime_.get_file_system(), directory, runtime_.generate_random())) {
+    const PeriodicTimer timer(runtime_, 100ms, [this] { runtime_.stop(); });
+    for (int attempt = 0; attempt < 100 && !archive_.get_status(); ++attempt) runtime_.run();
+    STORYLOG_CHECK(archive_.get_status(), "{}", archive_.get_status().error());
+  }
+
+  void build_catalog(int64_t segment_count) {
+    std::mt19937_64 random(segment_count);
+    for (int64_t index = 1; index <= segment_count; ++index) {
+      const Timestamp start = record_.merged_through;
+      const ByteRange bytes{random() % (64 * kMiB), random() % (4 * kMiB)};
+      append_extent(record_, {start, start + kYear / segment_count, start, SegmentFileId{random()}, bytes});
+      if (record_.extents.size() == kMaxCatalogExtentCount || index == segment_count) write_pages();
+    }
+    metadata_.put_key(make_catalog_key(kStory), seal_record(record_));
+    fmt::print("segment_count={} record_extent_count={} record_bytes={} page_levels={}\n", segment_count,
+               record_.extents.size(), seal_record(record_).size(), record_.extents.front().level);
+  }
+
+  void measure_lookups() {
+    std::vector<double> milliseconds;
+    while (milliseconds.size() < kLookupCount) {
+      const Timestamp timestamp(Duration(runtime_.generate_random() % get_nanoseconds(record_.merged_through)));
+      Catalog catalog(metadata_);
+      SegmentLocator locator(catalog, archive_);
+      const MonotonicTime start = runtime_.get_monotonic_time();
+      locator.list_segments(kStory, timestamp, Freshness::kCurrent, [&](const Result<SegmentListing>& listing) {
+        STORYLOG_CHECK(listing->segments.front().start <= timestamp && timestamp < listing->segments.front().end);
+        runtime_.stop();
+      });
+      runtime_.run();
+      milliseconds.push_back((runtime_.get_monotonic_time() - start) / std::chrono::duration<double, std::milli>(1));
+    }
+    std::ranges::sort(milliseconds);
+    fmt::print("lookup_ms: p50={:.2f} p99={:.2f} max={:.2f}\n", milliseconds[kLookupCount / 2],
+               milliseconds[kLookupCount * 99 / 100], milliseconds.back());
+  }
+
+ private:
+  void write_pages() {
+    for (auto pages = plan_manifest_pages(kStory, record_); !pages.empty();
+         pages = plan_manifest_pages(kStory, record_)) {
+      SegmentFileDraft draft;
+      for (const ManifestPage& page : pages) draft.add_page(page);
+      draft.finish_content();
+      archive_.store_file(std::move(draft), [&](const Result<SegmentFileTable>& table) {
+        for (size_t index = 0; index < pages.size(); ++index) {
+          STORYLOG_CHECK(replace_with_page(record_, pages[index], table->entries[index].extent));
+        }
+        runtime_.stop();
+      });
+      runtime_.run();
+    }
+  }
+
+  LinuxRuntime runtime_;
+  MemoryMetadataStore metadata_;
+  std::unique_ptr<ObjectStore> store_;
+  Archive archive_{runtime_, metadata_, store_.get()};
+  CatalogRecord record_;
+};
+
+}  // namespace
+}  // namespace storylog
+
+int main(int argument_count, char** arguments) {
+  const int64_t segment_count =
+      argument_count > 2 ? std::strtoll(arguments[2], nullptr, 10) : storylog::kDefaultSegmentCount;
+  if (argument_count < 2 || segment_count <= 0) {
+    fmt::print(stderr, "usage: catalog_benchmark NEW_DIRECTORY [SEGMENT_COUNT]\n");
+    return 2;
+  }
+  storylog::CatalogBenchmark benchmark(arguments[1]);
+  benchmark.build_catalog(segment_count);
+  benchmark.measure_lookups();
+}

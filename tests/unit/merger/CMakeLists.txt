@@ -1,0 +1,1 @@
+storylog_add_test(merger storylog_merger storylog_simulator)

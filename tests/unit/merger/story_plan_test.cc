@@ -1,0 +1,70 @@
+#include "merger/merge/story_plan.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/merger/extents.h"
+
+namespace storylog {
+namespace {
+
+// Has one shard with `size_bytes` in [100, 400).
+StoryPlan make_plan(uint64_t size_bytes, Timestamp closed_through = make_timestamp(500)) {
+  StoryPlan plan;
+  plan.update_shard({.shard = {ShardId{1}, PartitionId{2}},
+                     .closed_through = closed_through,
+                     .highest_timestamp = make_timestamp(399),
+                     .oldest_timestamp = make_timestamp(100),
+                     .size_bytes = size_bytes},
+                    {});
+  return plan;
+}
+
+// Returns the ends of the slices. The first has BuildId 1.
+std::vector<int64_t> start_all_slices(StoryPlan& plan) {
+  std::vector<int64_t> ends;
+  while (const std::optional<SliceProposal> proposal = plan.propose_slice()) {
+    ends.push_back(get_nanoseconds(proposal->end));
+    plan.start_slice(*proposal, BuildId{ends.size()});
+  }
+  return ends;
+}
+
+TEST(StoryPlan, StopsAtTheClosedTimestamp) {
+  StoryPlan plan = make_plan(kKiB, make_timestamp(300));
+  EXPECT_EQ(start_all_slices(plan), std::vector<int64_t>{300});
+}
+
+TEST(StoryPlan, PublishesParallelSlicesInOrderAndRefillsGaps) {
+  StoryPlan plan = make_plan(3 * kTargetBuildBytes + kKiB);
+  EXPECT_EQ(start_all_slices(plan), (std::vector<int64_t>{200, 300, 400}));
+  plan.finish_slice(make_timestamp(200), BuildId{2}, make_merged_extent(200, 300, 2), {});
+  EXPECT_TRUE(plan.list_publishable_extents().empty());
+
+  plan.finish_slice(make_timestamp(0), BuildId{1}, make_merged_extent(0, 150, 1), {});
+  EXPECT_EQ(plan.list_publishable_extents().size(), 1);
+  EXPECT_EQ(start_all_slices(plan), std::vector<int64_t>{200});
+  plan.finish_slice(make_timestamp(150), BuildId{1}, make_merged_extent(150, 200, 3), {});
+  EXPECT_EQ(plan.list_publishable_extents().size(), 3);
+}
+
+TEST(StoryPlan, DropsASliceThatAnotherOwnerOvertook) {
+  StoryPlan plan = make_plan(kKiB);
+  start_all_slices(plan);
+  plan.advance_watermark(make_timestamp(250));
+  plan.finish_slice(make_timestamp(0), BuildId{1}, make_merged_extent(0, 400, 1), {});
+  EXPECT_TRUE(plan.list_publishable_extents().empty());
+  EXPECT_EQ(plan.propose_slice()->start, make_timestamp(250));
+}
+
+TEST(StoryPlan, TrimsOnlyAfterPublication) {
+  StoryPlan plan = make_plan(kKiB);
+  start_all_slices(plan);
+  plan.finish_slice(make_timestamp(0), BuildId{1}, make_merged_extent(0, 400, 1), {});
+  EXPECT_TRUE(plan.take_partitions_to_trim().empty());
+  plan.advance_watermark(make_timestamp(400));
+  EXPECT_EQ(plan.take_partitions_to_trim(), std::set{PartitionId{2}});
+  EXPECT_FALSE(plan.has_shards());
+}
+
+}  // namespace
+}  // namespace storylog

@@ -1,0 +1,1 @@
+storylog_add_test(segment storylog_segment storylog_bench_events)

@@ -1,0 +1,166 @@
+#include <gtest/gtest.h>
+
+#include "bench/events/event_generator.h"
+#include "core/operation_id.h"
+#include "core/units.h"
+#include "storage/segment/segment_file.h"
+#include "storage/segment/segment_reader.h"
+#include "storage/segment/segment_writer.h"
+
+namespace storylog {
+namespace {
+
+constexpr StoryId kStory{7};
+constexpr SegmentFileId kFile{0xabc};
+constexpr Timestamp kStart = make_timestamp(1'800'000'000'000'000'000);
+constexpr Timestamp kEnd = kStart + 1s;
+
+// Each timestamp has two events: one with a caller-chosen id, then one with a generated id.
+std::string generate_records(uint32_t event_count) {
+  bench::EventGenerator generator;
+  std::string records;
+  for (uint32_t index = 0; index < event_count; ++index) {
+    const NewEvent event = generator.generate_event(0, {index % 501, index / 501}).event;
+    const Timestamp timestamp = kStart + index / 2 * 10us;
+    const std::string id = index % 2 == 0 ? fmt::format("{{{}}}/{}", event.run_id, index)
+                                          : format_generated_id({timestamp - 1ms, WriterId{index % 501}, index});
+    append_event_record(records, {timestamp, id, event.kind, event.run_id, event.payload});
+  }
+  return records;
+}
+
+std::vector<EventView> select_events(const std::string& records, const SegmentQuery& query) {
+  std::vector<EventView> events;
+  for (const EventView event : EventRecords(records)) {
+    if (is_before(event, query.start) || event.timestamp >= query.end) continue;
+    if (matches_filter(query.filter, event.kind, event.run_id)) events.push_back(event);
+  }
+  return events;
+}
+
+EncodedSegment encode_range(const std::string& records, Timestamp start, Timestamp end, std::string_view ids = {}) {
+  return encode_segment(kStory, start, end, select_events(records, {{start}, end}), ids);
+}
+
+Extent make_extent(const EncodedSegment& segment) {
+  SegmentFileDraft draft;
+  draft.add_segment(segment);
+  return draft.table.entries.front().extent;
+}
+
+ByteRangeReader make_reader(const std::string& bytes) {
+  return [&bytes](ByteRange range) -> Result<std::string> { return bytes.substr(range.offset, range.size_bytes); };
+}
+
+// Returns the number of compressed bytes that the query read.
+size_t expect_query_result(const EncodedSegment& segment, const std::string& records, const SegmentQuery& query) {
+  const SegmentIndex index = verify_segment(segment.bytes, kStory, make_extent(segment))->index;
+  std::string actual;
+  size_t read_bytes = 0;
+  for (const BlockRead& read : plan_block_reads(index, query)) {
+    const std::string bytes = *read_byte_ranges(read.ranges, make_reader(segment.bytes));
+    read_bytes += bytes.size();
+    actual += *decode_block_read(read, bytes, query);
+    EXPECT_TRUE(select_events(actual, {}) == select_events(records, {query.start, read.end, query.filter}));
+  }
+  EXPECT_TRUE(select_events(actual, {}) == select_events(records, query));
+  return read_bytes;
+}
+
+TEST(Segment, ReturnsExactlyTheEventsOfEachRange) {
+  const std::string records = generate_records(10'000);
+  const EncodedSegment segment = encode_range(records, kStart, kEnd);
+  ASSERT_GE(segment.index.chunks.size(), 3);
+  const Timestamp boundary = segment.index.chunks.front().end;
+  for (const Timestamp timestamp : {kStart + 1ns, boundary - 1ns, boundary, boundary + 1ns, kEnd - 1ns}) {
+    expect_query_result(segment, records, {{timestamp}});
+    expect_query_result(segment, records, {{}, timestamp});
+    expect_query_result(segment, records, {{timestamp, "~"}, timestamp + 1ns});
+  }
+}
+
+TEST(Segment, SkipsMostBytesForARareKindOrOneRun) {
+  const std::string records = generate_records(16'000);
+  const EncodedSegment segment = encode_range(records, kStart, kEnd);
+  const std::string run_id(decode_event_record(records.data()).run_id);
+  const std::string kind(bench::kRareKind);
+  EXPECT_LT(expect_query_result(segment, records, {.filter = {.kinds = {kind}}}), segment.bytes.size() / 40);
+  EXPECT_LT(expect_query_result(segment, records, {.filter = {.run_ids = {run_id}}}), segment.bytes.size() / 4);
+  EXPECT_EQ(expect_query_result(segment, records, {.filter = {.kinds = {"~absent"}}}), 0);
+  expect_query_result(segment, records, {.filter = {{kind, ""}, {run_id}}});
+}
+
+TEST(Segment, PreservesExtremeFields) {
+  const std::string long_text(kMaxNameBytes, 'x');
+  std::string records;
+  append_event_record(records, {kStart, "a", "", "", ""});
+  append_event_record(records, {kStart, long_text, long_text, long_text, std::string(kMaxPayloadBytes, '\0')});
+  append_event_record(records, {kStart, format_generated_id({}), "x", "\xc3\xa9", "\xff"});
+  append_event_record(records, {kEnd - 1ns, format_generated_id({Timestamp::max(), WriterId{UINT64_MAX}, UINT32_MAX})});
+  expect_query_result(encode_range(records, Timestamp(), kEnd), records, {});
+}
+
+TEST(Segment, ConcatenationKeepsEventsAndIdSections) {
+  const std::string records = generate_records(400);
+  const Timestamp middle = kStart + 1ms;
+  const EncodedSegment joined = concatenate_segments(std::vector{encode_range(records, Timestamp(), kStart - 1s),
+                                                                 encode_range(records, kStart - 1s, middle, "first"),
+                                                                 encode_range(records, middle, kEnd, "second")});
+  expect_query_result(joined, records, {});
+  EXPECT_EQ(joined.index.empty_through, kStart);
+  EXPECT_EQ(plan_block_reads(joined.index, {}).front().ranges.size(), 1);
+  ASSERT_EQ(joined.index.id_sections.size(), 2);
+  EXPECT_EQ(joined.index.id_sections.back().start, middle);
+  EXPECT_EQ(*make_reader(joined.bytes)(joined.index.id_sections.back().bytes), "second");
+}
+
+TEST(Segment, DetectsADamagedByteAnywhere) {
+  const std::string records = generate_records(8);
+  const EncodedSegment segment = encode_range(records, kStart, kEnd, "ids");
+  const BlockRead read = plan_block_reads(segment.index, {}).front();
+  for (size_t offset = 0; offset < segment.bytes.size(); ++offset) {
+    std::string damaged = segment.bytes;
+    damaged[offset] ^= 1;
+    EXPECT_EQ(verify_segment(damaged, kStory, make_extent(segment)).error().code, ErrorCode::kDataLoss);
+    EXPECT_EQ(decode_block_read(read, damaged, {}).has_value(), offset >= read.ranges.front().size_bytes);
+    EXPECT_FALSE(verify_segment(segment.bytes.substr(0, offset), kStory, make_extent(segment)));
+  }
+}
+
+TEST(Segment, RejectsTheSegmentOfAnotherStoryOrRange) {
+  const EncodedSegment segment = encode_range(generate_records(2), kStart, kEnd);
+  Extent extent = make_extent(segment);
+  EXPECT_FALSE(verify_segment(segment.bytes, StoryId{8}, extent));
+  extent.end += 1ns;
+  EXPECT_FALSE(verify_segment(segment.bytes, kStory, extent));
+}
+
+bool is_valid_file(const std::string& bytes, SegmentFileId file = kFile) {
+  const Result<SegmentFileTable> table = read_file_table(file, bytes.size(), make_reader(bytes));
+  return table && verify_file_content(*table, make_reader(bytes));
+}
+
+TEST(SegmentFile, DetectsDamageTruncationAndRenaming) {
+  SegmentFileDraft draft;
+  draft.add_segment(encode_range(generate_records(2), kStart, kEnd));
+  draft.finish_content();
+  assign_location(draft.table, kFile, {DiskId{1}, DiskId{2}});
+  const std::string bytes = draft.content + encode_file_trailer(draft.table);
+  EXPECT_TRUE(is_valid_file(bytes));
+  EXPECT_FALSE(is_valid_file(bytes, SegmentFileId{1}));
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    std::string damaged = bytes;
+    damaged[offset] ^= 1;
+    EXPECT_FALSE(is_valid_file(damaged));
+    EXPECT_FALSE(is_valid_file(bytes.substr(0, offset)));
+  }
+}
+
+TEST(SegmentFile, ParsesOnlyItsOwnNames) {
+  EXPECT_EQ(parse_segment_file_name(format_segment_file_name(kFile)), kFile);
+  EXPECT_FALSE(parse_segment_file_name(format_segment_file_name(kFile) + ".tmp"));
+  EXPECT_FALSE(parse_segment_file_name("abc.segments"));
+}
+
+}  // namespace
+}  // namespace storylog

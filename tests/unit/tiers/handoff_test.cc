@@ -1,0 +1,188 @@
+#include "client/admin_operations.h"
+#include "core/coverage.h"
+#include "merger/catalog/catalog_edits.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+using Handoff = TierCluster;
+
+TEST_F(Handoff, EachTierServesTheEventsOnlyWhileItHoldsThem) {
+  options_.archive_after = 10s;
+  start_cluster();
+  append_events();
+  expect_all_events(Tier::kKeeper);
+  EXPECT_EQ(get_replay_error(Tier::kMerged), ErrorCode::kNotFound);
+  wait_until_merged();
+  EXPECT_EQ(list_holders().size(), 2);
+  expect_all_events(Tier::kMerged);
+  EXPECT_EQ(get_replay_error(Tier::kArchive), ErrorCode::kNotFound);
+  wait_until_archived();
+  expect_all_events(Tier::kArchive);
+  EXPECT_EQ(get_replay_error(Tier::kMerged), ErrorCode::kNotFound);
+}
+
+TEST_F(Handoff, WatermarksOfAnIdleStoryAdvanceAndNeverRegress) {
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  const Timestamp idle_time = end_ + 2s;
+  const auto expect_watermarks = [&] {
+    const auto description =
+        wait_for_result<StoryDescription>([&](auto callback) { describe_story(*session_, kStoryPath, 10s, callback); });
+    EXPECT_GT(description->archived_through, idle_time);
+    EXPECT_GE(description->merged_through, description->archived_through);
+  };
+  expect_watermarks();
+  EXPECT_LT(get_catalog_record().merged_through, idle_time);
+  append_events();
+  expect_watermarks();
+  wait_until_merged();
+  expect_watermarks();
+}
+
+TEST_F(Handoff, SpreadsAHotStoryOverMergers) {
+  options_.merge_after = 3s;
+  start_cluster();
+  for (int burst = 0; burst < 16; ++burst) append_events(8, 512 * kKiB);
+  wait_until_merged();
+  std::set<DiskId> builders;
+  for (const Extent& extent : get_catalog_record().extents) builders.insert(extent.holders.at(0));
+  EXPECT_EQ(builders.size(), 3);
+  wait_until_archived();
+  expect_all_events();
+}
+
+TEST_F(Handoff, ManifestPagesKeepTheRecordShort) {
+  options_.merge_after = 100ms;
+  options_.archive_after = 0s;
+  start_cluster();
+  for (int round = 0; round < 100; ++round) {
+    append_events(2);
+    simulator_.run_for(500ms);
+  }
+  simulator_.run_for(20s);
+  EXPECT_LT(get_catalog_record().extents.size(), 2 * kManifestFanOut);
+  EXPECT_GT(get_catalog_record().extents.front().level, 0);
+  expect_all_events(Tier::kArchive);
+}
+
+TEST_F(Handoff, CompactionKeepsTheRecordShortWithoutAnArchive) {
+  scenario_.has_archive = false;
+  start_cluster();
+  for (int round = 0; round < 40; ++round) {
+    append_events(2);
+    simulator_.run_for(1s);
+  }
+  simulator_.run_for(130s);
+  EXPECT_LT(get_catalog_record().extents.size(), 16);
+  expect_all_events(Tier::kMerged);
+}
+
+TEST_F(Handoff, DrainsAfterAnArchiveOutage) {
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  simulator_.get_object_store().set_error_probability(1);
+  append_events();
+  EXPECT_EQ(get_replay_error(), ErrorCode::kUnavailable);
+  EXPECT_GE(get_catalog_record().merged_through, end_);
+  EXPECT_LT(get_archived_through(get_catalog_record()), end_);
+  simulator_.get_object_store().set_error_probability(0);
+  wait_until_archived();
+  expect_all_events(Tier::kArchive);
+}
+
+TEST_F(Handoff, EventsWaitOnKeepersWhileMergerDisksAreFull) {
+  scenario_.has_archive = false;
+  start_cluster();
+  for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().capacity_bytes = kMiB;
+  append_events();
+  simulator_.run_for(10s);
+  expect_all_events(Tier::kKeeper);
+  for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults() = {};
+  wait_until_merged();
+  expect_all_events(Tier::kMerged);
+}
+
+TEST_F(Handoff, ASingleMergerPublishesOnlyToTheArchive) {
+  scenario_.merger_count = 1;
+  start_cluster();
+  append_events();
+  wait_until_merged();
+  EXPECT_EQ(count_merged_files(), 0);
+  expect_all_events(Tier::kArchive);
+}
+
+TEST_F(Handoff, SurvivesTransactionsThatCommitAfterReportingFailure) {
+  start_cluster();
+  for (int round = 0; round < 40; ++round) {
+    simulator_.get_metadata().get_faults() = {
+        .error_probability = 0.4, .lost_reply_probability = 0.4, .late_commit_probability = 1};
+    simulator_.get_object_store().set_error_probability(0.2);
+    append_events(3);
+    simulator_.run_for(700ms);
+  }
+  simulator_.get_metadata().get_faults() = {};
+  simulator_.get_object_store().set_error_probability(0);
+  wait_until_archived();
+  simulator_.run_for(3 * options_.collect_interval);
+  expect_all_events(Tier::kArchive);
+}
+
+class HandoffStep : public TierCluster, public testing::WithParamInterface<const char*> {
+ protected:
+  // Returns directly after a merger has executed the step for newly appended events.
+  void run_until_step() {
+    start_cluster();
+    append_events();
+    wait_until_archived();
+    const auto get_count = [] { return get_coverage_counts().at(fmt::format("merger.{}", GetParam())); };
+    const uint64_t initial_count = get_count();
+    append_events();
+    ASSERT_TRUE(simulator_.run_until([&] { return get_count() > initial_count; }));
+  }
+
+  void expect_recovery() {
+    append_events();
+    expect_all_events();
+    wait_until_archived();
+    simulator_.run_for(2 * options_.collect_interval);
+    expect_all_events(Tier::kArchive);
+  }
+};
+
+TEST_P(HandoffStep, SurvivesAPowerLossOfAllMergers) {
+  run_until_step();
+  for (Host* merger : list_mergers()) merger->machine.cut_power();
+  expect_recovery();
+}
+
+TEST_P(HandoffStep, SurvivesAPowerLossOfAllKeepers) {
+  run_until_step();
+  for (Host& host : cluster_->get_hosts()) {
+    if (host.role == NodeRole::kKeeper) host.machine.cut_power();
+  }
+  expect_recovery();
+}
+
+TEST_P(HandoffStep, PausedOwnerIsReplacedAndResumesHarmlessly) {
+  run_until_step();
+  SimulatedProcess& owner = *find_owner().process;
+  owner.pause();
+  append_events();
+  EXPECT_TRUE(simulator_.run_until([&] { return get_archived_through(get_catalog_record()) >= end_; }, 30s));
+  expect_all_events();
+  owner.resume();
+  expect_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(, HandoffStep,
+                         testing::Values("slices_read", "copy_written", "copy_synced", "publish_started",
+                                         "publish_finished", "trim_sent", "move_sources_read", "move_stored",
+                                         "file_discarded"),
+                         [](const auto& info) { return std::string(info.param); });
+
+}  // namespace
+}  // namespace storylog::simulation

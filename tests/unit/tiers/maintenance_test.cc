@@ -1,0 +1,137 @@
+#include "client/admin_operations.h"
+#include "core/coverage.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+void flip_first_bit(std::string& content) { content.front() ^= 1; }
+void truncate_content(std::string& content) { content.resize(100); }
+
+// Starts with events that are the only content of a file in the merged tier.
+class Repair : public TierCluster {
+ protected:
+  void merge_events() {
+    scenario_.has_archive = false;
+    start_cluster();
+    simulator_.run_for(2s);
+    append_events();
+    wait_until_merged();
+  }
+
+  void expect_repair() {
+    const SegmentFileId file = get_catalog_record().extents.front().file;
+    ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().extents.front().file != file; }));
+    EXPECT_EQ(list_holders().size(), 2);
+    expect_all_events();
+  }
+};
+
+TEST_F(Repair, ReadsTheOtherCopyOfADamagedFile) {
+  merge_events();
+  damage_files(find_owner(), flip_first_bit);
+  simulator_.run_for(3s);
+  const uint64_t initial_count = get_coverage_counts().at("merger.read_other_copy");
+  expect_all_events();
+  EXPECT_GT(get_coverage_counts().at("merger.read_other_copy"), initial_count);
+}
+
+TEST_F(Repair, ScrubbingReplacesAFlippedBit) {
+  options_.scrub_interval = 5s;
+  merge_events();
+  damage_files(*list_holders().front(), flip_first_bit);
+  expect_repair();
+  damage_files(*list_holders().back(), flip_first_bit);
+  expect_repair();
+}
+
+TEST_F(Repair, ReplacesATruncatedFile) {
+  merge_events();
+  damage_files(*list_holders().front(), truncate_content);
+  expect_repair();
+}
+
+TEST_F(Repair, SurvivesOneWipedDiskAfterAnother) {
+  merge_events();
+  for (size_t round = 0; round < 4; ++round) {
+    SimulatedMachine& machine = list_holders().at(round % 2)->machine;
+    machine.kill_processes();
+    machine.get_disk().wipe();
+    expect_repair();
+  }
+}
+
+TEST_F(Repair, ReplacesTheCopyOfAnAbsentMerger) {
+  merge_events();
+  list_holders().front()->process->pause();
+  expect_repair();
+}
+
+TEST_F(Repair, EmptiesAMergerBeforeItIsRemoved) {
+  merge_events();
+  Host* holder = list_holders().front();
+  ASSERT_TRUE(wait_for_result<void>([&](auto callback) {
+    change_node(*session_, {holder->get_name(), NodeChange::kRemove}, 1min, callback);
+  }));
+  EXPECT_EQ(std::ranges::count(list_holders(), holder), 0);
+  EXPECT_EQ(list_holders().size(), 2);
+  expect_all_events();
+}
+
+TEST_F(Repair, LosingBothCopiesIsDataLoss) {
+  merge_events();
+  const std::vector<Host*> holders = list_holders();
+  damage_files(*holders.front(), flip_first_bit);
+  holders.back()->machine.kill_processes();
+  holders.back()->machine.get_disk().wipe();
+  EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
+  simulator_.run_for(30s);
+  EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
+}
+
+using ArchiveTier = TierCluster;
+
+TEST_F(ArchiveTier, DamagedOrMissingObjectIsDataLoss) {
+  start_cluster();
+  simulator_.run_for(10s);
+  append_events();
+  wait_until_archived();
+  std::map<std::string, std::string>& objects = simulator_.get_object_store().get_objects();
+  for (const auto damage : {flip_first_bit, truncate_content}) {
+    for (auto& [key, content] : objects) damage(content);
+    EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
+  }
+  std::erase_if(objects, [](const auto& object) { return object.first.starts_with("segments/"); });
+  EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
+}
+
+TEST_F(ArchiveTier, RetentionDeletesObjectsAndAnswersExpired) {
+  start_cluster({.retention = 20s});
+  simulator_.run_for(10s);
+  const size_t registry_object_count = count_archive_objects();
+  append_events();
+  wait_until_archived();
+  expect_all_events();
+  EXPECT_GT(count_archive_objects(), registry_object_count);
+  EXPECT_TRUE(simulator_.run_until([&] { return count_archive_objects() == registry_object_count; }));
+  EXPECT_EQ(get_replay_error(), ErrorCode::kExpired);
+}
+
+TEST_F(ArchiveTier, DeletingAStoryFreesBothTiers) {
+  start_cluster();
+  simulator_.run_for(10s);
+  const size_t registry_object_count = count_archive_objects();
+  append_events();
+  wait_until_archived();
+  append_events();
+  wait_until_merged();
+  append_events();
+  ASSERT_TRUE(wait_for_result<void>([&](auto callback) { delete_story(*session_, kStoryPath, 10s, callback); }));
+  simulator_.run_for(20s);
+  EXPECT_TRUE(get_catalog_record().is_deleted());
+  EXPECT_EQ(count_merged_files(), 0);
+  EXPECT_EQ(count_archive_objects(), registry_object_count);
+}
+
+}  // namespace
+}  // namespace storylog::simulation
