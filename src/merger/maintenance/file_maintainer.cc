@@ -8,7 +8,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxRunningBatchCount = 2;  // One uploads while the other reads.
-constexpr Duration kRetryDelay = 2s;
+constexpr Duration kRetryDelay = 2s;         // After a move that left some of a file's segments behind.
 
 // A segment whose record could not be read counts as pending.
 SegmentState get_state(const SegmentFileEntry& entry, const CatalogRecords& records) {
@@ -85,7 +85,7 @@ void FileMaintainer::remove_obsolete_segments(const MaintenanceBatch& batch, con
 void FileMaintainer::finish_batch(const MaintenanceBatch& batch) {
   for (LocalFile* file : find_files(batch)) {
     file->reviewed_at = context_.get_monotonic_time();
-    file->retry_at = file->reviewed_at + kRetryDelay;
+    file->retry_at = file->reviewed_at + (batch.target ? kRetryDelay : 0s);
   }
   --running_batch_count_;
   context_.runtime.post_task([this] { start_batches(); });

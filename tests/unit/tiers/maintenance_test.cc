@@ -130,7 +130,7 @@ TEST_F(ArchiveTier, DeletingAStoryFreesBothTiers) {
   simulator_.run_for(20s);
   EXPECT_TRUE(get_catalog_record().is_deleted());
   EXPECT_EQ(count_merged_files(), 0);
-  EXPECT_EQ(count_archive_objects(), registry_object_count);
+  EXPECT_EQ(count_archive_objects(), registry_object_count + 1);  // The registry has gained a tombstone.
 }
 
 }  // namespace
