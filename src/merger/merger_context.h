@@ -17,9 +17,7 @@ struct MergerContext : NodeContext {
 
   MonotonicTime get_monotonic_time() const { return runtime.get_monotonic_time(); }
   RpcClient& get_rpc_client() const { return session.get_rpc_client(); }
+  size_t get_thread_count() const { return std::clamp<size_t>(options.thread_count, 1, 64); }
 };
-
-// Returns the size of each of a merger's CPU-bound worker pools.
-inline size_t get_thread_count(const NodeRecord& merger) { return std::clamp<size_t>(merger.core_count, 1, 8); }
 
 }  // namespace storylog

@@ -14,6 +14,7 @@ struct MergerOptions {
   Duration repair_after = 30s;
   Duration collect_interval = 1min;
   Duration scrub_interval = 1h;
+  uint64_t thread_count = 4;
   uint64_t disk_reserve_bytes = 512 * kMiB;
 
   std::vector<Setting> list_settings() {
@@ -23,6 +24,7 @@ struct MergerOptions {
         {"tiers.repair_after", &repair_after, "Absence of a merger after which its files are copied elsewhere"},
         {"tiers.collect_interval", &collect_interval, "Interval between searches for expired and superseded files"},
         {"tiers.scrub_interval", &scrub_interval, "Interval at which a merger verifies each of its files"},
+        {"merger.thread_count", &thread_count, "Threads for compression, and as many for decompression; 1 to 64"},
         {"merger.disk_reserve_bytes", &disk_reserve_bytes,
          "Free space below which a merger refuses files; it archives early below four times as much"},
     };

@@ -18,7 +18,7 @@ BuildDispatcher::BuildDispatcher(const MergerContext& context, MergerDirectory& 
 
 const NodeRecord* BuildDispatcher::find_local_builder() const {
   const std::vector<const NodeRecord*> builders = directory_.list_available_mergers(MergerDuty::kBuild);
-  return !builders.empty() && get_load(*builders.front()) < 1 ? builders.front() : nullptr;
+  return !builders.empty() && has_capacity(*builders.front()) ? builders.front() : nullptr;
 }
 
 const NodeRecord* BuildDispatcher::find_least_loaded_builder() const {
@@ -27,8 +27,8 @@ const NodeRecord* BuildDispatcher::find_least_loaded_builder() const {
   // Builders with equal load take turns.
   std::rotate(builders.begin(), builders.begin() + static_cast<ptrdiff_t>(last_build_.value % builders.size()),
               builders.end());
-  const NodeRecord* builder = std::ranges::min(builders, {}, [this](const auto* node) { return get_load(*node); });
-  return get_load(*builder) < 1 ? builder : nullptr;
+  const NodeRecord* builder = std::ranges::min(builders, {}, [this](const auto* node) { return count_builds(*node); });
+  return has_capacity(*builder) ? builder : nullptr;
 }
 
 BuildId BuildDispatcher::start_build(const NodeRecord& builder, std::vector<StorySlice> slices) {
@@ -40,11 +40,13 @@ BuildId BuildDispatcher::start_build(const NodeRecord& builder, std::vector<Stor
   return id;
 }
 
-double BuildDispatcher::get_load(const NodeRecord& builder) const {
-  const auto build_count =
-      std::ranges::count_if(builds_, [&](const auto& entry) { return entry.second.builder == builder.disk; });
-  // One build per thread, one that reads or writes, and one in the queue.
-  return static_cast<double>(build_count) / static_cast<double>(get_thread_count(builder) + 2);
+size_t BuildDispatcher::count_builds(const NodeRecord& builder) const {
+  return std::ranges::count_if(builds_, [&](const auto& entry) { return entry.second.builder == builder.disk; });
+}
+
+// Allows one build per thread, one that reads or writes, and one in the queue.
+bool BuildDispatcher::has_capacity(const NodeRecord& builder) const {
+  return count_builds(builder) < context_.get_thread_count() + 2;
 }
 
 void BuildDispatcher::finish_build(BuildId id, const Result<BuildSegmentsReply>& reply) {

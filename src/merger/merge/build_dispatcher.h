@@ -31,8 +31,8 @@ class BuildDispatcher {
     BuildSegmentsRequest request;
   };
 
-  // Returns the outstanding share of the builder's limit.
-  double get_load(const NodeRecord& builder) const;
+  size_t count_builds(const NodeRecord& builder) const;
+  bool has_capacity(const NodeRecord& builder) const;
   void finish_build(BuildId id, const Result<BuildSegmentsReply>& reply);
   void abandon_builds_of_absent_mergers();
 
