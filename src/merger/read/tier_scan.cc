@@ -5,17 +5,6 @@ namespace {
 
 constexpr size_t kMaxWindowSize = 32;
 
-// Returns the size of the longest prefix of whole records that fits `max_bytes`.
-size_t measure_prefix(std::string_view records, size_t max_bytes) {
-  if (records.size() <= max_bytes) return records.size();
-  size_t size_bytes = 0;
-  for (const EventView event : EventRecords(records)) {
-    if (size_bytes + event.get_record_size() > max_bytes) break;
-    size_bytes += event.get_record_size();
-  }
-  return size_bytes;
-}
-
 SharedBytes concatenate_parts(const std::vector<SharedBytes>& parts, size_t size_bytes) {
   if (parts.size() == 1) return parts.front();
   std::string bytes;
@@ -128,7 +117,7 @@ void TierScan::queue_planned_reads() {
     }
     for (BlockRead& blocks : *plan) {
       reads_.push_back(std::make_shared<PendingRead>(PendingRead{extent, std::move(blocks)}));
-      if (reads_.back()->blocks.ranges.empty()) reads_.back()->records = SharedBytes();
+      if (reads_.back()->blocks.ranges.empty()) reads_.back()->records = RecordBuffer();
     }
   }
 }
@@ -139,22 +128,22 @@ void TierScan::start_reads() {
     const std::shared_ptr<PendingRead>& read = reads_[index];
     size_bytes += read->blocks.record_bytes;
     if (read->records || std::exchange(read->is_started, true)) continue;
-    auto decode = [blocks = read->blocks, query = query_](const std::string& bytes) -> Result<SharedBytes> {
+    auto decode = [blocks = read->blocks, query = query_](const std::string& bytes) -> Result<RecordBuffer> {
       Result<std::string> records = decode_block_read(blocks, bytes, *query);
       if (!records) return records.error();
-      return SharedBytes(std::move(*records));
+      return RecordBuffer(std::move(*records));
     };
-    fetcher_.fetch_ranges<SharedBytes>(read->extent, read->blocks.ranges, std::move(decode),
-                                       scope_.bind([this, read](Result<SharedBytes> records) {
-                                         read->records = std::move(records);
-                                         advance_pipeline();
-                                       }));
+    fetcher_.fetch_ranges<RecordBuffer>(read->extent, read->blocks.ranges, std::move(decode),
+                                        scope_.bind([this, read](Result<RecordBuffer> records) {
+                                          read->records = std::move(records);
+                                          advance_pipeline();
+                                        }));
   }
 }
 
 void TierScan::deliver_page() {
   if (!callback_ || reads_.empty() || !reads_.front()->records) return;
-  const Result<SharedBytes>& records = *reads_.front()->records;
+  const Result<RecordBuffer>& records = *reads_.front()->records;
   std::exchange(callback_, {})(records ? Result<TierPage>(take_page()) : records.error());
 }
 
@@ -162,18 +151,15 @@ TierPage TierScan::take_page() {
   std::vector<SharedBytes> parts;
   size_t page_bytes = 0;
   while (!reads_.empty() && reads_.front()->records && *reads_.front()->records) {
-    SharedBytes& records = **reads_.front()->records;
-    if (!records.empty()) {
-      // Only the first part of a page may be partial, so that large reads are sent without a copy.
-      if (!parts.empty() && page_bytes + records.size() > max_page_bytes_) break;
-      const size_t size_bytes = std::max(measure_prefix(records.view(), max_page_bytes_),
-                                         decode_event_record(records.data()).get_record_size());
-      parts.push_back(records.substr(0, size_bytes));
-      page_bytes += size_bytes;
-      records = records.substr(size_bytes);
+    RecordBuffer& records = **reads_.front()->records;
+    // Only the first part of a page may be partial, so that large reads are sent without a copy.
+    if (!parts.empty() && page_bytes + records.get_size_bytes() > max_page_bytes_) break;
+    if (records.get_size_bytes() > 0) {
+      parts.push_back(records.take_records(max_page_bytes_));
+      page_bytes += parts.back().size();
     }
-    if (!records.empty()) {
-      request_.position = get_position_before(decode_event_record(records.data()));
+    if (records.get_size_bytes() > 0) {
+      request_.position = get_position_before(records.get_first_event());
       break;
     }
     request_.position = {reads_.front()->blocks.end};

@@ -7,6 +7,7 @@
 
 #include "merger/catalog/segment_locator.h"
 #include "merger/files/segment_fetcher.h"
+#include "merger/read/record_buffer.h"
 #include "schema/merger_messages.h"
 #include "storage/segment/segment_reader.h"
 
@@ -44,7 +45,7 @@ class TierScan {
   struct PendingRead {
     Extent extent;
     BlockRead blocks;
-    std::optional<Result<SharedBytes>> records;  // Those that no page has taken yet.
+    std::optional<Result<RecordBuffer>> records;  // Those that no page has taken yet.
     bool is_started = false;
   };
 

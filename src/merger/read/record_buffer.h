@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/event_record.h"
+
+namespace storylog {
+
+// Event records that are consumed from the front. A worker thread constructs it and finds the record boundaries,
+// because walking the records on the event loop would cost a cache miss for each.
+class RecordBuffer {
+ public:
+  RecordBuffer() = default;
+  explicit RecordBuffer(std::string records) : records_(std::move(records)) {
+    for (const EventView event : EventRecords(records_.view())) {
+      record_ends_.push_back(event.payload.end() - records_.data());
+    }
+  }
+
+  size_t get_size_bytes() const { return records_.size() - offset_; }
+
+  // Both require a remaining record.
+  EventView get_first_event() const { return decode_event_record(records_.data() + offset_); }
+  // Removes as many whole records as fit `max_bytes`, and at least one.
+  SharedBytes take_records(size_t max_bytes) {
+    const size_t max_end = offset_ + std::max(max_bytes, get_first_event().get_record_size());
+    const size_t start = std::exchange(offset_, *std::prev(std::ranges::upper_bound(record_ends_, max_end)));
+    return records_.substr(start, offset_ - start);
+  }
+
+ private:
+  SharedBytes records_;
+  std::vector<size_t> record_ends_;
+  size_t offset_ = 0;
+};
+
+}  // namespace storylog
