@@ -2,6 +2,8 @@ import json
 
 import pytest
 
+from support.waiting import wait_until
+
 
 def append_events(cluster, story, event_count=50):
     lines = [json.dumps({"operation_id": f"id-{index}", "payload": "x"}) for index in range(event_count)]
@@ -83,3 +85,19 @@ def test_chronicle_delete_leaves_other_chronicles(shared_cluster):
 )
 def test_reports_invalid_request(shared_cluster, arguments, expected_error):
     assert get_error(shared_cluster, *arguments) == expected_error
+
+
+def test_busy_story_is_split_and_merged_again(start_cluster):
+    cluster = start_cluster(keepers=5, settings={"balancer.max_utilization": 0.2, "balancer.merge_after": "3s"})
+
+    def load_story():
+        arguments = ["--saturate", "--shape", "bulk", "--stories", 1, "--readers", 1, "--payload-bytes", 200]
+        result = cluster.run_client_command("bench", *arguments, "--ids", "mixed", "--warmup", "0s", "--duration", "2s")
+        assert result.record["violation_count"] == 0
+        return f"{result.record['chronicle']}/story-0"
+
+    def count_shards(story):
+        return cluster.run_client_command("story", "describe", story).record["shard_count"]
+
+    split_story = wait_until(lambda: count_shards(story := load_story()) > 1 and story)
+    wait_until(lambda: count_shards(split_story) == 1)
