@@ -9,17 +9,18 @@
 namespace storylog {
 namespace {
 
-// Every event and segment needs two nodes of the role.
+// Every event needs two keepers, and every segment two mergers.
 Result<void> validate_drain(const ClusterView& view, const NodeRecord& node) {
   const auto remaining_count = std::ranges::count_if(view.nodes, [&](const auto& entry) {
     const NodeStatus& other = entry.second.status;
     return other.node.role == node.role && other.node.name != node.name && other.is_live &&
            other.state == NodeState::kActive;
   });
-  if (node.role == NodeRole::kCoordinator || remaining_count >= 2) return {};
+  const int required_count = node.role == NodeRole::kCoordinator ? 1 : 2;
+  if (remaining_count >= required_count) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "draining node {:?} needs 2 other live and active {}s; the cluster has {}", node.name,
-                    get_role_name(node.role), remaining_count);
+                    "draining node {:?} would leave {} live and active {}s; the minimum is {}", node.name,
+                    remaining_count, get_role_name(node.role), required_count);
 }
 
 Result<NodeState> choose_node_state(const ClusterView& view, const NodeView& node, NodeChange change) {
