@@ -83,8 +83,10 @@ void StoryFollower::record_freeze(Duration now) {
   const Duration start = std::max(std::exchange(last_advance_time_, now), context_.run.get_measurement_start());
   const Duration end = std::min(now, context_.run.get_load_end() - 1ns);
   story_.longest_freeze = std::max(story_.longest_freeze, end - start);
-  if (TimelineEntry* entry = context_.find_timeline_entry(end)) {
-    entry->longest_freeze = std::max(entry->longest_freeze, end - start);
+  // Each second that the interval overlaps gets the length that the interval had reached in that second.
+  for (Duration time = end; time > start; time -= (time - context_.run.get_measurement_start()) % 1s + 1ns) {
+    Duration& longest_freeze = context_.find_timeline_entry(time)->longest_freeze;
+    longest_freeze = std::max(longest_freeze, time - start);
   }
 }
 

@@ -4,6 +4,7 @@
 #include "bench/report.h"
 #include "cli/bench/load_arguments.h"
 #include "cli/bench/report_output.h"
+#include "cli/read_options.h"
 #include "client/threaded/endpoint.h"
 #include "runtime/files.h"
 #include "runtime/linux/linux_runtime.h"
@@ -53,20 +54,11 @@ struct ReplayArguments {
 };
 
 Result<ReplayOptions> make_replay_options(const ReplayArguments& arguments) {
-  const Result<TimeBound> end = parse_time_bound(arguments.end);
-  if (!end) return end.error();
-  ReplayOptions options{.end = *end};
-  if (arguments.start) {
-    const Result<TimeBound> start = parse_time_bound(*arguments.start);
-    if (!start) return start.error();
-    options.start = *start;
-  }
-  if (arguments.tier) {
-    const Result<Tier> tier = parse_choice<Tier>(
-        "--tier", *arguments.tier, {{"keeper", Tier::kKeeper}, {"merged", Tier::kMerged}, {"archive", Tier::kArchive}});
-    if (!tier) return tier.error();
-    options.tier = *tier;
-  }
+  ReplayOptions options;
+  Result<void> result = parse_time_option("--start", arguments.start, options.start);
+  if (result) result = parse_time_option("--end", arguments.end, options.end);
+  if (result) result = parse_tier_option(arguments.tier, options.tier);
+  if (!result) return result.error();
   return options;
 }
 
