@@ -1,0 +1,30 @@
+# Automatic sharding
+
+**Problem.** A story can go from nothing to 200,000 events/s in 2 s. A fixed rate per shard cannot decide when to split:
+machines differ, and single-event requests cost a keeper far more than batches.
+
+**Decision.** The balancer uses the keepers' measured event-loop utilization, and attributes it to shards by their
+events, bytes and requests. It polls every 250 ms instead of having leaders report an overload to it, so no keeper has
+to find the balancer, and the same poll gives liveness and catch-up state. The weights (a request counts as 8 events, a
+follower as 0.4 of a leader) are estimates, not fitted values.
+
+**Measurements.** 12 keepers without mergers, on one 32-core machine that was running other work:
+
+    storylog bench --rate 1000 --writers 20 --readers 5 --stories 10 --hot-rate 200000 --hot-start 1s \
+        --warmup 1s --duration 8s --payload-bytes 512 --timeline
+
+| Rule | Shards after each step | Handoff rounds | p99 time-to-final in each of the last 3 s | Load average |
+|---|---|---|---|---|
+| Up to two shards of a story per partition | 10, 12, 23, 24 | 7 | 2,880 to 4,520 ms | 30 |
+| Split only onto partitions without the story (`--threads 12`) | 10, 12 | 2 | 63 to 105 ms | 16 |
+| The same again | 10, 11, 12 | 3 | 91 to 164 ms | 16 |
+| The same rule with `--batch-size 16`, three runs | 8 or 9, then up to 12 | 3 | 61 to 215 ms | 19 to 26 |
+
+The first rule was a wrong guess. Once the story was on every partition, small differences in utilization kept causing
+splits that added no capacity, and every added shard is polled by all 103 followers. The number of handoffs shows that.
+The latencies do not measure the gain, because the machine was saturated during the first run.
+
+The first split was planned about 1 s into the ramp. Its handoff took 260 to 470 ms on the saturated source, and later
+ones 50 to 100 ms on a machine with idle cores. With the second rule, all offered events were acknowledged at the full
+rate from the end of the ramp, and no run had an error or a violation. The goal of 50 ms was not reached: where
+utilization was recorded, the 12 keepers were 72% to 100% busy, so the balancer had no destination left.
