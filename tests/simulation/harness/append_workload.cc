@@ -39,7 +39,8 @@ void AppendWorkload::start_random_call() {
   if (!history_.appends.empty() && random_.draw_bool(0.3)) return repeat_operation_id(random_.draw_bool(0.8));
   // Stories come into use one after another, so that some are created during faults and chronicle reads.
   const std::vector<std::string>& stories = client_.scenario.stories;
-  const size_t last_index = std::min<size_t>(stories.size() - 1, client_.simulator.get_elapsed_time() / 2s);
+  const size_t last_index =
+      std::min<size_t>(stories.size() - 1, client_.simulator.get_elapsed_time() * stories.size() / 6s);
   const std::string& story = stories[random_.draw_integer(0, last_index)];
   const size_t event_count = random_.draw_bool(0.2) ? random_.draw_integer(2, kMaxBurstCount) : 1;
   for (size_t index = 0; index < event_count; ++index) append_new_event(story);

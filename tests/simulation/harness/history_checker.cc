@@ -208,9 +208,13 @@ class HistoryChecker {
     }
   }
 
-  bool was_stamped_before(const StoredEvent& event, Timestamp call_time) {
+  // A replay that ends now returns every event stamped before the call, even provisionally, unless its verdict
+  // says that it could not reach a leader.
+  bool must_precede_now(const ReadCall& read, const StoredEvent& event) {
+    if (!read.verdict || read.end) return false;
+    if (!read.verdict->overdue_keepers.empty() && event.timestamp < read.verdict->end) return false;
     return std::ranges::any_of(attempts_[event.content.payload_hash], [&](const AppendCall* call) {
-      return call->return_time < call_time && has_own_stamp(*call);
+      return call->return_time < read.call_time && has_own_stamp(*call);
     });
   }
 
@@ -226,7 +230,7 @@ class HistoryChecker {
         continue;
       } else if (event->timestamp < read.complete_through || (has_later_event && !next_returned->is_provisional)) {
         return report_violation("final: {} is missing from {}", describe_event(*event), describe_read(read));
-      } else if (read.verdict && !read.end && was_stamped_before(*event, read.call_time)) {
+      } else if (must_precede_now(read, *event)) {
         return report_violation("end=now: acknowledged {} is missing from {}", describe_event(*event),
                                 describe_read(read));
       }

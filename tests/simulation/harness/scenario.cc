@@ -38,6 +38,9 @@ NodeOptions draw_node_options(SeededRandom& random) {
 Scenario draw_scenario(SeededRandom& random) {
   std::vector<std::string> stories = {"alpha/one", "alpha/two", "beta/one", "alpha/three", "beta/two"};
   stories.resize(random.draw_integer(1, stories.size()));
+  // A read of many shards uses other requests than a narrow one.
+  const size_t extra_story_count = random.draw_bool(0.12) ? 20 : 0;
+  for (size_t index = 0; index < extra_story_count; ++index) stories.push_back(fmt::format("alpha/extra-{}", index));
   return {.keeper_count = random.draw_choice<size_t>({2, 3, 3, 3, 4, 5}),
           .coordinator_count = random.draw_integer(1, 3),
           .merger_count = random.draw_choice<size_t>({0, 2, 2, 3, 3}),
@@ -46,7 +49,7 @@ Scenario draw_scenario(SeededRandom& random) {
           .node_options = draw_node_options(random),
           .stories = stories,
           .temporary_story = stories.size() > 1 && random.draw_bool(0.3) ? stories[1] : "",
-          .max_append_interval = random.draw_choice<Duration>({30ms, 100ms, 1s}),
+          .max_append_interval = extra_story_count > 0 ? 100ms : random.draw_choice<Duration>({30ms, 100ms, 1s}),
           .max_read_interval = random.draw_choice<Duration>({200ms, 1s}),
           .max_payload_bytes = random.draw_choice<size_t>({32, 300, 4000}),
           .has_resharding = random.draw_bool(),

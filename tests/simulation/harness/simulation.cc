@@ -23,7 +23,8 @@ class Simulation {
     run_fault_phase();
     Result<void> recovered = wait_for_progress();
     if (recovered) recovered = drain_clients();
-    if (recovered) recovered = read_everything();
+    if (recovered) recovered = wait_for_lowest_tier();
+    if (recovered) recovered = replay_all_stories({.wait = kRecoveryTimeout, .timeout = kRecoveryTimeout / 2});
 
     SimulationReport report{cluster_.get_unexpected_exits(), compute_history_hash()};
     if (recovered) {
@@ -81,11 +82,25 @@ class Simulation {
                             [](const SimulatedClient& client) { return client.reads.get_pending_count() == 0; });
   }
 
-  Result<void> read_everything() {
+  Result<void> wait_for_lowest_tier() {
+    const size_t required_merger_count = scenario_.has_drains ? 3 : 2;
+    if (scenario_.merger_count < required_merger_count) return {};
+    const ReplayOptions options{.end = workload_.end_timestamp.value_or(Timestamp{}),
+                                .tier = scenario_.has_archive ? Tier::kArchive : Tier::kMerged};
+    const Timestamp deadline = simulator_.get_time() + kRecoveryTimeout;
+    while (true) {
+      const Result<void> replayed = replay_all_stories(options);
+      if (replayed) return {};
+      if (simulator_.get_time() > deadline)
+        return make_error(ErrorCode::kUnavailable, "in the lowest tier, {}", replayed.error().message);
+      simulator_.run_for(2s);
+    }
+  }
+
+  Result<void> replay_all_stories(const ReplayOptions& options) {
     std::vector<std::string> stories = scenario_.stories;
     std::erase_if(stories, [&](const std::string& story) { return workload_.history.deleted_stories.contains(story); });
-    const RecordedRead read(cluster_.get_hosts().back().client->context, stories,
-                            ReplayOptions{.wait = kRecoveryTimeout, .timeout = kRecoveryTimeout / 2});
+    const RecordedRead read(cluster_.get_hosts().back().client->context, stories, options);
     simulator_.run_until([&] { return read.is_finished(); }, kRecoveryTimeout);
     if (read.is_complete()) return {};
     return make_error(ErrorCode::kUnavailable, "the final replay failed: {}",
