@@ -1,0 +1,117 @@
+// Measures, in simulated time and with default settings, how long a keeper's failure stops a story from closing.
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "simulation/harness/simulated_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+// Follows one story and records the longest interval without an advance of complete_through.
+class FreezeMeter {
+ public:
+  FreezeMeter(Simulator& simulator, Session& session, const std::string& story)
+      : simulator_(simulator),
+        reader_(session, {story}, FollowOptions{.start = Now{}}),
+        advance_time_(simulator.get_time()) {
+    request_batch();
+  }
+
+  Duration get_longest_freeze() const { return std::max(longest_freeze_, simulator_.get_time() - advance_time_); }
+
+ private:
+  void request_batch() {
+    reader_.read_batch([this](const Result<EventBatch>& batch) {
+      ASSERT_TRUE(batch) << batch.error().message;
+      if (batch->complete_through > std::exchange(complete_through_, batch->complete_through)) {
+        longest_freeze_ = get_longest_freeze();
+        advance_time_ = simulator_.get_time();
+      }
+      request_batch();
+    });
+  }
+
+  Simulator& simulator_;
+  RangeReader reader_;
+  Timestamp advance_time_;
+  Timestamp complete_through_;
+  Duration longest_freeze_{};
+};
+
+Duration measure_freeze(uint64_t seed, const std::function<void(Simulator&, Host&)>& inject_fault) {
+  Simulator simulator(seed);
+  const Scenario scenario{.keeper_count = 3 + seed % 3,
+                          .coordinator_count = 1,
+                          .merger_count = 2,
+                          .client_count = 1,
+                          .node_options = {.data_directory = "/data"},
+                          .stories = {"c/1", "c/2", "c/3", "c/4", "c/5", "c/6"},
+                          .max_append_interval = 50ms,
+                          .max_read_interval = 1s,
+                          .max_payload_bytes = 100};
+  WorkloadState workload;
+  SimulatedCluster cluster(simulator, scenario, workload);
+  simulator.run_for(10s);
+
+  Session session(simulator.start_process("follower"), cluster.get_coordinators());
+  std::list<FreezeMeter> meters;
+  for (const std::string& story : scenario.stories) meters.emplace_back(simulator, session, story);
+  if (seed % 2 == 0) workload.end_timestamp = simulator.get_time();  // The stories become idle.
+  simulator.run_for(simulator.get_random().draw_duration({1s, 2s}));
+  inject_fault(simulator, *std::ranges::find(cluster.get_hosts(), "keeper-0", &Host::get_name));
+  simulator.run_for(10s);
+
+  Duration longest_freeze{};
+  for (const FreezeMeter& meter : meters) longest_freeze = std::max(longest_freeze, meter.get_longest_freeze());
+  return longest_freeze;
+}
+
+void expect_short_freezes(const std::function<void(Simulator&, Host&)>& inject_fault) {
+  for (uint64_t seed = 0; seed < 6; ++seed) EXPECT_LE(measure_freeze(seed, inject_fault) / 1ms, 500) << "seed=" << seed;
+}
+
+TEST(FreezeTest, IsShortWhenKeeperPausesAndResumes) {
+  expect_short_freezes([](Simulator& simulator, Host& keeper) {
+    keeper.process->pause();
+    simulator.run_for(30s);
+    keeper.process->resume();
+  });
+}
+
+TEST(FreezeTest, IsShortWhenKeeperRestartsAtOnce) {
+  expect_short_freezes([](Simulator&, Host& keeper) { keeper.process->kill(); });
+}
+
+TEST(FreezeTest, IsShortWhenKeeperLosesPowerAndDisk) {
+  expect_short_freezes([](Simulator& simulator, Host& keeper) {
+    keeper.machine.cut_power();
+    keeper.machine.get_disk().wipe();
+    keeper.restart_time = simulator.get_time() + 1s;
+  });
+}
+
+TEST(FreezeTest, IsShortWhenKeeperIsIsolated) {
+  expect_short_freezes([](Simulator& simulator, Host& keeper) {
+    simulator.get_network().isolate_machine(keeper.get_name());
+    simulator.run_for(5s);
+    simulator.get_network().heal_all();
+  });
+}
+
+TEST(FreezeTest, IsShortWhenDiskHangs) {
+  expect_short_freezes([](Simulator&, Host& keeper) { keeper.machine.get_disk().get_faults().is_hung = true; });
+}
+
+TEST(FreezeTest, IsShortWhenSuspendedKeeperResumesWithLateClock) {
+  expect_short_freezes([](Simulator& simulator, Host& keeper) {
+    keeper.process->pause();
+    keeper.machine.get_clock().set_rate(0);
+    simulator.run_for(5s);
+    keeper.machine.get_clock().set_rate(1);
+    keeper.process->resume();
+  });
+}
+
+}  // namespace
+}  // namespace storylog::simulation
