@@ -23,6 +23,7 @@ class Simulation {
     run_fault_phase();
     Result<void> recovered = wait_for_progress();
     if (recovered) recovered = drain_clients();
+    simulator_.run_for(1s);  // Writer-supplied timestamps can lie in the future.
     if (recovered) recovered = wait_for_lowest_tier();
     if (recovered) recovered = replay_all_stories({.wait = kRecoveryTimeout, .timeout = kRecoveryTimeout / 2});
 
