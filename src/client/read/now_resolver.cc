@@ -55,6 +55,7 @@ void NowResolver::send_requests() {
 void NowResolver::handle_reply(const ShardQuery& query, const ResolveNowReply& reply) {
   if (!reply.rejection) {
     now_ = std::max(now_, reply.now);
+    barrier_indexes_.try_emplace(query.shard.partition, reply.index);
   } else if (const std::optional<ShardEnd>& shard_end = reply.rejection->shard_end) {
     STORYLOG_COVER("read.now_on_ended_shard");
     now_ = std::max(now_, shard_end->handoff_time);

@@ -16,6 +16,8 @@ class NowResolver {
   NowResolver(Session& session, const std::vector<StoryLayout>& stories, std::vector<StoryLayout> registries,
               Duration timeout, Callback<Timestamp> callback);
 
+  const BarrierIndexes& get_barrier_indexes() const { return barrier_indexes_; }
+
  private:
   struct ShardQuery {
     StoryDescriptor story;
@@ -39,6 +41,7 @@ class NowResolver {
   MonotonicTime deadline_;
   Callback<Timestamp> callback_;
   Timestamp now_;
+  BarrierIndexes barrier_indexes_;
   std::vector<ShardQuery> queued_queries_;
   std::set<ShardId> visited_shards_;
   size_t request_count_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -10,6 +11,9 @@
 #include "runtime/callback_scope.h"
 
 namespace storylog {
+
+// For each partition, an entry that follows every event that was acknowledged before the read began.
+using BarrierIndexes = std::map<PartitionId, LogIndex>;
 
 // What to read, with all time bounds resolved.
 struct ReadParameters {
@@ -22,6 +26,7 @@ struct ReadParameters {
       wait_deadline;  // When a replay stops waiting for its range to close. Absent in a follow.
   Duration timeout{};
   uint32_t page_bytes = 0;
+  BarrierIndexes barrier_indexes;  // Empty unless the read has resolved "now".
 };
 
 // What the sources of a read contribute to its result.

@@ -129,12 +129,13 @@ void ReadPlanner::add_layout(StoryLayout layout) {
 
 void ReadPlanner::resolve_now() {
   if (!is_relative(specification_.start) && !is_relative(specification_.end)) return finish_planning(set_range({}));
-  now_resolver_ = std::make_unique<NowResolver>(session_, plan_.stories, plan_.registries, plan_.parameters.timeout,
-                                                [this](const Result<Timestamp>& now) {
-                                                  if (!now) return finish_planning(now.error());
-                                                  session_.raise_min_timestamp(*now);
-                                                  finish_planning(set_range(*now));
-                                                });
+  now_resolver_ = std::make_unique<NowResolver>(
+      session_, plan_.stories, plan_.registries, plan_.parameters.timeout, [this](const Result<Timestamp>& now) {
+        if (!now) return finish_planning(now.error());
+        session_.raise_min_timestamp(*now);
+        plan_.parameters.barrier_indexes = now_resolver_->get_barrier_indexes();
+        finish_planning(set_range(*now));
+      });
 }
 
 Result<void> ReadPlanner::set_range(Timestamp now) {

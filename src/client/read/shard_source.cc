@@ -101,18 +101,28 @@ void ShardSource::handle_idle_progress(Timestamp closed_through) {
 void ShardSource::start_barrier() {
   call_.cancel_call();
   leave_watch();
+  const ReadParameters& parameters = context_.get_parameters();
+  const BarrierIndexes& known_indexes = parameters.barrier_indexes;
+  if (known_indexes.contains(shard_.partition))
+    return finish_barrier(Phase::kProvisional, known_indexes.at(shard_.partition));
+
+  // A read up to "now" must show every acknowledged event, so it cannot do without the leader.
+  const bool requires_leader = !known_indexes.empty();
+  const auto on_reply = [this, requires_leader](const Result<ResolveNowReply>& reply) {
+    if (!reply) return requires_leader ? handle_call_failure(reply.error()) : finish_barrier(Phase::kLeaderless, 0);
+    // A rejection means that the shard has ended, so only a replica that knows of the end has all its events.
+    finish_barrier(Phase::kProvisional, reply->rejection ? std::numeric_limits<LogIndex>::max() : reply->index);
+  };
   phase_ = Phase::kBarrier;
-  context_.get_session().call_leader(shard_.partition, ResolveNowRequest{shard_.partition, shard_.id},
-                                     std::min(context_.get_parameters().timeout, kBarrierTimeout),
-                                     scope_.bind([this](const Result<ResolveNowReply>& reply) {
-                                       phase_ = reply ? Phase::kProvisional : Phase::kLeaderless;
-                                       // A rejection means that the shard has ended, so only a replica that knows of
-                                       // the end has all its events.
-                                       if (reply)
-                                         barrier_index_ =
-                                             reply->rejection ? std::numeric_limits<LogIndex>::max() : reply->index;
-                                       context_.schedule_update();
-                                     }));
+  context_.get_session().call_leader(
+      shard_.partition, ResolveNowRequest{shard_.partition, shard_.id},
+      requires_leader ? parameters.timeout : std::min(parameters.timeout, kBarrierTimeout), scope_.bind(on_reply));
+}
+
+void ShardSource::finish_barrier(Phase next_phase, LogIndex barrier_index) {
+  phase_ = next_phase;
+  barrier_index_ = barrier_index;
+  context_.schedule_update();
 }
 
 void ShardSource::send_attempt(const NodeEndpoint& node) {

@@ -64,6 +64,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   void join_watch();
   void leave_watch();
   void start_barrier();
+  void finish_barrier(Phase next_phase, LogIndex barrier_index);
   void handle_reply(const std::string& node_name, const ReadShardReply& reply, SharedBytes records);
   void handle_stall(const std::string& node_name);
   void accept_page(const ReadShardReply& reply);

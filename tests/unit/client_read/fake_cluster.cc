@@ -104,7 +104,7 @@ void FakeCluster::poll_for_reply(FakeNode& node, Duration max_wait, const std::f
 }
 
 Timestamp FakeCluster::get_view_time(const FakeNode& keeper) const {
-  return std::min(simulator_.get_time() - keeper.lag, stalled_at_);
+  return std::min(simulator_.get_time(), stalled_at_) - keeper.lag;
 }
 
 PartitionRoute FakeCluster::get_route(PartitionId partition) const {

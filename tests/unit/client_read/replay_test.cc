@@ -31,6 +31,17 @@ TEST_F(ReplayTest, WithoutWaitingShowsAcknowledgedEventsEvenIfReplicasLag) {
   }
 }
 
+TEST_F(ReplayTest, UpToNowNeverSettlesForAReplicaThatLacksAcknowledgedEvents) {
+  cluster.keepers[1].lag = cluster.keepers[2].lag = 50ms;
+  cluster.keepers[0].error = Error{ErrorCode::kUnavailable, "unavailable"};
+  append_events(5);
+  const auto read = start_read(ReplayOptions{.wait = 20ms});
+  simulator.run_until([&] { return session.get_min_timestamp() != Timestamp(); });
+  cluster.stall_log();
+  wait_until_finished(*read);
+  EXPECT_EQ(read->get_error_code(), ErrorCode::kUnavailable);
+}
+
 TEST_F(ReplayTest, StaysIncompleteOnceAPageHasPassedClosedThrough) {
   append_events(10);
   const auto read = start_read(ReplayOptions{.wait = 0s, .page_bytes = 1});
