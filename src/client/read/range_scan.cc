@@ -5,6 +5,15 @@
 #include "client/read/event_merge.h"
 
 namespace storylog {
+namespace {
+
+void mark_provisional_events(std::vector<Event>& events, ReadOutcome& outcome) {
+  auto event = events.rbegin();
+  for (; event != events.rend() && event->timestamp >= outcome.frozen_through; ++event) event->provisional = true;
+  if (event != events.rend()) outcome.last_final_event = event->timestamp;
+}
+
+}  // namespace
 
 RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
     : context_(session, std::move(plan.parameters), std::move(on_update)) {
@@ -68,10 +77,7 @@ std::optional<EventBatch> RangeScan::take_batch(const Progress& progress) {
   const Timestamp frozen_through = context_.get_outcome().frozen_through;
   EventBatch batch;
   merge_events(progress.buffers, progress.frontier, parameters.page_bytes, batch);
-  for (auto event = batch.events.rbegin(); event != batch.events.rend() && event->timestamp >= frozen_through;
-       ++event) {
-    event->provisional = true;
-  }
+  mark_provisional_events(batch.events, context_.get_outcome());
 
   const std::optional<Timestamp> oldest_pending = find_oldest_event(progress.buffers);
   const Timestamp delivered_through =

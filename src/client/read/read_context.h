@@ -34,6 +34,7 @@ struct ReadOutcome {
   std::optional<Error> error;
   // The lowest closed_through that a provisional page has passed. complete_through never rises above it.
   Timestamp frozen_through = Timestamp::max();
+  Timestamp last_final_event;  // Returned as final, so only a lagging replica has not closed past it.
   Timestamp closes_at;
   std::set<std::string> overdue_keepers;
   std::set<std::string> skipped_stories;

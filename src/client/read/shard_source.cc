@@ -195,7 +195,8 @@ void ShardSource::accept_page(const ReadShardReply& reply) {
 }
 
 bool ShardSource::is_behind_barrier(const ReadShardReply& reply) const {
-  return reply.closed_through < closed_through_ || (!reply.shard_end && reply.applied_index < barrier_index_);
+  return reply.closed_through < std::max(closed_through_, context_.get_outcome().last_final_event + 1ns) ||
+         (!reply.shard_end && reply.applied_index < barrier_index_);
 }
 
 bool ShardSource::is_overdue(const ReadShardReply& reply) const {

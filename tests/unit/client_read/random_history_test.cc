@@ -171,7 +171,7 @@ TEST_P(RandomHistoryTest, ReadsMatchTheModel) {
   history.check_reads();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomHistoryTest, testing::Range(0, 100));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomHistoryTest, testing::Range(0, 150));
 
 }  // namespace
 }  // namespace storylog
