@@ -106,7 +106,9 @@ void LookupService::find_story(StoryId story, const StoryCallback& callback) {
 
 StoryStatus LookupService::make_story_status(StoryId story, const std::optional<StoryRecord>& record) {
   if (!record) return {.story = story, .is_deleted = true};
-  return {.story = story, .expired_through = get_expired_through(*record, context_.node.clock.get_time())};
+  return {.story = story,
+          .expired_through = get_expired_through(*record, context_.node.clock.get_time()),
+          .retention = record->retention};
 }
 
 void LookupService::get_story(const GetStoryRequest& request, const Responder<GetStoryReply>& responder) {

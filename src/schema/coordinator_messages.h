@@ -32,6 +32,7 @@ struct StoryStatus {
   StoryId story;
   bool is_deleted = false;    // Final: all of the story's data may be discarded.
   Timestamp expired_through;  // Events below it have outlived the retention.
+  std::optional<Duration> retention;
 };
 
 struct GetStoryReply {
