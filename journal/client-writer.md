@@ -32,6 +32,12 @@ estimate back by 30 s, and the next append is past its deadline when it is sent.
 local clock. A reply bounds the offset from both sides (its time lies between sending and receiving), so the session
 clamps its offset into that interval.
 
+## A stale NOT_FOUND
+
+The cluster simulation found a read that began after an acknowledged append and got `NOT_FOUND`: it had joined a
+resolution that was sent before the story existed. A stale layout is safe but a stale error is not, so a call now accepts
+an error only from a request that was sent after the call began.
+
 ## Python
 
 The I/O thread never takes the GIL; asyncio results cross through an eventfd. Otherwise a garbage collection that

@@ -26,19 +26,31 @@ void Session::resolve_story(const ResolveStoryRequest& request, Duration timeout
 }
 
 void Session::fetch_story_layout(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback) {
+  join_resolution(request, timeout, resolution_count_ + 1, std::move(callback));
+}
+
+void Session::join_resolution(const ResolveStoryRequest& request, Duration timeout, uint64_t first_fresh_number,
+                              Callback<StoryLayout> callback) {
   const ResolutionKey key{request.path, request.creates_if_missing, request.expected_story, timeout};
-  std::vector<Callback<StoryLayout>>& callbacks = resolutions_[key];
-  if (callbacks.empty()) {
-    callbacks.push_back(std::move(callback));
+  Resolution& resolution = resolutions_[key];
+  if (resolution.callbacks.empty()) {
+    resolution = {++resolution_count_, {std::move(callback)}};
     return request_layout(request, timeout, key);
   }
-  // The shared request started earlier, so it times out before this call does.
+  // The shared request may time out before this call does. If it was sent before this call began, its other errors
+  // may be stale too: the story may have been created in between.
+  const bool is_fresh = resolution.number >= first_fresh_number;
   const MonotonicTime deadline = runtime_.get_monotonic_time() + timeout;
-  callbacks.emplace_back(
-      scope_.bind([this, request, deadline, callback = std::move(callback)](const Result<StoryLayout>& layout) {
+  resolution.callbacks.emplace_back(
+      scope_.bind([=, this, callback = std::move(callback)](const Result<StoryLayout>& layout) {
+        if (layout || (is_fresh && !client::is_retryable(layout.error().code))) return callback(layout);
         const Duration remaining_time = get_time_until(deadline);
-        if (layout || !client::is_retryable(layout.error().code) || remaining_time == 0ms) return callback(layout);
-        fetch_story_layout(request, remaining_time, callback);
+        if (remaining_time == 0ms) {
+          return callback(make_error(ErrorCode::kUnavailable, "resolving story {:?} timed out", request.path));
+        }
+        // Rounding lets calls that began together share the next request too.
+        join_resolution(request, std::chrono::ceil<std::chrono::milliseconds>(remaining_time), first_fresh_number,
+                        callback);
       }));
 }
 
@@ -51,7 +63,7 @@ void Session::request_layout(const ResolveStoryRequest& request, Duration timeou
       cache_layout(std::get<std::string>(key), reply->layout);
     }
     const auto resolution = resolutions_.extract(key);
-    for (const Callback<StoryLayout>& callback : resolution.mapped()) {
+    for (const Callback<StoryLayout>& callback : resolution.mapped().callbacks) {
       reply ? callback(reply->layout) : callback(reply.error());
     }
   });

@@ -89,6 +89,15 @@ class Session {
   // The fields of a ResolveStoryRequest, and its timeout.
   using ResolutionKey = std::tuple<std::string, bool, StoryId, Duration>;
 
+  // A request to a coordinator, and the calls that share it.
+  struct Resolution {
+    uint64_t number = 0;
+    std::vector<Callback<StoryLayout>> callbacks;
+  };
+
+  // `first_fresh_number` is that of the first resolution to start after the call began.
+  void join_resolution(const ResolveStoryRequest& request, Duration timeout, uint64_t first_fresh_number,
+                       Callback<StoryLayout> callback);
   void request_layout(const ResolveStoryRequest& request, Duration timeout, const ResolutionKey& key);
   void cache_layout(const std::string& path, const StoryLayout& layout);
 
@@ -99,7 +108,8 @@ class Session {
   client::RouteTable routes_;
   NodeHealth node_health_;
   std::map<std::string, StoryLayout> layouts_;
-  std::map<ResolutionKey, std::vector<Callback<StoryLayout>>> resolutions_;
+  std::map<ResolutionKey, Resolution> resolutions_;
+  uint64_t resolution_count_ = 0;
   Duration clock_offset_ = Duration::min();  // Estimated cluster time minus monotonic time.
   Timestamp min_timestamp_;
   CallbackScope scope_;

@@ -43,6 +43,19 @@ TEST_F(SessionTest, GivesAResolutionThatJoinsAnotherItsWholeTimeout) {
   EXPECT_TRUE(layouts[1].value());
 }
 
+TEST_F(SessionTest, DoesNotReportAStaleNotFoundToAResolutionThatJoinsAnother) {
+  reshard_story(0);
+  session.resolve_story({"a/b"}, 1s, store_result(layouts[0]));
+  ASSERT_TRUE(simulator.run_until([&] { return resolve_count == 1; }));
+  reshard_story(1);
+  session.resolve_story({"a/b"}, 1s, store_result(layouts[1]));
+  session.resolve_story({"a/b"}, 1s, store_result(layouts[2]));
+  simulator.run_for(1s);
+  EXPECT_EQ(layouts[0].value().error().code, ErrorCode::kNotFound);
+  EXPECT_TRUE(layouts[1].value() && layouts[2].value());
+  EXPECT_EQ(resolve_count, 2);
+}
+
 TEST_F(SessionTest, SkipsUnresponsiveCoordinators) {
   keepers[0]->pause();
   keepers[1]->kill();
