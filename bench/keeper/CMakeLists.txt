@@ -1,0 +1,3 @@
+add_executable(partition_state_benchmark partition_state_benchmark.cc)
+target_link_libraries(partition_state_benchmark PRIVATE storylog_keeper)
+set_target_properties(partition_state_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench_bin)
