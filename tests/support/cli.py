@@ -28,7 +28,7 @@ class CommandResult:
         return record
 
 
-def run_storylog(*arguments, expected_status=0, stdin=b"", environment=None, timeout_seconds=180):
+def run_storylog(*arguments, expected_status=0, stdin=b"", environment=None, timeout_seconds=180, group=None):
     """Runs one command with `environment` added, and checks its exit status unless `expected_status` is None."""
     process = subprocess.run(
         [STORYLOG_BINARY, *map(str, arguments)],
@@ -36,6 +36,7 @@ def run_storylog(*arguments, expected_status=0, stdin=b"", environment=None, tim
         capture_output=True,
         env={**os.environ, **(environment or {})},
         timeout=timeout_seconds,
+        group=group,
     )
     result = CommandResult(process.returncode, process.stdout, process.stderr)
     assert expected_status in (None, result.exit_status), f"{arguments}: expected status {expected_status}: {result}"

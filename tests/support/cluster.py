@@ -81,10 +81,10 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def run_cluster(directory, settings=None, **node_counts):
+def run_cluster(directory, settings=None, cluster_class=LocalCluster, **node_counts):
     """Yields a ready cluster. Afterwards stops it and deletes its nodes' data, but keeps the logs."""
     with reserve_ports() as base_port:
-        cluster = LocalCluster(directory, base_port)
+        cluster = cluster_class(directory, base_port)
         try:
             cluster.start_nodes(settings, **node_counts)
             yield cluster

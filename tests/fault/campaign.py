@@ -1,0 +1,190 @@
+"""Injects random faults into local clusters under recorded load, and checks the histories.
+
+Each round uses a new cluster whose size and settings are random, and deletes it if it passes. The first round that
+fails ends the campaign and keeps its histories and logs. Round N uses the seed SEED + N.
+"""
+
+import argparse
+import contextlib
+import random
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+from fault.fault_cluster import run_fault_cluster
+from fault.file_damage import flip_bit, list_data_files, truncate_file
+from fault.network import PrivateNetwork, can_filter_packets
+from fault.recorded_load import run_checked_load
+
+SETTING_CHOICES = {
+    "tiers.merge_after": ["200ms", "1s", "5s"],
+    "tiers.archive_after": ["1s", "3s", "8s"],
+    "tiers.repair_after": ["2s", "30s"],
+    "tiers.scrub_interval": ["5s", "1h"],
+    "keeper.id_run_interval": ["1s", "10s", "10m"],
+    "keeper.snapshot_interval": ["500ms", "10s"],
+    "balancer.replace_after": ["3s", "45s"],
+    "replication.leader_return_delay": ["1s", "5s"],
+}
+
+
+def print_step(*words):
+    print(time.strftime("%H:%M:%S", time.gmtime()), *words, flush=True)
+
+
+class RandomFaults:
+    """Stays within the fault model: a damaged disk is repaired before the next one is damaged."""
+
+    def __init__(self, generator, load, network):
+        self.generator = generator
+        self.load = load
+        self.cluster = load.cluster
+        self.network = network
+        self.keepers = self.cluster.list_node_names("keeper")
+        self.storage_nodes = self.keepers + self.cluster.list_node_names("merger")
+        self.servers = self.storage_nodes + self.cluster.list_node_names("coordinator")
+
+    def inject_fault(self):
+        weights = {
+            self.overlap_faults: 10,
+            self.damage_disk: 3,
+            self.reshard_story: 3,
+            self.step_clock: 2,
+            self.restart_gracefully: 1,
+            self.fail_all_nodes: 1,
+        }
+        self.generator.choices(list(weights), list(weights.values()))[0]()
+        self.sleep_randomly()
+
+    def sleep_randomly(self):
+        time.sleep(0.02 * 200 ** self.generator.random())  # From 20 ms to 4 s.
+
+    def list_faults(self, name):
+        faults = [self.cluster.keep_killed, self.cluster.keep_paused]
+        if name in self.storage_nodes:
+            faults += [self.cluster.keep_fsync_stalled, self.cluster.keep_powered_off]
+        return faults
+
+    def overlap_faults(self):
+        """Makes up to three nodes, the network and the archive fail, and ends the faults in a random order."""
+        names = self.generator.sample(self.cluster.list_node_names(), self.generator.randint(1, 3))
+        faults = [(self.generator.choice(self.list_faults(name)), name) for name in names]
+        if self.generator.random() < 0.15:
+            faults.append((self.cluster.keep_archive_unmounted,))
+        with contextlib.ExitStack() as all_faults:
+            stacks = {fault: all_faults.enter_context(contextlib.ExitStack()) for fault in faults}
+            for (keep_fault, *arguments), stack in stacks.items():
+                if self.generator.random() < 0.3:
+                    self.reshard_story()
+                print_step(keep_fault.__name__, *arguments)
+                stack.enter_context(keep_fault(*arguments))
+                self.sleep_randomly()
+            if self.generator.random() < 0.4 and self.network:
+                self.cut_network()
+            self.generator.shuffle(faults)
+            # A restart waits for etcd, so the faults of etcd end first.
+            for fault in sorted(faults, key=lambda fault: fault[-1] in self.servers):
+                print_step("end", fault[0].__name__, *fault[1:])
+                stacks[fault].close()
+
+    def cut_network(self):
+        source, destination = self.generator.sample(self.keepers, 2)
+        keep_fault, argument = self.generator.choice(
+            [
+                (self.network.keep_isolated, source),
+                (self.network.keep_replies_dropped, source),
+                (self.network.keep_requests_dropped, (source, destination)),
+            ]
+        )
+        print_step(keep_fault.__name__, argument)
+        with keep_fault(argument):
+            time.sleep(self.generator.uniform(0.1, 4))
+
+    def damage_disk(self):
+        name = self.generator.choice(self.storage_nodes)
+        damage = self.generator.choice(["wipe", "restore", "flip_bit", "truncate"])
+        file_fraction, offset_fraction = self.generator.random(), self.generator.random()
+        self.cluster.wait_until_healthy()
+        print_step(damage, name)
+        if damage == "restore":
+            self.cluster.save_disks(name)
+            self.sleep_randomly()
+        with self.cluster.keep_killed(name):
+            if damage == "wipe":
+                self.cluster.wipe_node(name)
+            elif damage == "restore":
+                self.cluster.restore_disks(name)
+            else:
+                paths = list_data_files(self.cluster.get_data_directory(name))
+                path = paths[int(len(paths) * file_fraction)]
+                print_step(damage, path, offset_fraction)
+                (flip_bit if damage == "flip_bit" else truncate_file)(path, offset_fraction)
+        self.load.wait_for_recovery()
+
+    def reshard_story(self):
+        """Only starts the change, so that it races the next fault."""
+        story, shard_count = f"fault/shared-{self.generator.randrange(3)}", self.generator.choice([1, 2, 3, 8, 20])
+        print_step("reshard", story, shard_count)
+        options = [f"--shards={shard_count}", "--timeout=30ms"]
+        self.cluster.run_client_command("story", "reshard", story, *options, expected_status=None)
+
+    def step_clock(self):
+        name = self.generator.choice(self.servers)
+        offset_seconds = self.generator.choice([-1, 1]) * self.generator.choice([0, 0.01, 1, 8 * 3600])
+        print_step("set_clock_offset", name, offset_seconds)
+        self.cluster.set_clock_offset(name, offset_seconds)
+
+    def restart_gracefully(self):
+        name = self.generator.choice(self.servers)
+        print_step("restart_node", name)
+        self.cluster.restart_node(name)
+
+    def fail_all_nodes(self):
+        print_step("keep_powered_off all nodes")
+        etcd_members = self.cluster.list_node_names("etcd")
+        with self.cluster.keep_powered_off(*self.servers), self.cluster.keep_killed(*etcd_members):
+            self.sleep_randomly()
+
+
+def run_round(directory, seed, duration_seconds, events_per_second, network):
+    generator = random.Random(seed)
+    settings = {key: generator.choice(values) for key, values in SETTING_CHOICES.items()}
+    node_counts = {
+        "keepers": generator.randint(3, 6),
+        "mergers": generator.randint(2, 3),
+        "coordinators": generator.randint(1, 2),
+        "etcd_members": generator.choice([1, 1, 3]),
+    }
+    print_step(f"round with seed {seed} in {directory}:", node_counts, settings)
+    with run_fault_cluster(directory, settings, **node_counts) as cluster:
+        if network:
+            network.attach_cluster(cluster)
+        with run_checked_load(cluster, events_per_second) as load:
+            faults = RandomFaults(generator, load, network)
+            deadline = time.monotonic() + duration_seconds
+            while time.monotonic() < deadline:
+                faults.inject_fault()
+    counts = load.outcome_counts
+    print_step(f"PASS seed {seed}: {counts['stored_events']} events stored, {counts['read_events']} read")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--duration", type=int, default=3600, help="seconds of faults in all rounds together")
+    parser.add_argument("--seed", type=int, default=1, help="seed of the first round")
+    parser.add_argument("--round-duration", type=int, default=120, help="seconds of faults per cluster")
+    parser.add_argument("--rate", type=int, default=5000, help="events per second")
+    options = parser.parse_args()
+    with PrivateNetwork() if can_filter_packets() else contextlib.nullcontext() as network:
+        if not network:
+            print_step("SKIPPED network faults: they need root and nftables")
+        for seed, start_seconds in enumerate(range(0, options.duration, options.round_duration), options.seed):
+            directory = Path(tempfile.mkdtemp(prefix=f"storylog-campaign-{seed}-"))
+            duration_seconds = min(options.round_duration, options.duration - start_seconds)
+            run_round(directory, seed, duration_seconds, options.rate, network)
+            shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+storylog_add_library(fault_checker storylog_fault_history)

@@ -1,0 +1,164 @@
+"""A local cluster whose processes, clocks and disks can be made to fail."""
+
+import contextlib
+import shutil
+import signal
+import sysconfig
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from support.cli import REPOSITORY_ROOT
+from support.cluster import LocalCluster, run_cluster
+from support.waiting import wait_until
+
+TEST_BINARY_DIRECTORY = REPOSITORY_ROOT / "build/release/test_bin"
+FAKETIME_LIBRARY = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH"), "faketime/libfaketimeMT.so.1")
+RECOVERY_TIMEOUT_SECONDS = 120
+UNSYNCED_SECONDS = 0.3
+
+# With these, every handoff, trim and collection happens many times in a short run.
+FAST_SETTINGS = {
+    "tiers.merge_after": "500ms",
+    "tiers.archive_after": "2s",
+    "tiers.collect_interval": "2s",
+    "keeper.id_run_interval": "2s",
+    "keeper.snapshot_interval": "1s",
+    "replication.wal_file_bytes": "4MiB",
+}
+
+
+def is_stopped(pid):
+    with contextlib.suppress(FileNotFoundError):
+        return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+
+
+class FaultCluster(LocalCluster):
+    """Each `keep_` method is a context manager that injects a fault on entry and ends it on exit."""
+
+    def __init__(self, directory, base_port):
+        super().__init__(directory, base_port)
+        self.group_ids = {}  # By node name; applied when the node restarts.
+        self.fault_directory = directory / "faults"
+        self.fault_directory.mkdir(parents=True)
+
+    def run_local_command(self, verb, *arguments, environment=None, **options):
+        name = arguments[0] if verb == "restart" else None
+        environment = {
+            **(environment or {}),
+            "LD_PRELOAD": str(TEST_BINARY_DIRECTORY / "libfsync_stall.so"),
+            "STORYLOG_FSYNC_STALL_DIRECTORY": str(self.fault_directory),
+        }
+        if (clock_file := self.fault_directory / f"{name}.clock").exists():
+            environment["LD_PRELOAD"] += f":{FAKETIME_LIBRARY.resolve(strict=True)}"
+            environment["FAKETIME_TIMESTAMP_FILE"] = str(clock_file)
+            environment |= {"FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+        group_id = self.group_ids.get(name)
+        return super().run_local_command(verb, *arguments, environment=environment, group=group_id, **options)
+
+    def list_node_names(self, role=None):
+        return [node["name"] for node in self.list_nodes(role)]
+
+    def get_data_directory(self, name):
+        return Path(self.get_node(name)["data_directory"])
+
+    def wait_for_record(self, condition, *arguments):
+        """Repeats a client command until it succeeds with a record that satisfies `condition`, and returns that."""
+        results = []
+
+        def poll_command():
+            results.append(self.run_client_command(*arguments, expected_status=None))
+            return results[-1].exit_status == 0 and condition(results[-1].record)
+
+        try:
+            wait_until(poll_command, RECOVERY_TIMEOUT_SECONDS)
+        except AssertionError as error:
+            raise AssertionError(f"{arguments} still returns {results[-1]}") from error
+        return results[-1].record
+
+    def wait_until_healthy(self):
+        self.wait_for_record(lambda status: status["healthy"], "status")
+
+    def list_members(self, story):
+        """Returns the keepers of the story's first shard, the leader first."""
+        return self.wait_for_record(lambda record: record["shards"], "story", "describe", story)["shards"][0]["members"]
+
+    def wait_for_watermark(self, story, watermark):
+        """Waits until `watermark`, such as "archived_through", reaches the story's present complete_through."""
+        command = ("story", "describe", story)
+        target = self.wait_for_record(lambda record: record["complete_through"], *command)["complete_through"]
+        self.wait_for_record(lambda record: (record[watermark] or "") >= target, *command)
+
+    @contextlib.contextmanager
+    def keep_paused(self, *names):
+        pids = [self.get_node(name)["pid"] for name in names]
+        with contextlib.ExitStack() as stack:
+            for name in names:
+                self.signal_node(name, signal.SIGSTOP)
+                stack.callback(self.signal_node, name, signal.SIGCONT)
+            wait_until(lambda: all(map(is_stopped, pids)))
+            yield
+
+    @contextlib.contextmanager
+    def keep_killed(self, *names):
+        with ThreadPoolExecutor(len(names)) as executor:
+            list(executor.map(self.kill_node, names))
+            yield
+            list(executor.map(self.restart_node, names))
+
+    @contextlib.contextmanager
+    def keep_fsync_stalled(self, *names):
+        """Yields a function that returns whether any of the nodes has blocked in fsync."""
+        paths = [self.fault_directory / str(self.get_node(name)["pid"]) for name in names]
+        with contextlib.ExitStack() as stack:
+            for path in paths:
+                path.touch()
+                stack.callback(path.unlink)
+            yield lambda: any(path.stat().st_size for path in paths)
+
+    @contextlib.contextmanager
+    def keep_powered_off(self, *names):
+        """Kills the nodes, and discards what they wrote in their last moments, during which no fsync completed."""
+        with self.keep_fsync_stalled(*names):
+            self.save_disks(*names)
+            time.sleep(UNSYNCED_SECONDS)
+            with self.keep_killed(*names):
+                self.restore_disks(*names)
+                yield
+
+    @contextlib.contextmanager
+    def keep_archive_unmounted(self):
+        """Replaces the archive with an empty directory."""
+        archive = self.directory / "archive"
+        moved_archive = archive.rename(self.fault_directory / "archive")
+        archive.mkdir(exist_ok=True)
+        yield
+        shutil.rmtree(archive)
+        moved_archive.rename(archive)
+
+    def save_disks(self, *names):
+        """Copies each running node's data directory as of one instant."""
+        for name in names:
+            data_directory = self.get_data_directory(name)
+            with self.keep_paused(name):
+                shutil.copytree(data_directory, self.fault_directory / name)
+
+    def restore_disks(self, *names):
+        """Replaces the data directories of nodes that are not running with the copies from save_disks."""
+        for name in names:
+            self.wipe_node(name)
+            (self.fault_directory / name).rename(self.get_data_directory(name))
+
+    def set_clock_offset(self, name, offset_seconds):
+        """Steps the node's wall clock within 2 s. The first call for a node restarts it under libfaketime."""
+        clock_file = self.fault_directory / f"{name}.clock"
+        needs_restart = not clock_file.exists()
+        temporary_file = clock_file.with_suffix(".new")
+        temporary_file.write_text(f"{offset_seconds:+f}\n")
+        temporary_file.rename(clock_file)
+        if needs_restart:
+            self.restart_node(name)
+
+
+def run_fault_cluster(directory, settings=None, **node_counts):
+    return run_cluster(directory, FAST_SETTINGS | (settings or {}), cluster_class=FaultCluster, **node_counts)

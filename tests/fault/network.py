@@ -1,0 +1,73 @@
+"""Drops packets between the nodes of a cluster that runs in a private network namespace."""
+
+import contextlib
+import ctypes
+import os
+import subprocess
+
+CLONE_NEWNET = 0x40000000
+FIRST_GROUP_ID = 61_000
+
+
+def can_filter_packets():
+    command = ["unshare", "--net", "nft", "add", "table", "inet", "faults"]
+    return os.geteuid() == 0 and subprocess.run(command, capture_output=True).returncode == 0
+
+
+def call_libc(function_name, *arguments):
+    if getattr(ctypes.CDLL(None, use_errno=True), function_name)(*arguments) != 0:
+        raise OSError(ctypes.get_errno(), f"{function_name}{arguments} failed")
+
+
+def get_port(cluster, name):
+    return cluster.get_node(name)["address"].rpartition(":")[2]
+
+
+class PrivateNetwork:
+    """Moves the calling thread, and so the processes that it starts, to a new namespace that has only loopback."""
+
+    def __enter__(self):
+        self.original_namespace = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+        call_libc("unshare", CLONE_NEWNET)
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        return self
+
+    def __exit__(self, *exception):
+        call_libc("setns", self.original_namespace, CLONE_NEWNET)
+        os.close(self.original_namespace)
+
+    def attach_cluster(self, cluster):
+        """Restarts each keeper with its own group id, by which the rules recognize its connections."""
+        self.cluster = cluster
+        for group_id, name in enumerate(cluster.list_node_names("keeper"), FIRST_GROUP_ID):
+            cluster.group_ids[name] = group_id
+            cluster.restart_node(name)
+
+    def keep_requests_dropped(self, *links):
+        """For each (keeper, node) in `links`, drops what the keeper sends on the connections that it opens."""
+        return self.keep_packets_dropped(
+            f"meta skgid {self.cluster.group_ids[source]} tcp dport {get_port(self.cluster, destination)}"
+            for source, destination in links
+        )
+
+    def keep_isolated(self, keeper):
+        """Cuts a keeper off from etcd and the other keepers. Clients still reach it."""
+        outgoing = [(keeper, name) for name in self.cluster.list_node_names() if name != keeper]
+        incoming = [(name, keeper) for name in self.cluster.group_ids if name != keeper]
+        return self.keep_requests_dropped(*outgoing, *incoming)
+
+    def keep_replies_dropped(self, name):
+        """Drops the data that a node sends on accepted connections. It still receives requests."""
+        return self.keep_packets_dropped([f"tcp sport {get_port(self.cluster, name)} tcp flags psh"])
+
+    @contextlib.contextmanager
+    def keep_packets_dropped(self, matches):
+        """Yields a function that returns whether a packet has been dropped."""
+        rules = "".join(f"{match} counter name dropped drop\n" for match in matches)
+        chain = f"chain output {{\ntype filter hook output priority 0\n{rules}}}"
+        table = f"table inet faults {{\ncounter dropped {{}}\n{chain}\n}}\n"
+        subprocess.run(["nft", "--file", "-"], input=table, text=True, check=True)
+        try:
+            yield lambda: b"packets 0 " not in subprocess.check_output(["nft", "list counter inet faults dropped"])
+        finally:
+            subprocess.run(["nft", "delete table inet faults"], check=True)

@@ -1,0 +1,54 @@
+// The calls that a recorder makes. Each run_ function occupies one thread until `stop` is requested.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "fault/recorder/recording_client.h"
+
+namespace storylog::fault {
+
+using std::chrono_literals::operator""us;
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr size_t kClientCount = 3;
+constexpr size_t kSharedStoryCount = 3;  // Written by all recorders.
+constexpr size_t kStoryCount = 6;
+
+struct Workload {
+  Recording& recording;
+  std::string chronicle;
+  std::vector<std::string> stories;  // The shared ones, then those that only this recorder adds events to.
+  std::array<std::atomic<int64_t>, kStoryCount> acknowledged_counts{};  // Of run_writers, by story.
+  std::atomic<int64_t> complete_replay_count = 0;
+  std::deque<RecordingClient> clients;
+
+  RecordingClient& draw_client() { return clients[draw_below(kClientCount)]; }
+  const std::string& draw_story() const { return stories[draw_below(kStoryCount)]; }
+};
+
+// Fills in `stories`, and appends to each from each client, so that they exist and each client has observed the
+// cluster's time. Throws if that does not succeed.
+void create_stories(Workload& workload);
+
+// Appends `events_per_second` through long-lived writers, with both kinds of ids.
+void run_writers(const std::stop_token& stop, Workload& workload, int64_t events_per_second);
+// Makes a few hundred appends per second of all the other types, and creates a story each second.
+void run_special_appends(const std::stop_token& stop, Workload& workload);
+// Connects new clients, and closes each while its appends are pending, which makes their outcomes unknown.
+void run_short_lived_clients(const std::stop_token& stop, Workload& workload, const std::string& endpoint);
+
+void run_replays(const std::stop_token& stop, Workload& workload);
+// Replays single tiers, and ranges that start or end within a nanosecond of a tier boundary.
+void run_tier_replays(const std::stop_token& stop, Workload& workload);
+void run_follows(const std::stop_token& stop, Workload& workload);
+
+// Reads every story that the recording has appended to. Gives up after two minutes without a complete story.
+void read_written_stories(RecordingClient& client, const Recording& recording);
+
+}  // namespace storylog::fault
