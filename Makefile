@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/$(BUILD_DIRECTORY)/bin:$(PATH):$(TOOLS_DIRECTORY)/bin
 demo test-python: export PYTHONPATH := $(CURDIR)/$(BUILD_DIRECTORY)/python
 
 .NOTPARALLEL:
-.PHONY: build demo test test-cpp test-python lint format tools configure clean
+.PHONY: build demo test test-cpp fault-tools test-python lint format tools configure clean
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python
@@ -30,7 +30,10 @@ test-cpp: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j$(JOBS) --output-on-failure --progress
 
-test-python: build
+fault-tools: build
+	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog_record storylog_check fsync_stall
+
+test-python: fault-tools
 	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
 
 lint: configure tools

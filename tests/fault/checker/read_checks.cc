@@ -30,7 +30,7 @@ void check_verdict(const ReadRecord& read, Report& report) {
 
 // Checks that the final events are a prefix of the expected ones, and include all of those below complete_through.
 void check_final_events(const ReadRecord& read, StoredLog::Scanner& scanner, Report& report) {
-  if (read.late_event_count > 0) report.add_violation(kFinal, "events arrived below an earlier complete_through", read);
+  if (!read.first_late_event.empty()) report.add_violation(kFinal, read.first_late_event, read);
   const Timestamp end = read.has_verdict ? read.complete_through : Timestamp::max();
   Digest expected;
   while (const StoredEvent* event =

@@ -88,7 +88,7 @@ struct ReadRecord : ReadRequest {
   ErrorCode error = kSuccess;
   std::string error_message;
   Digest digest;                 // Of the final events.
-  int64_t late_event_count = 0;  // Events below the complete_through of an earlier batch.
+  std::string first_late_event;  // Describes the first event below the complete_through of an earlier batch.
   Timestamp complete_through;
   bool has_verdict = false;
   bool is_complete = false;
@@ -101,7 +101,7 @@ struct ReadRecord : ReadRequest {
 
   auto tie_fields() {
     return std::tie(type, paths, kind, run_key, tier, start, start_after, end, page_bytes, prior_append_count, error,
-                    error_message, digest.event_count, digest.set_hash, digest.sequence_hash, late_event_count,
+                    error_message, digest.event_count, digest.set_hash, digest.sequence_hash, first_late_event,
                     complete_through, has_verdict, is_complete, verdict_end, closes_at, provisional_count,
                     first_provisional_timestamp);
   }

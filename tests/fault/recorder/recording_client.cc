@@ -1,5 +1,7 @@
 #include "fault/recorder/recording_client.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace storylog::fault {
@@ -15,7 +17,11 @@ void set_error(AppendRecord& append, const AppendError& error) {
 
 void add_event(ReadRecord& read, const Event& event, int64_t recorder_id) {
   const ContentId content_id = parse_content_id(event.payload);
-  if (event.timestamp < read.complete_through) ++read.late_event_count;
+  if (event.timestamp < read.complete_through && read.first_late_event.empty()) {
+    read.first_late_event =
+        fmt::format("event {} of {} at {} arrived after complete_through={}", event.operation_id, event.story,
+                    get_nanoseconds(event.timestamp), get_nanoseconds(read.complete_through));
+  }
   if (!event.provisional) {
     read.digest.add_event(hash_event(event));
   } else if (read.provisional_count++ == 0) {
