@@ -1,8 +1,11 @@
 #include "merger/maintenance/file_maintainer.h"
 
+#include <bit>
+
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/expiry.h"
+#include "merger/concurrent_loop.h"
 
 namespace storylog {
 namespace {
@@ -15,6 +18,12 @@ SegmentState get_state(const SegmentFileEntry& entry, const CatalogRecords& reco
   const auto record = records.find(entry.story);
   if (record == records.end()) return SegmentState::kPending;
   return classify_segment(entry, *record->second, record->second->extents);
+}
+
+// A file is deleted only when all of its segments have expired, so stories share one only if their retention is
+// within a factor of two, or below an hour.
+int get_retention_class(const CatalogRecord& record, Timestamp now) {
+  return static_cast<int>(std::bit_width(static_cast<uint64_t>((now - record.expired_through) / 1h)));
 }
 
 }  // namespace
@@ -60,16 +69,33 @@ void FileMaintainer::review_batch(const MaintenanceBatch& batch) {
 }
 
 void FileMaintainer::move_live_segments(const MaintenanceBatch& batch, const CatalogRecords& records) {
-  SegmentMove move{list_entries(batch), *batch.target, {.merged_at = context_.clock.get_time()}};
-  std::erase_if(move.sources, [&](const auto& entry) { return get_state(entry, records) != SegmentState::kLive; });
+  const std::vector<SegmentMove> moves = plan_moves(batch, records);
+  const auto run_move = [this, batch, moves](size_t index, const Task& on_done) {
+    mover_.move_segments(moves[index], [this, batch, on_done](const CatalogRecords& current_records) {
+      remove_obsolete_segments(batch, current_records);
+      on_done();
+    });
+  };
+  run_concurrent_loop(moves.size(), 1, run_move, [this, batch] { finish_batch(batch); });
+}
+
+std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batch, const CatalogRecords& records) {
+  const Timestamp now = context_.clock.get_time();
+  SegmentFileTable table{.merged_at = now};
+  std::map<int, std::vector<SegmentFileEntry>> sources_by_retention;
   for (const LocalFile* file : find_files(batch)) {
-    move.table.merged_at = std::min(move.table.merged_at, file->table.merged_at);
-    move.table.compaction_count = std::max(move.table.compaction_count, file->table.compaction_count + 1);
+    table.merged_at = std::min(table.merged_at, file->table.merged_at);
+    table.compaction_count = std::max(table.compaction_count, file->table.compaction_count + 1);
+    for (const SegmentFileEntry& entry : file->table.entries) {
+      if (get_state(entry, records) != SegmentState::kLive) continue;
+      sources_by_retention[get_retention_class(*records.at(entry.story), now)].push_back(entry);
+    }
   }
-  mover_.move_segments(std::move(move), [this, batch](const CatalogRecords& current_records) {
-    remove_obsolete_segments(batch, current_records);
-    finish_batch(batch);
-  });
+  std::vector<SegmentMove> moves;
+  moves.reserve(sources_by_retention.size());
+  for (auto& [retention_class, sources] : sources_by_retention)
+    moves.push_back({std::move(sources), *batch.target, table});
+  return moves;
 }
 
 void FileMaintainer::remove_obsolete_segments(const MaintenanceBatch& batch, const CatalogRecords& current_records) {

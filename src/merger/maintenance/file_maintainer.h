@@ -18,6 +18,7 @@ class FileMaintainer {
   void start_batches();
   void review_batch(const MaintenanceBatch& batch);
   void move_live_segments(const MaintenanceBatch& batch, const CatalogRecords& records);
+  std::vector<SegmentMove> plan_moves(const MaintenanceBatch& batch, const CatalogRecords& records);
   // The records must have been read after the batch was selected.
   void remove_obsolete_segments(const MaintenanceBatch& batch, const CatalogRecords& current_records);
   void finish_batch(const MaintenanceBatch& batch);

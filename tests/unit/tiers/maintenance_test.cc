@@ -1,5 +1,6 @@
 #include "client/admin_operations.h"
 #include "core/coverage.h"
+#include "storage/segment/segment_file.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {
@@ -105,15 +106,21 @@ TEST_F(ArchiveTier, DamagedOrMissingObjectIsDataLoss) {
   EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
 }
 
-TEST_F(ArchiveTier, RetentionDeletesObjectsAndAnswersExpired) {
+TEST_F(ArchiveTier, RetentionDeletesObjectsDespiteStoriesThatNeverExpire) {
   start_cluster({.retention = 20s});
-  simulator_.run_for(10s);
-  const size_t registry_object_count = count_archive_objects();
+  std::deque<StoryWriter> other_writers;
+  for (int index = 0; index < 20; ++index) {
+    other_writers.emplace_back(*session_, fmt::format("project/{}", index), StoryWriterOptions{})
+        .append_event({"kept"}, [](const AppendResult& result) { EXPECT_TRUE(result); });
+  }
   append_events();
   wait_until_archived();
   expect_all_events();
-  EXPECT_GT(count_archive_objects(), registry_object_count);
-  EXPECT_TRUE(simulator_.run_until([&] { return count_archive_objects() == registry_object_count; }));
+  const std::string name = format_segment_file_name(get_catalog_record().extents.front().file);
+  EXPECT_TRUE(simulator_.run_until([&] {
+    return std::ranges::none_of(simulator_.get_object_store().get_objects(),
+                                [&](const auto& object) { return object.first.ends_with(name); });
+  }));
   EXPECT_EQ(get_replay_error(), ErrorCode::kExpired);
 }
 

@@ -1,0 +1,41 @@
+"""Runs a MinIO server on loopback."""
+
+import os
+import subprocess
+
+BUCKET = "archive"
+ACCESS_KEY_ID = "test-access-key"
+SECRET_ACCESS_KEY = "test-secret-key"
+
+
+class MinioServer:
+    def __init__(self, directory, port):
+        self.directory = directory
+        self.address = f"127.0.0.1:{port}"
+        self.process = None
+        # MinIO treats each directory in its data directory as a bucket.
+        (directory / "data" / BUCKET).mkdir(parents=True)
+
+    def get_settings(self):
+        return {
+            "archive.s3.endpoints": f"http://{self.address}",
+            "archive.s3.buckets": BUCKET,
+            "archive.s3.access_key_id": ACCESS_KEY_ID,
+            "archive.s3.secret_access_key": SECRET_ACCESS_KEY,
+        }
+
+    def start_process(self):
+        environment = {
+            "PATH": os.environ["PATH"],
+            "HOME": str(self.directory),
+            "MINIO_UPDATE": "off",
+            "MINIO_BROWSER": "off",
+            "MINIO_ROOT_USER": ACCESS_KEY_ID,
+            "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY,
+        }
+        command = ["minio", "server", "--quiet", "--address", self.address, self.directory / "data"]
+        self.process = subprocess.Popen(command, env=environment)
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()
