@@ -26,7 +26,7 @@ void expire_records(Catalog& catalog, const ExpiryTimes& times, Duration min_ste
 }  // namespace
 
 void apply_expiry(const MergerContext& context, Catalog& catalog, const std::set<StoryId>& stories,
-                  const Task& on_done) {
+                  const std::function<void(const Retentions&)>& callback) {
   std::vector<GetStoryStatusesRequest> requests;
   for (const StoryId story : stories) {
     if (requests.empty() || requests.back().stories.size() == GetStoryStatusesRequest::kMaxStoryCount) {
@@ -37,18 +37,20 @@ void apply_expiry(const MergerContext& context, Catalog& catalog, const std::set
   // The grace period lets a replay that started at the oldest retained time get ahead of the deletions.
   const Duration grace_period = context.options.collect_interval;
   const auto times = std::make_shared<ExpiryTimes>();
+  const auto retentions = std::make_shared<Retentions>();
   const auto fetch_statuses = [=, &context](size_t index, const Task& on_fetched) {
     context.session.call_coordinator(requests[index], 1s, [=](const Result<GetStoryStatusesReply>& reply) {
       if (!reply) return on_fetched();
       for (const StoryStatus& status : reply->statuses) {
         const Timestamp timestamp = status.is_deleted ? Timestamp::max() : status.expired_through - grace_period;
         if (timestamp > Timestamp()) times->emplace(status.story, timestamp);
+        if (status.retention) retentions->emplace(status.story, *status.retention);
       }
       on_fetched();
     });
   };
   run_concurrent_loop(requests.size(), requests.size(), fetch_statuses,
-                      [=, &catalog] { expire_records(catalog, *times, grace_period, on_done); });
+                      [=, &catalog] { expire_records(catalog, *times, grace_period, [=] { callback(*retentions); }); });
 }
 
 }  // namespace storylog

@@ -51,7 +51,9 @@ void ArchiveCollector::collect_file(ArchivedFile file, const Task& on_done) {
   archive_.read_table(file, [this, on_checked](const Result<SegmentFileTable>& table) {
     if (!table || table->entries.empty()) return on_checked(false);
     apply_expiry(context_, catalog_, list_stories(table->entries),
-                 [this, entries = table->entries, on_checked] { check_entries(entries, on_checked); });
+                 [this, entries = table->entries, on_checked](const Retentions& /*retentions*/) {
+                   check_entries(entries, on_checked);
+                 });
   });
 }
 

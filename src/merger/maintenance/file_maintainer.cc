@@ -4,7 +4,6 @@
 
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
-#include "merger/catalog/expiry.h"
 #include "merger/concurrent_loop.h"
 
 namespace storylog {
@@ -22,8 +21,9 @@ SegmentState get_state(const SegmentFileEntry& entry, const CatalogRecords& reco
 
 // A file is deleted only when all of its segments have expired, so stories share one only if their retention is
 // within a factor of two, or below an hour.
-int get_retention_class(const CatalogRecord& record, Timestamp now) {
-  return static_cast<int>(std::bit_width(static_cast<uint64_t>((now - record.expired_through) / 1h)));
+int get_retention_class(const Retentions& retentions, StoryId story) {
+  const Duration retention = retentions.contains(story) ? retentions.at(story) : Duration::max();
+  return static_cast<int>(std::bit_width(static_cast<uint64_t>(retention / 1h)));
 }
 
 }  // namespace
@@ -45,12 +45,13 @@ void FileMaintainer::start_batches() {
     if (batch.files.empty()) return;
     ++running_batch_count_;
     for (LocalFile* file : find_files(batch)) file->retry_at = MonotonicTime::max();
-    apply_expiry(context_, catalog_, list_stories(list_entries(batch)), [this, batch] { review_batch(batch); });
+    apply_expiry(context_, catalog_, list_stories(list_entries(batch)),
+                 std::bind_front(&FileMaintainer::review_batch, this, batch));
   }
 }
 
 // Cached records suffice for segments that they show as live, because publishing a move verifies that.
-void FileMaintainer::review_batch(const MaintenanceBatch& batch) {
+void FileMaintainer::review_batch(const MaintenanceBatch& batch, const Retentions& retentions) {
   catalog_.read_records(list_stories(list_entries(batch)), Freshness::kCached, [=, this](const CatalogRecords& cached) {
     std::set<StoryId> uncertain_stories;
     for (const LocalFile* file : find_files(batch)) {
@@ -63,13 +64,12 @@ void FileMaintainer::review_batch(const MaintenanceBatch& batch) {
       remove_obsolete_segments(batch, records);
       if (!batch.target) return finish_batch(batch);
       records.insert(cached.begin(), cached.end());
-      move_live_segments(batch, records);
+      run_moves(batch, plan_moves(batch, records, retentions));
     });
   });
 }
 
-void FileMaintainer::move_live_segments(const MaintenanceBatch& batch, const CatalogRecords& records) {
-  const std::vector<SegmentMove> moves = plan_moves(batch, records);
+void FileMaintainer::run_moves(const MaintenanceBatch& batch, const std::vector<SegmentMove>& moves) {
   const auto run_move = [this, batch, moves](size_t index, const Task& on_done) {
     mover_.move_segments(moves[index], [this, batch, on_done](const CatalogRecords& current_records) {
       remove_obsolete_segments(batch, current_records);
@@ -79,16 +79,16 @@ void FileMaintainer::move_live_segments(const MaintenanceBatch& batch, const Cat
   run_concurrent_loop(moves.size(), 1, run_move, [this, batch] { finish_batch(batch); });
 }
 
-std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batch, const CatalogRecords& records) {
-  const Timestamp now = context_.clock.get_time();
-  SegmentFileTable table{.merged_at = now};
+std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batch, const CatalogRecords& records,
+                                                    const Retentions& retentions) {
+  SegmentFileTable table{.merged_at = context_.clock.get_time()};
   std::map<int, std::vector<SegmentFileEntry>> sources_by_retention;
   for (const LocalFile* file : find_files(batch)) {
     table.merged_at = std::min(table.merged_at, file->table.merged_at);
     table.compaction_count = std::max(table.compaction_count, file->table.compaction_count + 1);
     for (const SegmentFileEntry& entry : file->table.entries) {
       if (get_state(entry, records) != SegmentState::kLive) continue;
-      sources_by_retention[get_retention_class(*records.at(entry.story), now)].push_back(entry);
+      sources_by_retention[get_retention_class(retentions, entry.story)].push_back(entry);
     }
   }
   std::vector<SegmentMove> moves;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "merger/catalog/expiry.h"
 #include "merger/maintenance/maintenance_policy.h"
 #include "merger/maintenance/segment_mover.h"
 
@@ -16,9 +17,10 @@ class FileMaintainer {
 
  private:
   void start_batches();
-  void review_batch(const MaintenanceBatch& batch);
-  void move_live_segments(const MaintenanceBatch& batch, const CatalogRecords& records);
-  std::vector<SegmentMove> plan_moves(const MaintenanceBatch& batch, const CatalogRecords& records);
+  void review_batch(const MaintenanceBatch& batch, const Retentions& retentions);
+  void run_moves(const MaintenanceBatch& batch, const std::vector<SegmentMove>& moves);
+  std::vector<SegmentMove> plan_moves(const MaintenanceBatch& batch, const CatalogRecords& records,
+                                      const Retentions& retentions);
   // The records must have been read after the batch was selected.
   void remove_obsolete_segments(const MaintenanceBatch& batch, const CatalogRecords& current_records);
   void finish_batch(const MaintenanceBatch& batch);

@@ -66,7 +66,7 @@ void MergeScheduler::load_new_stories() {
 void MergeScheduler::reload_failed_stories() {
   if (std::exchange(is_reloading_, true)) return;
   const std::set<StoryId> ids = list_stories(Phase::kFailed);
-  apply_expiry(context_, catalog_, ids, [this, ids] {
+  apply_expiry(context_, catalog_, ids, [this, ids](const Retentions& /*retentions*/) {
     catalog_.read_records(ids, Freshness::kCurrent, [this](const CatalogRecords& records) {
       is_reloading_ = false;
       apply_records(records);

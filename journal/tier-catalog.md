@@ -1,0 +1,41 @@
+# Catalog and handoff between tiers
+
+## Problem
+
+20,000 live stories must each leave the keepers every few seconds, because any one of them keeps a shared log file from
+being freed. That is about 4,000 segments a second, against a budget of a few hundred small etcd transactions a second
+and an etcd size that must not follow the history.
+
+## Decisions
+
+Only the chosen options were built; the others were rejected on paper.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who merges a story | Rendezvous hashing, with compare-and-swap as the only guard | Leases: more etcd traffic, and a paused holder needs the compare-and-swap anyway |
+| Where the manifest's root is | In the etcd record, like the digits of a base-16 counter | In the archive: each round would read and rewrite one root per story, and a damaged root would stop archiving |
+| How files are tracked | Each file lists its segments, and the story records decide their state | A key per file and holder: it cannot change atomically with more than 128 stories |
+| What an archive object is | Up to 64 MiB of joined segments | The merged file unchanged: no catalog update, but tiny objects at low load |
+| Who serves a read | Any merger, fetching compressed blocks from the holder | Redirecting the client: read-ahead would restart at every slice of a hot story |
+| One of two mergers is down | Store directly in the archive | Waiting: the keepers' disks would fill within minutes |
+
+A copy that is written but not yet published looks superseded, since the catalog names another file for its range.
+Deleting it then would lose data once its transaction commits. Each copy therefore records its source file, and is
+pending for as long as the catalog names that source. This needs no fencing transaction and no timeout.
+
+## Measurements
+
+`catalog_benchmark` with 36 M segments in one story (a year at 780 TB a month): the record has 427 bytes, the pages take
+1.5 GB in six levels, and a lookup with empty merger caches takes 0.31 ms at p50 and 1.5 ms at p99. The pages were in the
+operating system's cache; on S3 the same lookup is six sequential requests.
+
+SOAK
+
+## Bugs that tests found
+
+- `node remove` unregistered a merger that still held a file, because the coordinator trusted a file count from before
+  the drain. A merger now reports itself drained only after it has seen its own draining state.
+- A review of a file delayed its next move by two seconds. Compaction skipped those files, so adjacent segments were not
+  joined and records stayed long.
+- Stories with and without retention shared archive objects, so retention freed nothing. Objects are now separated by
+  retention.
