@@ -27,6 +27,7 @@ std::vector<std::string> make_etcd_command(const std::filesystem::path& cluster_
           "--pre-vote",
           "--auto-compaction-mode=periodic",
           "--auto-compaction-retention=1m",
+          "--quota-backend-bytes=8589934592",
           "--logger=zap"};
 }
 

@@ -20,7 +20,10 @@ MergeScheduler::MergeScheduler(const MergerContext& context, MergerDirectory& di
       dispatcher_(context, directory, std::bind_front(&MergeScheduler::finish_build, this)),
       trim_notifier_(context),
       schedule_timer_(context.runtime, 50ms, [this] { run_scheduler(); }),
-      reload_timer_(context.runtime, 1s, [this] { reload_failed_stories(); }) {
+      reload_timer_(context.runtime, 1s, [this] {
+        remove_stale_stories();
+        reload_failed_stories();
+      }) {
   context.server.register_handler<ReportShardsRequest>(std::bind_front(&MergeScheduler::handle_report, this));
 }
 
@@ -32,49 +35,57 @@ uint64_t MergeScheduler::get_unpublished_bytes() const {
 
 void MergeScheduler::handle_report(const ReportShardsRequest& report) {
   for (const ShardDescription& shard : report.shards) {
+    if (!stories_.contains(shard.story.id)) new_stories_.insert(shard.story.id);
     StoryPlan& plan = stories_[shard.story.id].plan;
     plan.update_shard(shard, context_.get_monotonic_time());
     notify_keepers(shard.story.id, plan);
   }
 }
 
-void MergeScheduler::run_scheduler() {
+void MergeScheduler::remove_stale_stories() {
   const MonotonicTime now = context_.get_monotonic_time();
   for (auto& [id, story] : stories_) story.plan.remove_stale_state(now);
   std::erase_if(stories_, [](const auto& entry) { return !entry.second.plan.has_shards(); });
+}
+
+void MergeScheduler::run_scheduler() {
   start_due_builds();
   load_new_stories();
   publish_segments();
 }
 
-std::set<StoryId> MergeScheduler::list_stories(Phase phase) const {
+std::set<StoryId> MergeScheduler::list_failed_stories() const {
   std::set<StoryId> ids;
   for (const auto& [id, story] : stories_) {
-    if (story.phase == phase) ids.insert(id);
+    if (story.phase == Phase::kFailed) ids.insert(id);
   }
   return ids;
 }
 
 void MergeScheduler::load_new_stories() {
   if (std::exchange(is_loading_, true)) return;
-  catalog_.read_records(list_stories(Phase::kNew), Freshness::kCached, [this](const CatalogRecords& records) {
+  const std::set<StoryId> ids = std::exchange(new_stories_, {});
+  catalog_.read_records(ids, Freshness::kCached, [this, ids](const CatalogRecords& records) {
     is_loading_ = false;
-    apply_records(records);
+    apply_records(ids, records);
   });
 }
 
 void MergeScheduler::reload_failed_stories() {
   if (std::exchange(is_reloading_, true)) return;
-  const std::set<StoryId> ids = list_stories(Phase::kFailed);
+  const std::set<StoryId> ids = list_failed_stories();
   apply_expiry(context_, catalog_, ids, [this, ids](const Retentions& /*retentions*/) {
-    catalog_.read_records(ids, Freshness::kCurrent, [this](const CatalogRecords& records) {
+    catalog_.read_records(ids, Freshness::kCurrent, [this, ids](const CatalogRecords& records) {
       is_reloading_ = false;
-      apply_records(records);
+      apply_records(ids, records);
     });
   });
 }
 
-void MergeScheduler::apply_records(const CatalogRecords& records) {
+void MergeScheduler::apply_records(const std::set<StoryId>& requested_ids, const CatalogRecords& records) {
+  for (const StoryId id : requested_ids) {
+    if (!records.contains(id) && stories_.contains(id)) stories_.at(id).phase = Phase::kFailed;
+  }
   manifests_.schedule_pages(records);
   for (const auto& [id, record] : records) {
     const auto entry = stories_.find(id);
@@ -87,6 +98,7 @@ void MergeScheduler::apply_records(const CatalogRecords& records) {
     }
     story.phase = is_full ? Phase::kFailed : Phase::kReady;
     story.plan.advance_watermark(record->merged_through);
+    changed_stories_.insert(id);
     notify_keepers(id, story.plan);
   }
 }
@@ -107,7 +119,7 @@ void MergeScheduler::start_due_builds() {
     if (slice && !slice->fills_file) small_slices.push_back({&plan, *slice});
   };
   for (auto& [id, story] : stories_) {
-    if (story.phase == Phase::kReady) add_candidate(story.plan);
+    if (story.phase == Phase::kReady && story.plan.has_shards()) add_candidate(story.plan);
   }
   // Small slices go first, because they are built only here, and any of them keeps a keeper from freeing its log.
   start_shared_builds(std::exchange(small_slices, {}), due_before);
@@ -152,6 +164,7 @@ void MergeScheduler::finish_build(BuildId build, const std::vector<StorySlice>& 
     const auto entry = stories_.find(slices[index].story.id);
     if (entry == stories_.end()) continue;
     entry->second.plan.finish_slice(slices[index].start, build, outcomes[index].extent, context_.get_monotonic_time());
+    changed_stories_.insert(entry->first);
     if (!outcomes[index].error) continue;
     STORYLOG_COVER("merger.slice_failed");
     STORYLOG_LOG(kInfo, "cannot merge story {:?}: {}", slices[index].story.path, *outcomes[index].error);
@@ -163,9 +176,11 @@ void MergeScheduler::publish_segments() {
   if (is_publishing_) return;
   std::set<StoryId> ids;
   std::map<StoryId, std::vector<Extent>> extents;
-  for (const auto& [id, story] : stories_) {
-    std::vector<Extent> story_extents = story.plan.list_publishable_extents();
-    if (story_extents.empty() || story.phase != Phase::kReady) continue;
+  for (const StoryId id : std::exchange(changed_stories_, {})) {
+    const auto entry = stories_.find(id);
+    if (entry == stories_.end() || entry->second.phase != Phase::kReady) continue;
+    std::vector<Extent> story_extents = entry->second.plan.list_publishable_extents();
+    if (story_extents.empty()) continue;
     ids.insert(id);
     extents.emplace(id, std::move(story_extents));
   }
@@ -181,10 +196,7 @@ void MergeScheduler::publish_segments() {
   catalog_.update_records(ids, std::move(mutation), [this, ids](const CatalogRecords& records) {
     STORYLOG_COVER("merger.publish_finished");
     is_publishing_ = false;
-    for (const StoryId id : ids) {
-      if (!records.contains(id) && stories_.contains(id)) stories_.at(id).phase = Phase::kFailed;
-    }
-    apply_records(records);
+    apply_records(ids, records);
   });
 }
 

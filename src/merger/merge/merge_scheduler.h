@@ -35,10 +35,11 @@ class MergeScheduler {
 
   void handle_report(const ReportShardsRequest& report);
   void run_scheduler();
-  std::set<StoryId> list_stories(Phase phase) const;
+  void remove_stale_stories();
+  std::set<StoryId> list_failed_stories() const;
   void load_new_stories();
   void reload_failed_stories();
-  void apply_records(const CatalogRecords& records);
+  void apply_records(const std::set<StoryId>& requested_ids, const CatalogRecords& records);
   void notify_keepers(StoryId id, StoryPlan& plan);
 
   void start_due_builds();
@@ -53,6 +54,9 @@ class MergeScheduler {
   BuildDispatcher dispatcher_;
   TrimNotifier trim_notifier_;
   std::map<StoryId, Story> stories_;
+  // These two spare the scheduler a scan of all stories.
+  std::set<StoryId> new_stories_;
+  std::set<StoryId> changed_stories_;  // May have segments to publish.
   bool is_loading_ = false;
   bool is_reloading_ = false;
   bool is_publishing_ = false;
