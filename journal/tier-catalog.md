@@ -29,7 +29,18 @@ pending for as long as the catalog names that source. This needs no fencing tran
 1.5 GB in six levels, and a lookup with empty merger caches takes 0.31 ms at p50 and 1.5 ms at p99. The pages were in the
 operating system's cache; on S3 the same lookup is six sequential requests.
 
-SOAK
+Five minutes of `storylog bench --stories 20000 --rate 30000` on a local cluster with two mergers and default settings:
+
+| Figure | Value |
+|---|---|
+| etcd | 52 transactions and 5,500 key writes a second; one read per story in the whole run |
+| etcd size | 765 MB, nearly all of it history that awaits compaction; equal in only the last two samples |
+| Disk of one keeper; of one merger | Level at 280-400 MB; at 350-380 MB |
+| Merger memory at peak | 472 MiB |
+| Archive | 0.298 bytes per payload byte, in 114 objects; most segments held only a few events |
+
+The history would approach etcd's default quota of 2 GB as records lengthen, so the quota is now 8 GB. The scheduler
+scanned every story five times per tick, a seventh of a merger's CPU time in that run; it now scans once.
 
 ## Bugs that tests found
 
