@@ -44,6 +44,10 @@ scanned every story five times per tick, a seventh of a merger's CPU time in tha
 
 ## Bugs that tests found
 
+- A complete replay returned events twice under a fault campaign. A scan had read to the end of a segment, archiving
+  then joined that segment with the next, and the scan read the joined segment from its own original start. Each listing
+  now has its own start. Random simulation had missed it; `ScanRepeatsNoEventAfterItsSegmentIsJoinedWithTheNext`
+  reproduces it.
 - `node remove` unregistered a merger that still held a file, because the coordinator trusted a file count from before
   the drain. A merger now reports itself drained only after it has seen its own draining state.
 - A review of a file delayed its next move by two seconds. Compaction skipped those files, so adjacent segments were not

@@ -20,7 +20,6 @@ TierScan::TierScan(SegmentLocator& locator, SegmentFetcher& fetcher, ReadTierReq
       fetcher_(fetcher),
       request_(std::move(request)),
       freshness_(freshness),
-      query_(std::make_shared<SegmentQuery>(SegmentQuery{request_.position, request_.end, request_.filter})),
       located_through_(request_.position.timestamp) {}
 
 void TierScan::read_page(size_t max_bytes, Callback<TierPage> callback) {
@@ -47,7 +46,7 @@ void TierScan::advance_pipeline() {
     queue_planned_reads();
     deliver_page();
     if (located_segments_.empty() || segments_.size() + reads_.size() >= window_size_) break;
-    segments_.push_back(std::make_shared<PendingSegment>(PendingSegment{std::move(located_segments_.front())}));
+    segments_.push_back(std::make_shared<PendingSegment>(std::move(located_segments_.front())));
     located_segments_.pop_front();
     load_index(segments_.back());
   }
@@ -73,8 +72,11 @@ void TierScan::locate_segments() {
       if (callback_ && segments_.empty() && reads_.empty()) std::exchange(callback_, {})(take_page());
       return;
     }
+    // The first segment may have been joined with ones from an earlier listing, whose events must not be repeated.
+    const QueryPointer query = std::make_shared<SegmentQuery>(
+        SegmentQuery{std::max(request_.position, {located_through_}), request_.end, request_.filter});
     for (const Extent& extent : listing->segments) {
-      if (extent.start < request_.end) located_segments_.push_back(extent);
+      if (extent.start < request_.end) located_segments_.push_back({extent, query});
     }
     located_through_ = listing->segments.back().end;
     advance_pipeline();
@@ -90,12 +92,12 @@ void TierScan::load_index(const std::shared_ptr<PendingSegment>& segment) {
   }
   if (request_.tier && (request_.tier == Tier::kArchive) != extent.is_archived()) {
     segment->plan = make_error(ErrorCode::kNotFound, "the events at {} are in the {} tier",
-                               std::max(extent.empty_through, query_->start.timestamp),
+                               std::max(extent.empty_through, segment->query->start.timestamp),
                                extent.is_archived() ? "archive" : "merged");
     return;
   }
   auto plan_reads = [story = request_.story, extent,
-                     query = query_](const std::string& bytes) -> Result<std::vector<BlockRead>> {
+                     query = segment->query](const std::string& bytes) -> Result<std::vector<BlockRead>> {
     const Result<SegmentIndex> index = decode_segment_index(bytes, story, extent);
     if (!index) return index.error();
     return plan_block_reads(*index, *query);
@@ -116,7 +118,7 @@ void TierScan::queue_planned_reads() {
       continue;
     }
     for (BlockRead& blocks : *plan) {
-      reads_.push_back(std::make_shared<PendingRead>(PendingRead{extent, std::move(blocks)}));
+      reads_.push_back(std::make_shared<PendingRead>(PendingRead{extent, segments_.front()->query, std::move(blocks)}));
       if (reads_.back()->blocks.ranges.empty()) reads_.back()->records = RecordBuffer();
     }
   }
@@ -128,7 +130,7 @@ void TierScan::start_reads() {
     const std::shared_ptr<PendingRead>& read = reads_[index];
     size_bytes += read->blocks.record_bytes;
     if (read->records || std::exchange(read->is_started, true)) continue;
-    auto decode = [blocks = read->blocks, query = query_](const std::string& bytes) -> Result<RecordBuffer> {
+    auto decode = [blocks = read->blocks, query = read->query](const std::string& bytes) -> Result<RecordBuffer> {
       Result<std::string> records = decode_block_read(blocks, bytes, *query);
       if (!records) return records.error();
       return RecordBuffer(std::move(*records));

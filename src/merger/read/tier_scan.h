@@ -38,12 +38,15 @@ class TierScan {
   SegmentFileId get_failed_file() const { return reads_.front()->extent.file; }
 
  private:
+  using QueryPointer = std::shared_ptr<const SegmentQuery>;
   struct PendingSegment {
     Extent extent;
+    QueryPointer query;
     std::optional<Result<std::vector<BlockRead>>> plan;
   };
   struct PendingRead {
     Extent extent;
+    QueryPointer query;
     BlockRead blocks;
     std::optional<Result<RecordBuffer>> records;  // Those that no page has taken yet.
     bool is_started = false;
@@ -61,11 +64,10 @@ class TierScan {
   SegmentFetcher& fetcher_;
   ReadTierRequest request_;  // Its position follows the pages.
   const Freshness freshness_;
-  const std::shared_ptr<const SegmentQuery> query_;
   CatalogRecordPointer record_;
   Timestamp located_through_;
   bool is_locating_ = false;
-  std::deque<Extent> located_segments_;
+  std::deque<PendingSegment> located_segments_;
   std::deque<std::shared_ptr<PendingSegment>> segments_;
   std::deque<std::shared_ptr<PendingRead>> reads_;
   size_t window_size_ = 1;  // The number of segments and reads in progress.

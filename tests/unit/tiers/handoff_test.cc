@@ -1,6 +1,7 @@
 #include "client/admin_operations.h"
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
+#include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {
@@ -40,6 +41,28 @@ TEST_F(Handoff, WatermarksOfAnIdleStoryAdvanceAndNeverRegress) {
   expect_watermarks();
   wait_until_merged();
   expect_watermarks();
+}
+
+TEST_F(Handoff, ScanRepeatsNoEventAfterItsSegmentIsJoinedWithTheNext) {
+  start_cluster();
+  simulator_.run_for(10s);
+  ReadTierRequest request{.story = layout_.story.id, .end = Timestamp::max()};
+  std::string records;
+  const auto read_page = [&](const Callback<ReadTierReply>& callback) {
+    session_->get_rpc_client().call(layout_.mergers.front().address, request, 1s,
+                                    [&records, callback](const Result<ReadTierReply>& reply, const SharedBytes& page) {
+                                      records += page.view();
+                                      callback(reply);
+                                    });
+  };
+  append_events();
+  wait_until_merged();
+  request.position = wait_for_result<ReadTierReply>(read_page)->next_position;
+  append_events();
+  wait_until_archived();
+  ASSERT_EQ(get_catalog_record().extents.size(), 1);
+  ASSERT_TRUE(wait_for_result<ReadTierReply>(read_page));
+  EXPECT_TRUE(records == expected_records_);
 }
 
 TEST_F(Handoff, SpreadsAHotStoryOverMergers) {
