@@ -32,6 +32,17 @@ Two reports were errors of the harness. The final replay started before a writer
 which looked like a lost event. And an incomplete replay may omit acknowledged events from its provisional part when it
 cannot reach a leader; the checker now accepts that only if the verdict names an overdue keeper.
 
+## Deliberate bugs
+
+Each was inserted alone and run on seeds 1-60.
+
+| Bug | Failing seeds | First report |
+|---|---|---|
+| Commit on the leader's fsync alone | 15 | 12 crashes, 1 `durable`, 1 `final`, 1 `recovery` |
+| Skip the WAL's fsync | 17 | 17 `recovery` |
+| Count a restarted member as continuous | 6 | 3 `error`, 2 crashes, 1 `final` |
+| Report a refusal despite an unanswered attempt | 21 | 21 `refused means absent` |
+
 ## Freeze in simulated time
 
 Longest time without an advance of `complete_through` for any of six followed stories; default settings, 3-5 keepers,
