@@ -45,3 +45,10 @@ commands lets the leader keep a second, uncommitted table without a second imple
 
 A successor's `min_stamp` is the source's partition clock at its end plus 1 ns, not the source's last stamp plus 1 ns. That
 is never lower, and saves tracking the last stamp per shard.
+
+## Chunk size of a handoff
+
+The first version sent each successor 8,192 ids per round trip. On an overloaded machine, a four-way split of a story with
+200,000 events/s offered then took about 5 s, although the story was frozen for only 20 ms. With slow commits a fixed chunk
+is no larger than what arrives meanwhile; a test with 16,000 events per commit of the target never finished. A chunk now
+also covers four times the ids that arrived since the previous one, up to 131,072.

@@ -40,11 +40,12 @@ class ShardTransfer {
   ShardId source_;
   ShardDescriptor successor_;
   Task on_progress_;
-  size_t max_scanned_count_;
+  size_t base_scanned_count_;
   bool is_successor_created_;
   Timestamp delivered_through_;  // An earlier leader has delivered the ids below it.
   Timestamp skipped_ids_through_;
   uint64_t next_sequence_ = 0;
+  uint64_t last_committed_end_;  // The end of the source's committed ids at the previous request.
   std::optional<Timestamp> prefetched_through_;
   bool is_successor_open_ = false;
   bool is_request_in_flight_ = false;

@@ -8,7 +8,7 @@
 
 namespace storylog {
 
-constexpr size_t kMaxTransferredIdCount = 8192;  // Of one request.
+constexpr size_t kMaxTransferredIdCount = 131072;  // Of one request.
 
 // What a successor takes over from an ended shard.
 struct ShardInheritance {

@@ -46,7 +46,7 @@ TEST_F(KeeperHandoffTest, SuccessorsDeduplicateAgainstPublishedAndUnpublishedEve
   const StoredBatch published_upper = store_batch("a", 10, kUpperHalf);
   trim_story(kFirstPartition, publish_events());
   const StoredBatch lower = store_batch("b", 10, kLowerHalf);
-  const StoredBatch upper = store_batch("b", kMaxTransferredIdCount + 10, kUpperHalf);
+  const StoredBatch upper = store_batch("b", 10'000, kUpperHalf);
   ASSERT_THAT(wait_for_reply(send_split()), IsAccepted());
   EXPECT_THAT(wait_for_reply(send_split()), IsAccepted());
   expect_duplicates(published_lower, kLocalHalf);
@@ -108,6 +108,19 @@ TEST_F(KeeperHandoffTest, SourceStaysOpenWhileATargetIsUnavailable) {
   ASSERT_THAT(wait_for_reply(response), IsAccepted());
   expect_duplicates(published_batch, kRemoteHalf);
   expect_duplicates(batch, kRemoteHalf);
+}
+
+TEST_F(KeeperHandoffTest, PrefetchCatchesUpWithABusySourceAndASlowTarget) {
+  const auto response = send_handoff(kShard, {{ShardId{103}, kSecondPartition, {}}});
+  // The source stores 16,000 events for each commit of the target.
+  partitions_[kSecondPartition].is_commit_paused = true;
+  for (int round = 0; round < 12 && !response->result; ++round) {
+    send_append(make_append_request(), make_events(std::to_string(round), 16'000));
+    simulator_.run_for(50ms);
+    partitions_[kSecondPartition].commit_index = partitions_[kSecondPartition].entries.size();
+  }
+  ASSERT_TRUE(response->result);
+  EXPECT_THAT(*response->result, IsAccepted());
 }
 
 TEST_F(KeeperHandoffTest, DeletionCancelsAHandoffAndItsTargetsAreForgotten) {
