@@ -16,6 +16,7 @@ struct SegmentListing {
   CatalogRecordPointer record;
   // Some contiguous segments, of which the first contains the requested timestamp. List again from the end of the
   // last to continue. Empty if the timestamp is not below record->merged_through, and the record is then current.
+  // Segments may be joined between two listings, so the first can overlap segments that were listed before.
   std::vector<Extent> segments;
 };
 
