@@ -26,6 +26,9 @@ class PageSource : protected HedgedCall::Handler {
   // Every event of the source below this time is final, and is below the buffer's fetch position.
   Timestamp get_final_through() const { return std::min(closed_through_, buffer_.get_fetch_position().timestamp); }
 
+  // Sends the next request, if one is due.
+  virtual void request_page() = 0;
+
  protected:
   PageSource(ReadContext& context, const StorySelection& story, StoryPosition position)
       : context_(context), story_(story), buffer_(context, std::move(position)), call_(context.get_session(), *this) {}
@@ -48,6 +51,14 @@ class PageSource : protected HedgedCall::Handler {
     call_.cancel_call();
     release_request_slot();
     context_.schedule_update();
+  }
+
+  // Like end_request after an answer, but the next request is sent before the update runs, so that the server
+  // prepares that page while the caller consumes this one.
+  void prefetch_next_page() {
+    release_request_slot();
+    request_page();
+    context_.get_session().get_runtime().post_task(scope_.bind([&context = context_] { context.schedule_update(); }));
   }
 
   ReadContext& context_;
