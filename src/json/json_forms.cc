@@ -23,6 +23,13 @@ void append_optional_string(std::string& output, std::string_view text) {
   output += "null";
 }
 
+// Vectorizes, unlike the UTF-8 check.
+bool is_ascii(std::string_view text) {
+  uint8_t combined_bits = 0;
+  for (const char byte : text) combined_bits |= static_cast<uint8_t>(byte);
+  return combined_bits < 0x80;
+}
+
 json::array encode_strings(const std::vector<std::string>& strings) {
   json::array array;
   for (const std::string& text : strings) array.emplace_back(text);
@@ -37,7 +44,7 @@ void append_event_json(std::string& output, const Event& event) {
   append_string(output += R"(,"operation_id":)", event.operation_id);
   append_optional_string(output += R"(,"kind":)", event.kind);
   append_optional_string(output += R"(,"run_id":)", event.run_id);
-  if (is_valid_utf8(event.payload)) {
+  if (is_ascii(event.payload) || is_valid_utf8(event.payload)) {
     append_string(output += R"(,"payload":)", event.payload);
   } else {
     append_string(output += R"(,"payload_base64":)", encode_base64(event.payload));

@@ -1,10 +1,13 @@
 #include "cli/commands/read_output.h"
 
 #include "core/format.h"
+#include "core/units.h"
 #include "json/json_forms.h"
 
 namespace storylog::cli {
 namespace {
+
+constexpr size_t kWriteBytes = 64 * kKiB;
 
 std::string describe_event(const Event& event) {
   std::string text = fmt::format("{} {}", event.timestamp, event.story);
@@ -28,15 +31,18 @@ std::string describe_verdict(const Verdict& verdict) {
 }  // namespace
 
 void write_batch(const EventBatch& batch, Output& output) {
-  std::string line;
+  std::string lines;
   for (const Event& event : batch.events) {
-    line.clear();
+    if (!lines.empty()) lines += '\n';
     if (output.is_json()) {
-      append_event_json(line, event);
+      append_event_json(lines, event);
     } else {
-      line = escape_for_terminal(describe_event(event));
+      lines += escape_for_terminal(describe_event(event));
     }
-    output.write_line(line);
+    if (lines.size() >= kWriteBytes || &event == &batch.events.back()) {
+      output.write_line(lines);
+      lines.clear();
+    }
   }
   if (batch.verdict) output.write_result(encode_verdict(*batch.verdict), describe_verdict(*batch.verdict));
 }

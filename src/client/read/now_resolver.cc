@@ -34,7 +34,7 @@ void NowResolver::add_story(const StoryLayout& layout) {
 void NowResolver::add_shards(const StoryDescriptor& story, const std::vector<ShardDescriptor>& shards) {
   for (const ShardDescriptor& shard : shards) {
     if (visited_shards_.insert(shard.id).second)
-      queued_queries_.push_back({story, shard, std::min(timeout_, kFirstAttemptTimeout)});
+      queued_queries_.push_back({story, shard, std::min(timeout_ / 2, kFirstAttemptTimeout)});
   }
 }
 

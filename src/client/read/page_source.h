@@ -66,6 +66,7 @@ class PageSource : protected HedgedCall::Handler {
   PageBuffer buffer_;
   HedgedCall call_;
   Timestamp closed_through_;
+  CallbackScope scope_;
 
  private:
   bool has_request_slot_ = false;

@@ -139,7 +139,8 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
       node.address, request, max_wait_ + HedgedCall::kAttemptTimeout,
       call_.get_scope().bind([this, node_name = node.name](const Result<ReadShardReply>& reply, SharedBytes records) {
         if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
-          is_reported_unknown_ = true;
+          // A successor is expected to be unknown at first. Any other shard may have been forgotten.
+          if (!std::exchange(is_reported_unknown_, true) && handoff_time_ == Timestamp()) observer_.refresh_layout();
         }
         if (replicas_.check_reply(call_, node_name, reply)) handle_reply(node_name, *reply, std::move(records));
       }));
@@ -166,8 +167,8 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
   const Result<void> appended = buffer_.append_page(story_.layout.story.path, std::move(records), reply.next_position);
   if (!appended) return call_.report_failure(node_name, appended.error());
   call_.report_success(node_name);
-  end_request();
   accept_page(reply);
+  is_caught_up_ ? end_request() : prefetch_next_page();
 }
 
 void ShardSource::handle_stall(const std::string& node_name) {

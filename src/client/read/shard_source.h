@@ -40,7 +40,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   bool has_fetched_all() const;
   // Leaves the events below `timestamp`, which must be final, to another source.
   void skip_to(Timestamp timestamp);
-  void request_page();
+  void request_page() override;
 
  private:
   enum class Phase {
@@ -86,7 +86,6 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   Timestamp wait_through_;  // Of the pending request.
   Duration max_wait_{};
   LogIndex barrier_index_ = 0;
-  CallbackScope scope_;
 };
 
 }  // namespace storylog

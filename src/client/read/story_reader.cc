@@ -162,13 +162,17 @@ void StoryReader::refresh_layout() {
   }));
 }
 
+// Reopening restarts the sources' timeouts, so it is not repeated with the same position and shards.
+bool StoryReader::can_replace_forgotten_shard(const StoryLayout& layout) const {
+  if (position_ == reopened_position_ && layout.shards == reopened_shards_) return false;
+  return std::ranges::any_of(shard_sources_, [&](const auto& source) {
+    return source->is_reported_unknown() &&
+           std::ranges::count(layout.shards, source->get_shard_id(), &ShardDescriptor::id) == 0;
+  });
+}
+
 void StoryReader::replace_layout(StoryLayout layout) {
-  // Reopening restarts the sources' timeouts, so it is done only if a shard may have been forgotten.
-  bool must_reopen =
-      layout.shards != story_.layout.shards && std::ranges::any_of(shard_sources_, [&](const auto& source) {
-        return source->is_reported_unknown() &&
-               std::ranges::count(layout.shards, source->get_shard_id(), &ShardDescriptor::id) == 0;
-      });
+  bool must_reopen = can_replace_forgotten_shard(layout);
   story_.layout = std::move(layout);
   if (expiration_ && story_.layout.expired_through > position_.timestamp) {
     STORYLOG_COVER("read.skipped_expired_range");
@@ -178,6 +182,8 @@ void StoryReader::replace_layout(StoryLayout layout) {
     must_reopen = true;
   }
   if (!must_reopen) return;
+  reopened_position_ = position_;
+  reopened_shards_ = story_.layout.shards;
   close_sources();
   open_sources();
 }

@@ -51,6 +51,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   void add_shard(const ShardDescriptor& shard, Timestamp handoff_time);
   void advance_position();
   void fetch_layout(Callback<StoryLayout> callback);
+  bool can_replace_forgotten_shard(const StoryLayout& layout) const;
   void replace_layout(StoryLayout layout);
   void handle_deletion();
   TierSource::Observer& get_tier_observer() { return *this; }
@@ -64,6 +65,8 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   std::unique_ptr<TierSource> tier_source_;
   std::vector<std::unique_ptr<ShardSource>> shard_sources_;
   std::set<ShardId> visited_shards_;
+  StoryPosition reopened_position_;
+  std::vector<ShardDescriptor> reopened_shards_;
   bool is_refreshing_layout_ = false;
   std::optional<Error> expiration_;  // Reported by the tier source, and not yet skipped.
   CallbackScope scope_;

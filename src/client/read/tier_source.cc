@@ -31,7 +31,7 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
         const Result<void> accepted = accept_reply(reply, std::move(records));
         if (!accepted) return call_.report_failure(node_name, accepted.error());
         call_.report_success(node_name);
-        end_request();
+        prefetch_next_page();
       }));
 }
 

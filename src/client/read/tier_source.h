@@ -23,7 +23,7 @@ class TierSource final : public PageSource {
 
   void extend_range(Timestamp end) { end_ = std::max(end_, end); }
   bool has_fetched_all() const { return buffer_.get_fetch_position().timestamp >= end_; }
-  void request_page();
+  void request_page() override;
 
  private:
   std::vector<NodeEndpoint> list_nodes() override { return story_.layout.mergers; }

@@ -103,7 +103,7 @@ TEST_F(ReplayTest, CountsAnUnopenedSuccessorAsClosedThroughTheHandoffTime) {
   EXPECT_THAT(read->final_events, SizeIs(30));
 }
 
-TEST_F(ReplayTest, ReplacesALayoutWhoseShardsWereForgotten) {
+TEST_F(ReplayTest, ReplacesALayoutOfForgottenShardsWithinAShortTimeout) {
   for (const bool resolves_now : {true, false}) {
     append_events(5);
     expect_complete(*run_replay());
@@ -111,10 +111,23 @@ TEST_F(ReplayTest, ReplacesALayoutWhoseShardsWereForgotten) {
     model.trim_story("c/s");
     model.forget_ended_shards();
     append_events(5);
-    const auto read = run_replay({.end = resolves_now ? TimeBound(Now{}) : simulator.get_time()});
+    const auto read = run_replay({.end = resolves_now ? TimeBound(Now{}) : simulator.get_time(), .timeout = 500ms});
     expect_complete(*read);
     EXPECT_EQ(read->final_events, model.list_events("c/s"));
   }
+}
+
+TEST_F(ReplayTest, ContinuesWhenAPredecessorIsForgottenInMidStream) {
+  append_events(50);
+  model.replace_shards("c/s", 0, 1, 1);
+  simulator.run_for(100ms);
+  const auto read = start_read(ReplayOptions{.page_bytes = 1});
+  read->batch_delay = 10ms;
+  simulator.run_until([&] { return read->final_events.size() >= 5; });
+  model.trim_story("c/s");
+  model.forget_ended_shards();
+  wait_until_finished(*read);
+  expect_complete(*read);
 }
 
 TEST_F(ReplayTest, ReportsDataLossOnlyIfEveryCopyIsDamaged) {
