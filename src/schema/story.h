@@ -49,6 +49,7 @@ struct StoryLayout {
   // Reads that start below it are kExpired, through retention or because an earlier story had this path.
   Timestamp expired_through;
   std::vector<NodeEndpoint> mergers;  // Entry points to the lower tiers, in order of preference.
+  bool has_retention = false;         // If set, a cached `expired_through` becomes stale.
 };
 
 // A story passes through these states in order.

@@ -112,7 +112,7 @@ void ReadPlanner::resolve_next_path() {
 void ReadPlanner::handle_layout(Result<StoryLayout> layout) {
   if (!layout) return finish_planning(layout.error());
   if (specification_.pinned_story) layout->expired_through = {};
-  if (layout->expired_through == Timestamp()) return add_layout(std::move(*layout));
+  if (specification_.pinned_story || !layout->has_retention) return add_layout(std::move(*layout));
   // expired_through moves with time, so a cached value is used only if no coordinator answers.
   session_.call_coordinator(GetStoryRequest{layout->story.id}, kRetentionRefreshTimeout,
                             scope_.bind([this, cached_layout = *layout](const Result<GetStoryReply>& reply) {
