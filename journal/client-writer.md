@@ -43,3 +43,17 @@ an error only from a request that was sent after the call began.
 The I/O thread never takes the GIL; asyncio results cross through an eventfd. Otherwise a garbage collection that
 destroys a client, and joins that thread, could deadlock. Events are copied into named tuples instead of viewing their
 batch, because a program that keeps one event in a thousand would otherwise keep every page that it has read.
+
+## First measurements
+
+One story on a local three-keeper cluster, on a 32-core machine with other load (load average 18 to 27).
+
+| Client | Payload | Events/s | Client CPU |
+|---|---|---|---|
+| `StoryWriter`, one run | 50 B | 396,000 | 1.59 M events per CPU-second |
+| `StoryWriter`, one run | 1,000 B | 182,000 | 605,000 events per CPU-second |
+| Python append, two runs | 1,000 B | 201,000 and 131,000 | 2.9 µs per event on the calling thread, 2.5 µs on the I/O thread |
+| Python `scan`, two runs | 1,000 B | 639,000 and 715,000 | |
+| Python `replay`, two runs | 1,000 B | 522,000 and 310,000 | |
+
+No client thread was saturated while appending, so the limit was the cluster or the writer's 8 MiB in flight per shard.
