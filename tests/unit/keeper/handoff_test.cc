@@ -111,6 +111,7 @@ TEST_F(KeeperHandoffTest, SourceStaysOpenWhileATargetIsUnavailable) {
 }
 
 TEST_F(KeeperHandoffTest, PrefetchCatchesUpWithABusySourceAndASlowTarget) {
+  store_batch("a", 10, {});
   const auto response = send_handoff(kShard, {{ShardId{103}, kSecondPartition, {}}});
   // The source stores 16,000 events for each commit of the target.
   partitions_[kSecondPartition].is_commit_paused = true;
