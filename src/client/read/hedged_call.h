@@ -18,6 +18,8 @@ class HedgedCall {
  public:
   class Handler {
    public:
+    virtual ~Handler() = default;
+
     // Returns the nodes in order of preference.
     virtual std::vector<NodeEndpoint> list_nodes() = 0;
     // Sends the request, with a callback that is bound to get_scope() and reports the attempt's result.
@@ -26,9 +28,6 @@ class HedgedCall {
     virtual void handle_call_delay() = 0;
     // Ends the call with an error that no node can resolve, or with kUnavailable at the timeout.
     virtual void handle_call_failure(const Error& error) = 0;
-
-   protected:
-    ~Handler() = default;
   };
 
   // How long to wait for one node before asking it again, in addition to a long poll's duration.

@@ -20,6 +20,8 @@ struct StorySelection {
 // Fills a PageBuffer with consecutive pages, one request at a time.
 class PageSource : protected HedgedCall::Handler {
  public:
+  ~PageSource() override { release_request_slot(); }
+
   PageBuffer& get_buffer() { return buffer_; }
   const PageBuffer& get_buffer() const { return buffer_; }
 
@@ -32,7 +34,6 @@ class PageSource : protected HedgedCall::Handler {
  protected:
   PageSource(ReadContext& context, const StorySelection& story, StoryPosition position)
       : context_(context), story_(story), buffer_(context, std::move(position)), call_(context.get_session(), *this) {}
-  ~PageSource() { release_request_slot(); }
 
   // Returns false if the read is at its limit of concurrent requests.
   bool acquire_request_slot() {

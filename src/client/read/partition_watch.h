@@ -17,12 +17,11 @@ class PartitionWatch final : private HedgedCall::Handler {
  public:
   class Subscriber {
    public:
+    virtual ~Subscriber() = default;
+
     virtual void handle_idle_progress(Timestamp closed_through) = 0;
     // The shard may have changed, and is no longer watched.
     virtual void handle_shard_change() = 0;
-
-   protected:
-    ~Subscriber() = default;
   };
 
   struct IdleShard {

@@ -14,20 +14,19 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
  public:
   class Observer {
    public:
+    virtual ~Observer() = default;
+
     virtual void refresh_layout() = 0;
     virtual void handle_predecessor(const ShardDescriptor& predecessor) = 0;
     virtual void handle_shard_end(const ShardEnd& shard_end) = 0;
     // The lower tiers hold the story below `trimmed_through`, and this shard no longer does.
     virtual void handle_trim(Timestamp trimmed_through) = 0;
-
-   protected:
-    ~Observer() = default;
   };
 
   // A successor passes its predecessor's `handoff_time`, through which it counts as closed even if it is not open.
   ShardSource(ReadContext& context, const StorySelection& story, Observer& observer, const ShardDescriptor& shard,
               StoryPosition position, Timestamp handoff_time);
-  ~ShardSource() { leave_watch(); }
+  ~ShardSource() override { leave_watch(); }
 
   ShardId get_shard_id() const { return shard_.id; }
   // The shard has no event below this time.

@@ -10,12 +10,11 @@ class TierSource final : public PageSource {
  public:
   class Observer {
    public:
+    virtual ~Observer() = default;
+
     virtual void refresh_layout() = 0;
     // The source sends no further request.
     virtual void handle_expiration(const Error& error) = 0;
-
-   protected:
-    ~Observer() = default;
   };
 
   TierSource(ReadContext& context, const StorySelection& story, Observer& observer, StoryPosition position,
