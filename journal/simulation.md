@@ -26,7 +26,7 @@ A seed changes meaning with every change to the code, so each bug's regression t
 | A refused append was stored | A repeated request frame was executed twice, and the rejection of the repeat arrived first. TCP does not repeat frames, but the refusal relied on that without a check | The server ignores a repeated call id |
 | A read of unreachable mergers never timed out | Each layout refresh during resharding reopened the sources and restarted their timeout | Reopen only for a forgotten shard |
 | A read got `NOT_FOUND` after an acknowledged append | It shared a lookup that was sent before the story existed | A call that joined a lookup asks again after an error |
-| Reads with a timeout of 1 s failed forever | The cached layout named a forgotten shard, and was refreshed only after 1 s | Open; the plan is to refresh at the first rejection |
+| Reads with a timeout of 1 s failed forever | The cached layout named a forgotten shard, and was refreshed only after 1 s | Refresh at the first rejection |
 
 Two reports were errors of the harness. The final replay started before a writer-supplied future timestamp had passed,
 which looked like a lost event. And an incomplete replay may omit acknowledged events from its provisional part when it
