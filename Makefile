@@ -34,6 +34,7 @@ fault-tools: build
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog_record storylog_check fsync_stall
 
 test-python: fault-tools
+	ninja -C $(BUILD_DIRECTORY) append_and_replay
 	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
 
 lint: configure tools
