@@ -115,8 +115,7 @@ class RandomFaults:
                 self.cluster.wipe_node(name)
             elif damage == "restore":
                 self.cluster.restore_disks(name)
-            else:
-                paths = list_data_files(self.cluster.get_data_directory(name))
+            elif paths := list_data_files(self.cluster.get_data_directory(name)):
                 path = paths[int(len(paths) * file_fraction)]
                 print_step(damage, path, offset_fraction)
                 (flip_bit if damage == "flip_bit" else truncate_file)(path, offset_fraction)
@@ -126,8 +125,7 @@ class RandomFaults:
         """Only starts the change, so that it races the next fault."""
         story, shard_count = f"fault/shared-{self.generator.randrange(3)}", self.generator.choice([1, 2, 3, 8, 20])
         print_step("reshard", story, shard_count)
-        options = [f"--shards={shard_count}", "--timeout=30ms"]
-        self.cluster.run_client_command("story", "reshard", story, *options, expected_status=None)
+        self.cluster.start_change("story", "reshard", story, f"--shards={shard_count}")
 
     def step_clock(self):
         name = self.generator.choice(self.servers)

@@ -33,6 +33,10 @@ def is_stopped(pid):
         return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
 
 
+def has_three_members(description):
+    return description["shards"] and len(description["shards"][0]["members"]) == 3
+
+
 class FaultCluster(LocalCluster):
     """Each `keep_` method is a context manager that injects a fault on entry and ends it on exit."""
 
@@ -62,6 +66,13 @@ class FaultCluster(LocalCluster):
     def get_data_directory(self, name):
         return Path(self.get_node(name)["data_directory"])
 
+    def get_command_line(self, name):
+        return Path(f"/proc/{self.get_node(name)['pid']}/cmdline").read_text().split("\0")[:-1]
+
+    def start_change(self, *arguments):
+        """Sends an administrative command without waiting for its result."""
+        self.run_client_command(*arguments, "--timeout=50ms", expected_status=None)
+
     def wait_for_record(self, condition, *arguments):
         """Repeats a client command until it succeeds with a record that satisfies `condition`, and returns that."""
         results = []
@@ -80,8 +91,9 @@ class FaultCluster(LocalCluster):
         self.wait_for_record(lambda status: status["healthy"], "status")
 
     def list_members(self, story):
-        """Returns the keepers of the story's first shard, the leader first."""
-        return self.wait_for_record(lambda record: record["shards"], "story", "describe", story)["shards"][0]["members"]
+        """Waits until the story's first shard has three keepers, and returns them, the leader first."""
+        description = self.wait_for_record(has_three_members, "story", "describe", story)
+        return description["shards"][0]["members"]
 
     def wait_for_watermark(self, story, watermark):
         """Waits until `watermark`, such as "archived_through", reaches the story's present complete_through."""

@@ -4,7 +4,9 @@ import os
 
 
 def list_data_files(directory):
-    return sorted(path for path in directory.rglob("*") if path.is_file() and path.stat().st_size > 0)
+    """Omits a node's identity file, whose damage makes it refuse to start."""
+    paths = (path for path in directory.rglob("*") if path.is_file() and path.name != "identity")
+    return sorted(path for path in paths if path.stat().st_size > 0)
 
 
 def flip_bit(path, fraction=0.5):
