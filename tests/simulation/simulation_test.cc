@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace storylog {
+namespace storylog::simulation {
 namespace {
 
 using SeededSimulationTest = testing::TestWithParam<int>;
@@ -23,4 +23,4 @@ TEST(SimulationTest, HistoryDependsOnlyOnSeed) {
 }
 
 }  // namespace
-}  // namespace storylog
+}  // namespace storylog::simulation

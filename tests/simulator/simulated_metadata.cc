@@ -60,6 +60,7 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
         if (change.key.starts_with(prefix_)) changes.push_back(change);
       }
     }
+    store_.traffic_.sent_key_count += changes.size();
     if (!changes.empty()) callback(std::move(changes));
   }
 
@@ -83,7 +84,11 @@ class SimulatedMetadata::Client final : public MetadataStore {
   }
 
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
-    send_read(std::move(callback), [this, prefix] { return store_.list_keys(prefix); });
+    send_read(std::move(callback), [this, prefix] {
+      KeyListing listing = store_.list_keys(prefix);
+      store_.traffic_.sent_key_count += listing.entries.size();
+      return listing;
+    });
   }
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
@@ -109,6 +114,7 @@ class SimulatedMetadata::Client final : public MetadataStore {
 
   // A request that was sent is executed even if its process pauses or ends.
   void send_request(Request request, Duration waited = {}) {
+    if (waited == Duration::zero()) ++store_.traffic_.request_count;
     const Duration delay = store_.draw_latency() + (waited > Duration::zero() ? 20ms : 0ms);
     scheduler_.schedule_task(delay, [this, request = std::move(request), waited = waited + delay]() mutable {
       if (!store_.faults_.is_stalled && store_.network_.is_reachable(loop_.machine_name, kMachineName)) {

@@ -23,6 +23,11 @@ struct MetadataFaults {
   DurationRange late_commit_delay = {1ms, 3s};
 };
 
+struct MetadataTraffic {
+  uint64_t request_count = 0;
+  uint64_t sent_key_count = 0;  // In listings and watch events.
+};
+
 // The cluster's etcd. Processes use it through SimulatedProcess::get_metadata; a test may also call the synchronous
 // methods here, which no fault affects.
 class SimulatedMetadata {
@@ -33,6 +38,7 @@ class SimulatedMetadata {
   SimulatedMetadata(Scheduler& scheduler, const SimulatedNetwork& network) : scheduler_(scheduler), network_(network) {}
 
   MetadataFaults& get_faults() { return faults_; }
+  const MetadataTraffic& get_traffic() const { return traffic_; }
   // Ends every watch with an error.
   void break_watches();
   // Makes every watch fail that has not reached the current revision, or that starts before it.
@@ -55,6 +61,7 @@ class SimulatedMetadata {
   Scheduler& scheduler_;
   const SimulatedNetwork& network_;
   MetadataFaults faults_;
+  MetadataTraffic traffic_;
   std::map<std::string, KeyValue> entries_;
   // Element i holds the changes of revision i + 1. As in etcd, an empty store has revision 1.
   std::vector<std::vector<KeyChange>> history_{1};

@@ -72,6 +72,12 @@ void SimulatedNetwork::stall_connections(const std::string& machine, Duration du
   }
 }
 
+std::set<std::string> SimulatedNetwork::list_peers(const std::string& machine) {
+  std::set<std::string> peers;
+  for (const auto& stream : list_streams(machine)) peers.insert(stream->get_other_machine(machine));
+  return peers;
+}
+
 std::unique_ptr<Network> SimulatedNetwork::create_interface(const SimulatedLoop& loop) {
   return std::make_unique<Interface>(*this, loop);
 }

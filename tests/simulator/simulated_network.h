@@ -46,6 +46,11 @@ class SimulatedNetwork {
   // connections work. A long duration is a black hole.
   void stall_connections(const std::string& machine, Duration duration, double probability = 1);
 
+  // Returns the number of writes so far on connections that `machine` accepted, in its direction.
+  uint64_t get_request_count(const std::string& machine) { return request_counts_[machine]; }
+  // Returns the machines with which `machine` has a connection.
+  std::set<std::string> list_peers(const std::string& machine);
+
   // The remaining methods are for the other parts of the simulator.
   std::unique_ptr<Network> create_interface(const SimulatedLoop& loop);
   // Closes the listeners and connections of an ended process. Peers are notified only if its machine has power.
@@ -72,6 +77,7 @@ class SimulatedNetwork {
   std::set<std::string> unpowered_machines_;
   std::map<Address, Binding> bindings_;
   std::vector<std::weak_ptr<SimulatedStream>> streams_;
+  std::map<std::string, uint64_t> request_counts_;
   uint32_t next_port_ = 32768;
 };
 

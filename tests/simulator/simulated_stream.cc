@@ -41,7 +41,8 @@ SimulatedStream::SimulatedStream(SimulatedNetwork& network, const SimulatedLoop&
       scheduler_(network.scheduler_),
       address_(std::move(address)),
       client_{.machine = client_loop.machine_name, .loop = &client_loop},
-      server_{.machine = address_.substr(0, address_.rfind(':'))} {}
+      server_{.machine = address_.substr(0, address_.rfind(':'))},
+      server_request_count_(network.request_counts_[server_.machine]) {}
 
 std::unique_ptr<Connection> SimulatedStream::connect() {
   scheduler_.schedule_task(network_.draw_latency(), [self = shared_from_this()] { self->find_listener(); });
@@ -83,6 +84,7 @@ void SimulatedStream::write_bytes(Socket& source, std::string bytes) {
   const NetworkFaults& faults = network_.get_faults();
   if (source.is_closed || is_reset_ || bytes.empty() || random.draw_bool(faults.loss_probability)) return;
   Socket& target = get_peer(source);
+  if (&target == &server_) ++server_request_count_;
   if (random.draw_bool(faults.duplication_probability)) send_packet(target, PacketType::kData, bytes);
   if (bytes.size() > 1 && random.draw_bool(faults.split_probability)) {
     const size_t prefix_bytes = random.draw_integer(1, bytes.size() - 1);

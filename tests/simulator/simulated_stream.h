@@ -19,6 +19,9 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   bool has_machine(const std::string& machine) const {
     return client_.machine == machine || server_.machine == machine;
   }
+  const std::string& get_other_machine(const std::string& machine) const {
+    return client_.machine == machine ? server_.machine : client_.machine;
+  }
   void reset();
   void stall(Duration duration) { stall_end_time_ = scheduler_.get_time() + duration; }
   void close_sockets(const SimulatedLoop& loop, bool notify_peer);
@@ -60,6 +63,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   Address address_;
   Socket client_;
   Socket server_;
+  uint64_t& server_request_count_;
   bool is_established_ = false;
   bool is_reset_ = false;
   Timestamp stall_end_time_;

@@ -4,130 +4,124 @@
 #include "simulation/harness/fault_injector.h"
 #include "simulation/harness/history_checker.h"
 
-namespace storylog {
-namespace simulation {
+namespace storylog::simulation {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 120s;
 
-class Simulation {
- public:
-  explicit Simulation(uint64_t seed)
-      : simulator_(seed),
-        scenario_(draw_scenario(simulator_.get_random())),
-        cluster_(simulator_, scenario_, workload_) {}
-
-  SimulationReport run_all_phases() {
-    STORYLOG_LOG(kInfo, "keepers={} coordinators={} mergers={} archive={}", scenario_.keeper_count,
-                 scenario_.coordinator_count, scenario_.merger_count, scenario_.has_archive);
-    run_fault_phase();
-    Result<void> recovered = wait_for_progress();
-    if (recovered) recovered = drain_clients();
-    simulator_.run_for(1s);  // Writer-supplied timestamps can lie in the future.
-    if (recovered) recovered = wait_for_lowest_tier();
-    if (recovered) recovered = replay_all_stories({.wait = kRecoveryTimeout, .timeout = kRecoveryTimeout / 2});
-
-    SimulationReport report{cluster_.get_unexpected_exits(), compute_history_hash()};
-    if (recovered) {
-      std::ranges::copy(check_history(workload_.history), std::back_inserter(report.violations));
-    } else {
-      report.violations.push_back("recovery: " + recovered.error().message);
-    }
-    return report;
-  }
-
- private:
-  void run_fault_phase() {
-    SeededRandom& random = simulator_.get_random();
-    simulator_.run_for(random.draw_duration({300ms, 3s}));
-    FaultInjector injector(simulator_, cluster_);
-    while (simulator_.get_elapsed_time() < scenario_.fault_phase_duration) {
-      injector.inject_random_fault();
-      // A short interval aims the next fault at the recovery from this one.
-      simulator_.run_for(random.draw_duration({0ms, random.draw_bool(0.3) ? 250ms : scenario_.max_fault_interval}));
-    }
-    STORYLOG_CHECK(simulator_.run_until([&] { return !injector.has_active_faults(); }));
-    STORYLOG_LOG(kInfo, "all faults have healed");
-  }
-
-  Result<void> wait_for_clients(std::string_view failure,
-                                const std::function<bool(const SimulatedClient&)>& predicate) {
-    for (const Host& host : cluster_.get_hosts()) {
-      const auto is_satisfied = [&] { return host.role || (host.process->is_alive() && predicate(*host.client)); };
-      if (!simulator_.run_until(is_satisfied, kRecoveryTimeout))
-        return make_error(ErrorCode::kUnavailable, "{} {}", host.get_name(), failure);
-    }
-    return {};
-  }
-
-  Result<void> wait_for_progress() {
-    const Timestamp healing_time = simulator_.get_time();
-    Result<void> appended = wait_for_clients("cannot append to every story", [&](const SimulatedClient& client) {
-      return client.appends.get_progress_time() > healing_time;
-    });
-    if (!appended) return appended;
-    return wait_for_clients("cannot complete a replay", [&](const SimulatedClient& client) {
-      return client.reads.get_progress_time() > healing_time;
-    });
-  }
-
-  Result<void> drain_clients() {
-    STORYLOG_LOG(kInfo, "ending the workload");
-    workload_.end_timestamp =
-        std::ranges::max_element(workload_.history.appends, {}, &AppendCall::timestamp)->timestamp;
-    Result<void> drained = wait_for_clients("has an append that never returns", [](const SimulatedClient& client) {
-      return client.appends.get_pending_count() == 0;
-    });
-    if (!drained) return drained;
-    return wait_for_clients("has a read that never finishes",
-                            [](const SimulatedClient& client) { return client.reads.get_pending_count() == 0; });
-  }
-
-  Result<void> wait_for_lowest_tier() {
-    const size_t required_merger_count = scenario_.has_drains ? 3 : 2;
-    if (scenario_.merger_count < required_merger_count) return {};
-    const ReplayOptions options{.end = workload_.end_timestamp.value_or(Timestamp{}),
-                                .tier = scenario_.has_archive ? Tier::kArchive : Tier::kMerged};
-    const Timestamp deadline = simulator_.get_time() + kRecoveryTimeout;
-    while (true) {
-      const Result<void> replayed = replay_all_stories(options);
-      if (replayed) return {};
-      if (simulator_.get_time() > deadline)
-        return make_error(ErrorCode::kUnavailable, "in the lowest tier, {}", replayed.error().message);
-      simulator_.run_for(2s);
-    }
-  }
-
-  Result<void> replay_all_stories(const ReplayOptions& options) {
-    std::vector<std::string> stories = scenario_.stories;
-    std::erase_if(stories, [&](const std::string& story) { return workload_.history.deleted_stories.contains(story); });
-    const RecordedRead read(cluster_.get_hosts().back().client->context, stories, options);
-    simulator_.run_until([&] { return read.is_finished(); }, kRecoveryTimeout);
-    if (read.is_complete()) return {};
-    return make_error(ErrorCode::kUnavailable, "the final replay failed: {}",
-                      read.get_call().error.value_or(Error{.message = "it is incomplete"}));
-  }
-
-  uint64_t compute_history_hash() const {
-    uint64_t hash = 0;
-    const auto add_calls = [&](const auto& calls) {
-      for (const auto& call : calls) hash = compute_hash64(serialize(call), hash);
-    };
-    add_calls(workload_.history.appends);
-    add_calls(workload_.history.claims);
-    add_calls(workload_.history.reads);
-    return hash;
-  }
-
-  Simulator simulator_;
-  Scenario scenario_;
-  WorkloadState workload_;
-  SimulatedCluster cluster_;
-};
-
 }  // namespace
-}  // namespace simulation
 
-SimulationReport run_simulation(uint64_t seed) { return simulation::Simulation(seed).run_all_phases(); }
+SimulationReport run_simulation(uint64_t seed) {
+  Simulator simulator(seed);
+  Simulation simulation(simulator, draw_scenario(simulator.get_random()));
+  Result<void> recovered = simulation.run_fault_phase();
+  if (recovered) recovered = simulation.run_final_phase();
+  return simulation.make_report(recovered);
+}
 
-}  // namespace storylog
+Simulation::Simulation(Simulator& simulator, Scenario scenario)
+    : simulator_(simulator), scenario_(std::move(scenario)), cluster_(simulator_, scenario_, workload_) {
+  STORYLOG_LOG(kInfo, "keepers={} coordinators={} mergers={} archive={}", scenario_.keeper_count,
+               scenario_.coordinator_count, scenario_.merger_count, scenario_.has_archive);
+}
+
+Result<void> Simulation::run_fault_phase() {
+  SeededRandom& random = simulator_.get_random();
+  simulator_.run_for(random.draw_duration({300ms, 3s}));
+  FaultInjector injector(simulator_, cluster_);
+  while (simulator_.get_elapsed_time() < scenario_.fault_phase_duration) {
+    injector.inject_random_fault();
+    // A short interval aims the next fault at the recovery from this one.
+    simulator_.run_for(random.draw_duration({0ms, random.draw_bool(0.3) ? 250ms : scenario_.max_fault_interval}));
+  }
+  STORYLOG_CHECK(simulator_.run_until([&] { return !injector.has_active_faults(); }));
+  STORYLOG_LOG(kInfo, "all faults have healed");
+  return wait_for_progress();
+}
+
+Result<void> Simulation::run_final_phase() {
+  if (Result<void> drained = drain_clients(); !drained) return drained;
+  simulator_.run_for(1s);  // Writer-supplied timestamps can lie in the future.
+  if (Result<void> moved = wait_for_lowest_tier(); !moved) return moved;
+  return replay_all_stories({.wait = kRecoveryTimeout, .timeout = kRecoveryTimeout / 2});
+}
+
+SimulationReport Simulation::make_report(const Result<void>& recovered) const {
+  SimulationReport report{cluster_.get_unexpected_exits(), compute_history_hash()};
+  if (recovered) {
+    std::ranges::copy(check_history(workload_.history), std::back_inserter(report.violations));
+  } else {
+    report.violations.push_back("recovery: " + recovered.error().message);
+  }
+  return report;
+}
+
+Result<void> Simulation::wait_for_clients(std::string_view failure,
+                                          const std::function<bool(const SimulatedClient&)>& predicate) {
+  for (const Host& host : cluster_.get_hosts()) {
+    const auto is_satisfied = [&] { return host.role || (host.process->is_alive() && predicate(*host.client)); };
+    if (!simulator_.run_until(is_satisfied, kRecoveryTimeout))
+      return make_error(ErrorCode::kUnavailable, "{} {}", host.get_name(), failure);
+  }
+  return {};
+}
+
+Result<void> Simulation::wait_for_progress() {
+  const Timestamp healing_time = simulator_.get_time();
+  Result<void> appended = wait_for_clients("cannot append to every story", [&](const SimulatedClient& client) {
+    return client.appends.get_progress_time() > healing_time;
+  });
+  if (!appended) return appended;
+  return wait_for_clients("cannot complete a replay", [&](const SimulatedClient& client) {
+    return client.reads.get_progress_time() > healing_time;
+  });
+}
+
+Result<void> Simulation::drain_clients() {
+  STORYLOG_LOG(kInfo, "ending the workload");
+  workload_.end_timestamp = std::ranges::max_element(workload_.history.appends, {}, &AppendCall::timestamp)->timestamp;
+  Result<void> drained = wait_for_clients("has an append that never returns", [](const SimulatedClient& client) {
+    return client.appends.get_pending_count() == 0;
+  });
+  if (!drained) return drained;
+  return wait_for_clients("has a read that never finishes",
+                          [](const SimulatedClient& client) { return client.reads.get_pending_count() == 0; });
+}
+
+Result<void> Simulation::wait_for_lowest_tier() {
+  const size_t required_merger_count = scenario_.has_drains ? 3 : 2;
+  if (scenario_.merger_count < required_merger_count) return {};
+  const ReplayOptions options{.end = workload_.end_timestamp.value_or(Timestamp{}),
+                              .tier = scenario_.has_archive ? Tier::kArchive : Tier::kMerged};
+  const Timestamp deadline = simulator_.get_time() + kRecoveryTimeout;
+  while (true) {
+    const Result<void> replayed = replay_all_stories(options);
+    if (replayed) return {};
+    if (simulator_.get_time() > deadline)
+      return make_error(ErrorCode::kUnavailable, "in the lowest tier, {}", replayed.error().message);
+    simulator_.run_for(2s);
+  }
+}
+
+Result<void> Simulation::replay_all_stories(const ReplayOptions& options) {
+  std::vector<std::string> stories = scenario_.stories;
+  std::erase_if(stories, [&](const std::string& story) { return workload_.history.deleted_stories.contains(story); });
+  const RecordedRead read(cluster_.get_hosts().back().client->context, stories, options);
+  simulator_.run_until([&] { return read.is_finished(); }, kRecoveryTimeout);
+  if (read.is_complete()) return {};
+  return make_error(ErrorCode::kUnavailable, "the final replay failed: {}",
+                    read.get_call().error.value_or(Error{.message = "it is incomplete"}));
+}
+
+uint64_t Simulation::compute_history_hash() const {
+  uint64_t hash = 0;
+  const auto add_calls = [&](const auto& calls) {
+    for (const auto& call : calls) hash = compute_hash64(serialize(call), hash);
+  };
+  add_calls(workload_.history.appends);
+  add_calls(workload_.history.claims);
+  add_calls(workload_.history.reads);
+  return hash;
+}
+
+}  // namespace storylog::simulation

@@ -4,7 +4,9 @@
 #include <string>
 #include <vector>
 
-namespace storylog {
+#include "simulation/harness/simulated_cluster.h"
+
+namespace storylog::simulation {
 
 struct SimulationReport {
   std::vector<std::string> violations;
@@ -15,4 +17,32 @@ struct SimulationReport {
 // the clients' history. The result depends only on `seed`.
 SimulationReport run_simulation(uint64_t seed);
 
-}  // namespace storylog
+// A cluster under load, and the phases that a run consists of.
+class Simulation {
+ public:
+  Simulation(Simulator& simulator, Scenario scenario);
+
+  SimulatedCluster& get_cluster() { return cluster_; }
+
+  // Injects random faults and heals them. Fails unless every client then appends to every story and completes a replay.
+  Result<void> run_fault_phase();
+  // Ends the workload, waits until all events are in the lowest tier, and replays them.
+  Result<void> run_final_phase();
+  // `recovered` is the first failure of a phase, if any.
+  SimulationReport make_report(const Result<void>& recovered) const;
+
+ private:
+  Result<void> wait_for_clients(std::string_view failure, const std::function<bool(const SimulatedClient&)>& predicate);
+  Result<void> wait_for_progress();
+  Result<void> drain_clients();
+  Result<void> wait_for_lowest_tier();
+  Result<void> replay_all_stories(const ReplayOptions& options);
+  uint64_t compute_history_hash() const;
+
+  Simulator& simulator_;
+  Scenario scenario_;
+  WorkloadState workload_;
+  SimulatedCluster cluster_;
+};
+
+}  // namespace storylog::simulation

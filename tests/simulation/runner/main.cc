@@ -10,9 +10,9 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
-#include "simulation/harness/simulation.h"
+#include "simulation/harness/large_cluster.h"
 
-namespace storylog {
+namespace storylog::simulation {
 namespace {
 
 constexpr unsigned kSeedTimeoutSeconds = 120;
@@ -29,14 +29,19 @@ SharedCounts allocate_shared_counts() {
   return {static_cast<std::atomic<uint64_t>*>(memory), point_count};
 }
 
-int simulate_seed(uint64_t seed, SharedCounts counts) {
-  alarm(kSeedTimeoutSeconds);
-  std::vector<std::string> violations = run_simulation(seed).violations;
+// Returns the exit status.
+int print_violations(uint64_t seed, std::vector<std::string> violations) {
   violations.resize(std::min(violations.size(), kMaxPrintedViolationCount));
   for (const std::string& violation : violations) fmt::print(stderr, "seed={} {}\n", seed, violation);
+  return violations.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+int simulate_seed(uint64_t seed, SharedCounts counts) {
+  alarm(kSeedTimeoutSeconds);
+  const SimulationReport report = run_simulation(seed);
   size_t point_index = 0;
   for (const auto& [name, count] : get_coverage_counts()) counts[point_index++] += count;
-  return violations.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
+  return print_violations(seed, report.violations);
 }
 
 // Returns the number of seeds that failed.
@@ -65,12 +70,16 @@ int run_program(int argc, char** argv) {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   size_t job_count = 1;
+  size_t node_count = 0;
   CLI::App app(
       "Simulates a storylog cluster under faults. Set STORYLOG_SIMULATOR_LOG=info or debug to print its logs.");
   app.add_option("--seed", first_seed, "First seed")->capture_default_str();
   app.add_option("--count", seed_count, "Number of consecutive seeds")->capture_default_str();
   app.add_option("--jobs", job_count, "Number of seeds simulated at once")->check(CLI::PositiveNumber);
+  app.add_option("--nodes", node_count, "Instead of random faults, measure the control traffic of this many nodes")
+      ->check(CLI::Range(20, 10'000));
   CLI11_PARSE(app, argc, argv);
+  if (node_count > 0) return print_violations(first_seed, run_large_cluster(first_seed, node_count).violations);
 
   const SharedCounts counts = allocate_shared_counts();
   const uint64_t failure_count = simulate_seeds(first_seed, first_seed + seed_count, job_count, counts);
@@ -81,6 +90,6 @@ int run_program(int argc, char** argv) {
 }
 
 }  // namespace
-}  // namespace storylog
+}  // namespace storylog::simulation
 
-int main(int argc, char** argv) { return storylog::run_program(argc, argv); }
+int main(int argc, char** argv) { return storylog::simulation::run_program(argc, argv); }

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/harness/simulation.h"
+
+namespace storylog::simulation {
+
+// Runs `node_count` nodes with default settings under a light workload, and cuts the power of one keeper for a while.
+// Prints the connections and control traffic of each phase to standard output.
+SimulationReport run_large_cluster(uint64_t seed, size_t node_count);
+
+}  // namespace storylog::simulation
