@@ -48,7 +48,7 @@ class StateBenchmark {
         add_shard_record(record);
       }
       add_events();
-      total_time += entry_times.emplace_back(apply_entry(builder_.take_payload()));
+      total_time += entry_times.emplace_back(apply_entry(builder_.take_content(kMaxEntryBytes).payload));
     }
     std::ranges::sort(entry_times);
     fmt::print("retained_events={} ns_per_event={} entry_p99_us={} entry_max_us={} snapshot_encoding_us={}\n",
@@ -60,7 +60,7 @@ class StateBenchmark {
   Timestamp get_clock() const { return Timestamp(1h) + Duration(event_count_); }
 
   void add_shard_record(const ShardRecord& record) {
-    builder_.add_section(SectionType::kShardRecord, record.shard.id, SharedBytes(serialize(record)));
+    builder_.add_section({SectionType::kShardRecord, record.shard.id, SharedBytes(serialize(record))});
   }
 
   // Returns the time taken to encode all shard records, which is the leader's cost of a snapshot.
@@ -69,7 +69,7 @@ class StateBenchmark {
     for (uint64_t id = 1; id <= kStoryCount; ++id) {
       add_shard_record({{StoryId{id}, "chronicle/story", 15ms}, {ShardId{id}}, ShardState::kOpen});
     }
-    SharedBytes payload = builder_.take_payload();
+    SharedBytes payload = builder_.take_content(kMaxEntryBytes).payload;
     const Duration encoding_time = read_thread_cpu_time() - start;
     apply_entry(std::move(payload));
     return encoding_time;
@@ -82,7 +82,7 @@ class StateBenchmark {
       const std::string id = format_generated_id({get_clock(), WriterId{1}, counter});
       append_event_record(records, {get_clock(), id, "probe", "run-1", payload});
     }
-    builder_.add_section(SectionType::kEvents, ShardId{1}, SharedBytes(std::move(records)));
+    builder_.add_section({SectionType::kEvents, ShardId{1}, SharedBytes(std::move(records))});
   }
 
   Duration apply_entry(SharedBytes payload) {

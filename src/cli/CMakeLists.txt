@@ -8,3 +8,7 @@ target_link_libraries(storylog PRIVATE
   storylog_linux_runtime
   storylog_local
   storylog_threaded_client)
+# Sanitizers supply their own allocator.
+if(NOT CMAKE_CXX_FLAGS MATCHES -fsanitize)
+  target_link_libraries(storylog PRIVATE libjemalloc_pic.a)
+endif()

@@ -66,9 +66,10 @@ struct AppendBatch {
   uint64_t id = 0;
   DeliveryState delivery;
   std::vector<PendingAppend> appends;
-  std::string open_records;  // Before the first attempt.
-  SharedBytes sent_records;  // From the first attempt on.
-  uint64_t sequence = 0;     // Of the attempt in flight, or 0.
+  std::string open_records;        // Before the first attempt.
+  SharedBytes sent_records;        // From the first attempt on.
+  SharedBytes compressed_records;  // Sent instead, if not empty.
+  uint64_t sequence = 0;           // Of the attempt in flight, or 0.
 
   std::string_view get_records() const { return sent_records.empty() ? open_records : sent_records.view(); }
 };

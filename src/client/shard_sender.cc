@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "core/compressed_blocks.h"
+
 namespace storylog::client {
 namespace {
 
 constexpr size_t kMaxBatchBytes = 256 * kKiB;
+constexpr size_t kMinCompressedBatchBytes = 8 * kKiB;
 constexpr size_t kMaxInFlightCount = 64;
 constexpr size_t kMaxInFlightBytes = 8 * kMiB;
 constexpr Duration kLayoutRefreshInterval = 1s;
@@ -17,6 +20,15 @@ bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
     outcome_count += outcome.count;
   }
   return outcome_count == event_count;
+}
+
+void seal_batch(AppendBatch& batch) {
+  batch.sent_records = SharedBytes(std::exchange(batch.open_records, {}));
+  if (batch.sent_records.size() < kMinCompressedBatchBytes) return;
+  std::string blocks;
+  blocks.reserve(batch.sent_records.size() / 2);
+  append_compressed_blocks(blocks, batch.sent_records.view());
+  if (blocks.size() < batch.sent_records.size() / 8 * 7) batch.compressed_records = SharedBytes(std::move(blocks));
 }
 
 bool can_add_event(const AppendBatch& batch, const EventView& event, const DeliveryState& delivery) {
@@ -87,7 +99,8 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   request.backlog_event_count = backlog_event_count_;
   request.offered_event_count = std::exchange(offered_event_count_, 0);
 
-  if (batch.sent_records.empty()) batch.sent_records = SharedBytes(std::exchange(batch.open_records, {}));
+  if (batch.sent_records.empty()) seal_batch(batch);
+  request.is_compressed = !batch.compressed_records.empty();
   batch.sequence = last_sequence_ = request.sequence;
   ++batch.delivery.unanswered_attempt_count;
   ++in_flight_count_;
@@ -95,9 +108,11 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
 
   // The batch expires before the call times out, so slowness alone never causes a retry.
   const Duration timeout = session_.get_time_until(batch.delivery.deadline.local_time) + 2 * kOutcomeGracePeriod;
-  session_.get_rpc_client().call(target_.get_address(), request, batch.sent_records, timeout,
-                                 scope_.bind([this, attempt = Attempt{batch.id, request.sequence, now}](
-                                                 const Result<AppendReply>& reply) { handle_reply(attempt, reply); }));
+  session_.get_rpc_client().call(
+      target_.get_address(), request, request.is_compressed ? batch.compressed_records : batch.sent_records, timeout,
+      scope_.bind([this, attempt = Attempt{batch.id, request.sequence, now}](const Result<AppendReply>& reply) {
+        handle_reply(attempt, reply);
+      }));
 }
 
 void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>& reply) {

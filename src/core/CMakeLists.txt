@@ -1,2 +1,5 @@
-storylog_add_library(core Threads::Threads)
+storylog_add_library(core Threads::Threads liblz4.a)
 target_include_directories(storylog_core PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+endif()

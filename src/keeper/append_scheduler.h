@@ -18,6 +18,7 @@ struct AppendCall {
   SharedBytes records;
   size_t event_count = 0;
   Responder<AppendReply> responder;
+  SharedBytes compressed_records;  // The attachment, if the request is compressed.
 
   // Approximates both the processing time and the memory of the call, in bytes.
   size_t get_cost() const { return records.size() + 256 * event_count + kKiB; }

@@ -122,7 +122,9 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
   Timestamp highest_timestamp;
   const auto propose_run = [&] {
     if (run_bytes == 0) return;
-    proposer.add_events(shard.record.shard.id, call_.records.substr(run_offset, run_bytes), highest_timestamp);
+    proposer.add_events(shard.record.shard.id, call_.records.substr(run_offset, run_bytes),
+                        run_bytes == call_.records.size() ? call_.compressed_records : SharedBytes(),
+                        highest_timestamp);
     decision.stored_bytes += run_bytes;
   };
   for (const CheckedEvent& event : events_) {

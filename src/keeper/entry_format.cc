@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/event_record.h"
+#include "core/compressed_blocks.h"
 #include "core/logging.h"
 
 namespace storylog::keeper {
@@ -11,7 +11,8 @@ namespace {
 constexpr uint8_t kEntryFormatVersion = 1;
 constexpr size_t kShardOffset = 1;
 constexpr size_t kBodySizeOffset = 9;
-constexpr size_t kSectionHeaderBytes = 13;
+constexpr size_t kFirstStampOffset = 13;
+constexpr size_t kSectionHeaderBytes = 21;
 
 }  // namespace
 
@@ -27,42 +28,52 @@ Result<std::vector<EntrySection>> parse_entry_payload(std::string_view payload) 
     if (kSectionHeaderBytes + body_size > payload.size()) {
       return make_error(ErrorCode::kDataLoss, "section {} is truncated at {} bytes", sections.size(), payload.size());
     }
-    sections.push_back({load_value<SectionType>(payload.data()),
-                        ShardId{load_value<uint64_t>(payload.data() + kShardOffset)},
-                        payload.substr(kSectionHeaderBytes, body_size)});
+    sections.push_back(
+        {load_value<SectionType>(payload.data()), ShardId{load_value<uint64_t>(payload.data() + kShardOffset)},
+         load_value<Timestamp>(payload.data() + kFirstStampOffset), payload.substr(kSectionHeaderBytes, body_size)});
     payload.remove_prefix(kSectionHeaderBytes + body_size);
   }
   return sections;
 }
 
-void EntryBuilder::add_section(SectionType type, ShardId shard, SharedBytes body) {
-  size_bytes_ += kSectionHeaderBytes + body.size();
-  sections_.push_back({type, shard, std::move(body)});
+void EntryBuilder::add_section(Section section) {
+  size_bytes_ += kSectionHeaderBytes + section.body.size();
+  sections_.push_back(std::move(section));
 }
 
-SharedBytes EntryBuilder::take_payload() {
+EntryContent EntryBuilder::take_content(size_t min_compressed_bytes) {
   if (sections_.empty()) return {};
   std::string payload;
   payload.reserve(sizeof kEntryFormatVersion + size_bytes_);
   payload.append(view_bytes(kEntryFormatVersion));
-  size_t stamp_count = 0;
+  bool should_compress = size_bytes_ >= min_compressed_bytes;
   for (const Section& section : sections_) {
     payload.append(view_bytes(section.type)).append(view_bytes(section.shard.value));
-    payload.append(view_bytes(static_cast<uint32_t>(section.body.size()))).append(section.body.view());
-    if (section.type != SectionType::kEvents) continue;
-    char* record = payload.data() + payload.size() - section.body.size();
-    for (const EventView event : EventRecords(section.body.view())) {
-      if (event.timestamp == kUnstamped) {
-        std::ranges::copy(view_bytes(get_nanoseconds(stamps_.at(stamp_count++))), record);
-      }
-      record += event.get_record_size();
-    }
+    payload.append(view_bytes(static_cast<uint32_t>(section.body.size()))).append(view_bytes(section.first_stamp));
+    payload.append(section.body.view());
+    should_compress = should_compress || !section.compressed_body.empty();
   }
-  STORYLOG_CHECK(stamp_count == stamps_.size(), "entry used {} of {} stamps", stamp_count, stamps_.size());
+  EntryContent content{SharedBytes(std::move(payload))};
+  if (should_compress) content.compressed_payload = SharedBytes(compress_payload(content.payload.view()));
   sections_.clear();
-  stamps_.clear();
   size_bytes_ = 0;
-  return SharedBytes(std::move(payload));
+  return content;
+}
+
+std::string EntryBuilder::compress_payload(std::string_view payload) const {
+  std::string blocks;
+  blocks.reserve(payload.size() / 2);
+  size_t start_offset = 0;
+  size_t end_offset = sizeof kEntryFormatVersion;
+  for (const Section& section : sections_) {
+    end_offset += kSectionHeaderBytes + section.body.size();
+    if (section.compressed_body.empty()) continue;
+    append_compressed_blocks(blocks, payload.substr(start_offset, end_offset - section.body.size() - start_offset));
+    blocks.append(section.compressed_body.view());
+    start_offset = end_offset;
+  }
+  append_compressed_blocks(blocks, payload.substr(start_offset));
+  return blocks;
 }
 
 void append_id_entry(std::string& output, const IdEntry& entry) {

@@ -12,7 +12,7 @@
 namespace storylog::keeper {
 
 enum class SectionType : uint8_t {
-  kEvents = 1,        // Stamped event records.
+  kEvents = 1,        // Event records.
   kImportedIds = 2,   // Id entries.
   kShardRecord = 3,   // A serialized ShardRecord, which replaces the shard's previous one.
   kShardRemoval = 4,  // Empty.
@@ -21,6 +21,7 @@ enum class SectionType : uint8_t {
 struct EntrySection {
   SectionType type = SectionType::kEvents;
   ShardId shard;
+  Timestamp first_stamp;  // The n-th event record with kUnstamped has this timestamp plus n nanoseconds.
   std::string_view body;
 };
 
@@ -30,23 +31,26 @@ Result<std::vector<EntrySection>> parse_entry_payload(std::string_view payload);
 // Collects sections without copying them, so that the payload is one allocation of the exact size.
 class EntryBuilder {
  public:
-  void add_section(SectionType type, ShardId shard, SharedBytes body);
-  // The n-th call supplies the timestamp of the entry's n-th event record that has kUnstamped.
-  void add_stamp(Timestamp stamp) { stamps_.push_back(stamp); }
-
-  size_t get_size_bytes() const { return size_bytes_; }
-  // Resets the builder. The payload is empty if there is no section.
-  SharedBytes take_payload();
-
- private:
   struct Section {
-    SectionType type;
+    SectionType type = SectionType::kEvents;
     ShardId shard;
     SharedBytes body;
+    Timestamp first_stamp;
+    SharedBytes compressed_body;  // If the client sent it in this form.
   };
 
+  void add_section(Section section);
+
+  size_t get_size_bytes() const { return size_bytes_; }
+
+  // Resets the builder. The payload is empty if there is no section. It is compressed if a section already is, or if
+  // it has at least `min_compressed_bytes`.
+  EntryContent take_content(size_t min_compressed_bytes);
+
+ private:
+  std::string compress_payload(std::string_view payload) const;
+
   std::vector<Section> sections_;
-  std::vector<Timestamp> stamps_;
   size_t size_bytes_ = 0;
 };
 

@@ -101,6 +101,7 @@ PageSelection EventIndex::select_page(const PageQuery& query) const {
     }
     if (is_match) {
       page.slices.push_back({entry.log_index, entry.offset, entry.size, entry.checksum});
+      page.timestamps.push_back(entry.timestamp);
       page.size_bytes += entry.size;
     }
     return true;

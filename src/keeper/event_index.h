@@ -56,6 +56,7 @@ struct PageQuery {
 // read, refine_page makes it exact.
 struct PageSelection {
   std::vector<LogSlice> slices;
+  std::vector<Timestamp> timestamps;  // Of the slices, whose records may have kUnstamped.
   StoryPosition next_position;
   size_t size_bytes = 0;
   size_t scanned_count = 0;

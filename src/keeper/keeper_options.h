@@ -17,6 +17,8 @@ struct KeeperOptions {
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t append_queue_bytes = 64 * kMiB;
   uint64_t commit_backlog_bytes = 4 * kMiB;
+  uint64_t min_compressed_entry_bytes = 16 * kMiB;
+  Duration page_interval = 10ms;
   Duration max_queue_delay = 100ms;
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
@@ -32,6 +34,9 @@ struct KeeperOptions {
         {"keeper.append_queue_bytes", &append_queue_bytes, "Memory for append requests that wait to be processed"},
         {"keeper.commit_backlog_bytes", &commit_backlog_bytes,
          "Uncommitted log size of a partition above which appends are queued"},
+        {"keeper.min_compressed_entry_bytes", &min_compressed_entry_bytes,
+         "Size from which the leader compresses a log entry that clients have not compressed"},
+        {"keeper.page_interval", &page_interval, "Shortest time range of a page for a reader that waits for events"},
         {"keeper.max_queue_delay", &max_queue_delay, "Queueing delay above which a story's appends are rejected"},
         {"keeper.snapshot_interval", &snapshot_interval, "Time between snapshots of a partition with little traffic"},
         {"keeper.snapshot_interval_bytes", &snapshot_interval_bytes, "Log size between snapshots of a busy partition"},

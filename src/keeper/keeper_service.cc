@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/compressed_blocks.h"
 #include "core/logging.h"
 
 namespace storylog::keeper {
@@ -15,6 +16,10 @@ Result<size_t> validate_append_framing(const AppendCall& call) {
   if (call.records.size() > kMaxAppendRequestBytes) {
     return make_error(ErrorCode::kInvalidArgument, "append request has {} bytes of events; the limit is {}",
                       call.records.size(), kMaxAppendRequestBytes);
+  }
+  if (call.compressed_records.size() > call.records.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} bytes of events are compressed to {} bytes", call.records.size(),
+                      call.compressed_records.size());
   }
   Result<size_t> event_count = count_event_records(call.records.view());
   if (event_count && *event_count > kMaxAppendEventCount) {
@@ -111,6 +116,11 @@ Rejection KeeperService::make_no_replica_rejection(PartitionId partition) const 
 }
 
 void KeeperService::handle_append(AppendCall call) {
+  if (call.request.is_compressed) {
+    auto records = decompress_blocks(call.records.view(), kMaxAppendRequestBytes);
+    if (!records) return call.responder.send_error(records.error());
+    call.compressed_records = std::exchange(call.records, SharedBytes(std::move(*records)));
+  }
   const Result<size_t> event_count = validate_append_framing(call);
   if (!event_count) return call.responder.send_error(event_count.error());
   call.event_count = *event_count;

@@ -24,7 +24,14 @@ bool is_exact_page(std::string_view records, const ReadShardRequest& request, co
 
 }  // namespace
 
-SharedBytes refine_page(const SharedBytes& records, const ReadShardRequest& request, StoryPosition& next_position) {
+SharedBytes refine_page(std::string stored_records, std::span<const Timestamp> timestamps,
+                        const ReadShardRequest& request, StoryPosition& next_position) {
+  char* record = stored_records.data();
+  for (const Timestamp timestamp : timestamps) {
+    std::ranges::copy(view_bytes(timestamp), record);
+    record += decode_event_record(record).get_record_size();
+  }
+  SharedBytes records(std::move(stored_records));
   if (is_exact_page(records.view(), request, next_position)) return records;
   STORYLOG_COVER("keeper.page_refined");
 

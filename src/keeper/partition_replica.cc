@@ -60,6 +60,13 @@ Rejection PartitionReplica::make_not_leader_rejection() const {
       fmt::format("{} does not lead partition={}", partition_.keeper.node.self.name, partition_.id), get_route());
 }
 
+bool PartitionReplica::send_data_loss(const ReplyChannel& channel) const {
+  const Result<void> readable = partition_.log.check_readable();
+  if (leadership_ || readable || readable.error().code != ErrorCode::kDataLoss) return false;
+  channel.send_error(readable.error());
+  return true;
+}
+
 const NodeEndpoint* PartitionReplica::find_remote_leader() const {
   const PartitionRoute& route = get_route();
   const bool is_remote = route.member_count > 0 && route.keepers.front().name != partition_.keeper.node.self.name;
@@ -70,7 +77,7 @@ void PartitionReplica::handle_append(AppendCall call) {
   if (leadership_) return leadership_->appender.submit_append(std::move(call));
   const NodeEndpoint* leader = find_remote_leader();
   if (leader != nullptr && call.request.allows_forwarding) return forward_append(std::move(call), leader->address);
-  send_rejection(call.responder, make_not_leader_rejection());
+  if (!send_data_loss(call.responder)) send_rejection(call.responder, make_not_leader_rejection());
 }
 
 void PartitionReplica::forward_append(AppendCall call, const Address& leader_address) {
@@ -78,7 +85,8 @@ void PartitionReplica::forward_append(AppendCall call, const Address& leader_add
   STORYLOG_COVER("keeper.append_forwarded");
   call.request.allows_forwarding = false;
   partition_.keeper.session.get_rpc_client().call(
-      leader_address, call.request, std::move(call.records), kForwardingTimeout,
+      leader_address, call.request, call.request.is_compressed ? call.compressed_records : call.records,
+      kForwardingTimeout,
       [responder = std::move(call.responder)](const Result<AppendReply>& reply) { responder.send_result(reply); });
 }
 

@@ -34,6 +34,7 @@ class PartitionReplica final : public StateMachine {
   // Handles the other requests of ShardCommands.
   template <typename Request>
   void handle_request(const Request& request, Responder<typename Request::Reply> responder) {
+    if (send_data_loss(responder)) return;
     if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
     leadership_->proposer.reply_after_commit(std::move(responder), leadership_->commands.execute_request(request));
     leadership_->handoffs.stop_cancelled_handoffs();
@@ -64,6 +65,8 @@ class PartitionReplica final : public StateMachine {
 
   const PartitionRoute& get_route() const { return route_watchers_.get_route(); }
   Rejection make_not_leader_rejection() const;
+  // Sends kDataLoss and returns true if that is why the partition has no leader.
+  bool send_data_loss(const ReplyChannel& channel) const;
   std::optional<Rejection> check_command_capacity() const;
   // Returns null unless another keeper is known to lead.
   const NodeEndpoint* find_remote_leader() const;

@@ -83,7 +83,7 @@ Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySec
   if (shard == shards_.end()) return make_error(ErrorCode::kDataLoss, "section names unknown shard={}", section.shard);
   switch (section.type) {
     case SectionType::kEvents:
-      return apply_events(shard->second, entry, section.body, observer);
+      return apply_events(shard->second, entry, section, observer);
     case SectionType::kImportedIds:
       return apply_imported_ids(shard->second, section.body);
     case SectionType::kShardRemoval:
@@ -113,13 +113,15 @@ void PartitionState::apply_shard_record(ShardRecord record, ShardObserver& obser
   shard.record = std::move(record);
 }
 
-Result<void> PartitionState::apply_events(StoredShard& shard, const LogEntry& entry, std::string_view records,
+Result<void> PartitionState::apply_events(StoredShard& shard, const LogEntry& entry, const EntrySection& section,
                                           ShardObserver& observer) {
-  if (auto count = count_event_records(records); !count) return count.error();
+  if (auto count = count_event_records(section.body); !count) return count.error();
   const bool was_unpublished = shard.record.has_unpublished_events();
   index_bytes_ -= shard.index.get_memory_bytes();
   new_events_.clear();
-  for (const EventView event : EventRecords(records)) {
+  Timestamp next_stamp = section.first_stamp;
+  for (EventView event : EventRecords(section.body)) {
+    if (event.timestamp == kUnstamped) event.timestamp = std::exchange(next_stamp, next_stamp + 1ns);
     shard.ids->commit_id([&] {
       const IdFingerprint fingerprint = compute_id_fingerprint(event.operation_id);
       shard.ids->get_table().prefetch_bucket(fingerprint);

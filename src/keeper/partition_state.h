@@ -70,7 +70,7 @@ class PartitionState {
   Result<void> apply_sections(const LogEntry& entry, ShardObserver& observer);
   Result<void> apply_section(const LogEntry& entry, const EntrySection& section, ShardObserver& observer);
   void apply_shard_record(ShardRecord record, ShardObserver& observer);
-  Result<void> apply_events(StoredShard& shard, const LogEntry& entry, std::string_view records,
+  Result<void> apply_events(StoredShard& shard, const LogEntry& entry, const EntrySection& section,
                             ShardObserver& observer);
   Result<void> apply_imported_ids(StoredShard& shard, std::string_view ids);
   void remove_shard(StoredShard& shard);

@@ -1,6 +1,7 @@
 #include "keeper/proposer.h"
 
 #include "core/coverage.h"
+#include "core/logging.h"
 
 namespace storylog::keeper {
 namespace {
@@ -44,22 +45,26 @@ bool Proposer::can_add_shard() const { return table_bytes_ < kMaxTableBytes; }
 
 Timestamp Proposer::allocate_stamp() {
   const Timestamp stamp = log_.allocate_timestamp();
-  builder_.add_stamp(stamp);
+  if (allocated_stamps_ == 0ns) first_stamp_ = stamp;
+  STORYLOG_CHECK(stamp == first_stamp_ + allocated_stamps_, "the stamps of a section are not consecutive");
+  ++allocated_stamps_;
   return stamp;
 }
 
-void Proposer::add_events(ShardId shard, SharedBytes records, Timestamp highest_timestamp) {
+void Proposer::add_events(ShardId shard, SharedBytes records, SharedBytes compressed_records,
+                          Timestamp highest_timestamp) {
   ShardRecord& record = shards_.at(shard);
   record.highest_timestamp = std::max(record.highest_timestamp, highest_timestamp);
-  builder_.add_section(SectionType::kEvents, shard, std::move(records));
+  builder_.add_section({SectionType::kEvents, shard, std::move(records), first_stamp_, std::move(compressed_records)});
+  allocated_stamps_ = 0ns;
 }
 
 void Proposer::add_imported_ids(ShardId shard, std::string id_entries) {
-  builder_.add_section(SectionType::kImportedIds, shard, SharedBytes(std::move(id_entries)));
+  builder_.add_section({SectionType::kImportedIds, shard, SharedBytes(std::move(id_entries))});
 }
 
 void Proposer::add_shard_section(const ShardRecord& record) {
-  builder_.add_section(SectionType::kShardRecord, record.shard.id, SharedBytes(serialize(record)));
+  builder_.add_section({SectionType::kShardRecord, record.shard.id, SharedBytes(serialize(record))});
 }
 
 void Proposer::wait_for_commit(CommitCallback callback) {
@@ -99,7 +104,7 @@ void Proposer::remove_expired_shards(Timestamp now) {
     }
     STORYLOG_COVER("keeper.shard_forgotten");
     table_bytes_ -= estimate_section_bytes(record);
-    builder_.add_section(SectionType::kShardRemoval, record.shard.id, {});
+    builder_.add_section({SectionType::kShardRemoval, record.shard.id});
     return true;
   });
 }
@@ -118,7 +123,9 @@ void Proposer::maintain_snapshots() {
 
 EntryContent Proposer::take_entry_content() {
   bytes_since_snapshot_ += builder_.get_size_bytes();
-  return {builder_.take_payload(), std::exchange(is_building_snapshot_, false)};
+  EntryContent content = builder_.take_content(options_.min_compressed_entry_bytes);
+  content.is_snapshot = std::exchange(is_building_snapshot_, false);
+  return content;
 }
 
 void Proposer::handle_applied_entry(LogIndex index) {

@@ -28,9 +28,9 @@ class Proposer {
   // Returns false if another shard could make the snapshot exceed the size limit of an entry.
   bool can_add_shard() const;
 
-  // Returns the stamp for the next record with kUnstamped that is passed to add_events.
+  // Returns the stamp for the next record with kUnstamped in the next call of add_events.
   Timestamp allocate_stamp();
-  void add_events(ShardId shard, SharedBytes records, Timestamp highest_timestamp);
+  void add_events(ShardId shard, SharedBytes records, SharedBytes compressed_records, Timestamp highest_timestamp);
   void add_imported_ids(ShardId shard, std::string id_entries);
 
   // Logs the changes so far: now if they are large, otherwise soon.
@@ -67,6 +67,8 @@ class Proposer {
   std::unordered_map<ShardId, ShardRecord> shards_;
   size_t table_bytes_ = 0;  // An upper bound on the size of a snapshot.
   EntryBuilder builder_;
+  Timestamp first_stamp_;  // Of the records that add_events has not received yet.
+  Duration allocated_stamps_{};
   bool is_building_snapshot_ = false;
   Timestamp last_snapshot_time_;
   size_t bytes_since_snapshot_ = 0;

@@ -29,8 +29,10 @@ Timestamp compute_closing_clock(Timestamp time, Duration acceptance_window) {
 }
 
 // Returns the time through which the shard must be closed for the page to include an event at `timestamp`.
-Timestamp compute_required_close(const ReadShardRequest& request, Timestamp timestamp) {
-  return request.includes_provisional ? Timestamp() : timestamp + 1ns;
+// A reader that has just received a page waits for `page_interval`, so that a busy story needs few requests.
+Timestamp compute_required_close(const ReadShardRequest& request, Timestamp timestamp, const KeeperOptions& options) {
+  if (request.includes_provisional) return {};
+  return std::max(timestamp + 1ns, std::min(request.position.timestamp, timestamp) + options.page_interval);
 }
 
 }  // namespace
@@ -49,7 +51,8 @@ void ShardReader::read_shard(ReadShardRequest request, Responder<ReadShardReply>
   if (read->request.max_wait > 0ns && record.is_open() && position.timestamp >= record.trimmed_through &&
       required_close > closed_through) {
     if (const auto first_match = shard->index.find_first_match({position, read->request.end, read->filter})) {
-      required_close = std::min(required_close, compute_required_close(read->request, *first_match));
+      required_close =
+          std::min(required_close, compute_required_close(read->request, *first_match, partition_.keeper.options));
     }
     const Duration window = record.story.acceptance_window;
     if (required_close > closed_through) {
@@ -109,7 +112,8 @@ void ShardReader::handle_new_events(ShardId shard, std::span<const IndexEntry> e
     DelayedRead& delayed_read = element->second;
     const Read& read = *delayed_read.read;
     const auto compute_wake_clock = [&](Timestamp timestamp) {
-      return compute_closing_clock(compute_required_close(read.request, timestamp), delayed_read.acceptance_window);
+      return compute_closing_clock(compute_required_close(read.request, timestamp, partition_.keeper.options),
+                                   delayed_read.acceptance_window);
     };
     if (compute_wake_clock(lowest_timestamp) >= delayed_read.wake_clock) continue;
     Timestamp first_match = read.request.end;
@@ -202,12 +206,13 @@ void ShardReader::send_page(const std::shared_ptr<const Read>& read) {
   reply.next_position = std::move(page.next_position);
   auto charge = partition_.keeper.read_scheduler.charge_page(page.size_bytes, page.scanned_count);
   if (page.slices.empty()) return read->responder.send_reply(reply);
-  partition_.log.read_slices(std::move(page.slices), [read, reply = std::move(reply), charge = std::move(charge)](
-                                                         const Result<SharedBytes>& records) mutable {
-    if (!records) return read->responder.send_error(records.error());
-    SharedBytes exact_page = refine_page(*records, read->request, reply.next_position);
-    read->responder.send_reply(reply, std::move(exact_page));
-  });
+  partition_.log.read_slices(
+      std::move(page.slices), [read, reply = std::move(reply), timestamps = std::move(page.timestamps),
+                               charge = std::move(charge)](Result<std::string> records) mutable {
+        if (!records) return read->responder.send_error(records.error());
+        SharedBytes exact_page = refine_page(std::move(*records), timestamps, read->request, reply.next_position);
+        read->responder.send_reply(reply, std::move(exact_page));
+      });
 }
 
 }  // namespace storylog::keeper

@@ -13,6 +13,8 @@ struct EntryBatch {
   SharedBytes payloads;
 };
 
+Result<EntryContent> decode_entry_content(const SharedBytes& stored_bytes, bool is_snapshot, bool is_compressed);
+
 EntryBatch encode_entries(const std::vector<LogEntry>& entries);
 
 // Returns kInvalidArgument unless `headers` describe `payloads` exactly.

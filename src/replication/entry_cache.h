@@ -4,6 +4,8 @@
 #include <memory>
 #include <optional>
 
+#include "core/compressed_blocks.h"
+#include "replication/replicated_log.h"
 #include "storage/wal/wal.h"
 
 namespace storylog {
@@ -11,7 +13,8 @@ namespace storylog {
 struct StoredEntry {
   WalRecord record;
   WalLocation location;
-  std::optional<SharedBytes> payload;  // An entry that this process wrote keeps it until it is synced and committed.
+  std::vector<BlockBoundary> blocks;    // Of a compressed entry, once its content has been in memory.
+  std::optional<EntryContent> content;  // An entry that this process wrote keeps it until it is synced and committed.
   bool is_synced = false;
   bool is_committed = false;
 };
@@ -23,12 +26,13 @@ class EntryCache {
 
   // Makes the payload of `entry` evictable if the entry is synced and committed.
   void offer_entry(const std::shared_ptr<StoredEntry>& entry) {
-    if (!entry->is_synced || !entry->is_committed || !entry->payload) return;
-    items_.push_back({entry, entry->record.payload_size + kOverheadBytes});
+    if (!entry->is_synced || !entry->is_committed || !entry->content) return;
+    items_.push_back(
+        {entry, entry->content->payload.size() + entry->content->compressed_payload.size() + kOverheadBytes});
     size_bytes_ += items_.back().size_bytes;
     for (; size_bytes_ > capacity_bytes_; items_.pop_front()) {
       size_bytes_ -= items_.front().size_bytes;
-      if (const auto oldest = items_.front().entry.lock()) oldest->payload.reset();
+      if (const auto oldest = items_.front().entry.lock()) oldest->content.reset();
     }
   }
 

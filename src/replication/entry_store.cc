@@ -3,6 +3,7 @@
 #include "core/coverage.h"
 #include "core/hash.h"
 #include "core/logging.h"
+#include "replication/entry_batch.h"
 #include "storage/wal/wal_range.h"
 
 namespace storylog {
@@ -11,7 +12,38 @@ namespace {
 constexpr size_t kMaxReadBytes = kMiB;
 constexpr size_t kMaxReadEntryCount = 1024;
 
+std::vector<BlockBoundary> list_blocks(const EntryContent& content) {
+  if (!content.is_compressed()) return {};
+  return *list_block_boundaries(content.compressed_payload.view(), kMaxEntryBytes);
+}
+
+// `blocks` is empty to read the stored bytes as they are.
+WalRange locate_slice(const WalLocation& location, const std::vector<BlockBoundary>& blocks, const LogSlice& slice) {
+  WalRange range{location.file->file, location.payload_offset + slice.offset, slice.size, std::nullopt, slice.size,
+                 slice.checksum};
+  if (blocks.empty()) return range;
+  const auto first = std::ranges::upper_bound(blocks, slice.offset, {}, &BlockBoundary::content_offset) - 1;
+  const auto end = std::ranges::lower_bound(blocks, slice.offset + slice.size, {}, &BlockBoundary::content_offset);
+  range.file_offset = location.payload_offset + first->stored_offset;
+  range.stored_size = end->stored_offset - first->stored_offset;
+  range.content_offset = slice.offset - first->content_offset;
+  return range;
+}
+
 }  // namespace
+
+struct EntryStore::DiskRead {
+  std::string output;
+  std::vector<WalRange> ranges;
+  std::vector<LogIndex> range_indexes;
+
+  void add_range(LogIndex index, WalRange range) {
+    range.output_offset = output.size();
+    output.append(range.size, '\0');
+    ranges.push_back(std::move(range));
+    range_indexes.push_back(index);
+  }
+};
 
 EntryStore::EntryStore(PartitionId partition, Wal& wal, EntryCache& cache, WorkerPool& readers)
     : partition_(partition), wal_(wal), cache_(cache), readers_(readers) {}
@@ -29,16 +61,19 @@ void EntryStore::recover_record(const WalRecord& record, WalLocation location) {
 }
 
 void EntryStore::add_entry(Epoch epoch, const LogEntry& entry) {
-  const SharedBytes& payload = entry.content.payload;
-  const WalRecord record{.partition = partition_,
-                         .epoch = epoch,
-                         .index = entry.index,
-                         .clock = entry.clock,
-                         .commit_index = get_commit_index(epoch),
-                         .payload_checksum = compute_hash64(payload.view()),
-                         .payload_size = static_cast<uint32_t>(payload.size()),
-                         .type = entry.content.is_snapshot ? WalRecordType::kSnapshotEntry : WalRecordType::kEntry};
-  auto stored = std::make_shared<StoredEntry>(StoredEntry{record, wal_.append_record(record, payload), payload});
+  const SharedBytes& payload = entry.content.get_stored_bytes();
+  const WalRecord record{
+      .partition = partition_,
+      .epoch = epoch,
+      .index = entry.index,
+      .clock = entry.clock,
+      .commit_index = get_commit_index(epoch),
+      .payload_checksum = compute_hash64(payload.view()),
+      .payload_size = static_cast<uint32_t>(payload.size()),
+      .type = entry.content.is_snapshot ? WalRecordType::kSnapshotEntry : WalRecordType::kEntry,
+      .encoding = entry.content.is_compressed() ? WalEncoding::kCompressedBlocks : WalEncoding::kPlain};
+  auto stored = std::make_shared<StoredEntry>(
+      StoredEntry{record, wal_.append_record(record, payload), list_blocks(entry.content), entry.content});
   insert_entry(stored);
   unsynced_bytes_ += payload.size();
   wal_.wait_for_sync(scope_.bind([this, stored] {
@@ -149,74 +184,78 @@ LogIndex EntryStore::find_first_missing() {
   return index;
 }
 
-const StoredEntry* EntryStore::find_entry(Epoch epoch, LogIndex index) const {
-  if (const auto iterator = uncommitted_.find({epoch, index}); iterator != uncommitted_.end())
-    return iterator->second.get();
+EntryStore::EntryPointer EntryStore::find_entry(Epoch epoch, LogIndex index) const {
+  if (const auto iterator = uncommitted_.find({epoch, index}); iterator != uncommitted_.end()) return iterator->second;
   const auto iterator = committed_.find(index);
-  return iterator == committed_.end() ? nullptr : iterator->second.get();
+  return iterator == committed_.end() ? nullptr : iterator->second;
 }
 
 void EntryStore::read_entries(Epoch epoch, LogIndex first_index, LogIndex last_index,
                               Callback<std::vector<LogEntry>> callback) {
   std::vector<LogEntry> entries;
-  std::vector<LogSlice> evicted_slices;
+  std::vector<EntryPointer> evicted_entries;
+  DiskRead read;
   size_t size_bytes = 0;
   for (LogIndex index = first_index;
        index <= last_index && size_bytes < kMaxReadBytes && entries.size() < kMaxReadEntryCount; ++index) {
-    const StoredEntry* entry = find_entry(epoch, index);
-    if (entry == nullptr || (entry->is_committed && is_damaged(index))) break;
+    const EntryPointer entry = find_entry(epoch, index);
+    if (!entry || (entry->is_committed && is_damaged(index))) break;
     const WalRecord& record = entry->record;
-    entries.push_back(
-        {index, record.clock, {entry->payload.value_or(SharedBytes()), record.type == WalRecordType::kSnapshotEntry}});
-    if (!entry->payload && record.payload_size > 0)
-      evicted_slices.push_back({index, 0, record.payload_size, static_cast<uint32_t>(record.payload_checksum)});
+    entries.push_back({index, record.clock, entry->content.value_or(EntryContent())});
     size_bytes += record.payload_size;
+    if (entry->content) continue;
+    evicted_entries.push_back(entry);
+    read.add_range(index,
+                   locate_slice(entry->location, {},
+                                {index, 0, record.payload_size, static_cast<uint32_t>(record.payload_checksum)}));
   }
-  if (evicted_slices.empty()) return callback(std::move(entries));
-  read_slices(epoch, evicted_slices,
-              [first_index, evicted_slices, entries = std::move(entries),
-               callback = std::move(callback)](const Result<SharedBytes>& payloads) mutable {
-                if (!payloads) return callback(payloads.error());
-                size_t offset = 0;
-                for (const LogSlice& slice : evicted_slices) {
-                  entries[slice.index - first_index].content.payload = payloads->substr(offset, slice.size);
-                  offset += slice.size;
-                }
-                callback(std::move(entries));
-              });
+  read_from_disk(epoch, std::move(read),
+                 [first_index, evicted_entries = std::move(evicted_entries), entries = std::move(entries),
+                  callback = std::move(callback)](Result<std::string> output) mutable {
+                   if (!output) return callback(output.error());
+                   SharedBytes remaining(std::move(*output));
+                   for (const EntryPointer& entry : evicted_entries) {
+                     const WalRecord& record = entry->record;
+                     auto content = decode_entry_content(remaining.substr(0, record.payload_size),
+                                                         record.type == WalRecordType::kSnapshotEntry,
+                                                         record.encoding == WalEncoding::kCompressedBlocks);
+                     STORYLOG_CHECK(content, "entry {} passed its checksum: {}", record.index, content.error());
+                     entry->blocks = list_blocks(*content);
+                     entries[record.index - first_index].content = std::move(*content);
+                     remaining = remaining.substr(record.payload_size);
+                   }
+                   callback(std::move(entries));
+                 });
 }
 
-void EntryStore::read_slices(Epoch epoch, const std::vector<LogSlice>& slices, Callback<SharedBytes> callback) {
+void EntryStore::read_slices(const std::vector<LogSlice>& slices, Callback<std::string> callback) {
   size_t size_bytes = 0;
   for (const LogSlice& slice : slices) size_bytes += slice.size;
-  auto output = std::make_shared<std::string>();
-  output->reserve(size_bytes);
-  std::vector<WalRange> ranges;
-  std::vector<LogIndex> range_indexes;
+  DiskRead read;
+  read.output.reserve(size_bytes);
   const StoredEntry* entry = nullptr;
   for (const LogSlice& slice : slices) {
-    if (entry == nullptr || entry->record.index != slice.index) entry = find_entry(epoch, slice.index);
-    STORYLOG_CHECK(entry != nullptr && slice.offset + slice.size <= entry->record.payload_size,
-                   "partition={} index={} trim_index={}", partition_, slice.index, trim_index_);
-    if (entry->payload) {
-      output->append(entry->payload->data() + slice.offset, slice.size);
-      continue;
+    if (entry == nullptr || entry->record.index != slice.index) entry = committed_.at(slice.index).get();
+    if (entry->content) {
+      read.output.append(entry->content->payload.view().substr(slice.offset, slice.size));
+    } else {
+      read.add_range(slice.index, locate_slice(entry->location, entry->blocks, slice));
     }
-    ranges.push_back({entry->location.file->file, entry->location.payload_offset + slice.offset, slice.size,
-                      slice.checksum, output->size()});
-    range_indexes.push_back(slice.index);
-    output->append(slice.size, '\0');
   }
-  if (ranges.empty()) return callback(SharedBytes(output, *output));
+  read_from_disk(Epoch(), std::move(read), std::move(callback));
+}
+
+void EntryStore::read_from_disk(Epoch epoch, DiskRead read, Callback<std::string> callback) {
+  if (read.ranges.empty()) return callback(std::move(read.output));
+  const auto shared_read = std::make_shared<DiskRead>(std::move(read));
   readers_.compute_result(
-      [output, ranges = std::move(ranges)] { return read_wal_ranges(ranges, *output); },
-      scope_.bind([this, epoch, output, range_indexes = std::move(range_indexes),
-                   callback = std::move(callback)](const std::vector<size_t>& failed_ranges) {
-        if (failed_ranges.empty()) return callback(SharedBytes(output, *output));
-        for (const size_t range : failed_ranges) mark_damaged(epoch, range_indexes[range]);
+      [shared_read] { return read_wal_ranges(shared_read->ranges, shared_read->output); },
+      scope_.bind([this, epoch, shared_read, callback = std::move(callback)](const std::vector<size_t>& failed_ranges) {
+        if (failed_ranges.empty()) return callback(std::move(shared_read->output));
+        for (const size_t range : failed_ranges) mark_damaged(epoch, shared_read->range_indexes[range]);
         callback(make_error(ErrorCode::kUnavailable,
                             "entry {} of partition {} is damaged on this keeper and is being repaired",
-                            range_indexes[failed_ranges.front()], partition_));
+                            shared_read->range_indexes[failed_ranges.front()], partition_));
       }));
 }
 

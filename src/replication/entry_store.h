@@ -48,20 +48,20 @@ class EntryStore {
   // kUnavailable. The callback runs inside this call unless a disk read is needed.
   void read_entries(Epoch epoch, LogIndex first_index, LogIndex last_index, Callback<std::vector<LogEntry>> callback);
   // Like read_entries, for parts of committed entries.
-  void read_slices(const std::vector<LogSlice>& slices, Callback<SharedBytes> callback) {
-    read_slices(Epoch(), slices, std::move(callback));
-  }
+  void read_slices(const std::vector<LogSlice>& slices, Callback<std::string> callback);
 
  private:
   using EntryPointer = std::shared_ptr<StoredEntry>;
   using UncommittedEntries = std::map<std::pair<Epoch, LogIndex>, EntryPointer>;
 
+  struct DiskRead;
+
   void insert_entry(const EntryPointer& entry);
   void insert_committed(const EntryPointer& entry);
   UncommittedEntries::iterator erase_uncommitted(UncommittedEntries::iterator iterator);
   std::vector<EntryPointer> extract_entries_below(LogIndex index);
-  const StoredEntry* find_entry(Epoch epoch, LogIndex index) const;
-  void read_slices(Epoch epoch, const std::vector<LogSlice>& slices, Callback<SharedBytes> callback);
+  EntryPointer find_entry(Epoch epoch, LogIndex index) const;
+  void read_from_disk(Epoch epoch, DiskRead read, Callback<std::string> callback);
   void mark_damaged(Epoch epoch, LogIndex index);
 
   const PartitionId partition_;

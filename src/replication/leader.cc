@@ -69,7 +69,7 @@ Timestamp Leader::advance_clock() {
 }
 
 void Leader::request_entry() {
-  if (!std::exchange(is_entry_requested_, true)) schedule_entry();
+  if (++request_count_ == 1) schedule_entry();
 }
 
 void Leader::request_frequent_closes() {
@@ -78,7 +78,7 @@ void Leader::request_frequent_closes() {
 }
 
 void Leader::flush_entry() {
-  is_entry_requested_ = false;
+  previous_request_count_ = std::exchange(request_count_, 0);
   EntryContent content = state_machine_->take_entry_content();
   append_entry({log_end_ + 1, advance_clock(), std::move(content)});
   schedule_entry();
@@ -88,7 +88,9 @@ std::optional<MonotonicTime> Leader::get_next_entry_time() const {
   const ReplicationOptions& options = state_.context.options;
   const LogIndex uncommitted_count = log_end_ - get_quorum_index();
   if (!is_serving() || uncommitted_count >= kMaxUncommittedEntries) return std::nullopt;
-  if (is_entry_requested_) return last_entry_time_ + (uncommitted_count == 0 ? 0ns : options.batch_interval);
+  // Waiting gathers more requests only if they arrive concurrently, so a single sequential writer never waits.
+  const bool is_busy = uncommitted_count > 0 || previous_request_count_ > 1;
+  if (request_count_ > 0) return last_entry_time_ + (is_busy ? options.batch_interval : 0ns);
   return last_entry_time_ + (last_entry_time_ < frequent_closes_end_ ? options.close_interval : options.idle_interval);
 }
 

@@ -51,7 +51,8 @@ class Leader {
   LogIndex synced_index_;
   Timestamp clock_;
   std::vector<std::unique_ptr<FollowerStream>> followers_;
-  bool is_entry_requested_ = false;
+  size_t request_count_ = 0;  // Since the last entry.
+  size_t previous_request_count_ = 0;
   bool is_check_posted_ = false;
   MonotonicTime last_entry_time_;
   MonotonicTime frequent_closes_end_;

@@ -239,8 +239,8 @@ void Replica::request_frequent_closes() {
   state_.context.control_rpc.notify(members.front().node.address, FrequentClosesRequest{state_.partition});
 }
 
-void Replica::read_slices(std::vector<LogSlice> slices, Callback<SharedBytes> callback) {
-  state_.store.read_slices(slices, [this, callback = std::move(callback)](Result<SharedBytes> bytes) {
+void Replica::read_slices(std::vector<LogSlice> slices, Callback<std::string> callback) {
+  state_.store.read_slices(slices, [this, callback = std::move(callback)](Result<std::string> bytes) {
     if (bytes) return callback(std::move(bytes));
     schedule_update();
     const Result<void> recoverable = catch_up_.check_recoverable();

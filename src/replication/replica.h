@@ -34,7 +34,7 @@ class Replica final : public ReplicatedLog {
   PartitionRoute get_route() const override;
   Result<void> check_readable() const override;
   void request_frequent_closes() override;
-  void read_slices(std::vector<LogSlice> slices, Callback<SharedBytes> callback) override;
+  void read_slices(std::vector<LogSlice> slices, Callback<std::string> callback) override;
   void trim_prefix(LogIndex snapshot_index) override;
   Timestamp advance_clock() override { return leader_->advance_clock(); }
   Timestamp allocate_timestamp() override { return leader_->allocate_timestamp(); }

@@ -17,6 +17,10 @@ struct EntryContent {
   SharedBytes payload;  // Opaque to replication. May be empty.
   // The payload holds the whole state after all earlier entries, so a replica can start from this entry.
   bool is_snapshot = false;
+  SharedBytes compressed_payload;  // If not empty, the payload as compressed blocks, which are stored and sent instead.
+
+  bool is_compressed() const { return !compressed_payload.empty(); }
+  const SharedBytes& get_stored_bytes() const { return is_compressed() ? compressed_payload : payload; }
 };
 
 struct LogEntry {
@@ -72,7 +76,7 @@ class ReplicatedLog {
   // Passes the concatenation of `slices` to `callback`: inside this call if all are in memory, otherwise after a
   // disk read. The slices must not be trimmed at the time of the call. If a slice fails its checksum, the result is
   // kUnavailable while the entry is copied from a peer, and kDataLoss once no peer turns out to have it intact.
-  virtual void read_slices(std::vector<LogSlice> slices, Callback<SharedBytes> callback) = 0;
+  virtual void read_slices(std::vector<LogSlice> slices, Callback<std::string> callback) = 0;
 
   // Deletes this replica's entries below the applied snapshot entry `snapshot_index`. Peers that still lack them
   // skip to that snapshot, so every event in them must be published in a lower tier.

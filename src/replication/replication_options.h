@@ -9,19 +9,20 @@
 namespace storylog {
 
 struct ReplicationOptions {
-  Duration batch_interval = 1ms;
-  Duration close_interval = 3ms;
+  Duration batch_interval = 2ms;
+  Duration close_interval = 4ms;
   Duration idle_interval = 40ms;
   Duration failover_timeout = 200ms;
   Duration follower_timeout = 2s;
   Duration leader_return_delay = 5s;
-  uint64_t cache_bytes = 256 * kMiB;
+  uint64_t cache_bytes = kGiB;
   uint64_t wal_file_bytes = 64 * kMiB;
   uint64_t catch_up_bytes_per_second = 200 * kMiB;
 
   std::vector<Setting> list_settings() {
     return {
-        {"replication.batch_interval", &batch_interval, "Shortest gap between log entries while one is uncommitted"},
+        {"replication.batch_interval", &batch_interval,
+         "Shortest gap between log entries while appends arrive concurrently"},
         {"replication.close_interval", &close_interval, "Longest gap between log entries while a reader waits"},
         {"replication.idle_interval", &idle_interval, "Longest gap between log entries otherwise"},
         {"replication.failover_timeout", &failover_timeout, "Time without a commit after which a leader is replaced"},

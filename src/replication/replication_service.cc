@@ -113,7 +113,7 @@ class ReplicationService::Implementation {
       host_.remove_state_machine(partition);
       iterator = replicas_.erase(iterator);
     }
-    context_.wal.delete_unreferenced_files();
+    context_.wal.collect_unreferenced_files();
     if (on_stopped_ && is_ready_to_stop()) std::exchange(on_stopped_, nullptr)();
   }
 

@@ -86,6 +86,7 @@ struct AppendRequest {
   // this shard since the writer's previous request to it, and those that still wait to be sent.
   uint32_t offered_event_count = 0;
   uint32_t backlog_event_count = 0;
+  bool is_compressed = false;  // The attachment holds the records as compressed blocks, which must be smaller.
 };
 
 struct ReadShardReply {

@@ -22,6 +22,7 @@ struct EntryHeader {
   Timestamp clock;
   uint32_t payload_size = 0;
   bool is_snapshot = false;
+  bool is_compressed = false;
 };
 
 struct ReplicaStatus {

@@ -1,7 +1,5 @@
 #include "server/server.h"
 
-#include <malloc.h>
-
 #include <csignal>
 
 #include "node/node.h"
@@ -38,11 +36,9 @@ Result<void> run_server(const ServerOptions& options) {
   if (!log_level) return log_level.error();
   set_log_level(*log_level);
   std::signal(SIGPIPE, SIG_IGN);  // The node must survive the exit of a process that collects its log.
-  // Keeps freed buffers of a few MiB in the heap, instead of faulting their pages in again for each use.
-  ::mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
-  ::mallopt(M_TRIM_THRESHOLD, 64 * kMiB);
 
   LinuxRuntime runtime;
+  if (options.node.role == NodeRole::kKeeper) runtime.set_poll_interval(options.keeper_poll_interval);
   const Result<std::unique_ptr<MetadataStore>> metadata = create_etcd_store(runtime, options.etcd);
   if (!metadata) return metadata.error();
   std::unique_ptr<ObjectStore> archive;

@@ -41,7 +41,10 @@ Result<void> validate_options(const ServerOptions& options) {
 }  // namespace
 
 std::vector<Setting> ServerOptions::list_settings() {
-  std::vector<Setting> settings = {{"log.level", &log_level, "debug, info, warning or error"}};
+  std::vector<Setting> settings = {
+      {"log.level", &log_level, "debug, info, warning or error"},
+      {"keeper.poll_interval", &keeper_poll_interval, "Shortest gap between two network polls of a busy keeper"},
+  };
   for (const std::vector<Setting>& group : {node.list_settings(), etcd.list_settings(), archive.list_settings()}) {
     settings.insert(settings.end(), group.begin(), group.end());
   }

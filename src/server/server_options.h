@@ -16,6 +16,7 @@ struct ServerOptions {
   EtcdOptions etcd;
   ArchiveOptions archive;
   std::string log_level = "info";
+  Duration keeper_poll_interval = 300us;
 
   // Sorted by key.
   std::vector<Setting> list_settings();

@@ -6,11 +6,15 @@
 #include <algorithm>
 #include <ctime>
 #include <iterator>
+#include <thread>
 
 #include "core/logging.h"
 
 namespace storylog::io {
 namespace {
+
+// A poll that finds this many events shows that they arrive concurrently.
+constexpr size_t kMinBusyEventCount = 3;
 
 FileDescriptor require_descriptor(int value) {
   if (value < 0) throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
@@ -57,7 +61,9 @@ void EventLoop::run() {
   is_running_ = true;
   while (is_running_) {
     // Only timers that expired before the poll run, so a timeout does not overtake a reply that arrived in time.
+    delay_poll();
     const MonotonicTime poll_time = wait_for_events();
+    if (undelivered_events_.size() >= kMinBusyEventCount) next_poll_time_ = poll_time + poll_interval_;
     dispatch_events();
     run_timers(poll_time);
     run_tasks();
@@ -99,6 +105,16 @@ void EventLoop::control_epoll(int operation, const FileDescriptor& descriptor, u
   epoll_event event{.events = events, .data = {.ptr = handler}};
   const int status = ::epoll_ctl(epoll_descriptor_.get(), operation, descriptor.get(), &event);
   STORYLOG_CHECK(status == 0, "epoll_ctl operation={}: {}", operation, describe_errno());
+}
+
+void EventLoop::delay_poll() {
+  if (poll_interval_ == 0ns || !tasks_.empty()) return;
+  const MonotonicTime start_time = read_monotonic_clock();
+  const MonotonicTime end_time =
+      timers_.empty() ? next_poll_time_ : std::min(next_poll_time_, timers_.begin()->expiry_);
+  if (end_time <= start_time) return;
+  std::this_thread::sleep_for(end_time - start_time);
+  sleep_time_ += read_monotonic_clock() - start_time;
 }
 
 // Returns false if work is due. The kernel timer is reprogrammed only if it would otherwise fire too late.

@@ -67,6 +67,11 @@ class EventLoop {
   void change_events(const FileDescriptor& descriptor, uint32_t events, EventHandler& handler);
   void unwatch_descriptor(const FileDescriptor& descriptor, EventHandler& handler);
 
+  // See LinuxRuntime::set_poll_interval.
+  void set_poll_interval(Duration interval) { poll_interval_ = interval; }
+  // Makes the next poll immediate, because a socket has more data.
+  void skip_poll_delay() { next_poll_time_ = {}; }
+
   Duration get_busy_time() const { return read_monotonic_clock() - start_time_ - sleep_time_; }
 
  private:
@@ -76,6 +81,7 @@ class EventLoop {
   static constexpr size_t kMaxEventCount = 256;
 
   void control_epoll(int operation, const FileDescriptor& descriptor, uint32_t events, EventHandler* handler);
+  void delay_poll();
   bool prepare_sleep(MonotonicTime now);
   MonotonicTime wait_for_events();
   void dispatch_events();
@@ -102,6 +108,8 @@ class EventLoop {
 
   const MonotonicTime start_time_ = read_monotonic_clock();
   Duration sleep_time_{};
+  Duration poll_interval_{};
+  MonotonicTime next_poll_time_;
   bool is_running_ = false;
 };
 

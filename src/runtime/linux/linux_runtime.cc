@@ -40,6 +40,8 @@ void LinuxRuntime::stop() { state_->loop.stop(); }
 
 void LinuxRuntime::post_from_any_thread(Task task) { state_->loop.post_from_any_thread(std::move(task)); }
 
+void LinuxRuntime::set_poll_interval(Duration interval) { state_->loop.set_poll_interval(interval); }
+
 void LinuxRuntime::handle_termination_signals(Task task) {
   sigset_t signals;
   ::sigemptyset(&signals);

@@ -20,6 +20,8 @@ class LinuxRuntime final : public Runtime {
   // Like post_task, and thread-safe. The tasks of one thread run in order.
   void post_from_any_thread(Task task);
 
+  // While events arrive concurrently, polls at most once per `interval`, which saves a wakeup per event.
+  void set_poll_interval(Duration interval);
   // Runs `task` on each SIGTERM and SIGINT. Call it at most once, while worker pools own all other threads.
   void handle_termination_signals(Task task);
 

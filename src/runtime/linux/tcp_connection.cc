@@ -73,6 +73,7 @@ void TcpConnection::receive_bytes() {
   const ssize_t size_bytes = ::recv(socket_.get(), receive_buffer_.data(), receive_buffer_.size(), 0);
   if (size_bytes < 0 && errno == EAGAIN) return;
   if (size_bytes <= 0) return report_closure(size_bytes == 0 ? "closed by the peer" : describe_errno());
+  if (size_bytes == std::ssize(receive_buffer_)) loop_.skip_poll_delay();
   if (const auto handlers = handlers_; handlers->on_data) {
     handlers->on_data({receive_buffer_.data(), static_cast<size_t>(size_bytes)});
   }

@@ -148,6 +148,7 @@ Result<void> IdRunStore::write_run(StoryId story, Timestamp start, Timestamp end
   if (auto listed = store_.put_object(fmt::format("{}{:016x}", story_list_prefix_, story.value), ""); !listed)
     return listed;
   std::ranges::sort(locations);
+  locations.erase(std::unique(locations.begin(), locations.end()), locations.end());
   IdRun run{story, start, end};
   for (size_t index = 0; index < locations.size(); index += kMaxIdsPerPart) {
     const auto part = std::span(locations).subspan(index, std::min(kMaxIdsPerPart, locations.size() - index));

@@ -26,7 +26,7 @@ class IdRunStore {
   // Returns the longest gap-free chain from `expired_through` on.
   Result<IdRunChain> load_chain(StoryId story, Timestamp expired_through) const;
 
-  // `locations` are those of all indexed events in [start, end), in any order.
+  // `locations` are those of all indexed events in [start, end), in any order and possibly repeated.
   Result<void> write_run(StoryId story, Timestamp start, Timestamp end, std::vector<IdLocation> locations) const;
   // Writes one run for the unexpired part of consecutive runs of a chain, holding one part of each in memory.
   Result<void> merge_runs(std::span<const IdRun> runs, Timestamp expired_through) const;

@@ -1,6 +1,5 @@
 #include "storage/wal/wal.h"
 
-#include <charconv>
 #include <utility>
 
 #include "core/coverage.h"
@@ -10,7 +9,6 @@
 namespace storylog {
 namespace {
 
-constexpr std::string_view kFileSuffix = ".wal";
 constexpr Duration kDiskFullRetryDelay = 100ms;
 
 Result<WalFileScan> open_and_scan(FileSystem& file_system, WalFile& wal_file, ClusterId cluster) {
@@ -22,13 +20,7 @@ Result<WalFileScan> open_and_scan(FileSystem& file_system, WalFile& wal_file, Cl
   if (!content) return content.error();
   wal_file.file = *file;
   wal_file.size_bytes = content->size();
-  return scan_wal_file(*content, cluster);
-}
-
-Result<std::vector<std::string>> open_directory(FileSystem& file_system, const std::string& directory) {
-  if (auto created = file_system.create_directories(directory); !created) return created.error();
-  if (auto synced = file_system.sync_directory(directory); !synced) return synced.error();
-  return file_system.list_directory(directory);
+  return scan_wal_file(*content, compute_wal_file_salt(cluster, wal_file.number));
 }
 
 }  // namespace
@@ -39,30 +31,28 @@ Wal::Wal(Runtime& runtime, std::string directory, ClusterId cluster, uint64_t fi
       directory_(std::move(directory)),
       cluster_(cluster),
       file_size_bytes_(file_size_bytes),
+      files_(runtime, directory_),
       retry_timer_(runtime.create_timer()),
-      deleter_(runtime.create_worker_pool("wal-delete", 1)),
       writer_(runtime.create_worker_pool("wal-write", 1)) {}
 
 void Wal::recover_records(RecordHandler on_record, Task on_recovered) {
-  const auto names = open_directory(file_system_, directory_);
-  if (!names) return runtime_.terminate_process(names.error());
-  for (const std::string_view name : *names) {
-    uint64_t file_number = 0;
-    const auto [suffix, error] = std::from_chars(name.begin(), name.end(), file_number);
-    if (error != std::errc() || std::string_view(suffix, name.end()) != kFileSuffix) continue;
-    last_file_number_ = std::max(last_file_number_, file_number);
-    files_.push_back(std::make_shared<WalFile>(WalFile{fmt::format("{}/{}", directory_, name)}));
-  }
+  auto files = files_.list_existing_files();
+  if (!files) return runtime_.terminate_process(files.error());
+  recovering_files_ = std::move(*files);
+  current_file_ = files_.take_next_file();
   recover_file(0, std::move(on_record), std::move(on_recovered));
 }
 
 void Wal::recover_file(size_t file_index, RecordHandler on_record, Task on_recovered) {
-  if (file_index == files_.size()) return runtime_.post_task(scope_.bind(std::move(on_recovered)));
+  if (file_index == recovering_files_.size()) {
+    recovering_files_.clear();
+    return runtime_.post_task(scope_.bind(std::move(on_recovered)));
+  }
   writer_->compute_result(
-      [this, file = files_[file_index]] { return open_and_scan(file_system_, *file, cluster_); },
+      [this, file = recovering_files_[file_index]] { return open_and_scan(file_system_, *file, cluster_); },
       [this, file_index, on_record = std::move(on_record),
        on_recovered = std::move(on_recovered)](const Result<WalFileScan>& scan) {
-        const std::shared_ptr<WalFile>& file = files_[file_index];
+        const std::shared_ptr<WalFile>& file = recovering_files_[file_index];
         if (!scan)
           return runtime_.terminate_process(
               make_error(scan.error().code, "cannot recover {}: {}", file->path, scan.error().message));
@@ -77,13 +67,12 @@ void Wal::recover_file(size_t file_index, RecordHandler on_record, Task on_recov
 
 WalLocation Wal::append_record(const WalRecord& record, SharedBytes payload) {
   STORYLOG_CHECK(record.payload_size == payload.size());
-  if (!current_file_ || current_file_->size_bytes >= file_size_bytes_) {
-    current_file_ =
-        std::make_shared<WalFile>(WalFile{fmt::format("{}/{:012}{}", directory_, ++last_file_number_, kFileSuffix)});
-    files_.push_back(current_file_);
-    append_bytes(SharedBytes(encode_wal_file_header()));
+  if (current_file_->size_bytes >= file_size_bytes_) {
+    if (auto next_file = files_.take_next_file()) current_file_ = std::move(next_file);
   }
-  append_bytes(SharedBytes(encode_wal_record_header(record, cluster_, current_file_->size_bytes)));
+  if (current_file_->size_bytes == 0) append_bytes(SharedBytes(encode_wal_file_header()));
+  const uint64_t salt = compute_wal_file_salt(cluster_, current_file_->number);
+  append_bytes(SharedBytes(encode_wal_record_header(record, salt, current_file_->size_bytes)));
   WalLocation location{current_file_, current_file_->size_bytes};
   if (!payload.empty()) append_bytes(std::move(payload));
   schedule_batch();
@@ -141,7 +130,7 @@ Result<Wal::WriteOutcome> Wal::write_and_sync(const FileWrite& write) const {
   if (auto written = file->write(write.offset, buffers); !written) return classify_write_error(written.error());
   // A failed sync is never repeated: the kernel may have dropped the dirty pages.
   if (auto synced = file->sync(); !synced) return synced.error();
-  if (write.offset == 0) {
+  if (write.offset == 0 && !write.file->is_recycled) {
     if (auto synced = file_system_.sync_directory(directory_); !synced) return synced.error();
   }
   return WriteOutcome::kSynced;
@@ -163,27 +152,6 @@ void Wal::finish_active_batch(const Result<WriteOutcome>& outcome) {
 
 Duration Wal::get_sync_delay() const {
   return sync_start_time_ ? runtime_.get_monotonic_time() - *sync_start_time_ : 0ns;
-}
-
-uint64_t Wal::get_size_bytes() const {
-  uint64_t size_bytes = 0;
-  for (const auto& file : files_) size_bytes += file->size_bytes;
-  return size_bytes;
-}
-
-void Wal::delete_unreferenced_files() {
-  for (std::shared_ptr<WalFile>& file : files_) {
-    if (file.use_count() > 1) continue;
-    deleter_->compute_result(
-        [this, file = std::exchange(file, nullptr)] {
-          file->file.reset();  // Closing a removed file frees its blocks, which must not block the event loop.
-          return file_system_.remove_file(file->path);
-        },
-        [](const Result<void>& removed) {
-          if (!removed) STORYLOG_LOG(kWarning, "cannot delete a WAL file: {}", removed.error());
-        });
-  }
-  std::erase(files_, nullptr);
 }
 
 }  // namespace storylog

@@ -8,15 +8,10 @@
 #include "core/bytes.h"
 #include "runtime/callback_scope.h"
 #include "runtime/runtime.h"
+#include "storage/wal/wal_file_pool.h"
 #include "storage/wal/wal_format.h"
 
 namespace storylog {
-
-struct WalFile {
-  std::string path;
-  uint64_t size_bytes = 0;     // Including records that are not written yet.
-  std::shared_ptr<File> file;  // Set by the writer thread. The event loop may use it once a record is synced.
-};
 
 // Where a record's payload is stored. A file is kept for as long as a location refers to it.
 struct WalLocation {
@@ -44,10 +39,10 @@ class Wal {
 
   // Returns for how long the sync in progress has been running, or zero.
   Duration get_sync_delay() const;
-  uint64_t get_size_bytes() const;
+  uint64_t get_size_bytes() const { return files_.get_size_bytes(); }
 
-  // Deletes the files that no location refers to, except the one being written.
-  void delete_unreferenced_files();
+  // Recycles or deletes the files that no location refers to, except the one being written.
+  void collect_unreferenced_files() { files_.collect_unreferenced_files(); }
 
  private:
   struct FileWrite {
@@ -74,16 +69,15 @@ class Wal {
   const std::string directory_;
   const ClusterId cluster_;
   const uint64_t file_size_bytes_;
-  std::vector<std::shared_ptr<WalFile>> files_;
+  WalFilePool files_;
+  std::vector<std::shared_ptr<WalFile>> recovering_files_;
   std::shared_ptr<WalFile> current_file_;
-  uint64_t last_file_number_ = 0;
   Batch queued_batch_;
   Batch active_batch_;  // Read by the writer thread while a job is submitted.
   bool is_batch_scheduled_ = false;
   std::optional<MonotonicTime> sync_start_time_;
   std::unique_ptr<Timer> retry_timer_;
   CallbackScope scope_;
-  std::unique_ptr<WorkerPool> deleter_;
   std::unique_ptr<WorkerPool> writer_;
 };
 

@@ -32,8 +32,8 @@ std::optional<Fields> decode_header(std::string_view bytes, std::string_view mag
   return load_value<Fields>(&bytes[magic.size()]);
 }
 
-std::optional<WalRecord> decode_record(std::string_view content, ClusterId cluster, uint64_t offset) {
-  const auto record = decode_header<WalRecord>(content.substr(offset), kRecordMagic, cluster.value ^ offset);
+std::optional<WalRecord> decode_record(std::string_view content, uint64_t salt, uint64_t offset) {
+  const auto record = decode_header<WalRecord>(content.substr(offset), kRecordMagic, salt ^ offset);
   if (!record) return std::nullopt;
   const std::string_view payload = content.substr(offset + kWalRecordHeaderBytes, record->payload_size);
   if (payload.size() != record->payload_size || compute_hash64(payload) != record->payload_checksum)
@@ -43,29 +43,34 @@ std::optional<WalRecord> decode_record(std::string_view content, ClusterId clust
 
 }  // namespace
 
-std::string encode_wal_file_header() { return encode_header(kFileMagic, view_bytes(kFormatVersion), 0); }
-
-std::string encode_wal_record_header(const WalRecord& record, ClusterId cluster, uint64_t file_offset) {
-  return encode_header(kRecordMagic, view_bytes(record), cluster.value ^ file_offset);
+uint64_t compute_wal_file_salt(ClusterId cluster, uint64_t file_number) {
+  return compute_hash64(view_bytes(file_number), cluster.value);
 }
 
-Result<WalFileScan> scan_wal_file(std::string_view content, ClusterId cluster) {
+std::string encode_wal_file_header() { return encode_header(kFileMagic, view_bytes(kFormatVersion), 0); }
+
+std::string encode_wal_record_header(const WalRecord& record, uint64_t salt, uint64_t file_offset) {
+  return encode_header(kRecordMagic, view_bytes(record), salt ^ file_offset);
+}
+
+Result<WalFileScan> scan_wal_file(std::string_view content, uint64_t salt) {
   const auto version = decode_header<uint32_t>(content, kFileMagic, 0);
   if (version && *version != kFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument, "WAL file has format_version={}, expected {}", *version,
                       kFormatVersion);
   }
-  WalFileScan scan{.invalid_bytes = content.size() - (version ? kWalFileHeaderBytes : 0)};
+  WalFileScan scan;
+  size_t valid_end = kWalFileHeaderBytes;
   for (size_t offset = content.find(kRecordMagic); offset != std::string_view::npos;
        offset = content.find(kRecordMagic, offset)) {
-    const std::optional<WalRecord> record = decode_record(content, cluster, offset);
+    const std::optional<WalRecord> record = decode_record(content, salt, offset);
     if (!record) {
       ++offset;
       continue;
     }
     scan.records.push_back({*record, offset + kWalRecordHeaderBytes});
-    offset += kWalRecordHeaderBytes + record->payload_size;
-    scan.invalid_bytes -= kWalRecordHeaderBytes + record->payload_size;
+    scan.invalid_bytes += offset - std::min(offset, valid_end);
+    offset = valid_end = offset + kWalRecordHeaderBytes + record->payload_size;
   }
   return scan;
 }

@@ -14,11 +14,13 @@ namespace storylog {
 constexpr size_t kWalFileHeaderBytes = 24;
 constexpr size_t kWalRecordHeaderBytes = 72;
 
-enum class WalRecordType : uint32_t {
+enum class WalRecordType : uint16_t {
   kEntry = 1,
   kSnapshotEntry = 2,
   kTrim = 3,  // The partition's entries below `index` are deleted.
 };
+
+enum class WalEncoding : uint16_t { kPlain = 0, kCompressedBlocks = 1 };
 
 // Stored as is, so the layout is part of the format.
 struct WalRecord {
@@ -30,6 +32,7 @@ struct WalRecord {
   uint64_t payload_checksum = 0;
   uint32_t payload_size = 0;
   WalRecordType type = WalRecordType::kEntry;
+  WalEncoding encoding = WalEncoding::kPlain;
 };
 
 struct ScannedWalRecord {
@@ -39,16 +42,19 @@ struct ScannedWalRecord {
 
 struct WalFileScan {
   std::vector<ScannedWalRecord> records;
-  uint64_t invalid_bytes = 0;  // Torn or corrupted.
+  uint64_t invalid_bytes = 0;  // Before the last intact record. What follows it may be from the file's previous use.
 };
 
 std::string encode_wal_file_header();
 
-// The checksum covers `cluster` and `file_offset`, so that bytes inside a payload are never taken for a record.
-std::string encode_wal_record_header(const WalRecord& record, ClusterId cluster, uint64_t file_offset);
+uint64_t compute_wal_file_salt(ClusterId cluster, uint64_t file_number);
+
+// The checksum covers `salt` and `file_offset`, so that neither bytes inside a payload nor the old content of a
+// recycled file are taken for a record.
+std::string encode_wal_record_header(const WalRecord& record, uint64_t salt, uint64_t file_offset);
 
 // Returns every intact record, including those after a damaged one. Safe on arbitrary input. Fails only if the
 // file has an intact header with an unsupported version.
-Result<WalFileScan> scan_wal_file(std::string_view content, ClusterId cluster);
+Result<WalFileScan> scan_wal_file(std::string_view content, uint64_t salt);
 
 }  // namespace storylog

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,8 +15,11 @@ namespace storylog {
 struct WalRange {
   std::shared_ptr<File> file;
   uint64_t file_offset = 0;
+  uint32_t stored_size = 0;
+  // If set, the stored bytes are compressed blocks, and the requested bytes start at this offset of their content.
+  std::optional<uint32_t> content_offset;
   uint32_t size = 0;
-  uint32_t checksum = 0;  // compute_hash32 of the bytes.
+  uint32_t checksum = 0;  // compute_hash32 of the requested bytes.
   size_t output_offset = 0;
 };
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/compressed_blocks.h"
+
 namespace storylog {
 namespace {
 
@@ -83,7 +85,10 @@ void FakeCluster::start_keeper(size_t keeper_index) {
   RpcServer& server = start_server(process);
   server.register_handler<AppendRequest>([this, keeper_index](const AppendRequest& request, const SharedBytes& records,
                                                               const Responder<AppendReply>& responder) {
-    handle_append(keeper_index, request, records, responder);
+    handle_append(
+        keeper_index, request,
+        request.is_compressed ? SharedBytes(*decompress_blocks(records.view(), kMaxAppendRequestBytes)) : records,
+        responder);
   });
   server.register_handler<ReadShardRequest>(
       [this](const ReadShardRequest& request, const Responder<ReadShardReply>& responder) {

@@ -44,14 +44,14 @@ class FakeLog final : public ReplicatedLog {
   void request_frequent_closes() override { ++partition_.close_request_count; }
   void trim_prefix(LogIndex index) override { partition_.first_index = std::max(partition_.first_index, index); }
 
-  void read_slices(std::vector<LogSlice> slices, Callback<SharedBytes> callback) override {
+  void read_slices(std::vector<LogSlice> slices, Callback<std::string> callback) override {
     std::string bytes;
     for (const LogSlice& slice : slices) {
       const SharedBytes part = partition_.entries.at(slice.index - 1).content.payload.substr(slice.offset, slice.size);
       STORYLOG_CHECK(slice.index >= partition_.first_index && compute_hash32(part.view()) == slice.checksum);
       bytes += part.view();
     }
-    callback(SharedBytes(std::move(bytes)));
+    callback(std::move(bytes));
   }
 
   Timestamp advance_clock() override { return clock_ = std::max(clock_, process_.get_cluster_clock().get_time()); }

@@ -8,9 +8,9 @@ constexpr Duration kMaxPlannedFreeze = 70ms;
 
 class FailoverTest : public PartitionFixture {
  protected:
-  Result<SharedBytes> read_payload(size_t keeper_index, LogIndex index) {
-    std::optional<Result<SharedBytes>> payload;
-    get_keeper(keeper_index).read_payload(index, [&](Result<SharedBytes> result) { payload = std::move(result); });
+  Result<std::string> read_payload(size_t keeper_index, LogIndex index) {
+    std::optional<Result<std::string>> payload;
+    get_keeper(keeper_index).read_payload(index, [&](Result<std::string> result) { payload = std::move(result); });
     simulator_.run_until([&] { return payload.has_value(); });
     return payload.value();
   }
@@ -144,7 +144,7 @@ TEST_F(FailoverTest, RepairsDamagedEntryFromPeer) {
       ++damaged_count;
       simulator_.run_for(100ms);
     }
-    EXPECT_EQ(read_payload(1, index)->view(), applied_log_.at(index).content.payload.view());
+    EXPECT_EQ(*read_payload(1, index), applied_log_.at(index).content.payload.view());
   }
   EXPECT_GT(damaged_count, 0);
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "core/compressed_blocks.h"
 #include "core/hash.h"
 #include "replication/replication_service.h"
 
@@ -29,7 +30,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
     if (log_ != nullptr) log_->trim_prefix(snapshot_index_);
   }
 
-  void read_payload(LogIndex index, Callback<SharedBytes> callback) {
+  void read_payload(LogIndex index, Callback<std::string> callback) {
     const std::string_view payload = applied_log_.at(index).content.payload.view();
     log_->read_slices({{index, 0, static_cast<uint32_t>(payload.size()), compute_hash32(payload)}},
                       std::move(callback));
@@ -62,9 +63,13 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   }
 
   EntryContent take_entry_content() override {
-    const std::string payload = fmt::format("{:200}", runtime_.generate_random());
+    const std::string payload = fmt::format("{:^600}", runtime_.generate_random());
     proposed_payloads_[log_->get_next_index()] = payload;
-    return {SharedBytes(payload), log_->get_next_index() % 10 == 0};
+    std::string blocks;
+    if (log_->get_next_index() % 3 == 0) {
+      for (const size_t offset : {0, 300}) append_compressed_blocks(blocks, payload.substr(offset, 300));
+    }
+    return {SharedBytes(payload), log_->get_next_index() % 10 == 0, SharedBytes(blocks)};
   }
 
   void handle_route_change() override {}

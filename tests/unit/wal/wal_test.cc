@@ -11,6 +11,7 @@ namespace {
 using testing::ElementsAre;
 
 constexpr ClusterId kCluster{7};
+const uint64_t kSalt = compute_wal_file_salt(kCluster, 1);
 
 WalRecord make_record(LogIndex index, std::string_view payload) {
   return {.partition = {1},
@@ -24,13 +25,13 @@ std::string encode_file(const std::vector<std::string>& payloads) {
   std::string content = encode_wal_file_header();
   LogIndex index = 0;
   for (const std::string& payload : payloads)
-    content += encode_wal_record_header(make_record(++index, payload), kCluster, content.size()) + payload;
+    content += encode_wal_record_header(make_record(++index, payload), kSalt, content.size()) + payload;
   return content;
 }
 
 std::vector<LogIndex> scan_indexes(std::string_view content, ClusterId cluster = kCluster) {
   std::vector<LogIndex> indexes;
-  const auto scan = scan_wal_file(content, cluster);
+  const auto scan = scan_wal_file(content, compute_wal_file_salt(cluster, 1));
   for (const ScannedWalRecord& scanned : scan->records) indexes.push_back(scanned.record.index);
   return indexes;
 }
@@ -57,7 +58,7 @@ TEST(WalFormat, IgnoresRecordsOfOtherCluster) {
 TEST(WalFormat, RejectsUnsupportedVersion) {
   std::string header = "storylog wal" + std::string(view_bytes(uint32_t{99}));
   header += view_bytes(compute_hash64(header));
-  EXPECT_THAT(scan_wal_file(header, kCluster).error().message, testing::HasSubstr("format_version=99"));
+  EXPECT_THAT(scan_wal_file(header, kSalt).error().message, testing::HasSubstr("format_version=99"));
 }
 
 class WalTest : public testing::Test {
@@ -119,17 +120,20 @@ TEST_F(WalTest, RecoveredRecordsAreDurable) {
   }
 }
 
-TEST_F(WalTest, DeletesOnlyUnreferencedFiles) {
+TEST_F(WalTest, RecyclesOnlyUnreferencedFiles) {
   start_process();
   for (int count = 0; count < 9; ++count) append_record();
   simulator_.run_for(1s);
   std::erase_if(locations_, [](const auto& entry) { return entry.first != 2; });
-  wal_->delete_unreferenced_files();
+  wal_->collect_unreferenced_files();
   simulator_.run_for(1s);
+  for (int count = 0; count < 4; ++count) append_record();
+  simulator_.run_for(1s);
+  EXPECT_TRUE(locations_.at(13).file->is_recycled);
   machine_.kill_processes();
   start_process();
   using testing::Key;
-  EXPECT_THAT(locations_, ElementsAre(Key(1), Key(2), Key(3), Key(4), Key(9)));
+  EXPECT_THAT(locations_, ElementsAre(Key(1), Key(2), Key(3), Key(4), Key(9), Key(10), Key(11), Key(12), Key(13)));
 }
 
 TEST_F(WalTest, WaitsForSpaceOnFullDisk) {

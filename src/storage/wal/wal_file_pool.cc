@@ -1,0 +1,103 @@
+#include "storage/wal/wal_file_pool.h"
+
+#include <charconv>
+#include <utility>
+
+#include "core/coverage.h"
+#include "core/logging.h"
+
+namespace storylog {
+namespace {
+
+constexpr std::string_view kFileSuffix = ".wal";
+// Longer than the interval between two trims, each of which frees several files at once.
+constexpr Duration kSpareLifetime = 15s;
+
+}  // namespace
+
+WalFilePool::WalFilePool(Runtime& runtime, std::string directory)
+    : runtime_(runtime),
+      file_system_(runtime.get_file_system()),
+      directory_(std::move(directory)),
+      worker_(runtime.create_worker_pool("wal-files", 1)) {}
+
+Result<std::vector<std::shared_ptr<WalFile>>> WalFilePool::list_existing_files() {
+  if (auto created = file_system_.create_directories(directory_); !created) return created.error();
+  if (auto synced = file_system_.sync_directory(directory_); !synced) return synced.error();
+  const auto names = file_system_.list_directory(directory_);
+  if (!names) return names.error();
+  for (const std::string_view name : *names) {
+    uint64_t file_number = 0;
+    const auto [suffix, error] = std::from_chars(name.begin(), name.end(), file_number);
+    if (error != std::errc() || std::string_view(suffix, name.end()) != kFileSuffix) continue;
+    last_file_number_ = std::max(last_file_number_, file_number);
+    files_.push_back(std::make_shared<WalFile>(WalFile{file_number, fmt::format("{}/{}", directory_, name)}));
+  }
+  return files_;
+}
+
+std::shared_ptr<WalFile> WalFilePool::allocate_file_name() {
+  const uint64_t number = ++last_file_number_;
+  return std::make_shared<WalFile>(WalFile{number, fmt::format("{}/{:012}{}", directory_, number, kFileSuffix)});
+}
+
+std::shared_ptr<WalFile> WalFilePool::take_next_file() {
+  if (is_renaming_) return nullptr;
+  return files_.emplace_back(recycled_file_ ? std::exchange(recycled_file_, nullptr) : allocate_file_name());
+}
+
+void WalFilePool::collect_unreferenced_files() {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  for (std::shared_ptr<WalFile>& file : files_) {
+    // A read in progress refers to the open file only.
+    if (file.use_count() == 1 && file->file.use_count() == 1)
+      spare_files_.push_back({std::exchange(file, nullptr), now + kSpareLifetime});
+  }
+  std::erase(files_, nullptr);
+  if (!spare_files_.empty() && !recycled_file_ && !is_renaming_) {
+    recycle_file(std::move(spare_files_.back().file));
+    spare_files_.pop_back();
+  }
+  if (!spare_files_.empty() && spare_files_.front().deletion_time <= now) {
+    delete_file(std::move(spare_files_.front().file));
+    spare_files_.pop_front();
+  }
+}
+
+void WalFilePool::recycle_file(std::shared_ptr<WalFile> spare) {
+  STORYLOG_COVER("wal.file_recycled");
+  is_renaming_ = true;
+  recycled_file_ = allocate_file_name();
+  recycled_file_->file = std::move(spare->file);
+  recycled_file_->is_recycled = true;
+  worker_->compute_result(
+      [this, source_path = spare->path, target_path = recycled_file_->path] {
+        const Result<void> renamed = file_system_.rename_file(source_path, target_path);
+        return renamed ? file_system_.sync_directory(directory_) : renamed;
+      },
+      [this](const Result<void>& renamed) {
+        is_renaming_ = false;
+        if (renamed) return;
+        STORYLOG_LOG(kWarning, "cannot recycle a WAL file: {}", renamed.error());
+        recycled_file_.reset();
+      });
+}
+
+void WalFilePool::delete_file(std::shared_ptr<WalFile> spare) {
+  worker_->compute_result(
+      [this, spare = std::move(spare)] {
+        spare->file.reset();  // Closing a removed file frees its blocks, which must not block the event loop.
+        return file_system_.remove_file(spare->path);
+      },
+      [](const Result<void>& removed) {
+        if (!removed) STORYLOG_LOG(kWarning, "cannot delete a WAL file: {}", removed.error());
+      });
+}
+
+uint64_t WalFilePool::get_size_bytes() const {
+  uint64_t size_bytes = 0;
+  for (const auto& file : files_) size_bytes += file->size_bytes;
+  return size_bytes;
+}
+
+}  // namespace storylog

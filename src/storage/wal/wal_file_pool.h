@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/runtime.h"
+
+namespace storylog {
+
+struct WalFile {
+  uint64_t number = 0;
+  std::string path;
+  uint64_t size_bytes = 0;     // Of its records, including those that are not written yet.
+  std::shared_ptr<File> file;  // Set by the writer thread. The event loop may use it once a record is synced.
+  bool is_recycled = false;    // It exists already, with a durable name.
+};
+
+// Names, recycles and deletes the files of a WAL. Overwriting a recycled file changes no file system metadata, so
+// its syncs do not wait for the file system's journal.
+class WalFilePool {
+ public:
+  WalFilePool(Runtime& runtime, std::string directory);
+
+  // Creates the directory if needed, and returns its files in order. Blocks.
+  Result<std::vector<std::shared_ptr<WalFile>>> list_existing_files();
+
+  // Returns a file with a higher number than all others, or null while a recycled one is being renamed.
+  std::shared_ptr<WalFile> take_next_file();
+
+  // Recycles the files that nothing else refers to, and deletes those that stay unused.
+  void collect_unreferenced_files();
+
+  // Excludes the files that wait to be recycled.
+  uint64_t get_size_bytes() const;
+
+ private:
+  struct SpareFile {
+    std::shared_ptr<WalFile> file;
+    MonotonicTime deletion_time;
+  };
+
+  std::shared_ptr<WalFile> allocate_file_name();
+  void recycle_file(std::shared_ptr<WalFile> spare);
+  void delete_file(std::shared_ptr<WalFile> spare);
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  const std::string directory_;
+  uint64_t last_file_number_ = 0;
+  std::vector<std::shared_ptr<WalFile>> files_;
+  std::deque<SpareFile> spare_files_;
+  std::shared_ptr<WalFile> recycled_file_;
+  bool is_renaming_ = false;
+  std::unique_ptr<WorkerPool> worker_;
+};
+
+}  // namespace storylog
