@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Runs the scenarios of docs/performance.md, and prints one line of figures for each.
+
+Each argument is a scenario's name, optionally followed by more options: 'bulk --incompressible'.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+FLEET_TRAFFIC = "--writers 6000 --readers 900 --stories 900"
+BULK_TRAFFIC = "--shape bulk --readers 16 --stories 16"
+SCENARIOS = {
+    "baseline": "run_local.py --rate 50000 --writers 1000 --duration 20s",
+    "fleet": f"run_local.py --keepers 10 --mergers 4 {FLEET_TRAFFIC} --rate 300000 --warmup 8s --duration 20s",
+    "bulk": f"run_local.py --keepers 8 --mergers 4 {BULK_TRAFFIC} --saturate --warmup 8s --duration 20s",
+    "hot": "run_local.py --keepers 12 --mergers 4 --rate 10000 --hot-rate 200000 --duration 15s",
+    "stories": "run_local.py --keepers 6 --rate 10000 --idle-stories 20000 --story-creation-rate 200 --duration 20s",
+    "valkey-fleet": f"run_peer.py valkey {FLEET_TRAFFIC} --saturate",
+    "valkey-bulk": f"run_peer.py valkey {BULK_TRAFFIC} --saturate",
+    "nats-fleet": f"run_peer.py nats {FLEET_TRAFFIC} --saturate",
+    "nats-bulk": f"run_peer.py nats {BULK_TRAFFIC} --saturate",
+}
+# The label of each figure, and its divisor.
+COLUMNS = {
+    "goodput_per_second": ("k/s", 1000),
+    "ack_p99_us": ("ack", 1000),
+    "time_to_final_p99_us": ("final", 1000),
+    "worst_p99_us": ("worst", 1000),
+    "worst_freeze_us": ("freeze", 1000),
+    "first_append_p99_us": ("first", 1000),
+    "idle_replay_p99_us": ("idle", 1000),
+    "send_delay_p99_us": ("late", 1000),
+    "events_per_server_cpu_second": ("k/cpu", 1000),
+    "keeper_cpu_ms": ("keeper", 1000),
+    "merger_cpu_ms": ("merger", 1000),
+    "error_count": ("errors", 1),
+    "violation_count": ("violations", 1),
+}
+
+
+def build_command(scenario: str) -> list[str]:
+    """An option in `scenario` replaces the scenario's own value of it."""
+    name, *overrides = scenario.split(" --")
+    program, *defaults = SCENARIOS[name].split(" --")
+    overridden_names = {option.split()[0] for option in overrides}
+    options = [option for option in defaults if option.split()[0] not in overridden_names] + overrides
+    script, *arguments = " --".join([program, *options]).split()
+    return [str(Path(__file__).with_name(script)), *arguments]
+
+
+def format_figures(summary: dict[str, Any]) -> str:
+    """Omits figures that are zero."""
+    columns = ((label, summary.get(key, 0) / divisor) for key, (label, divisor) in COLUMNS.items())
+    return " ".join(f"{label}={value:.{0 if value >= 10 else 1}f}" for label, value in columns if value)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"Scenarios: {', '.join(SCENARIOS)}")
+    parser.add_argument("scenarios", nargs="+")
+    exit_status = 0
+    for scenario in parser.parse_args().scenarios:
+        result = subprocess.run(build_command(scenario), stdout=subprocess.PIPE, text=True, check=False)
+        last_line = (result.stdout.splitlines() or ["{}"])[-1]
+        print(f"{scenario.split()[0]}: {format_figures(json.loads(last_line)) or last_line}", flush=True)
+        exit_status = exit_status or result.returncode
+    return exit_status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
