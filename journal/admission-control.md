@@ -26,3 +26,7 @@ at the end of the first 100 ms interval with an overloaded shard. Keepers then n
 A follower of several busy partitions can run out of memory or disk before any of their leaders. It therefore sends
 its leaders a notice every 100 ms, and they refuse new events meanwhile. The price is that one nearly full disk stops
 appends to that keeper's partitions until space is freed or the keeper is drained.
+
+The notice has a reply although nothing reads it. A simulation showed a story that was never merged again, because one
+merger's one-way shard reports to another stopped arriving after network faults. Only a call that times out reveals a
+dead connection, so periodic messages that may be alone on theirs are calls.

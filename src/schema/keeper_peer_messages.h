@@ -34,9 +34,10 @@ struct TransferShardRequest {
   std::optional<ShardInheritance> inheritance;  // Set in the last request.
 };
 
-// One-way. A member that lacks disk space or memory repeats it, and the leader meanwhile stores no new events.
+// A member that lacks disk space or memory repeats it, and the leader meanwhile stores no new events.
 struct BackPressureNotice {
   static constexpr MethodId kMethod = 61;
+  using Reply = EmptyReply;  // Only reveals a dead connection.
 
   PartitionId partition;
   std::string cause;

@@ -11,9 +11,10 @@ namespace storylog {
 
 constexpr size_t kMaxFileTransferBytes = 2 * kMiB;  // Of one request or reply.
 
-// One-way. Passes a keeper's listing on to the owner of the shards' stories.
+// Passes a keeper's listing on to the owner of the shards' stories.
 struct ReportShardsRequest {
   static constexpr MethodId kMethod = 130;
+  using Reply = EmptyReply;
 
   std::vector<ShardDescription> shards;
 };

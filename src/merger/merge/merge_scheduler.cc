@@ -24,7 +24,11 @@ MergeScheduler::MergeScheduler(const MergerContext& context, MergerDirectory& di
         remove_stale_stories();
         reload_failed_stories();
       }) {
-  context.server.register_handler<ReportShardsRequest>(std::bind_front(&MergeScheduler::handle_report, this));
+  context.server.register_handler<ReportShardsRequest>(
+      [this](const ReportShardsRequest& report, const Responder<EmptyReply>& responder) {
+        handle_report(report);
+        responder.send_reply({});
+      });
 }
 
 uint64_t MergeScheduler::get_unpublished_bytes() const {
