@@ -13,9 +13,10 @@ struct ClockOptions {
 
   std::vector<Setting> list_settings() {
     return {
-        {"clock.max_offset", &max_offset, "Largest difference between the cluster clocks of two healthy nodes"},
+        {"clock.max_offset", &max_offset, "Largest difference between the cluster clocks of two healthy nodes",
+         "1ms..1m"},
         {"clock.max_reference_offset", &max_reference_offset,
-         "Difference from cluster time above which a coordinator's wall clock is ignored"},
+         "Difference from cluster time above which a coordinator's wall clock is ignored", "1ms..365d"},
     };
   }
 };

@@ -18,14 +18,16 @@ struct CoordinatorOptions {
 
   std::vector<Setting> list_settings() {
     return {
-        {"stories.acceptance_window", &acceptance_window, "Acceptance window of a story that is created without one"},
+        {"stories.acceptance_window", &acceptance_window, "Acceptance window of a story that is created without one",
+         "1ms..1h"},
         {"stories.retention", &retention, "Retention of a story that is created without one; 0s keeps events forever"},
         {"stories.expected_rate_per_shard", &expected_rate_per_shard,
-         "Events per second of a new story's expected rate for which it gets one shard"},
-        {"balancer.replace_after", &replace_after, "Absence after which other keepers take a keeper's partitions"},
+         "Events per second of a new story's expected rate for which it gets one shard", "1..1000000000"},
+        {"balancer.replace_after", &replace_after, "Absence after which other keepers take a keeper's partitions",
+         "1s..365d"},
         {"balancer.max_utilization", &max_utilization,
-         "Busy fraction of a keeper above which its shards are split or moved; 1 turns that off"},
-        {"balancer.merge_after", &merge_after, "Time at low load after which a story's shards are merged"},
+         "Busy fraction of a keeper above which its shards are split or moved; 1 turns that off", "0.01..1"},
+        {"balancer.merge_after", &merge_after, "Time at low load after which a story's shards are merged", "1s..365d"},
     };
   }
 };

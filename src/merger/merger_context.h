@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "client/session.h"
 #include "merger/merger_options.h"
 #include "metadata/node_context.h"
@@ -17,7 +15,6 @@ struct MergerContext : NodeContext {
 
   MonotonicTime get_monotonic_time() const { return runtime.get_monotonic_time(); }
   RpcClient& get_rpc_client() const { return session.get_rpc_client(); }
-  size_t get_thread_count() const { return std::clamp<size_t>(options.thread_count, 1, 64); }
 };
 
 }  // namespace storylog

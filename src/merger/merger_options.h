@@ -19,14 +19,19 @@ struct MergerOptions {
 
   std::vector<Setting> list_settings() {
     return {
-        {"tiers.merge_after", &merge_after, "Age of its oldest event at which a range moves to the merged tier"},
-        {"tiers.archive_after", &archive_after, "Time in the merged tier after which a range moves to the archive"},
-        {"tiers.repair_after", &repair_after, "Absence of a merger after which its files are copied elsewhere"},
-        {"tiers.collect_interval", &collect_interval, "Interval between searches for expired and superseded files"},
-        {"tiers.scrub_interval", &scrub_interval, "Interval at which a merger verifies each of its files"},
-        {"merger.thread_count", &thread_count, "Threads for compression, and as many for decompression; 1 to 64"},
+        {"tiers.merge_after", &merge_after, "Age of its oldest event at which a range moves to the merged tier",
+         "10ms..365d"},
+        {"tiers.archive_after", &archive_after, "Time in the merged tier after which a range moves to the archive",
+         "10ms..3650d"},
+        {"tiers.repair_after", &repair_after, "Absence of a merger after which its files are copied elsewhere",
+         "100ms..365d"},
+        {"tiers.collect_interval", &collect_interval, "Interval between searches for expired and superseded files",
+         "100ms..365d"},
+        {"tiers.scrub_interval", &scrub_interval, "Interval at which a merger verifies each of its files",
+         "100ms..365d"},
+        {"merger.thread_count", &thread_count, "Threads for compression, and as many for decompression", "1..64"},
         {"merger.disk_reserve_bytes", &disk_reserve_bytes,
-         "Free space below which a merger refuses files; it archives early below four times as much"},
+         "Free space below which a merger refuses files; it archives early below four times as much", "0..1TiB"},
     };
   }
 };

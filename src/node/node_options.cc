@@ -11,7 +11,7 @@ std::vector<Setting> NodeOptions::list_settings() {
        "HOST:PORT at which others reach the node; by default the listen address"},
       {"node.zone", &zone, "Failure zone; replicas are placed in different zones"},
       {"node.machine", &machine, "Label of the nodes that fail together; by default the node's name"},
-      {"node.core_count", &core_count, "Number of cores that the balancer assumes for the node"},
+      {"node.core_count", &core_count, "Number of cores that the balancer assumes for the node", "1..4096"},
   };
   for (const std::vector<Setting>& group :
        {clock.list_settings(), keeper.list_settings(), merger.list_settings(), coordinator.list_settings()}) {

@@ -22,17 +22,20 @@ struct ReplicationOptions {
   std::vector<Setting> list_settings() {
     return {
         {"replication.batch_interval", &batch_interval,
-         "Shortest gap between log entries while appends arrive concurrently"},
-        {"replication.close_interval", &close_interval, "Longest gap between log entries while a reader waits"},
-        {"replication.idle_interval", &idle_interval, "Longest gap between log entries otherwise"},
-        {"replication.failover_timeout", &failover_timeout, "Time without a commit after which a leader is replaced"},
-        {"replication.follower_timeout", &follower_timeout, "Time without progress after which a follower is removed"},
+         "Shortest gap between log entries while appends arrive concurrently", "0s..1s"},
+        {"replication.close_interval", &close_interval, "Longest gap between log entries while a reader waits",
+         "100us..1s"},
+        {"replication.idle_interval", &idle_interval, "Longest gap between log entries otherwise", "1ms..1s"},
+        {"replication.failover_timeout", &failover_timeout, "Time without a commit after which a leader is replaced",
+         "10ms..1m"},
+        {"replication.follower_timeout", &follower_timeout, "Time without progress after which a follower is removed",
+         "100ms..1h"},
         {"replication.leader_return_delay", &leader_return_delay,
-         "Time that the preferred leader must keep up before it leads again"},
-        {"replication.cache_bytes", &cache_bytes, "Memory for recent log entries"},
-        {"replication.wal_file_bytes", &wal_file_bytes, "Size at which the WAL starts a new file"},
+         "Time that the preferred leader must keep up before it leads again", "100ms..365d"},
+        {"replication.cache_bytes", &cache_bytes, "Memory for recent log entries", "1KiB..1TiB"},
+        {"replication.wal_file_bytes", &wal_file_bytes, "Size at which the WAL starts a new file", "16KiB..1GiB"},
         {"replication.catch_up_bytes_per_second", &catch_up_bytes_per_second,
-         "Limit on the rate at which a keeper copies missing entries"},
+         "Limit on the rate at which a keeper copies missing entries", "1MiB..1TiB"},
     };
   }
 };

@@ -5,18 +5,32 @@
 #include <algorithm>
 
 #include "core/format.h"
+#include "core/logging.h"
 #include "core/text_values.h"
 
 namespace storylog {
 namespace {
+
+template <typename T>
+Result<void> parse_value_in_range(std::string_view text, std::string_view range, T& value) {
+  if (auto result = parse_value(text, value); !result || range.empty()) return result;
+  const size_t separator_index = range.find("..");
+  T min{};
+  T max{};
+  STORYLOG_CHECK(
+      parse_value(range.substr(0, separator_index), min) && parse_value(range.substr(separator_index + 2), max),
+      "range={}", range);
+  if (min <= value && value <= max) return {};
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is outside the range {}", text, range);
+}
 
 Result<void> assign_setting(std::span<const Setting> settings, std::string_view key, const Result<std::string>& text) {
   const auto setting = std::ranges::find(settings, key, &Setting::key);
   if (setting == settings.end()) {
     return make_error(ErrorCode::kInvalidArgument, "unknown setting '{}'; see 'storylog server --list-settings'", key);
   }
-  const Result<void> result =
-      text ? std::visit([&](auto* field) { return parse_value(*text, *field); }, setting->field) : text.error();
+  const auto parse_field = [&](auto* field) { return parse_value_in_range(*text, setting->range, *field); };
+  const Result<void> result = text ? std::visit(parse_field, setting->field) : text.error();
   if (!result) return make_error(ErrorCode::kInvalidArgument, "setting {}: {}", key, result.error().message);
   return {};
 }

@@ -28,7 +28,18 @@ Result<void> validate_address(std::string_view key, const Address& address) {
   return {};
 }
 
+// Otherwise followers would replace a healthy leader between two of its entries.
+Result<void> validate_failover_timeout(const ReplicationOptions& options) {
+  const Duration entry_interval = std::max({options.batch_interval, options.close_interval, options.idle_interval});
+  if (options.failover_timeout >= 2 * entry_interval) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "setting replication.failover_timeout: {} is less than twice the longest replication.*_interval, {}",
+      options.failover_timeout, entry_interval);
+}
+
 Result<void> validate_options(const ServerOptions& options) {
+  if (auto result = validate_failover_timeout(options.node.keeper.replication); !result) return result;
   if (const auto level = parse_log_level(options.log_level); !level) return level.error();
   for (const Address& endpoint : options.etcd.endpoints) {
     if (auto result = validate_address("etcd.endpoints", endpoint); !result) return result;
@@ -43,7 +54,8 @@ Result<void> validate_options(const ServerOptions& options) {
 std::vector<Setting> ServerOptions::list_settings() {
   std::vector<Setting> settings = {
       {"log.level", &log_level, "debug, info, warning or error"},
-      {"keeper.poll_interval", &keeper_poll_interval, "Shortest gap between two network polls of a busy keeper"},
+      {"keeper.poll_interval", &keeper_poll_interval, "Shortest gap between two network polls of a busy keeper",
+       "0s..5ms"},
   };
   for (const std::vector<Setting>& group : {node.list_settings(), etcd.list_settings(), archive.list_settings()}) {
     settings.insert(settings.end(), group.begin(), group.end());

@@ -18,9 +18,11 @@ ExitStatus list_settings(Output& output) {
   for (const Setting& setting : defaults.list_settings()) {
     const std::string value = format_setting_value(setting);
     if (output.is_json()) {
-      output.write_json({{"key", setting.key}, {"default", value}, {"description", setting.description}});
+      output.write_json(
+          {{"key", setting.key}, {"default", value}, {"range", setting.range}, {"description", setting.description}});
     } else {
-      output.write_line(fmt::format("{}={}\n    {}", setting.key, value, setting.description));
+      const std::string range = setting.range.empty() ? "" : fmt::format(" ({})", setting.range);
+      output.write_line(fmt::format("{}={}{}\n    {}", setting.key, value, range, setting.description));
     }
   }
   return ExitStatus::kSuccess;

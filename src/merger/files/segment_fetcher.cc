@@ -46,7 +46,7 @@ SegmentFetcher::SegmentFetcher(const MergerContext& context, MergerDirectory& di
       directory_(directory),
       local_files_(local_files),
       archive_(archive),
-      decode_pool_(context.runtime.create_worker_pool("segment-decode", context.get_thread_count())) {}
+      decode_pool_(context.runtime.create_worker_pool("segment-decode", context.options.thread_count)) {}
 
 void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode,
                                  Callback<void> callback) {

@@ -46,7 +46,7 @@ size_t BuildDispatcher::count_builds(const NodeRecord& builder) const {
 
 // Allows one build per thread, one that reads or writes, and one in the queue.
 bool BuildDispatcher::has_capacity(const NodeRecord& builder) const {
-  return count_builds(builder) < context_.get_thread_count() + 2;
+  return count_builds(builder) < context_.options.thread_count + 2;
 }
 
 void BuildDispatcher::finish_build(BuildId id, const Result<BuildSegmentsReply>& reply) {

@@ -30,7 +30,7 @@ SegmentFileDraft encode_segments(const std::vector<SliceContent>& contents) {
 SegmentBuilder::SegmentBuilder(const MergerContext& context, FileReplicator& replicator)
     : context_(context),
       replicator_(replicator),
-      encode_pool_(context.runtime.create_worker_pool("segment-encode", context.get_thread_count())) {
+      encode_pool_(context.runtime.create_worker_pool("segment-encode", context.options.thread_count)) {
   context.server.register_handler<BuildSegmentsRequest>(std::bind_front(&SegmentBuilder::enqueue_build, this));
 }
 
@@ -50,7 +50,7 @@ void SegmentBuilder::enqueue_build(BuildSegmentsRequest request, const Responder
 
 void SegmentBuilder::start_builds() {
   // One build more than there are threads reads or writes while the others compress.
-  while (!queued_builds_.empty() && running_builds_.size() <= context_.get_thread_count()) {
+  while (!queued_builds_.empty() && running_builds_.size() <= context_.options.thread_count) {
     running_builds_.splice(running_builds_.end(), queued_builds_, queued_builds_.begin());
     Build& build = running_builds_.back();
     build.read_deadline = context_.get_monotonic_time() + kMaxReadDuration;

@@ -51,7 +51,8 @@ std::vector<Setting> ArchiveOptions::list_settings() {
       {"archive.s3.access_key_id", &s3.access_key_id, "Access key that may get, put, delete and list objects"},
       {"archive.s3.secret_access_key", &s3.secret_access_key, "Secret of the access key"},
       {"archive.s3.ca_file", &s3.ca_file, "PEM certificates to trust for https, instead of the system's"},
-      {"archive.s3.timeout", &s3.timeout, "Timeout of one attempt of a request; each MiB transferred adds a second"},
+      {"archive.s3.timeout", &s3.timeout, "Timeout of one attempt of a request; each MiB transferred adds a second",
+       "10ms..10m"},
   };
 }
 

@@ -55,5 +55,16 @@ TEST(ServerOptionsTest, KeysAreUniqueAndEveryListedDefaultIsAccepted) {
   }
 }
 
+TEST(ServerOptionsTest, RejectsValuesOutsideTheirRange) {
+  for (const std::string assignment :
+       {"replication.idle_interval=0s", "replication.cache_bytes=0", "merger.thread_count=65",
+        "stories.acceptance_window=61m", "balancer.max_utilization=-1", "replication.failover_timeout=50ms"}) {
+    const Result<ServerOptions> options = load_server_options(std::nullopt, {assignment});
+    ASSERT_FALSE(options) << assignment;
+    EXPECT_THAT(options.error().message, HasSubstr("setting " + assignment.substr(0, assignment.find('='))));
+  }
+  EXPECT_TRUE(load_server_options(std::nullopt, {"stories.acceptance_window=1h", "merger.thread_count=1"}));
+}
+
 }  // namespace
 }  // namespace storylog
