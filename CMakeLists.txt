@@ -16,6 +16,7 @@ add_compile_options(-g1 -Wall -Wextra -Werror -Wno-missing-field-initializers
 
 find_package(Threads REQUIRED)
 include(cmake/modules.cmake)
+include(cmake/sanitizers.cmake)
 
 storylog_add_subdirectories(src/* python examples)
 if(STORYLOG_BUILD_TESTS)

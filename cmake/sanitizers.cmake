@@ -1,0 +1,15 @@
+set(STORYLOG_SANITIZER "" CACHE STRING "address (with UBSan and libFuzzer's coverage) or thread; both need clang")
+
+if(STORYLOG_SANITIZER STREQUAL address)
+  set(sanitizer_flags -fsanitize=address,undefined,fuzzer-no-link -fno-sanitize=vptr,function -fno-sanitize-recover=all)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+elseif(STORYLOG_SANITIZER STREQUAL thread)
+  set(sanitizer_flags -fsanitize=thread)
+elseif(STORYLOG_SANITIZER)
+  message(FATAL_ERROR "STORYLOG_SANITIZER=${STORYLOG_SANITIZER} is neither address nor thread")
+endif()
+
+if(STORYLOG_SANITIZER)
+  add_compile_options(-O1 -fno-omit-frame-pointer ${sanitizer_flags})
+  add_link_options(-fuse-ld=lld ${sanitizer_flags})
+endif()
