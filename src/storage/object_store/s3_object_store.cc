@@ -23,7 +23,8 @@ using ResponseCheck = std::function<bool(HttpResponse&)>;
 // A status of 2xx gets here with an error document or a malformed body, which S3 can send after the status line.
 bool is_transient_failure(unsigned status, std::string_view error_code) {
   return status < 300 || status >= 500 || status == 408 || status == 429 || error_code == "RequestTimeout" ||
-         error_code == "RequestTimeTooSkewed" || error_code == "XAmzContentSHA256Mismatch";
+         error_code == "RequestTimeTooSkewed" || error_code == "XAmzContentSHA256Mismatch" ||
+         error_code == "OperationAborted";
 }
 
 ErrorCode convert_error_code(unsigned status, std::string_view error_code) {
@@ -123,9 +124,8 @@ class S3ObjectStore final : public ObjectStore {
 
   // S3 rejects a signature whose time is 15 minutes from its own, and this host's wall clock may be wrong.
   void update_clock_offset(const std::string& http_date) {
-    std::tm fields{};
-    if (strptime(http_date.c_str(), "%a, %d %b %Y %H:%M:%S GMT", &fields) == nullptr) return;
-    server_clock_offset_ = std::chrono::system_clock::from_time_t(timegm(&fields)) - std::chrono::system_clock::now();
+    const std::optional<Timestamp> server_time = parse_http_date(http_date);
+    if (server_time) server_clock_offset_ = *server_time - std::chrono::system_clock::now();
   }
 
   const S3Options options_;

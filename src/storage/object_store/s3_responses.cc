@@ -3,6 +3,7 @@
 #include <boost/property_tree/ptree.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 
+#include <ctime>
 #include <sstream>
 
 namespace storylog::s3 {
@@ -11,7 +12,22 @@ namespace {
 using boost::property_tree::ptree;
 using boost::property_tree::ptree_error;
 
+// The XML parser recurses once per open element, so a long page of unclosed tags would overflow the stack.
+bool exceeds_nesting_limit(std::string_view body) {
+  constexpr int kMaxDepth = 64;
+  int depth = 0;
+  for (; !body.empty() && depth <= kMaxDepth; body.remove_prefix(1)) {
+    if (body.starts_with("</") || body.starts_with("/>")) {
+      depth = std::max(depth - 1, 0);
+    } else if (body.starts_with('<') && !body.starts_with("<!")) {
+      ++depth;
+    }
+  }
+  return depth > kMaxDepth;
+}
+
 ptree parse_xml(const std::string& body) {
+  if (exceeds_nesting_limit(body)) return {};
   std::istringstream stream(body);
   ptree document;
   read_xml(stream, document);
@@ -43,6 +59,13 @@ std::string parse_error_code(const std::string& body) {
   } catch (const ptree_error&) {
     return {};
   }
+}
+
+std::optional<Timestamp> parse_http_date(const std::string& text) {
+  std::tm fields{};
+  if (strptime(text.c_str(), "%a, %d %b %Y %H:%M:%S GMT", &fields) == nullptr) return std::nullopt;
+  if (const int year = 1900 + fields.tm_year; year < 1970 || year > 2200) return std::nullopt;
+  return std::chrono::system_clock::from_time_t(timegm(&fields));
 }
 
 }  // namespace storylog::s3

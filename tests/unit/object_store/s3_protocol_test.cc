@@ -61,6 +61,18 @@ TEST_F(S3ProtocolTest, RetriesTransientErrorsOnOneConnection) {
   EXPECT_EQ(connections_.size(), 1);
 }
 
+TEST_F(S3ProtocolTest, RetriesConflictWithConcurrentOperation) {
+  start_server({make_error_response(409, "OperationAborted"), make_response(200, "", kEtagHeader)});
+  EXPECT_TRUE(store_->put_object("x", ""));
+}
+
+TEST_F(S3ProtocolTest, SurvivesErrorPageOfUnclosedTagsWithDistantDate) {
+  std::string page;
+  for (int index = 0; index < 500'000; ++index) page += "<br>";
+  start_server({make_response(502, page, "Date: Fri, 31 Dec 9999 23:59:59 GMT\r\n"), make_response(204, "")});
+  EXPECT_TRUE(store_->delete_object("x"));
+}
+
 TEST_F(S3ProtocolTest, ErrorInsideStatus200IsNeverSuccess) {
   start_server({make_error_response(200, "InternalError", kEtagHeader)});
   EXPECT_THAT(store_->put_object("x", ""), FailsWith(kUnavailable, "InternalError"));
