@@ -81,6 +81,9 @@ std::string format_duration(Duration duration) {
 
 Result<Duration> parse_duration(std::string_view text) {
   long double count = 0;
+  // For long double, libstdc++ 12's from_chars reads past the end of its range, up to a null character.
+  const std::string terminated_text(text);
+  text = terminated_text;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), count, std::chars_format::fixed);
   const auto* unit = std::ranges::find(kUnits, std::string_view(end, text.end()), &DurationUnit::suffix);
   if (error != std::errc() || unit == kUnits.end() || !(count >= 0)) {

@@ -34,6 +34,8 @@ Result<ReadPosition> decode_cursor(std::string_view cursor) {
   if (compute_hash32(body) != load_value<uint32_t>(body.end())) return invalid_cursor;
   Result<ReadPosition> position = deserialize_versioned<ReadPosition>(body);
   if (!position) return make_error(ErrorCode::kInvalidArgument, "cursor is unsupported: {}", position.error().message);
+  const bool names_impossible_event = position->timestamp == Timestamp::max() && !position->story.empty();
+  if (position->timestamp < Timestamp() || names_impossible_event) return invalid_cursor;
   return position;
 }
 

@@ -1,0 +1,118 @@
+// Well-formed requests with arbitrary field values, sent to the production handlers of a simulated cluster.
+#include "client/range_reader.h"
+#include "fuzz/event_generation.h"
+#include "schema/admin_messages.h"
+#include "schema/coordinator_messages.h"
+#include "schema/keeper_messages.h"
+#include "schema/merger_messages.h"
+#include "schema/watch_messages.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::fuzz {
+namespace {
+
+constexpr int kRoundCount = 150;
+
+class ArbitraryRequestTest : public simulation::TierCluster, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    append_events();
+    wait_until_merged();
+    generator_.add_example(end_);
+    generator_.add_example(Timestamp::max());
+    generator_.add_example(Timestamp::min());
+  }
+
+  // No request writes to the fixture's story, so it must be intact and writable.
+  void TearDown() override {
+    append_events();
+    expect_all_events();
+  }
+
+  // Lets most requests pass the lookup of their story or shard.
+  void select_story(const StoryLayout& layout) {
+    generator_.add_example(layout.story.path);
+    generator_.add_example(layout.story.id);
+    generator_.add_example(layout.shards.front().id);
+    generator_.add_example(layout.shards.front().partition);
+  }
+
+  template <typename Request>
+  void send_request(NodeRole role, const std::string& attachment = "") {
+    const auto request = generator_.draw_value<Request>();
+    for (const simulation::Host& host : cluster_->get_hosts()) {
+      if (host.role != role) continue;
+      session_->get_rpc_client().call(
+          host.get_name() + ":7400", request, SharedBytes(attachment), 1s,
+          [this](const Result<typename Request::Reply>& reply) { reply_count_ += reply.has_value(); });
+    }
+  }
+
+  ValueGenerator generator_{static_cast<uint64_t>(GetParam())};
+  int reply_count_ = 0;
+};
+
+TEST_P(ArbitraryRequestTest, ReadRequestsDoNoHarm) {
+  select_story(layout_);
+  for (int round = 0; round < kRoundCount; ++round) {
+    send_request<ReadShardRequest>(NodeRole::kKeeper);
+    send_request<ResolveNowRequest>(NodeRole::kKeeper);
+    send_request<GetRouteRequest>(NodeRole::kKeeper);
+    send_request<WatchPartitionRequest>(NodeRole::kKeeper);
+    send_request<ReadTierRequest>(NodeRole::kMerger);
+    send_request<GetWatermarksRequest>(NodeRole::kMerger);
+    send_request<GetStoryRequest>(NodeRole::kCoordinator);
+    send_request<DescribeStoryRequest>(NodeRole::kCoordinator);
+    send_request<ListStoriesRequest>(NodeRole::kCoordinator);
+    send_request<ListChroniclesRequest>(NodeRole::kCoordinator);
+    append_events(1);
+  }
+  EXPECT_GT(reply_count_, kRoundCount);
+}
+
+TEST_P(ArbitraryRequestTest, WriteRequestsDoNoHarmToOtherStories) {
+  constexpr const char* kOtherPath = "project/other";
+  ASSERT_TRUE(wait_for_result<StorySummary>(
+      [&](auto callback) { session_->call_coordinator(CreateStoryRequest{kOtherPath}, 1min, callback); }));
+  select_story(
+      *wait_for_result<StoryLayout>([&](auto callback) { session_->resolve_story({kOtherPath}, 10s, callback); }));
+  for (int round = 0; round < kRoundCount; ++round) {
+    std::string record;
+    append_event_record(
+        record, {generator_.draw_value<Timestamp>(), format_generated_id(generator_.draw_value<GeneratedId>())});
+    send_request<AppendRequest>(NodeRole::kKeeper, record);
+    send_request<AppendRequest>(NodeRole::kKeeper, draw_event_records(generator_));
+    simulator_.run_for(20ms);
+  }
+  for (int round = 0; round < kRoundCount; ++round) {
+    send_request<CreateStoryRequest>(NodeRole::kCoordinator);
+    send_request<ResolveStoryRequest>(NodeRole::kCoordinator);
+    send_request<ReshardStoryRequest>(NodeRole::kCoordinator);
+    send_request<SetRetentionRequest>(NodeRole::kCoordinator);
+    simulator_.run_for(40ms);
+  }
+  EXPECT_GT(reply_count_, kRoundCount);
+}
+
+TEST_P(ArbitraryRequestTest, ReplayWithExtremeOptionsDoesNoHarm) {
+  const auto draw_bound = [&] {
+    return generator_.draw_bool() ? TimeBound(generator_.draw_value<Timestamp>())
+                                  : TimeBound(generator_.draw_value<Now>());
+  };
+  for (int round = 0; round < kRoundCount; ++round) {
+    const ReplayOptions options{.start = draw_bound(),
+                                .end = draw_bound(),
+                                .wait = generator_.draw_value<Duration>(),
+                                .timeout = generator_.draw_bool() ? 1s : generator_.draw_value<Duration>()};
+    RangeReader reader(*session_, std::vector<std::string>{kStoryPath}, options);
+    reader.read_batch([this](const Result<EventBatch>& batch) { reply_count_ += batch.has_value(); });
+    simulator_.run_for(50ms);
+  }
+  EXPECT_GT(reply_count_, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ArbitraryRequestTest, testing::Range(1, 6), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace storylog::fuzz

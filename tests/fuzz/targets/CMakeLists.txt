@@ -1,0 +1,17 @@
+# Other builds only compile the targets, so that a changed interface fails there too.
+file(GLOB target_sources CONFIGURE_DEPENDS *_fuzzer.cc)
+add_library(fuzzer_entry OBJECT fuzzer_entry.cc)
+target_link_libraries(fuzzer_entry PUBLIC storylog_server storylog_simulator storylog_threaded_client)
+
+foreach(source ${target_sources})
+  cmake_path(GET source STEM name)
+  if(STORYLOG_SANITIZER STREQUAL address)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/fuzzers)
+  else()
+    add_library(${name} OBJECT ${source})
+    target_compile_options(${name} PRIVATE -O0)
+  endif()
+  target_link_libraries(${name} PRIVATE fuzzer_entry)
+endforeach()

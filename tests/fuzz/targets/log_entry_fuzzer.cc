@@ -1,0 +1,46 @@
+// The payload of a log entry.
+#include "core/compressed_blocks.h"
+#include "fuzz/targets/fuzz_target.h"
+#include "keeper/entry_format.h"
+
+namespace storylog::fuzz {
+namespace {
+
+void check_id_entries(std::string_view bytes) {
+  const auto entries = keeper::parse_id_entries(bytes);
+  if (!entries) return;
+  std::string output;
+  for (const auto& entry : *entries) append_id_entry(output, entry);
+  // The last byte of an entry is a flag, for which any non-zero value is accepted.
+  STORYLOG_CHECK(output.size() == bytes.size() && output.starts_with(bytes.substr(0, keeper::kIdEntryBytes - 1)));
+}
+
+}  // namespace
+
+std::string generate_seed(ValueGenerator& generator) {
+  keeper::EntryBuilder builder;
+  do {
+    builder.add_section({generator.draw_value<keeper::SectionType>(), generator.draw_value<ShardId>(),
+                         SharedBytes(generator.draw_bytes(100)), generator.draw_value<Timestamp>()});
+  } while (generator.draw_bool());
+  return std::string(builder.take_content(0).payload.view());
+}
+
+bool check_input(std::string_view input) {
+  const auto sections = keeper::parse_entry_payload(input);
+  if (!sections || sections->empty()) return false;
+  keeper::EntryBuilder builder;
+  for (const keeper::EntrySection& section : *sections) {
+    check_id_entries(section.body);
+    std::string compressed_body;
+    if (section.shard.value % 2 == 0) append_compressed_blocks(compressed_body, section.body);
+    builder.add_section({section.type, section.shard, SharedBytes(std::string(section.body)), section.first_stamp,
+                         SharedBytes(compressed_body)});
+  }
+  const EntryContent content = builder.take_content(0);
+  STORYLOG_CHECK(content.payload.view() == input);
+  STORYLOG_CHECK(*decompress_blocks(content.compressed_payload.view(), input.size()) == input);
+  return true;
+}
+
+}  // namespace storylog::fuzz

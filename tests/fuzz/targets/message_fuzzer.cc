@@ -1,0 +1,36 @@
+// Every request, reply and stored record, including manifests and catalog records. The first byte selects the type.
+#include "fuzz/targets/fuzz_target.h"
+#include "generated/schema_types.h"
+
+namespace storylog::fuzz {
+namespace {
+
+constexpr size_t kTypeCount = boost::mp11::mp_size<SchemaTypes>::value;
+static_assert(kTypeCount <= 256);
+
+template <typename Message>
+bool check_message(std::string_view bytes) {
+  const Result<Message> message = deserialize<Message>(bytes);
+  if (!message) return false;
+  const std::string canonical_bytes = serialize(*message);
+  STORYLOG_CHECK(serialize(*deserialize<Message>(canonical_bytes)) == canonical_bytes);
+  return true;
+}
+
+}  // namespace
+
+std::string generate_seed(ValueGenerator& generator) {
+  return boost::mp11::mp_with_index<kTypeCount>(generator.draw_integer(0, kTypeCount - 1), [&](auto index) {
+    return static_cast<char>(index) +
+           serialize(generator.draw_value<boost::mp11::mp_at<SchemaTypes, decltype(index)>>());
+  });
+}
+
+bool check_input(std::string_view input) {
+  if (input.empty()) return false;
+  return boost::mp11::mp_with_index<kTypeCount>(load_value<uint8_t>(input.data()) % kTypeCount, [&](auto index) {
+    return check_message<boost::mp11::mp_at<SchemaTypes, decltype(index)>>(input.substr(1));
+  });
+}
+
+}  // namespace storylog::fuzz
