@@ -1,7 +1,8 @@
 BUILD_DIRECTORY := build/release
-# Development tools that Debian 12 lacks. Only `make tools`, `make lint` and `make format` need micromamba.
+# Development tools that Debian 12 lacks. `make`, `make demo` and `make test` do not need them or micromamba.
 TOOLS_DIRECTORY := $(CURDIR)/build/tools
 TOOL_PACKAGES := python=3.11 ruff=0.16 mypy=2.3 minio-server
+PEER_TOOLS_DIRECTORY := $(CURDIR)/build/peer-tools
 # Debian's interpreter, which finds the modules that apt installs.
 PYTHON := /usr/bin/python3
 # One job per core, and at most one per GiB of available memory.
@@ -9,14 +10,30 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { gib = int($$2 / 2^20) +
 # Each Python test runs a cluster of about seven processes.
 PYTEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
 
+# The size of `make soak`. Each run takes new seeds unless SEED is set.
+SEED ?= $(shell date +%s)
+SIMULATION_COUNT ?= 100000
+SANITIZED_SIMULATION_COUNT ?= 1000
+FUZZ_SECONDS ?= 600
+CAMPAIGN_SECONDS ?= 3600
+
 CXX_FILES = $(shell git ls-files '*.h' '*.cc')
 TYPED_PYTHON_FILES = $(shell git ls-files '*.py' '*.pyi' ':!tests')
 
-export PATH := $(CURDIR)/$(BUILD_DIRECTORY)/bin:$(PATH):$(TOOLS_DIRECTORY)/bin
+CMAKE_OPTIONS := -S . -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+CTEST = ctest -j$(JOBS) --output-on-failure --progress --no-tests=error
+PYTEST = $(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
+CREATE_ENVIRONMENT := micromamba create --quiet --yes --channel conda-forge --prefix
+SANITIZED_PYTHON_TESTS := tests/integration/test_all_tiers_under_load.py
+SOAK_PYTHON_TESTS := $(SANITIZED_PYTHON_TESTS) $(patsubst %,tests/integration/test_%.py,*_command* published_ids tiers)
+
+export PATH := $(CURDIR)/$(BUILD_DIRECTORY)/bin:$(PATH):$(TOOLS_DIRECTORY)/bin:$(PEER_TOOLS_DIRECTORY)/bin
+export UBSAN_OPTIONS := print_stacktrace=1
 demo test-python: export PYTHONPATH := $(CURDIR)/$(BUILD_DIRECTORY)/python
 
 .NOTPARALLEL:
-.PHONY: build demo test test-cpp fault-tools test-python lint format tools configure clean
+.PHONY: build demo test test-cpp fault-tools test-python test-sanitizers build-address build-thread fuzz soak
+.PHONY: lint format tools peer-tools configure clean
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python
@@ -28,14 +45,40 @@ test: test-cpp test-python
 
 test-cpp: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS)
-	ctest --test-dir $(BUILD_DIRECTORY) -j$(JOBS) --output-on-failure --progress
+	$(CTEST) --test-dir $(BUILD_DIRECTORY)
 
 fault-tools: build
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog_record storylog_check fsync_stall
 
 test-python: fault-tools
 	ninja -C $(BUILD_DIRECTORY) append_and_replay
-	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
+	$(PYTEST)
+
+test-sanitizers: build-address build-thread
+	$(CTEST) --test-dir build/address --label-exclude '^simulation$$'
+	build/address/test_bin/simulation_runner --seed 1 --count 8 --jobs $(JOBS)
+	STORYLOG_TEST_BINARY=build/address/bin/storylog $(PYTEST) $(SANITIZED_PYTHON_TESTS)
+	build/thread/test_bin/linux_runtime_test --gtest_brief
+	STORYLOG_TEST_BINARY=build/thread/bin/storylog $(PYTEST) $(SANITIZED_PYTHON_TESTS)
+
+build-address: NINJA_TARGETS := all
+build-thread: NINJA_TARGETS := storylog linux_runtime_test
+build-address build-thread: build-%: configure
+	@scripts/install-packages clang libclang-rt-dev lld llvm
+	cmake $(CMAKE_OPTIONS) -B build/$* -DCMAKE_CXX_COMPILER=clang++ -DSTORYLOG_SANITIZER=$*
+	ninja -C build/$* -j$(JOBS) $(NINJA_TARGETS)
+
+fuzz: build-address
+	rm -rf build/fuzz/quick
+	scripts/run-fuzzers $(JOBS) build/fuzz/quick -seed=1 -runs=30000
+
+soak: tools fault-tools build-address build-thread
+	$(BUILD_DIRECTORY)/test_bin/simulation_runner --seed $(SEED) --count $(SIMULATION_COUNT) --jobs $(JOBS)
+	build/address/test_bin/simulation_runner --seed $(SEED) --count $(SANITIZED_SIMULATION_COUNT) --jobs $(JOBS)
+	scripts/run-fuzzers $(JOBS) build/fuzz/soak -seed=$(SEED) -max_total_time=$(FUZZ_SECONDS)
+	STORYLOG_TEST_BINARY=build/address/bin/storylog $(PYTEST) $(SOAK_PYTHON_TESTS)
+	STORYLOG_TEST_BINARY=build/thread/bin/storylog $(PYTEST) $(SOAK_PYTHON_TESTS)
+	cd tests && $(PYTHON) -m fault.campaign --seed $(SEED) --duration $(CAMPAIGN_SECONDS)
 
 lint: configure tools
 	@clang-format --dry-run --Werror $(CXX_FILES)
@@ -54,12 +97,18 @@ tools: build/tools/bin/ruff
 
 build/tools/bin/ruff:
 	@command -v micromamba >/dev/null || { echo "Install micromamba first: it provides ruff, mypy and MinIO." >&2; exit 1; }
-	micromamba create --quiet --yes --prefix "$(TOOLS_DIRECTORY)" --channel conda-forge $(TOOL_PACKAGES)
+	$(CREATE_ENVIRONMENT) "$(TOOLS_DIRECTORY)" $(TOOL_PACKAGES)
+
+# The servers that bench/run_peer.py measures. conda-forge has no nats-server.
+peer-tools: build/peer-tools/bin/valkey-server
+	@scripts/install-packages nats-server
+
+build/peer-tools/bin/valkey-server:
+	$(CREATE_ENVIRONMENT) "$(PEER_TOOLS_DIRECTORY)" valkey-server=9
 
 configure:
 	@scripts/install-packages $$(grep -v '^#' scripts/apt-packages.txt)
-	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=Release \
-	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+	cmake $(CMAKE_OPTIONS) -B $(BUILD_DIRECTORY) -DCMAKE_BUILD_TYPE=Release
 
 clean:
 	rm -rf build

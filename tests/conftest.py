@@ -1,8 +1,20 @@
 import contextlib
+import os
 
 import pytest
 
 from support.cluster import run_cluster
+
+
+@pytest.fixture(scope="session", autouse=True)
+def check_sanitizer_reports(tmp_path_factory):
+    """Fails the session if any instrumented process, even a detached server, wrote a report."""
+    directory = tmp_path_factory.mktemp("sanitizer_reports")
+    for name in ("ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"):
+        os.environ[name] = f"{os.environ.get(name, '')} log_path={directory}/report"
+    yield
+    reports = [path.read_text() for path in directory.iterdir()]
+    assert not reports, "\n".join(reports)
 
 
 @pytest.fixture(scope="session")

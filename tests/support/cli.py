@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
-STORYLOG_BINARY = REPOSITORY_ROOT / "build/release/bin/storylog"
+STORYLOG_BINARY = REPOSITORY_ROOT / os.environ.get("STORYLOG_TEST_BINARY", "build/release/bin/storylog")
 
 
 @dataclass
