@@ -1,14 +1,14 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(storylog ${sources})
 target_compile_definitions(storylog PRIVATE STORYLOG_VERSION="${PROJECT_VERSION}")
-target_link_options(storylog PRIVATE -static-libgcc -static-libstdc++)
 target_link_libraries(storylog PRIVATE
   storylog_bench_cluster
   storylog_json
   storylog_linux_runtime
   storylog_local
   storylog_threaded_client)
-# Sanitizers supply their own allocator.
-if(NOT CMAKE_CXX_FLAGS MATCHES -fsanitize)
+# Sanitizers supply their own allocator, and intercept calls of the shared libstdc++.
+if(NOT STORYLOG_SANITIZER)
+  target_link_options(storylog PRIVATE -static-libgcc -static-libstdc++)
   target_link_libraries(storylog PRIVATE libjemalloc_pic.a)
 endif()

@@ -5,7 +5,7 @@
 namespace storylog::fuzz {
 namespace {
 
-constexpr ClusterId kCluster{0x5eed'c1a5'7e50'0001};
+constexpr uint64_t kSalt = 0x5eed'c1a5'7e50'0001;
 
 struct FilePart {
   std::string damaged_bytes;
@@ -32,11 +32,11 @@ bool check_input(std::string_view input) {
     if (is_intact) record.payload_size = payload.size();
     record.payload_checksum = compute_hash64(payload) + (is_intact ? 0 : 1);
     content += damaged_bytes;
-    content += encode_wal_record_header(record, kCluster, content.size());
+    content += encode_wal_record_header(record, kSalt, content.size());
     if (is_intact) expected.push_back({record, content.size()});
     content += payload;
   }
-  const Result<WalFileScan> scan = scan_wal_file(content, kCluster);
+  const Result<WalFileScan> scan = scan_wal_file(content, kSalt);
   if (!scan) return false;
   STORYLOG_CHECK(scan->invalid_bytes <= content.size());
   for (const ScannedWalRecord& written : expected) {
