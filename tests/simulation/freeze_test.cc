@@ -59,7 +59,7 @@ Duration measure_freeze(uint64_t seed, const std::function<void(Simulator&, Host
   for (const std::string& story : scenario.stories) meters.emplace_back(simulator, session, story);
   if (seed % 2 == 0) workload.end_timestamp = simulator.get_time();  // The stories become idle.
   simulator.run_for(simulator.get_random().draw_duration({1s, 2s}));
-  inject_fault(simulator, *std::ranges::find(cluster.get_hosts(), "keeper-0", &Host::get_name));
+  inject_fault(simulator, cluster.get_host("keeper-0"));
   simulator.run_for(10s);
 
   Duration longest_freeze{};

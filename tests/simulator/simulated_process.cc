@@ -121,6 +121,16 @@ MonotonicTime SimulatedProcess::get_monotonic_time() { return machine_.get_clock
 
 Timestamp SimulatedProcess::get_wall_time() { return machine_.get_clock().get_wall_time(); }
 
+Duration SimulatedProcess::get_busy_time() {
+  return busy_time_offset_ + std::chrono::duration_cast<Duration>(simulator_.get_elapsed_time() * utilization_);
+}
+
+void SimulatedProcess::set_utilization(double utilization) {
+  const Duration busy_time = get_busy_time();
+  utilization_ = utilization;
+  busy_time_offset_ += busy_time - get_busy_time();
+}
+
 uint64_t SimulatedProcess::generate_random() { return simulator_.get_random().draw_integer(1, UINT64_MAX); }
 
 void SimulatedProcess::post_task(Task task) { simulator_.schedule_task({}, std::move(task), &loop_); }

@@ -22,7 +22,7 @@ class SimulatedProcess final : public Runtime {
 
   MonotonicTime get_monotonic_time() override;
   Timestamp get_wall_time() override;
-  Duration get_busy_time() override { return {}; }
+  Duration get_busy_time() override;
   uint64_t generate_random() override;
   void post_task(Task task) override;
   std::unique_ptr<Timer> create_timer() override;
@@ -47,6 +47,8 @@ class SimulatedProcess final : public Runtime {
   // Like SIGSTOP and SIGCONT.
   void pause() { loop_.is_paused = true; }
   void resume();
+  // Sets the fraction of time that get_busy_time counts from now on. It delays no task.
+  void set_utilization(double utilization);
 
   // Like SIGKILL: no further callback runs; connections, listeners and locks are released; unsynced writes survive.
   // Each running worker job stops after `job_operation_count` file operations, by default a random number.
@@ -64,6 +66,8 @@ class SimulatedProcess final : public Runtime {
   Simulator& simulator_;
   SimulatedMachine& machine_;
   SimulatedLoop loop_;
+  double utilization_ = 0;
+  Duration busy_time_offset_{};
   SimulatedFileSystem file_system_;
   SimulatedClusterClock cluster_clock_;
   std::unique_ptr<Network> network_;

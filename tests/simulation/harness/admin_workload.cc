@@ -19,13 +19,16 @@ void AdminWorkload::start_random_operation() {
   const Scenario& scenario = client_.scenario;
   if (scenario.has_resharding && client_.random.draw_bool(0.7)) reshard_story();
   if (scenario.has_drains && client_.random.draw_bool(0.3)) change_random_node();
-  if (!scenario.temporary_story.empty() && client_.random.draw_bool(0.15)) delete_temporary_story();
+  if (scenario.temporary_story.empty()) return;
+  if (scenario.retention) return change_retention(*scenario.retention);
+  if (client_.random.draw_bool(0.2)) return delete_temporary_story();
+  if (scenario.has_recreation) create_temporary_story();
 }
 
 void AdminWorkload::reshard_story() {
   const std::string& story = client_.random.draw_element(client_.scenario.stories);
-  const auto shard_count = client_.random.draw_choice<uint32_t>({1, 1, 2, 3, 5});
-  STORYLOG_LOG(kInfo, "resharding story={} to shard_count={}", story, shard_count);
+  const auto shard_count = client_.random.draw_choice<std::optional<uint32_t>>({{}, 1, 1, 2, 3, 5});
+  STORYLOG_LOG(kInfo, "resharding story={} to shard_count={}", story, shard_count.value_or(0));
   client_.session.call_coordinator(ReshardStoryRequest{story, shard_count}, kTimeout,
                                    [](const Result<StorySummary>& summary) {
                                      if (summary) STORYLOG_COVER("workload.resharded");
@@ -47,6 +50,27 @@ void AdminWorkload::delete_temporary_story() {
   client_.state.history.deleted_stories.insert(story);
   delete_story(client_.session, story, kTimeout, [](const Result<void>& deleted) {
     if (deleted) STORYLOG_COVER("workload.story_deleted");
+  });
+}
+
+void AdminWorkload::create_temporary_story() {
+  const std::string& story = client_.scenario.temporary_story;
+  STORYLOG_LOG(kInfo, "creating story={}", story);
+  client_.state.history.recreated_stories.insert(story);
+  const StorySettings settings{.expected_events_per_second = client_.random.draw_choice({1, 50'000})};
+  client_.session.call_coordinator(CreateStoryRequest{story, settings}, kTimeout,
+                                   [](const Result<StorySummary>& summary) {
+                                     if (summary) STORYLOG_COVER("workload.story_created");
+                                   });
+}
+
+void AdminWorkload::change_retention(Duration retention) {
+  const std::string& story = client_.scenario.temporary_story;
+  client_.state.history.retentions[story] = retention;
+  const SetRetentionRequest request{story, retention * client_.random.draw_choice({0, 1, 1, 1, 1, 2})};
+  STORYLOG_LOG(kInfo, "setting story={} to retention={}", story, request.retention);
+  client_.session.call_coordinator(request, kTimeout, [](const Result<StorySummary>& summary) {
+    if (summary) STORYLOG_COVER("workload.retention_changed");
   });
 }
 

@@ -4,7 +4,8 @@
 
 namespace storylog::simulation {
 
-// Reshards stories, drains nodes and cancels that, and deletes a story, as far as the scenario enables each.
+// Reshards stories, drains nodes and cancels that, and deletes, re-creates or expires a story, as far as the scenario
+// enables each.
 class AdminWorkload {
  public:
   explicit AdminWorkload(ClientContext& client);
@@ -14,6 +15,8 @@ class AdminWorkload {
   void reshard_story();
   void change_random_node();
   void delete_temporary_story();
+  void create_temporary_story();
+  void change_retention(Duration retention);
 
   ClientContext& client_;
   WorkloadTimer timer_;

@@ -6,8 +6,9 @@
 namespace storylog::simulation {
 namespace {
 
-constexpr size_t kMaxPendingCount = 100;
+constexpr size_t kMaxPendingCount = 100;  // No burst starts above it.
 constexpr size_t kMaxBurstCount = 12;
+constexpr size_t kMaxHotBurstCount = 200;
 constexpr size_t kClaimsPerId = 4;
 
 }  // namespace
@@ -36,14 +37,27 @@ Timestamp AppendWorkload::get_progress_time() const {
 void AppendWorkload::start_random_call() {
   if (get_pending_count() >= kMaxPendingCount) return;
   if (random_.draw_bool(0.05)) return start_claim();
-  if (!history_.appends.empty() && random_.draw_bool(0.3)) return repeat_operation_id(random_.draw_bool(0.8));
+  if (!history_.appends.empty() && random_.draw_bool(0.3)) return repeat_operation_id();
+  if (client_.scenario.has_hot_story && random_.draw_bool(0.8))
+    return append_burst(client_.scenario.stories.front(), random_.draw_integer(1, kMaxHotBurstCount));
+  const std::string& story = draw_story();
+  append_burst(story, random_.draw_bool(0.2) ? random_.draw_integer(2, kMaxBurstCount) : 1);
+}
+
+const std::string& AppendWorkload::draw_story() {
   // Stories come into use one after another, so that some are created during faults and chronicle reads.
   const std::vector<std::string>& stories = client_.scenario.stories;
   const size_t last_index =
       std::min<size_t>(stories.size() - 1, client_.simulator.get_elapsed_time() * stories.size() / 6s);
-  const std::string& story = stories[random_.draw_integer(0, last_index)];
-  const size_t event_count = random_.draw_bool(0.2) ? random_.draw_integer(2, kMaxBurstCount) : 1;
-  for (size_t index = 0; index < event_count; ++index) append_new_event(story);
+  // Round robin bounds the time until every story has had an append.
+  return stories[random_.draw_bool() ? random_.draw_integer(0, last_index) : story_counter_++ % (last_index + 1)];
+}
+
+// The calls share a request, which can mix new events and duplicates.
+void AppendWorkload::append_burst(const std::string& story, size_t event_count) {
+  append_new_event(story);
+  for (size_t index = 1; index < event_count; ++index)
+    random_.draw_bool(0.15) ? repeat_operation_id() : append_new_event(story);
 }
 
 void AppendWorkload::append_new_event(const std::string& story) {
@@ -54,18 +68,21 @@ void AppendWorkload::append_new_event(const std::string& story) {
   send_append(std::move(request), draw_payload());
 }
 
-void AppendWorkload::repeat_operation_id(bool has_same_content) {
+void AppendWorkload::repeat_operation_id() {
   const size_t call_count = history_.appends.size();
   const size_t max_distance = std::min(call_count, random_.draw_choice<size_t>({2, 30, call_count}));
   const size_t index = call_count - random_.draw_integer(1, max_distance);
   const AppendCall& original = history_.appends[index];
   if (original.operation_id.empty()) return;
   send_append({.story = original.story, .operation_id = original.operation_id, .content = original.content},
-              has_same_content ? std::string(client_.state.payloads[index]) : draw_payload());
+              random_.draw_bool(0.8) ? std::string(client_.state.payloads[index]) : draw_payload());
 }
 
 void AppendWorkload::start_claim() {
-  const std::vector<std::string>& stories = client_.scenario.stories;
+  const Scenario& scenario = client_.scenario;
+  std::vector<std::string> stories = scenario.stories;
+  // A claim can be won again once its event is gone.
+  if (scenario.retention || scenario.has_recreation) std::erase(stories, scenario.temporary_story);
   const size_t id_index = history_.claims.size() / kClaimsPerId;
   ClaimCall& call = history_.claims.emplace_back(ClaimCall{.story = stories[id_index % stories.size()],
                                                            .operation_id = fmt::format("claim-{}", id_index),

@@ -26,8 +26,10 @@ class AppendWorkload {
   };
 
   void start_random_call();
+  const std::string& draw_story();
+  void append_burst(const std::string& story, size_t event_count);
   void append_new_event(const std::string& story);
-  void repeat_operation_id(bool has_same_content);
+  void repeat_operation_id();
   void start_claim();
   std::string draw_payload();
   void send_append(AppendCall request, const std::string& payload);
@@ -39,6 +41,7 @@ class AppendWorkload {
   std::map<std::string, Writer> writers_;
   std::map<std::string, ClaimOperation> claims_;  // By owner.
   size_t pending_append_count_ = 0;
+  size_t story_counter_ = 0;
   WorkloadTimer timer_;
 };
 

@@ -5,11 +5,14 @@
 
 namespace storylog::simulation {
 
-FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster)
+FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, SimulatedCluster& cluster,
+                             ClusterOperator& cluster_operator)
     : simulator_(simulator),
       random_(simulator.get_random()),
       network_(simulator.get_network()),
-      hosts_(cluster.get_hosts()) {
+      hosts_(cluster.get_hosts()),
+      operator_(cluster_operator),
+      exceeds_fault_model_(scenario.exceeds_fault_model) {
   const auto add_kind = [this](size_t weight, FaultKind kind) {
     if (random_.draw_bool(0.6)) enabled_kinds_.insert(enabled_kinds_.end(), weight, kind);
   };
@@ -30,6 +33,12 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster)
     add_kind(2, {"change_clock_rate", &FaultInjector::change_clock_rate});
     add_kind(2, {"degrade_metadata", &FaultInjector::degrade_metadata});
     add_kind(1, {"degrade_archive", &FaultInjector::degrade_archive});
+    add_kind(1, {"replace_node", &FaultInjector::replace_node});
+  }
+  if (scenario.has_hot_story) add_kind(16, {"overload_cpu", &FaultInjector::overload_cpu});
+  if (exceeds_fault_model_) {
+    enabled_kinds_.insert(enabled_kinds_.end(), 8, {"damage_disk", &FaultInjector::damage_disk});
+    add_kind(2, {"damage_archive", &FaultInjector::damage_archive});
   }
 }
 
@@ -63,6 +72,12 @@ void FaultInjector::kill_process(Host& host, Duration duration) {
 void FaultInjector::pause_process(Host& host, Duration duration) {
   host.process->pause();
   schedule_healing(duration, [process = host.process] { process->resume(); });
+}
+
+// The host only reports the load, which makes the balancer split and move its shards.
+void FaultInjector::overload_cpu(Host& host, Duration duration) {
+  host.process->set_utilization(0.95);
+  schedule_healing(duration + 1s, [process = host.process] { process->set_utilization(0); });
 }
 
 void FaultInjector::cut_power(Host& host, Duration duration) {
@@ -132,19 +147,23 @@ void FaultInjector::degrade_disk(Host& host, Duration duration) {
   schedule_healing(duration, [&disk] { disk.get_faults() = {}; });
 }
 
+bool FaultInjector::may_damage_disk(const Host& host) const {
+  return exceeds_fault_model_ || std::ranges::none_of(hosts_, [&](const Host& peer) {
+           return &peer != &host && peer.role == host.role && peer.disk_damage != DiskDamage::kNone;
+         });
+}
+
 void FaultInjector::damage_disk(Host& host, Duration duration) {
-  const auto is_damaged_peer = [&](const Host& peer) {
-    return &peer != &host && peer.role == host.role && peer.has_damaged_disk;
-  };
-  if (std::ranges::any_of(hosts_, is_damaged_peer)) return;
+  if (!may_damage_disk(host)) return;
   SimulatedDisk& disk = host.machine.get_disk();
-  if (!old_disks_.contains(host.get_name()) && random_.draw_bool()) {
+  // Nothing can detect that all remaining copies were rolled back.
+  if (!exceeds_fault_model_ && !old_disks_.contains(host.get_name()) && random_.draw_bool()) {
     STORYLOG_LOG(kInfo, "saving the disk for a later rollback");
     old_disks_[host.get_name()] = disk.take_snapshot();
     return schedule_healing(duration, [this, &host] { damage_disk(host, random_.draw_duration({0ms, 1s})); });
   }
   cut_power(host, duration);
-  host.has_damaged_disk = true;
+  host.disk_damage = std::max(host.disk_damage, DiskDamage::kReplaced);
   if (const auto old_disk = old_disks_.extract(host.get_name())) {
     STORYLOG_COVER("fault.old_disk");
     STORYLOG_LOG(kInfo, "rolling back the disk of {}", host.get_name());
@@ -155,8 +174,16 @@ void FaultInjector::damage_disk(Host& host, Duration duration) {
     disk.wipe();
   } else if (disk.flip_random_bit()) {
     STORYLOG_COVER("fault.corrupt_disk");
+    host.disk_damage = DiskDamage::kCorrupted;
     STORYLOG_LOG(kInfo, "flipped a bit on the disk of {}", host.get_name());
   }
+}
+
+void FaultInjector::replace_node(Host& host, Duration /*duration*/) {
+  if (!host.role || host.role == NodeRole::kCoordinator || host.restart_time == Timestamp::max()) return;
+  if (std::exchange(has_replaced_node_, true)) return;
+  operator_.replace_node(host,
+                         may_damage_disk(host) && random_.draw_bool() ? NodeChange::kRemoveLost : NodeChange::kRemove);
 }
 
 // One wall clock at a time, because wrong clocks on most hosts decide the time at which a stopped cluster starts.
@@ -195,6 +222,19 @@ void FaultInjector::degrade_metadata(Host& /*host*/, Duration duration) {
 void FaultInjector::degrade_archive(Host& /*host*/, Duration duration) {
   simulator_.get_object_store().set_error_probability(random_.draw_choice({0.2, 1.0}));
   schedule_healing(duration, [this] { simulator_.get_object_store().set_error_probability(0); });
+}
+
+void FaultInjector::damage_archive(Host& /*host*/, Duration /*duration*/) {
+  std::map<std::string, std::string>& objects = simulator_.get_object_store().get_objects();
+  if (objects.empty()) return;
+  auto& [key, content] = random_.draw_element(objects);
+  STORYLOG_COVER("fault.damaged_archive");
+  STORYLOG_LOG(kInfo, "damaging object={}", key);
+  if (content.empty() || random_.draw_bool(0.3)) {
+    objects.erase(objects.find(key));
+  } else {
+    random_.draw_element(content) ^= 1;
+  }
 }
 
 }  // namespace storylog::simulation

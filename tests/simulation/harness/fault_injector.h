@@ -3,16 +3,17 @@
 #include <map>
 #include <vector>
 
-#include "simulation/harness/simulated_cluster.h"
+#include "simulation/harness/cluster_operator.h"
 
 namespace storylog::simulation {
 
-// Injects overlapping faults, of a random subset of kinds, each of which heals by itself. To stay inside the fault
-// model, it damages the disk of at most one node per role.
+// Injects overlapping faults, of a random subset of kinds, each of which heals by itself. Unless the scenario exceeds
+// the fault model, at most one node per role has a damaged disk.
 class FaultInjector {
  public:
   // Every host must have been started.
-  FaultInjector(Simulator& simulator, SimulatedCluster& cluster);
+  FaultInjector(Simulator& simulator, const Scenario& scenario, SimulatedCluster& cluster,
+                ClusterOperator& cluster_operator);
 
   void inject_random_fault();
   bool has_active_faults() const { return active_fault_count_ > 0; }
@@ -28,6 +29,7 @@ class FaultInjector {
 
   void kill_process(Host& host, Duration duration);
   void pause_process(Host& host, Duration duration);
+  void overload_cpu(Host& host, Duration duration);
   void cut_power(Host& host, Duration duration);
   void cut_cluster_power(Host& host, Duration duration);
 
@@ -39,21 +41,27 @@ class FaultInjector {
   void lose_and_repeat_messages(Host& host, Duration duration);
 
   void degrade_disk(Host& host, Duration duration);
+  bool may_damage_disk(const Host& host) const;
   void damage_disk(Host& host, Duration duration);
+  void replace_node(Host& host, Duration duration);
 
   void step_wall_clock(Host& host, Duration duration);
   void change_clock_rate(Host& host, Duration duration);
 
   void degrade_metadata(Host& host, Duration duration);
   void degrade_archive(Host& host, Duration duration);
+  void damage_archive(Host& host, Duration duration);
 
   Simulator& simulator_;
   SeededRandom& random_;
   SimulatedNetwork& network_;
-  std::vector<Host>& hosts_;
+  std::deque<Host>& hosts_;
+  ClusterOperator& operator_;
+  bool exceeds_fault_model_;
   std::vector<FaultKind> enabled_kinds_;
   std::map<std::string, DiskImage> old_disks_;  // By host name.
   size_t active_fault_count_ = 0;
+  bool has_replaced_node_ = false;
   bool is_wall_clock_stepped_ = false;
 };
 

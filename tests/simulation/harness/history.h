@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -61,11 +62,12 @@ struct ReadEvent {
 struct ReadCall {
   std::vector<std::string> sources;
   EventFilter filter;
-  Timestamp start;
+  Timestamp start;               // Zero for the oldest retained time.
   std::optional<Timestamp> end;  // Absent for a follow, and for a replay that ends now.
   bool has_tier = false;
   bool skips_expired = false;
   Timestamp call_time;
+  Timestamp return_time;  // Of the last batch or error.
   std::vector<ReadEvent> events;
   Timestamp complete_through;
   std::optional<Verdict> verdict;
@@ -77,7 +79,14 @@ struct History {
   std::deque<AppendCall> appends;
   std::deque<ClaimCall> claims;
   std::deque<ReadCall> reads;
-  std::set<std::string> deleted_stories;  // Their deletion was requested, with any outcome.
+  std::set<std::string> deleted_stories;       // Their deletion was requested, with any outcome.
+  std::set<std::string> recreated_stories;     // Likewise for their explicit creation.
+  std::map<std::string, Duration> retentions;  // The shortest that was requested, by story.
+  bool may_lose_data = false;                  // The damage exceeded the fault model.
+
+  bool may_remove_events(const std::string& story) const {
+    return deleted_stories.contains(story) || retentions.contains(story);
+  }
 };
 
 }  // namespace storylog::simulation

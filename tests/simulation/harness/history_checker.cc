@@ -12,6 +12,9 @@ namespace {
 
 using OperationKey = std::pair<std::string, std::string>;  // The story and the operation id.
 
+// The most that injected clock drift moves a node's cluster time away from true time.
+constexpr Duration kMaxClockError = std::chrono::seconds(5);
+
 std::string describe_event(const StoredEvent& event) {
   return fmt::format("story={} id={} timestamp={}", event.story, event.operation_id, event.timestamp);
 }
@@ -52,7 +55,8 @@ class HistoryChecker {
 
   std::vector<std::string> check_all() && {
     collect_final_events();
-    index_history();
+    for (const AppendCall& call : history_.appends) attempts_[call.content.payload_hash].push_back(&call);
+    check_uniqueness();
     for (const AppendCall& call : history_.appends) check_append(call);
     check_claims();
     for (const StoredEvent& event : final_events_) check_origin(event);
@@ -72,9 +76,11 @@ class HistoryChecker {
     violations_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
-  const StoredEvent* find_event(const OperationKey& key) const {
-    const auto entry = events_by_id_.find(key);
-    return entry == events_by_id_.end() ? nullptr : entry->second;
+  const StoredEvent* find_event(const OperationKey& key, Timestamp timestamp) const {
+    const auto event = final_events_.lower_bound({timestamp, key.first, key.second});
+    const bool is_found = event != final_events_.end() && event->timestamp == timestamp && event->story == key.first &&
+                          event->operation_id == key.second;
+    return is_found ? &*event : nullptr;
   }
 
   // Returns whether the keeper certainly stamped the event for `call` itself, and not for another attempt.
@@ -85,52 +91,65 @@ class HistoryChecker {
 
   bool is_deleted(const std::string& story) const { return history_.deleted_stories.contains(story); }
 
-  // A deleted story counts as holding the events that any call saw in it.
+  // Otherwise the story counts as holding the events that any call saw in it.
+  bool has_final_replay(const std::string& story) const {
+    return !history_.may_lose_data && !history_.may_remove_events(story);
+  }
+
+  bool may_have_expired(const std::string& story, Timestamp timestamp, Timestamp time) const {
+    const auto retention = history_.retentions.find(story);
+    return retention != history_.retentions.end() && timestamp + retention->second < time + kMaxClockError;
+  }
+
   void collect_final_events() {
     for (const ReadCall& read : history_.reads) {
       for (const ReadEvent& returned : read.events) {
-        if (&read == &history_.reads.back() || is_deleted(returned.event.story)) final_events_.insert(returned.event);
+        if (&read == &history_.reads.back() || !has_final_replay(returned.event.story))
+          final_events_.insert(returned.event);
       }
     }
     for (const AppendCall& call : history_.appends) {
-      if (!call.error && is_deleted(call.story)) final_events_.insert(make_event(call));
+      if (!call.error && !has_final_replay(call.story)) final_events_.insert(make_event(call));
     }
   }
 
-  void index_history() {
-    std::set<uint64_t> payload_hashes;
+  void check_uniqueness() {
+    std::map<OperationKey, const StoredEvent*> events_by_id;
+    std::map<uint64_t, const StoredEvent*> events_by_payload;
     for (const StoredEvent& event : final_events_) {
-      if (!events_by_id_.emplace(OperationKey(event.story, event.operation_id), &event).second ||
-          !payload_hashes.insert(event.content.payload_hash).second) {
-        report_violation("exactly once: {} is stored twice", describe_event(event));
+      for (const StoredEvent* earlier : {std::exchange(events_by_id[{event.story, event.operation_id}], &event),
+                                         std::exchange(events_by_payload[event.content.payload_hash], &event)}) {
+        if (earlier == nullptr || may_have_expired(event.story, earlier->timestamp, event.timestamp)) continue;
+        // Two calls may reach two stories that had the same path.
+        const bool has_two_calls =
+            earlier->content != event.content || attempts_[event.content.payload_hash].size() > 1;
+        if (has_two_calls && history_.recreated_stories.contains(event.story)) continue;
+        report_violation("exactly once: {} repeats {}", describe_event(event), describe_event(*earlier));
       }
     }
-    for (const AppendCall& call : history_.appends) attempts_[call.content.payload_hash].push_back(&call);
   }
 
   void check_append(const AppendCall& call) {
     const StoredEvent expected = make_event(call);
-    const StoredEvent* stored = find_event({call.story, call.operation_id});
+    const StoredEvent* stored = find_event({call.story, call.operation_id}, call.timestamp);
     if (call.error) {
       check_append_error(call.story, call.operation_id, *call.error);
-      const bool has_conflict = stored == nullptr
-                                    ? is_deleted(call.story)
-                                    : stored->content != call.content && stored->timestamp == call.timestamp;
+      const bool has_conflict = stored == nullptr ? !has_final_replay(call.story) : stored->content != call.content;
       if (call.error->code == ErrorCode::kOperationIdConflict && !has_conflict) {
         report_violation("exactly once: no stored event explains the conflict of {}", describe_event(expected));
       }
     } else if (stored == nullptr) {
       report_violation("durable: acknowledged {} is lost", describe_event(expected));
     } else if (*stored != expected) {
-      report_violation("exactly once: acknowledged {} differs from stored {}", describe_event(expected),
-                       describe_event(*stored));
-    } else if (!call.is_duplicate && !first_acknowledgements_.emplace(call.story, call.operation_id).second) {
+      report_violation("exactly once: acknowledged {} is stored with other content", describe_event(expected));
+    } else if (!call.is_duplicate && !first_acknowledgements_.insert(stored).second) {
       report_violation("exactly once: {} was acknowledged as new twice", describe_event(expected));
     }
   }
 
   void check_append_error(const std::string& story, const std::string& operation_id, const Error& error) {
     if (is_deleted(story) && indicates_deletion(error)) return;
+    if (history_.may_lose_data && error.code == ErrorCode::kDataLoss) return;
     constexpr std::array kExpectedCodes = {ErrorCode::kOutsideAcceptanceWindow, ErrorCode::kOperationIdConflict,
                                            ErrorCode::kOutcomeUnknown, ErrorCode::kOverloaded, ErrorCode::kUnavailable};
     if (std::ranges::count(kExpectedCodes, error.code) == 0)
@@ -148,8 +167,7 @@ class HistoryChecker {
       if (!call.claim) continue;
       const Claim& claim = *call.claim;
       const OperationKey key(call.story, call.operation_id);
-      const StoredEvent* stored = find_event(key);
-      const bool is_stored = stored == nullptr ? is_deleted(call.story) : stored->timestamp == claim.timestamp;
+      const bool is_stored = find_event(key, claim.timestamp) != nullptr || !has_final_replay(call.story);
       if (!is_stored || claim.won != (claim.owner == call.owner) ||
           winners.emplace(key, claim.owner).first->second != claim.owner ||
           !possible_winners_[key].contains(claim.owner)) {
@@ -208,25 +226,36 @@ class HistoryChecker {
     }
   }
 
-  // A replay that ends now returns every event stamped before the call, even provisionally, unless its verdict
-  // says that it could not reach a leader.
+  // A replay that ends now returns every event stamped before the call, even provisionally.
   bool must_precede_now(const ReadCall& read, const StoredEvent& event) {
     if (!read.verdict || read.end) return false;
-    if (!read.verdict->overdue_keepers.empty() && event.timestamp < read.verdict->end) return false;
     return std::ranges::any_of(attempts_[event.content.payload_hash], [&](const AppendCall* call) {
-      return call->return_time < read.call_time && has_own_stamp(*call);
+      return call->return_time < read.call_time && call->timestamp == event.timestamp && has_own_stamp(*call);
     });
+  }
+
+  // The oldest retained time of one named story is the default start for all sources.
+  Timestamp get_effective_start(const ReadCall& read) const {
+    const auto may_remove_events = std::bind_front(&History::may_remove_events, &history_);
+    if (read.start != Timestamp{} || std::ranges::none_of(read.sources, may_remove_events)) return read.start;
+    if (read.verdict) return read.verdict->start;
+    return read.events.empty() ? read.complete_through : read.events.front().event.timestamp;
+  }
+
+  bool may_skip_event(const ReadCall& read, const StoredEvent& event) const {
+    return read.skips_expired &&
+           (is_deleted(event.story) || may_have_expired(event.story, event.timestamp, read.return_time)) &&
+           (!read.verdict || std::ranges::count(read.verdict->skipped_stories, event.story) > 0);
   }
 
   void check_omitted_events(const ReadCall& read) {
     auto next_returned = read.events.begin();
-    for (auto event = final_events_.lower_bound({read.start}); event != final_events_.end(); ++event) {
+    for (auto event = final_events_.lower_bound({get_effective_start(read)}); event != final_events_.end(); ++event) {
       if (!is_selected(read, *event)) continue;
       const bool has_later_event = next_returned != read.events.end();
       if (has_later_event && next_returned->event == *event) {
         ++next_returned;
-      } else if (read.skips_expired && is_deleted(event->story) &&
-                 (!read.verdict || std::ranges::count(read.verdict->skipped_stories, event->story) > 0)) {
+      } else if (may_skip_event(read, *event)) {
         continue;
       } else if (event->timestamp < read.complete_through || (has_later_event && !next_returned->is_provisional)) {
         return report_violation("final: {} is missing from {}", describe_event(*event), describe_read(read));
@@ -247,6 +276,12 @@ class HistoryChecker {
 
   void check_read_error(const ReadCall& read, const Error& error) {
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) return;
+    if (history_.may_lose_data && error.code == ErrorCode::kDataLoss) return;
+    for (const auto& [story, retention] : history_.retentions) {
+      if (error.code == ErrorCode::kExpired && includes_story(read, story) &&
+          may_have_expired(story, read.start, read.return_time))
+        return;
+    }
     for (const std::string& story : history_.deleted_stories) {
       if (indicates_deletion(error) && includes_story(read, story)) return;
     }
@@ -263,9 +298,8 @@ class HistoryChecker {
 
   const History& history_;
   std::set<StoredEvent> final_events_;
-  std::map<OperationKey, const StoredEvent*> events_by_id_;
   std::map<uint64_t, std::vector<const AppendCall*>> attempts_;  // By payload hash.
-  std::set<OperationKey> first_acknowledgements_;
+  std::set<const StoredEvent*> first_acknowledgements_;
   std::map<OperationKey, std::set<std::string>> possible_winners_;
   std::vector<std::string> violations_;
 };

@@ -75,7 +75,7 @@ SimulationReport run_large_cluster(uint64_t seed, size_t node_count) {
   measure_phase(simulator, cluster, "start and story creation", 10s);
   measure_phase(simulator, cluster, "steady state", 5s);
 
-  Host& keeper = *std::ranges::find(cluster.get_hosts(), "keeper-0", &Host::get_name);
+  Host& keeper = cluster.get_host("keeper-0");
   keeper.machine.cut_power();
   keeper.restart_time = simulator.get_time() + 5s;
   measure_phase(simulator, cluster, "one keeper without power", 5s);

@@ -3,6 +3,11 @@
 #include "core/names.h"
 
 namespace storylog::simulation {
+namespace {
+
+bool is_running(const std::optional<RecordedRead>& read) { return read && !read->is_finished(); }
+
+}  // namespace
 
 ReadWorkload::ReadWorkload(ClientContext& client)
     : client_(client),
@@ -10,22 +15,30 @@ ReadWorkload::ReadWorkload(ClientContext& client)
       timer_(client, client.scenario.max_read_interval, [this] { start_random_read(); }) {}
 
 size_t ReadWorkload::get_pending_count() const {
-  const size_t follow_count = follow_ && !follow_->is_finished() ? 1 : 0;
+  const size_t follow_count = (is_running(follow_) ? 1 : 0) + (is_running(permanent_follow_) ? 1 : 0);
   return follow_count + replays_.size() - std::ranges::count_if(replays_, &RecordedRead::is_finished);
 }
 
 void ReadWorkload::start_random_read() {
   constexpr size_t kMaxReplayCount = 4;
   collect_finished_replays();
+  if (client_.scenario.has_permanent_follows && !is_running(permanent_follow_)) start_permanent_follow();
   if (random_.draw_bool(0.05)) {
     follow_.reset();
   } else if (random_.draw_bool(0.1)) {
     const std::vector<std::string> sources = draw_sources();
-    follow_.emplace(client_, sources, draw_common_options<FollowOptions>());
+    follow_.emplace(client_, sources, draw_common_options<FollowOptions>(), 0.01);
   } else if (replays_.size() < kMaxReplayCount) {
     const std::vector<std::string> sources = draw_sources();
     replays_.emplace_back(client_, sources, draw_replay_options());
   }
+}
+
+void ReadWorkload::start_permanent_follow() {
+  auto options = draw_common_options<FollowOptions>();
+  options.skip_expired = true;
+  options.timeout = 24h;
+  permanent_follow_.emplace(client_, draw_sources(), options, 0);
 }
 
 void ReadWorkload::collect_finished_replays() {
@@ -40,7 +53,7 @@ std::vector<std::string> ReadWorkload::draw_sources() {
   std::vector<std::string> sources(random_.draw_bool(0.2) ? 2 : 1);
   for (std::string& source : sources) {
     const std::string_view story = random_.draw_element(client_.scenario.stories);
-    source = random_.draw_bool(0.25) ? get_chronicle_name(story) : story;
+    source = random_.draw_bool(0.35) ? get_chronicle_name(story) : story;
   }
   return sources;
 }
@@ -53,7 +66,8 @@ Options ReadWorkload::draw_common_options() {
   }
   if (random_.draw_bool(0.2)) options.filter.kinds = {client_.draw_kind()};
   if (random_.draw_bool(0.2)) options.filter.run_ids = {client_.draw_run_id(), client_.draw_run_id()};
-  if (random_.draw_bool()) options.page_bytes = random_.draw_choice({1, 500, 10'000});
+  if (random_.draw_bool())
+    options.page_bytes = random_.draw_choice({client_.scenario.has_hot_story ? 2000 : 1, 500, 10'000});
   options.skip_expired = random_.draw_bool(0.3);
   options.timeout = random_.draw_choice<Duration>({1s, 10s});
   return options;

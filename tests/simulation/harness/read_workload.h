@@ -18,6 +18,7 @@ class ReadWorkload {
 
  private:
   void start_random_read();
+  void start_permanent_follow();
   void collect_finished_replays();
   std::vector<std::string> draw_sources();
   template <typename Options>
@@ -28,6 +29,7 @@ class ReadWorkload {
   SeededRandom& random_;
   std::list<RecordedRead> replays_;
   std::optional<RecordedRead> follow_;
+  std::optional<RecordedRead> permanent_follow_;  // No timeout or resumption hides a stall of it.
   Timestamp progress_time_;
   WorkloadTimer timer_;
 };

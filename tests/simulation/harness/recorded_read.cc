@@ -9,6 +9,7 @@ RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>
                            const std::optional<TimeBound>& start, const EventFilter& filter)
     : client_(client),
       call_(client.state.history.reads.emplace_back()),
+      long_pause_count_(client.random.draw_choice({0, 0, 0, 0, 1, 4})),
       timer_(client.session.get_runtime().create_timer()) {
   call_ = {.sources = sources,
            .filter = filter,
@@ -27,17 +28,21 @@ RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>
   request_batch();
 }
 
-RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>& sources, const FollowOptions& options)
+RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>& sources, const FollowOptions& options,
+                           double resume_probability)
     : RecordedRead(client, sources, options.start, options.filter) {
   call_.skips_expired = options.skip_expired;
   is_follow_ = true;
+  resume_probability_ = resume_probability;
   follow_options_ = options;
   resume_follow();
 }
 
 void RecordedRead::request_batch() {
-  reader_->read_batch(
-      [this](const Result<EventBatch>& batch) { batch ? handle_batch(*batch) : handle_error(batch.error()); });
+  reader_->read_batch([this](const Result<EventBatch>& batch) {
+    call_.return_time = client_.simulator.get_time();
+    batch ? handle_batch(*batch) : handle_error(batch.error());
+  });
 }
 
 void RecordedRead::handle_batch(const EventBatch& batch) {
@@ -46,7 +51,7 @@ void RecordedRead::handle_batch(const EventBatch& batch) {
   SeededRandom& random = client_.random;
   for (const Event& event : batch.events) {
     record_event(event);
-    if (is_follow_ && random.draw_bool(0.01)) {
+    if (random.draw_bool(resume_probability_)) {
       cursor_ = make_cursor(event);
       return resume_follow();
     }
@@ -65,14 +70,27 @@ void RecordedRead::handle_batch(const EventBatch& batch) {
   }
   if (is_follow_ && call_.complete_through > client_.state.end_timestamp.value_or(Timestamp::max()))
     return reader_.reset();
-  if (is_follow_ && random.draw_bool(0.01)) return resume_follow();
-  if (!random.draw_bool(0.03)) return request_batch();
-  timer_->start(random.draw_duration({0ms, 300ms}), [this] { request_batch(); });
+  if (random.draw_bool(resume_probability_)) return resume_follow();
+  const Duration pause = draw_pause();
+  if (pause == 0ms) return request_batch();
+  timer_->start(pause, [this] { request_batch(); });
+}
+
+Duration RecordedRead::draw_pause() {
+  SeededRandom& random = client_.random;
+  if (client_.state.end_timestamp) return 0ms;
+  if (long_pause_count_ > 0 && random.draw_bool(0.2)) {
+    --long_pause_count_;
+    return random.draw_duration({0ms, random.draw_choice<Duration>({1s, 6s})});
+  }
+  return random.draw_bool(0.03) ? random.draw_duration({0ms, 300ms}) : 0ms;
 }
 
 void RecordedRead::handle_error(const Error& error) {
   STORYLOG_LOG(kDebug, "the read called at {} failed: {}", call_.call_time, error);
   call_.error = error;
+  if (error.code == ErrorCode::kDataLoss) STORYLOG_COVER("workload.read_data_loss");
+  if (error.code == ErrorCode::kExpired) STORYLOG_COVER("workload.read_expired");
   if (!is_follow_ || error.code != ErrorCode::kUnavailable) return reader_.reset();
   timer_->start(100ms, [this] { resume_follow(); });
 }

@@ -12,8 +12,9 @@ class RecordedRead {
  public:
   // In both forms `options.start` must be a Timestamp or absent. A replay's end must be a Timestamp or Now{}.
   RecordedRead(ClientContext& client, const std::vector<std::string>& sources, const ReplayOptions& options);
-  // Resumes from a cursor after a timeout, and at random.
-  RecordedRead(ClientContext& client, const std::vector<std::string>& sources, const FollowOptions& options);
+  // Resumes from a cursor after a timeout, and with `resume_probability` after each event and batch.
+  RecordedRead(ClientContext& client, const std::vector<std::string>& sources, const FollowOptions& options,
+               double resume_probability);
 
   bool is_finished() const { return reader_ == nullptr; }
   bool is_complete() const { return call_.verdict && call_.verdict->complete; }
@@ -26,12 +27,15 @@ class RecordedRead {
   void request_batch();
   void handle_batch(const EventBatch& batch);
   void handle_error(const Error& error);
+  Duration draw_pause();
   void record_event(const Event& event);
   void resume_follow();
 
   ClientContext& client_;
   ReadCall& call_;
   bool is_follow_ = false;
+  double resume_probability_ = 0;
+  size_t long_pause_count_;  // Remaining pauses during which the unread events can move to another tier.
   FollowOptions follow_options_;
   std::string cursor_;
   std::unique_ptr<Timer> timer_;

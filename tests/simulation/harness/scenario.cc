@@ -25,7 +25,7 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, options.coordinator.acceptance_window, {2ms, 200ms});
   vary_setting(random, options.coordinator.replace_after, {2s, 5s});
   options.merger.merge_after = random.draw_choice<Duration>({100ms, 500ms, 2s, 5s});
-  options.merger.archive_after = random.draw_choice<Duration>({500ms, 3s, 30s});
+  options.merger.archive_after = random.draw_choice<Duration>({100ms, 500ms, 3s, 30s});
   vary_setting(random, options.merger.repair_after, {2s});
   vary_setting(random, options.merger.collect_interval, {1s});
   vary_setting(random, options.merger.scrub_interval, {3s});
@@ -33,7 +33,40 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, options.keeper.id_filter_bytes, {1, 256});
   vary_setting(random, options.keeper.id_run_interval, {1s});
   vary_setting(random, options.keeper.commit_backlog_bytes, {8 * kKiB});
+  vary_setting(random, options.keeper.min_compressed_entry_bytes, {1, 512});
+  vary_setting(random, options.coordinator.merge_after, {2s});
   return options;
+}
+
+void add_stories(Scenario& scenario, size_t story_count) {
+  for (size_t index = 0; index < story_count; ++index) scenario.stories.push_back(fmt::format("alpha/extra-{}", index));
+}
+
+// Each of these workloads costs several times as much as an ordinary one, so they are rare and never combined.
+void draw_special_workload(SeededRandom& random, Scenario& scenario) {
+  if (random.draw_bool(0.12)) {
+    // A read of 16 shards uses other requests than a narrow one, and one of over 128 queues its requests.
+    add_stories(scenario, random.draw_bool(0.1) ? 140 : 20);
+    scenario.max_append_interval = 100ms;
+    scenario.max_read_interval = 1s;
+  } else if (random.draw_bool(0.04)) {
+    // Reaches the maintenance that takes minutes, such as compaction.
+    scenario.fault_phase_count = 1;
+    scenario.fault_phase_duration = 160s;
+    scenario.has_permanent_follows = false;
+    scenario.max_append_interval = 1s;
+    scenario.max_read_interval = 3s;
+    scenario.max_fault_interval = 10s;
+  } else if (random.draw_bool(0.06)) {
+    // Fills several blocks and chunks of a segment, with many events or with large ones.
+    scenario.has_hot_story = random.draw_bool(0.7);
+    scenario.max_payload_bytes = scenario.has_hot_story ? 100 : 128 * kKiB;
+    scenario.max_append_interval = 150ms;
+    scenario.max_read_interval = 2s;
+    scenario.fault_phase_count = 1;
+    scenario.fault_phase_duration = 5s;
+    scenario.max_fault_interval = 1s;
+  }
 }
 
 }  // namespace
@@ -41,32 +74,27 @@ NodeOptions draw_node_options(SeededRandom& random) {
 Scenario draw_scenario(SeededRandom& random) {
   std::vector<std::string> stories = {"alpha/one", "alpha/two", "beta/one", "alpha/three", "beta/two"};
   stories.resize(random.draw_integer(1, stories.size()));
-  // A read of many shards uses other requests than a narrow one.
-  const size_t extra_story_count = random.draw_bool(0.12) ? 20 : 0;
-  for (size_t index = 0; index < extra_story_count; ++index) stories.push_back(fmt::format("alpha/extra-{}", index));
-  Scenario scenario{
-      .keeper_count = random.draw_choice<size_t>({2, 3, 3, 3, 4, 5}),
-      .coordinator_count = random.draw_integer(1, 3),
-      .merger_count = random.draw_choice<size_t>({0, 2, 2, 3, 3}),
-      .client_count = random.draw_integer(2, 4),
-      .has_archive = random.draw_bool(0.7),
-      .node_options = draw_node_options(random),
-      .stories = stories,
-      .temporary_story = stories.size() > 1 && random.draw_bool(0.3) ? stories[1] : "",
-      .max_append_interval = extra_story_count > 0 ? 100ms : random.draw_choice<Duration>({30ms, 100ms, 1s}),
-      .max_read_interval = random.draw_choice<Duration>({200ms, 1s}),
-      .max_payload_bytes = random.draw_choice<size_t>({32, 300, 4000}),
-      .has_resharding = random.draw_bool(),
-      .has_drains = random.draw_bool(0.3),
-      .fault_phase_duration = random.draw_duration({5s, 25s}),
-      .max_fault_interval = random.draw_choice<Duration>({400ms, 2s, 5s})};
-  // A few long runs with little load reach the maintenance that takes minutes, such as compaction.
-  if (extra_story_count == 0 && random.draw_bool(0.04)) {
-    scenario.fault_phase_duration = 160s;
-    scenario.max_append_interval = 1s;
-    scenario.max_read_interval = 3s;
-    scenario.max_fault_interval = 10s;
-  }
+  Scenario scenario{.keeper_count = random.draw_choice<size_t>({2, 3, 3, 3, 4, 5}),
+                    .coordinator_count = random.draw_integer(1, 3),
+                    .merger_count = random.draw_choice<size_t>({0, 2, 2, 3, 3}),
+                    .client_count = random.draw_integer(2, 4),
+                    .has_archive = random.draw_bool(0.7),
+                    .node_options = draw_node_options(random),
+                    .stories = stories,
+                    .temporary_story = stories.size() > 1 && random.draw_bool() ? stories[1] : "",
+                    .retention = random.draw_choice<std::optional<Duration>>({{}, {}, {}, 1s, 3s, 8s}),
+                    .has_recreation = random.draw_bool(),
+                    .max_append_interval = random.draw_choice<Duration>({30ms, 100ms, 1s}),
+                    .max_read_interval = random.draw_choice<Duration>({200ms, 1s}),
+                    .max_payload_bytes = random.draw_choice<size_t>({32, 300, 4000}),
+                    .has_permanent_follows = random.draw_bool(0.3),
+                    .has_resharding = random.draw_bool(),
+                    .has_drains = random.draw_bool(0.3),
+                    .fault_phase_count = random.draw_choice<size_t>({1, 1, 1, 2}),
+                    .fault_phase_duration = random.draw_duration({3s, 20s}),
+                    .max_fault_interval = random.draw_choice<Duration>({400ms, 400ms, 2s, 5s}),
+                    .exceeds_fault_model = random.draw_bool(0.08)};
+  draw_special_workload(random, scenario);
   return scenario;
 }
 

@@ -18,15 +18,21 @@ struct Scenario {
   NodeOptions node_options;
 
   std::vector<std::string> stories;
-  std::string temporary_story;     // The element of `stories` that may be deleted, or empty.
-  Duration max_append_interval{};  // Per client, as is the next.
+  std::string temporary_story;        // The element of `stories` that may be deleted, or that may expire. May be empty.
+  std::optional<Duration> retention;  // If set, `temporary_story` expires and is not deleted.
+  bool has_recreation = false;        // `temporary_story` is created again.
+  Duration max_append_interval{};     // Per client, as is the next.
   Duration max_read_interval{};
   size_t max_payload_bytes = 0;
+  bool has_hot_story = false;  // The first story gets enough events for an automatic split.
+  bool has_permanent_follows = false;
   bool has_resharding = false;
   bool has_drains = false;
 
+  size_t fault_phase_count = 1;  // The cluster repairs itself between them.
   Duration fault_phase_duration{};
   Duration max_fault_interval{};
+  bool exceeds_fault_model = false;
 };
 
 Scenario draw_scenario(SeededRandom& random);

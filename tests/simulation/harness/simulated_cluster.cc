@@ -23,8 +23,14 @@ SimulatedCluster::~SimulatedCluster() {
   for (Host& host : hosts_) host.machine.kill_processes(0);
 }
 
+void SimulatedCluster::start_host(std::optional<NodeRole> role) {
+  add_hosts(role, 1);
+  start_process(hosts_.back());
+}
+
 void SimulatedCluster::add_hosts(std::optional<NodeRole> role, size_t host_count) {
-  for (size_t index = 0; index < host_count; ++index) {
+  const size_t first_index = std::ranges::count(hosts_, role, &Host::role);
+  for (size_t index = first_index; index < first_index + host_count; ++index) {
     SimulatedMachine& machine =
         simulator_.get_machine(fmt::format("{}-{}", role ? get_role_name(*role) : "client", index));
     SeededRandom& random = simulator_.get_random();
@@ -49,7 +55,8 @@ void SimulatedCluster::restart_ended_processes() {
 
 void SimulatedCluster::handle_termination(Host& host, const Error& error) {
   const bool is_data_loss = error.code == ErrorCode::kDataLoss;
-  if (is_data_loss && host.has_damaged_disk) return host.machine.get_disk().wipe();  // As an operator would.
+  if (is_data_loss && host.disk_damage != DiskDamage::kNone)
+    return host.machine.get_disk().wipe();  // As an operator would.
   if (is_data_loss || !host.may_terminate)
     unexpected_exits_.push_back(fmt::format("exit: {} ended with {}", host.get_name(), error));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -7,6 +8,12 @@
 #include "simulation/harness/simulated_client.h"
 
 namespace storylog::simulation {
+
+enum class DiskDamage {
+  kNone,
+  kReplaced,   // By an empty disk or an old copy.
+  kCorrupted,  // The node may not have noticed it yet.
+};
 
 // A machine that runs one node or one client.
 struct Host {
@@ -16,7 +23,7 @@ struct Host {
   SimulatedClient* client = nullptr;  // Valid while `process` is alive.
   Timestamp restart_time;             // An ended process is not restarted before it.
   bool may_terminate = false;         // A fault justifies a call of terminate_process.
-  bool has_damaged_disk = false;      // The disk was wiped, rolled back or corrupted.
+  DiskDamage disk_damage = DiskDamage::kNone;
 
   const std::string& get_name() const { return machine.get_name(); }
 };
@@ -27,7 +34,11 @@ class SimulatedCluster {
   SimulatedCluster(Simulator& simulator, const Scenario& scenario, WorkloadState& workload);
   ~SimulatedCluster();
 
-  std::vector<Host>& get_hosts() { return hosts_; }
+  // Adding a host keeps references to the others valid.
+  std::deque<Host>& get_hosts() { return hosts_; }
+  Host& get_host(const std::string& name) { return *std::ranges::find(hosts_, name, &Host::get_name); }
+  // Adds a host and starts its process at once.
+  void start_host(std::optional<NodeRole> role);
   const std::vector<Address>& get_coordinators() const { return coordinators_; }
   // Describes each process that ended itself although no fault justified that.
   const std::vector<std::string>& get_unexpected_exits() const { return unexpected_exits_; }
@@ -41,7 +52,7 @@ class SimulatedCluster {
   Simulator& simulator_;
   const Scenario& scenario_;
   WorkloadState& workload_;
-  std::vector<Host> hosts_;
+  std::deque<Host> hosts_;
   std::vector<Address> coordinators_;
   std::vector<std::string> unexpected_exits_;
 };

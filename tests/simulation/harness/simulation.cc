@@ -1,5 +1,6 @@
 #include "simulation/harness/simulation.h"
 
+#include "core/coverage.h"
 #include "core/logging.h"
 #include "simulation/harness/fault_injector.h"
 #include "simulation/harness/history_checker.h"
@@ -14,9 +15,7 @@ constexpr Duration kRecoveryTimeout = 120s;
 SimulationReport run_simulation(uint64_t seed) {
   Simulator simulator(seed);
   Simulation simulation(simulator, draw_scenario(simulator.get_random()));
-  Result<void> recovered = simulation.run_fault_phase();
-  if (recovered) recovered = simulation.run_final_phase();
-  return simulation.make_report(recovered);
+  return simulation.make_report(simulation.run_all_phases());
 }
 
 Simulation::Simulation(Simulator& simulator, Scenario scenario)
@@ -25,18 +24,41 @@ Simulation::Simulation(Simulator& simulator, Scenario scenario)
                scenario_.coordinator_count, scenario_.merger_count, scenario_.has_archive);
 }
 
-Result<void> Simulation::run_fault_phase() {
+Result<void> Simulation::run_all_phases() {
+  run_fault_phase();
+  if (scenario_.exceeds_fault_model) {
+    read_remaining_data();
+    return {};
+  }
+  for (size_t index = 1; index < scenario_.fault_phase_count; ++index) {
+    if (Result<void> progressed = wait_for_progress(); !progressed) return progressed;
+    if (Result<void> repaired = operator_.wait_for_repair(kRecoveryTimeout); !repaired) return repaired;
+    run_fault_phase();
+  }
+  if (Result<void> progressed = wait_for_progress(); !progressed) return progressed;
+  return run_final_phase();
+}
+
+void Simulation::run_fault_phase() {
   SeededRandom& random = simulator_.get_random();
   simulator_.run_for(random.draw_duration({300ms, 3s}));
-  FaultInjector injector(simulator_, cluster_);
-  while (simulator_.get_elapsed_time() < scenario_.fault_phase_duration) {
+  FaultInjector injector(simulator_, scenario_, cluster_, operator_);
+  const Timestamp end_time = simulator_.get_time() + scenario_.fault_phase_duration;
+  while (simulator_.get_time() < end_time) {
     injector.inject_random_fault();
     // A short interval aims the next fault at the recovery from this one.
     simulator_.run_for(random.draw_duration({0ms, random.draw_bool(0.3) ? 250ms : scenario_.max_fault_interval}));
   }
   STORYLOG_CHECK(simulator_.run_until([&] { return !injector.has_active_faults(); }));
   STORYLOG_LOG(kInfo, "all faults have healed");
-  return wait_for_progress();
+}
+
+void Simulation::read_remaining_data() {
+  workload_.history.may_lose_data = true;
+  simulator_.run_for(5s);
+  for (const std::string& story : scenario_.stories) {
+    if (replay_stories({story}, {.timeout = 1s})) STORYLOG_COVER("workload.complete_despite_damage");
+  }
 }
 
 Result<void> Simulation::run_final_phase() {
@@ -67,6 +89,8 @@ Result<void> Simulation::wait_for_clients(std::string_view failure,
 }
 
 Result<void> Simulation::wait_for_progress() {
+  if (!simulator_.run_until([&] { return !operator_.is_replacing_node(); }, kRecoveryTimeout))
+    return Error{ErrorCode::kUnavailable, "the removal of a node does not finish"};
   const Timestamp healing_time = simulator_.get_time();
   Result<void> appended = wait_for_clients("cannot append to every story", [&](const SimulatedClient& client) {
     return client.appends.get_progress_time() > healing_time;
@@ -105,8 +129,12 @@ Result<void> Simulation::wait_for_lowest_tier() {
 
 Result<void> Simulation::replay_all_stories(const ReplayOptions& options) {
   std::vector<std::string> stories = scenario_.stories;
-  std::erase_if(stories, [&](const std::string& story) { return workload_.history.deleted_stories.contains(story); });
-  const RecordedRead read(cluster_.get_hosts().back().client->context, stories, options);
+  std::erase_if(stories, [&](const std::string& story) { return workload_.history.may_remove_events(story); });
+  return replay_stories(stories, options);
+}
+
+Result<void> Simulation::replay_stories(const std::vector<std::string>& stories, const ReplayOptions& options) {
+  const RecordedRead read(cluster_.get_host("client-0").client->context, stories, options);
   simulator_.run_until([&] { return read.is_finished(); }, kRecoveryTimeout);
   if (read.is_complete()) return {};
   return make_error(ErrorCode::kUnavailable, "the final replay failed: {}",

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "simulation/harness/simulated_cluster.h"
+#include "simulation/harness/cluster_operator.h"
 
 namespace storylog::simulation {
 
@@ -24,25 +24,29 @@ class Simulation {
 
   SimulatedCluster& get_cluster() { return cluster_; }
 
-  // Injects random faults and heals them. Fails unless every client then appends to every story and completes a replay.
-  Result<void> run_fault_phase();
+  // Fails if the cluster does not recover from faults that lie inside the fault model.
+  Result<void> run_all_phases();
   // Ends the workload, waits until all events are in the lowest tier, and replays them.
   Result<void> run_final_phase();
   // `recovered` is the first failure of a phase, if any.
   SimulationReport make_report(const Result<void>& recovered) const;
 
  private:
+  void run_fault_phase();
+  void read_remaining_data();
   Result<void> wait_for_clients(std::string_view failure, const std::function<bool(const SimulatedClient&)>& predicate);
   Result<void> wait_for_progress();
   Result<void> drain_clients();
   Result<void> wait_for_lowest_tier();
   Result<void> replay_all_stories(const ReplayOptions& options);
+  Result<void> replay_stories(const std::vector<std::string>& stories, const ReplayOptions& options);
   uint64_t compute_history_hash() const;
 
   Simulator& simulator_;
   Scenario scenario_;
   WorkloadState workload_;
   SimulatedCluster cluster_;
+  ClusterOperator operator_{simulator_, cluster_};
 };
 
 }  // namespace storylog::simulation
