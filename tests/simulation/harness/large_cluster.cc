@@ -15,7 +15,7 @@ Scenario make_scenario(size_t node_count) {
                     .merger_count = merger_count,
                     .client_count = node_count / 20,
                     .has_archive = true,
-                    .node_options = {.data_directory = "/data"},
+                    .node_options = {.data_directory = "/data", .merger = {.archive_after = 2s}},
                     .max_append_interval = 100ms,
                     .max_read_interval = 5s,
                     .max_payload_bytes = 100};

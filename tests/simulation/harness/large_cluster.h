@@ -4,7 +4,7 @@
 
 namespace storylog::simulation {
 
-// Runs `node_count` nodes with default settings under a light workload, and cuts the power of one keeper for a while.
+// Runs `node_count` nodes under a light workload, and cuts the power of one keeper for a while.
 // Prints the connections and control traffic of each phase to standard output.
 SimulationReport run_large_cluster(uint64_t seed, size_t node_count);
 
