@@ -114,10 +114,9 @@ class HistoryChecker {
   }
 
   void check_uniqueness() {
-    std::map<OperationKey, const StoredEvent*> events_by_id;
     std::map<uint64_t, const StoredEvent*> events_by_payload;
     for (const StoredEvent& event : final_events_) {
-      for (const StoredEvent* earlier : {std::exchange(events_by_id[{event.story, event.operation_id}], &event),
+      for (const StoredEvent* earlier : {std::exchange(events_by_id_[{event.story, event.operation_id}], &event),
                                          std::exchange(events_by_payload[event.content.payload_hash], &event)}) {
         if (earlier == nullptr || may_have_expired(event.story, earlier->timestamp, event.timestamp)) continue;
         // Two calls may reach two stories that had the same path.
@@ -138,10 +137,11 @@ class HistoryChecker {
       if (call.error->code == ErrorCode::kOperationIdConflict && !has_conflict) {
         report_violation("exactly once: no stored event explains the conflict of {}", describe_event(expected));
       }
-    } else if (stored == nullptr) {
+    } else if (!events_by_id_.contains({call.story, call.operation_id})) {
       report_violation("durable: acknowledged {} is lost", describe_event(expected));
-    } else if (*stored != expected) {
-      report_violation("exactly once: acknowledged {} is stored with other content", describe_event(expected));
+    } else if (stored == nullptr || *stored != expected) {
+      report_violation("exactly once: acknowledged {} is stored with another timestamp or content",
+                       describe_event(expected));
     } else if (!call.is_duplicate && !first_acknowledgements_.insert(stored).second) {
       report_violation("exactly once: {} was acknowledged as new twice", describe_event(expected));
     }
@@ -298,6 +298,7 @@ class HistoryChecker {
 
   const History& history_;
   std::set<StoredEvent> final_events_;
+  std::map<OperationKey, const StoredEvent*> events_by_id_;
   std::map<uint64_t, std::vector<const AppendCall*>> attempts_;  // By payload hash.
   std::set<const StoredEvent*> first_acknowledgements_;
   std::map<OperationKey, std::set<std::string>> possible_winners_;
