@@ -39,13 +39,17 @@ def run_storylog(*arguments: str) -> Any:
 
 @contextlib.contextmanager
 def start_cluster(arguments: argparse.Namespace) -> Iterator[dict[str, int]]:
-    """Sets STORYLOG_ENDPOINT, and yields the pid of each node by name."""
+    """Sets the client's environment variables, and yields the pid of each node by name."""
     options = [f"--keepers={arguments.keepers}", f"--mergers={arguments.mergers}"]
     options += [f"--set={setting}" for setting in TIER_SETTINGS.get(arguments.replay_tier, []) + arguments.set]
+    options += ["--secure"] if arguments.secure else []
     with tempfile.TemporaryDirectory(prefix="storylog-bench-") as directory:
         try:
             status = run_storylog("local", "start", "--directory", directory, *options)
             os.environ["STORYLOG_ENDPOINT"] = status["endpoint"]
+            if arguments.secure:
+                os.environ["STORYLOG_CA_FILE"] = status["ca_file"]
+                os.environ["STORYLOG_TOKEN"] = Path(status["token_file"]).read_text()
             yield {node["name"]: node["pid"] for node in status["nodes"]}
         finally:
             subprocess.call([BINARY, "local", "stop", "--directory", directory], stdout=subprocess.DEVNULL)
@@ -98,6 +102,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--keepers", type=int, default=3)
     parser.add_argument("--mergers", type=int, default=2)
+    parser.add_argument("--secure", action="store_true", help="use TLS and a token")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a server setting")
     parser.add_argument("--fault", choices=["pause", "kill"], help="applies to a keeper of the busiest Zipf story")
     parser.add_argument("--fault-target", choices=["leader", "follower"], default="leader")

@@ -11,7 +11,7 @@
 
 namespace storylog {
 
-// Administers stories, chronicles and nodes. A cheap, copyable, thread-safe handle whose calls block.
+// Administers stories, chronicles, nodes and tokens. A cheap, copyable, thread-safe handle whose calls block.
 //
 // Every call is idempotent. One that times out fails with kUnavailable, and a change that it started continues.
 class Admin {
@@ -43,6 +43,13 @@ class Admin {
   Result<void> remove_node(std::string name) const;
   // Unregisters a node that is down, and declares that its disk will never return.
   Result<void> remove_lost_node(std::string name) const;
+
+  // Unlike the other calls, each call has an effect of its own: it creates another token.
+  Result<CreatedToken> create_token(std::string name, std::vector<Grant> grants) const;
+  // Includes revoked tokens.
+  Result<std::vector<TokenDescription>> list_tokens() const;
+  // Each node that can reach etcd refuses the token about a second later, on open connections too.
+  Result<TokenDescription> revoke_token(std::string id) const;
 
  private:
   std::shared_ptr<ClientThread> thread_;

@@ -14,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include "storylog/access.h"
 #include "storylog/event.h"
 #include "storylog/read.h"
 
@@ -32,6 +33,7 @@ struct ClientOptions {
   // Runs every 50 ms on a thread that is blocked in a call. An exception that it throws leaves that call, while the
   // operation continues in the background.
   std::function<void()> check_interrupt;
+  Credentials credentials;
 };
 
 struct WriterOptions {

@@ -146,9 +146,10 @@ void bind_client(py::module_& module) {
       .def("close", [](const Client& client, std::optional<int64_t> timeout_ns) {
         return run_blocking_call([&] { return client.close(std::optional<Duration>(timeout_ns)); });
       });
-  module.def("connect", [](const std::string& endpoint, int64_t timeout_ns) {
-    return run_blocking_call(
-        [&] { return connect(endpoint, {.connect_timeout = Duration(timeout_ns), .check_interrupt = check_signals}); });
+  module.def("connect", [](const std::string& endpoint, int64_t timeout_ns, const std::string& ca_file,
+                           const std::string& token, const std::string& token_file) {
+    const ClientOptions options{Duration(timeout_ns), check_signals, {ca_file, token, token_file}};
+    return run_blocking_call([&] { return connect(endpoint, options); });
   });
 }
 

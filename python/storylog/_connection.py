@@ -3,6 +3,7 @@
 import os
 import sys
 import threading
+from dataclasses import dataclass
 from multiprocessing.util import Finalize
 
 from . import _native
@@ -11,15 +12,31 @@ from .errors import InvalidArgumentError, StorylogError
 
 _FLUSH_TIMEOUT_AFTER_INTERRUPT_NS = 1_000_000_000
 
+FilePath = str | os.PathLike[str]
+
+
+@dataclass(frozen=True, repr=False)
+class Credentials:
+    ca_file: FilePath | None
+    token: str | None
+    token_file: FilePath | None
+
 
 class Connection:
     """Owns a C++ client. Everything made from the client refers to it, so that it is not closed while in use."""
 
-    def __init__(self, endpoint: str | None, timeout: Duration) -> None:
+    def __init__(self, endpoint: str | None, timeout: Duration, credentials: Credentials) -> None:
         endpoint = os.environ.get("STORYLOG_ENDPOINT") if endpoint is None else endpoint
         if endpoint is None:
             raise InvalidArgumentError("no endpoint was given, and STORYLOG_ENDPOINT is not set")
-        self.client = _native.connect(endpoint, convert_duration("timeout", timeout))
+        # Each argument is converted here, because the extension's TypeError would quote all of them, the token too.
+        self.client = _native.connect(
+            os.fsencode(endpoint),
+            convert_duration("timeout", timeout),
+            os.fsencode(credentials.ca_file or ""),
+            os.fsencode(credentials.token or ""),
+            os.fsencode(credentials.token_file or ""),
+        )
         # Unlike atexit and weakref.finalize, this also runs when a multiprocessing child exits.
         Finalize(self, _close_abandoned_client, args=(self.client,), exitpriority=0)
 

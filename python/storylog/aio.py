@@ -16,7 +16,7 @@ from ._arguments import (
     convert_event,
     convert_optional_duration,
 )
-from ._connection import Connection
+from ._connection import Connection, Credentials, FilePath
 from ._dispatcher import Dispatcher
 from ._reading import BufferedStream, FollowOptions, ReplayOptions, make_replay_result, start_follow, start_scan
 from .admin import Admin
@@ -242,21 +242,29 @@ class Client:
 
 
 class _PendingClient:
-    def __init__(self, endpoint: str | None, timeout: Duration) -> None:
+    def __init__(self, endpoint: str | None, timeout: Duration, credentials: Credentials) -> None:
         self._endpoint = endpoint
+        self._credentials = credentials
         self._timeout = timeout
 
     def __await__(self) -> Generator[Any, None, Client]:
         return self.__aenter__().__await__()
 
     async def __aenter__(self) -> Client:
-        self._client = Client(await asyncio.to_thread(Connection, self._endpoint, self._timeout))
+        self._client = Client(await asyncio.to_thread(Connection, self._endpoint, self._timeout, self._credentials))
         return self._client
 
     async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
         await self._client.__aexit__(exception_type, exception, traceback)
 
 
-def connect(endpoint: str | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> _PendingClient:
+def connect(
+    endpoint: str | None = None,
+    *,
+    timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
+    ca_file: FilePath | None = None,
+    token: str | None = None,
+    token_file: FilePath | None = None,
+) -> _PendingClient:
     """Connect to a cluster. Use it as `async with connect(...) as client` or `client = await connect(...)`."""
-    return _PendingClient(endpoint, timeout)
+    return _PendingClient(endpoint, timeout, Credentials(ca_file, token, token_file))

@@ -14,7 +14,7 @@ from ._arguments import (
     convert_event,
     convert_text_list,
 )
-from ._connection import Connection
+from ._connection import Connection, Credentials, FilePath
 from ._reading import BufferedStream, FollowOptions, ReplayOptions, make_replay_result, start_follow, start_scan
 from .admin import Admin
 from .results import Acknowledgement, Claim, Event, ProgressMark, ReplayResult
@@ -203,6 +203,17 @@ class Client:
             self.close()
 
 
-def connect(endpoint: str | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Client:
-    """Connect to the coordinators "HOST:PORT[,HOST:PORT...]", by default those in STORYLOG_ENDPOINT."""
-    return Client(Connection(endpoint, timeout))
+def connect(
+    endpoint: str | None = None,
+    *,
+    timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
+    ca_file: FilePath | None = None,
+    token: str | None = None,
+    token_file: FilePath | None = None,
+) -> Client:
+    """Connect to the coordinators "HOST:PORT[,HOST:PORT...]", by default those in STORYLOG_ENDPOINT.
+
+    A cluster with TLS needs `ca_file` (default: STORYLOG_CA_FILE), and `token` or `token_file`
+    (default: STORYLOG_TOKEN).
+    """
+    return Client(Connection(endpoint, timeout, Credentials(ca_file, token, token_file)))

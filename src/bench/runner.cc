@@ -18,7 +18,8 @@ constexpr Duration kDrainTimeout = 60s;
 // An event loop with its activities.
 class Worker {
  public:
-  explicit Worker(RunState& run) : context_(runtime_, run) {}
+  Worker(RunState& run, const BenchTarget& target)
+      : runtime_(target.get_network_decorator()), context_(runtime_, run) {}
 
   ThreadContext& get_context() { return context_; }
   const Result<void>& get_preparation_result() const { return preparation_result_; }
@@ -146,12 +147,12 @@ std::vector<uint32_t> ThreadAssignment::list_indexes(uint32_t count) const {
 Result<Measurements> run_workload(const Workload& workload, const ProcessOptions& options, BenchTarget& target) {
   RunState run(workload, options.thread_count + 1);
   std::deque<Worker> workers;
-  Worker& monitor = workers.emplace_back(run);
+  Worker& monitor = workers.emplace_back(run, target);
   monitor.add_activities(target.create_monitors(monitor.get_context(), options.process_index));
   for (uint32_t thread_index = 0; thread_index < options.thread_count; ++thread_index) {
     const ThreadAssignment assignment{options.process_index, workload.process_count, thread_index,
                                       options.thread_count};
-    Worker& worker = workers.emplace_back(run);
+    Worker& worker = workers.emplace_back(run, target);
     worker.add_writers(target, assignment, compute_max_pending_count(workload, options));
     worker.add_followers(target, assignment);
     worker.add_activities(target.create_probes(worker.get_context(), assignment));

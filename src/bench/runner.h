@@ -32,6 +32,8 @@ class BenchTarget {
  public:
   virtual ~BenchTarget() = default;
 
+  // Applies to the network of every thread.
+  virtual NetworkDecorator get_network_decorator() const { return {}; }
   virtual std::unique_ptr<LogClient> create_client(ThreadContext& context) = 0;
   // Returns the activities that accompany a thread's writers and followers.
   virtual ActivityList create_probes(ThreadContext& /*context*/, const ThreadAssignment& /*assignment*/) { return {}; }

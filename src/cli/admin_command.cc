@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/connection.h"
 #include "core/format.h"
 
 namespace storylog::cli {
@@ -28,8 +29,7 @@ std::string format_cell(const json::value& value) {
 
 ExitStatus run_with_admin(const AdminArguments& arguments, Output& output,
                           const std::function<Result<void>(const Admin&)>& action) {
-  const Result<Client> client =
-      connect(arguments.endpoint, {.connect_timeout = std::min(arguments.timeout, kDefaultTimeout)});
+  const Result<Client> client = connect_client(arguments.connection, std::min(arguments.timeout, kDefaultTimeout));
   if (!client) return output.report_error(client.error());
   const Result<void> result = action(Admin(*client, arguments.timeout));
   return result ? ExitStatus::kSuccess : output.report_error(result.error());

@@ -12,7 +12,7 @@
 namespace storylog::cli {
 
 struct AdminArguments {
-  std::string endpoint;
+  ConnectionArguments connection;
   Duration timeout = 30s;
   std::string name;  // Of the story, chronicle or node.
 };
@@ -21,7 +21,7 @@ struct AdminArguments {
 ExitStatus run_with_admin(const AdminArguments& arguments, Output& output,
                           const std::function<Result<void>(const Admin&)>& action);
 
-// Like Command::set_action, and adds --endpoint and --timeout. `Arguments` is or extends AdminArguments.
+// Like Command::set_action, and adds the connection options and --timeout. `Arguments` is or extends AdminArguments.
 template <typename Arguments>
 Arguments& set_admin_action(Command& command, Result<void> (*action)(const Admin&, const Arguments&, Output&)) {
   struct BoundAction {
@@ -33,7 +33,7 @@ Arguments& set_admin_action(Command& command, Result<void> (*action)(const Admin
                           [&](const Admin& admin) { return bound.function(admin, bound.arguments, output); });
   });
   bound_action.function = action;
-  command.add_endpoint_option(bound_action.arguments.endpoint);
+  command.add_connection_options(bound_action.arguments.connection);
   command.add_option("--timeout", bound_action.arguments.timeout, "How long to wait for the result");
   return bound_action.arguments;
 }

@@ -29,6 +29,11 @@ std::vector<std::string> escape_arguments(std::span<const char* const> arguments
 
 std::string unescape_argument(const std::string& argument) { return argument.substr(0, argument.find('\0')); }
 
+// The value may be a secret, as in "--token=...".
+std::string remove_option_value(const std::string& argument) {
+  return unescape_argument(argument.substr(0, argument.find('=')));
+}
+
 }  // namespace
 
 CommandRegistration::CommandRegistration(void (*declare_commands)(Command& root)) {
@@ -54,7 +59,7 @@ ExitStatus Command::run_program(int argument_count, const char* const* arguments
     const std::string cause =
         parser.remaining_size(true) == 0
             ? error.what()
-            : fmt::format("unexpected argument '{}'", unescape_argument(unknown_arguments.front()));
+            : fmt::format("unexpected argument '{}'", remove_option_value(unknown_arguments.front()));
     Output output(std::count(arguments, arguments + argument_count, kJsonFlag) > 0);
     return output.report_usage_error(fmt::format("{}; see '{} --help'", cause, root.find_selected_command().path_));
   }
@@ -92,13 +97,18 @@ void Command::add_flag(const std::string& name, bool& target, const std::string&
   parser_->add_flag(name, target, description);
 }
 
-void Command::add_endpoint_option(std::string& target) {
-  target = "127.0.0.1:7400";
-  parser_->add_option("--endpoint", target, "Coordinator addresses")
+void Command::add_connection_options(ConnectionArguments& target) {
+  target.endpoint = "127.0.0.1:7400";
+  parser_->add_option("--endpoint", target.endpoint, "Coordinator addresses")
       ->type_name("HOST:PORT[,...]")
       ->transform(unescape_argument)
       ->envname("STORYLOG_ENDPOINT")
       ->capture_default_str();
+  Credentials& credentials = target.credentials;
+  add_option("--ca-file", credentials.ca_file, "Use TLS and trust this CA certificate (default: STORYLOG_CA_FILE)");
+  add_option("--token-file", credentials.token_file, "File with the token (default: the token in STORYLOG_TOKEN)");
+  add_option("--certificate-file", credentials.certificate_file, "A node's certificate, to use instead of a token");
+  add_option("--key-file", credentials.key_file, "Private key of that certificate");
 }
 
 void Command::set_bound_action(Action action) {

@@ -5,7 +5,7 @@
 //     auto& arguments = command.set_action(run_claim);  // ExitStatus run_claim(const ClaimArguments&, Output&)
 //     command.add_required_option("story", arguments.story, "CHRONICLE/STORY");
 //     command.add_option("--timeout", arguments.timeout, "How long to retry");
-//     command.add_endpoint_option(arguments.endpoint);
+//     command.add_connection_options(arguments.connection);
 //   }
 //   const CommandRegistration kRegistration(declare_claim_command);
 #pragma once
@@ -18,12 +18,18 @@
 
 #include "cli/output.h"
 #include "core/text_values.h"
+#include "storylog/access.h"
 
 namespace CLI {
 class App;
 }
 
 namespace storylog::cli {
+
+struct ConnectionArguments {
+  std::string endpoint;
+  Credentials credentials;
+};
 
 // An option whose name has no leading dashes is a positional argument. A value that does not parse is a usage error.
 class Command {
@@ -59,8 +65,8 @@ class Command {
 
   void add_flag(const std::string& name, bool& target, const std::string& description);
 
-  // Adds --endpoint, whose default is STORYLOG_ENDPOINT, or else 127.0.0.1:7400.
-  void add_endpoint_option(std::string& target);
+  // Adds --endpoint, whose default is STORYLOG_ENDPOINT, or else 127.0.0.1:7400, and the options for credentials.
+  void add_connection_options(ConnectionArguments& target);
 
  private:
   using Action = std::function<ExitStatus(Output&)>;

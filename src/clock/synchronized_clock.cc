@@ -50,7 +50,9 @@ SynchronizedClock::SynchronizedClock(Runtime& runtime, RpcServer& server, Metada
       discovery_delay_(kStartupInterval) {
   server.register_handler<GetTimeRequest>(
       [this](const GetTimeRequest& request, const Responder<GetTimeReply>& responder) {
-        responder.send_reply(handle_get_time(request));
+        const bool is_from_node = responder.get_rights() == nullptr;
+        if (is_from_node && request.cluster == cluster_) sampler_.offer_sources(request.known_sources);
+        responder.send_reply(make_time_reply());
       });
   server.register_handler<AcceptClockJumpRequest>(
       [this](AcceptClockJumpRequest, const Responder<AcceptClockJumpReply>& responder) {
@@ -69,8 +71,7 @@ Duration SynchronizedClock::get_error_bound() {
          std::chrono::abs(clock_.get_pending_correction(now));
 }
 
-GetTimeReply SynchronizedClock::handle_get_time(const GetTimeRequest& request) {
-  if (request.cluster == cluster_) sampler_.offer_sources(request.known_sources);
+GetTimeReply SynchronizedClock::make_time_reply() {
   const Timestamp wall_time = runtime_.get_wall_time();
   return {.cluster = cluster_,
           .node_name = self_.name,

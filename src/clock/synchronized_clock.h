@@ -37,7 +37,7 @@ class SynchronizedClock final : public ClusterClock {
 
  private:
   bool is_reference() const { return self_.role == NodeRole::kCoordinator; }
-  GetTimeReply handle_get_time(const GetTimeRequest& request);
+  GetTimeReply make_time_reply();
   Result<AcceptClockJumpReply> accept_jump();
 
   void load_saved_time();

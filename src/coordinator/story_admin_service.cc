@@ -52,7 +52,8 @@ Callback<StoryRecord> make_summary_sender(const Responder<StorySummary>& respond
   };
 }
 
-Result<Page<StorySummary>> list_stories(const StoryCache& stories, const ListStoriesRequest& request) {
+Result<Page<StorySummary>> list_stories(const StoryCache& stories, const ListStoriesRequest& request,
+                                        const ReplyChannel& caller) {
   if (request.chronicle) {
     if (auto valid = validate_name("chronicle name", *request.chronicle); !valid) return valid.error();
   }
@@ -60,9 +61,10 @@ Result<Page<StorySummary>> list_stories(const StoryCache& stories, const ListSto
   const auto& entries = stories.get_records().get_entries();
   Page<StorySummary> page;
   auto entry = entries.lower_bound(std::max(prefix, make_story_key(request.page_token)));
-  for (size_t index = 0; entry != entries.end() && entry->first.starts_with(prefix); ++entry, ++index) {
+  for (size_t index = 0; entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
     const StoryRecord& record = entry->second.record;
-    if (index == kPageSize) {
+    if (!caller.has_right(Right::kRead, record.story.path)) continue;
+    if (index++ == kPageSize) {
       page.next_token = record.story.path;
       break;
     }
@@ -71,14 +73,18 @@ Result<Page<StorySummary>> list_stories(const StoryCache& stories, const ListSto
   return page;
 }
 
-Page<ChronicleSummary> list_chronicles(const StoryCache& stories, const ListChroniclesRequest& request) {
+Page<ChronicleSummary> list_chronicles(const StoryCache& stories, const ListChroniclesRequest& request,
+                                       const ReplyChannel& caller) {
   const auto& story_counts = stories.get_story_counts();
   Page<ChronicleSummary> page;
-  auto entry = story_counts.lower_bound(request.page_token);
-  for (; entry != story_counts.end() && page.items.size() < kPageSize; ++entry) {
+  for (auto entry = story_counts.lower_bound(request.page_token); entry != story_counts.end(); ++entry) {
+    if (!caller.has_right(Right::kRead, entry->first)) continue;
+    if (page.items.size() == kPageSize) {
+      page.next_token = entry->first;
+      break;
+    }
     page.items.push_back({entry->first, entry->second});
   }
-  if (entry != story_counts.end()) page.next_token = entry->first;
   return page;
 }
 
@@ -103,11 +109,11 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
   register_story_handler(&StoryAdminService::set_retention);
   context.node.server.register_handler<ListStoriesRequest>(
       [this](const ListStoriesRequest& request, const Responder<Page<StorySummary>>& responder) {
-        responder.send_result(list_stories(context_.stories, request));
+        responder.send_result(list_stories(context_.stories, request, responder));
       });
   context.node.server.register_handler<ListChroniclesRequest>(
       [this](const ListChroniclesRequest& request, const Responder<Page<ChronicleSummary>>& responder) {
-        responder.send_reply(list_chronicles(context_.stories, request));
+        responder.send_reply(list_chronicles(context_.stories, request, responder));
       });
 }
 

@@ -4,12 +4,11 @@
 #include <string>
 #include <string_view>
 
+#include "core/names.h"
 #include "schema/story.h"
 #include "storylog/admin_types.h"
 
 namespace storylog {
-
-inline bool is_registry_path(std::string_view path) { return !path.empty() && path.find('/') == path.size() - 1; }
 
 // Returns whether the story was created and its deletion has not started.
 inline bool is_active(const StoryRecord& record) { return record.state == StoryState::kActive; }

@@ -23,4 +23,7 @@ inline std::string_view get_chronicle_name(std::string_view story_path) {
   return story_path.substr(0, story_path.find('/'));
 }
 
+// Returns whether `path` is "CHRONICLE/", which names the chronicle's registry story.
+inline bool is_registry_path(std::string_view path) { return !path.empty() && path.find('/') == path.size() - 1; }
+
 }  // namespace storylog

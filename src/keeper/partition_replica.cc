@@ -2,6 +2,7 @@
 
 #include "client/session.h"
 #include "core/coverage.h"
+#include "core/names.h"
 
 namespace storylog::keeper {
 
@@ -73,7 +74,22 @@ const NodeEndpoint* PartitionReplica::find_remote_leader() const {
   return is_remote ? &route.keepers.front() : nullptr;
 }
 
+// An unknown shard is rejected here, because it could open while the call is queued or forwarded.
+bool PartitionReplica::authorize_append(const AppendCall& call) const {
+  const StoredShard* shard = partition_.state.find_shard(call.request.shard);
+  if (shard == nullptr) {
+    send_rejection(call.responder,
+                   leadership_ ? make_not_open_rejection(call.request.shard) : make_not_leader_rejection());
+    return false;
+  }
+  const std::string& path = shard->record.story.path;
+  if (!is_registry_path(path)) return call.responder.require_right(Right::kWrite, path);
+  call.responder.send_error({ErrorCode::kPermissionDenied, "appending to a registry requires a node certificate"});
+  return false;
+}
+
 void PartitionReplica::handle_append(AppendCall call) {
+  if (call.responder.get_rights() != nullptr && !authorize_append(call)) return;
   if (leadership_) return leadership_->appender.submit_append(std::move(call));
   const NodeEndpoint* leader = find_remote_leader();
   if (leader != nullptr && call.request.allows_forwarding) return forward_append(std::move(call), leader->address);

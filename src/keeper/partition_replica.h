@@ -36,6 +36,10 @@ class PartitionReplica final : public StateMachine {
   void handle_request(const Request& request, Responder<typename Request::Reply> responder) {
     if (send_data_loss(responder)) return;
     if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
+    if constexpr (std::is_same_v<Request, ResolveNowRequest> || std::is_same_v<Request, DescribeShardRequest>) {
+      const ShardRecord* record = leadership_->proposer.find_shard(request.shard);
+      if (record != nullptr && !responder.require_right(Right::kRead, record->story.path)) return;
+    }
     leadership_->proposer.reply_after_commit(std::move(responder), leadership_->commands.execute_request(request));
     leadership_->handoffs.stop_cancelled_handoffs();
   }
@@ -70,6 +74,8 @@ class PartitionReplica final : public StateMachine {
   std::optional<Rejection> check_command_capacity() const;
   // Returns null unless another keeper is known to lead.
   const NodeEndpoint* find_remote_leader() const;
+  // Returns whether the caller's token may append to the shard, and answers the call if not.
+  bool authorize_append(const AppendCall& call) const;
   void forward_append(AppendCall call, const Address& leader_address);
 
   PartitionContext partition_;

@@ -73,6 +73,7 @@ const StoredShard* ShardReader::require_readable_shard(const Read& read) const {
     return nullptr;
   }
   const StoredShard* shard = partition_.state.find_shard(read.request.shard);
+  if (shard != nullptr && !read.responder.require_right(Right::kRead, shard->record.story.path)) return nullptr;
   if (shard != nullptr && shard->record.state != ShardState::kImporting) return shard;
   send_rejection(read.responder, make_not_open_rejection(read.request.shard));
   return nullptr;

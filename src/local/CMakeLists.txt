@@ -1,1 +1,1 @@
-storylog_add_library(local storylog_server)
+storylog_add_library(local storylog_server storylog_threaded_client)

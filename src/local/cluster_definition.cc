@@ -14,7 +14,7 @@
 namespace storylog::local {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr uint64_t kMaxNodePort = std::numeric_limits<uint16_t>::max() - kPortsPerNode + 1;
 
 // Throws if `document` has another structure.
@@ -24,6 +24,7 @@ ClusterDefinition decode_definition(const json::value& document) {
   }
   ClusterDefinition definition;
   definition.settings = json::value_to<decltype(definition.settings)>(document.at("settings"));
+  definition.is_secure = document.at("secure").as_bool();
   for (const json::value& node : document.at("nodes").as_array()) {
     definition.nodes.push_back({json::value_to<std::string>(node.at("name")),
                                 json::value_to<std::string>(node.at("role")), node.at("port").to_number<uint16_t>()});
@@ -68,7 +69,8 @@ Result<void> ClusterDefinition::update_settings(const std::vector<std::string>& 
   for (const std::string& assignment : assignments) {
     const std::string key = assignment.substr(0, assignment.find('='));
     if (key == "node.name" || key == "node.data_directory" || key == "node.listen_address" ||
-        key == "node.advertise_address" || key == "etcd.endpoints") {
+        key == "node.advertise_address" || key == "etcd.endpoints" || key.starts_with("tls.") ||
+        key.starts_with("etcd.tls.")) {
       return make_error(ErrorCode::kInvalidArgument, "a local cluster chooses the setting {} itself", key);
     }
     settings[key] = assignment.substr(key.size() + 1);
@@ -92,8 +94,10 @@ Result<void> write_cluster_definition(const std::string& path, const ClusterDefi
   for (const LocalNode& node : definition.nodes) {
     nodes.push_back({{"name", node.name}, {"role", node.role}, {"port", node.port}});
   }
-  const json::object document{
-      {"format_version", kFormatVersion}, {"nodes", nodes}, {"settings", json::value_from(definition.settings)}};
+  const json::object document{{"format_version", kFormatVersion},
+                              {"nodes", nodes},
+                              {"secure", definition.is_secure},
+                              {"settings", json::value_from(definition.settings)}};
   LinuxFileSystem file_system;
   return write_file_atomically(file_system, path, json::serialize(document) + '\n');
 }

@@ -28,6 +28,7 @@ struct LocalNode {
 struct ClusterDefinition {
   std::vector<LocalNode> nodes;  // In port order. The first is a coordinator.
   std::map<std::string, std::string> settings;
+  bool is_secure = false;  // Whether the nodes require TLS and tokens. etcd always requires TLS.
 
   std::vector<LocalNode> list_nodes(std::string_view role) const;
   // Returns the comma-separated addresses of the nodes with `role`.

@@ -44,7 +44,7 @@ std::optional<std::string> get_process_identity(pid_t pid) {
 }
 
 Result<pid_t> spawn_process(std::vector<std::string>& command, const std::string& log_path) {
-  constexpr mode_t kLogPermissions = 0666;
+  constexpr mode_t kLogPermissions = 0600;
   const FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kLogPermissions));
   if (!log) return make_errno_error("open", log_path);
   std::vector<char*> arguments(command.size() + 1);

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "core/units.h"
+#include "local/credentials.h"
 #include "local/node_commands.h"
 #include "local/readiness.h"
 #include "runtime/linux/linux_file_system.h"
@@ -34,7 +35,7 @@ constexpr std::array<RoleSpecification, 4> kRoles = {{{kCoordinatorRole, &StartO
 
 // Waits for the lock, which lasts until the descriptor is closed.
 Result<FileDescriptor> acquire_lock(const std::string& path, int open_flags, int lock_mode) {
-  constexpr mode_t kPermissions = 0666;
+  constexpr mode_t kPermissions = 0600;
   FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | open_flags, kPermissions));
   if (!descriptor || ::flock(descriptor.get(), lock_mode) != 0) return make_errno_error("lock", path);
   return descriptor;
@@ -95,8 +96,14 @@ Result<void> LocalCluster::start_nodes(const StartOptions& options) const {
   if (!lock) return lock.error();
 
   Result<ClusterDefinition> definition = read_definition();
-  if (!definition && definition.error().code == ErrorCode::kNotFound) definition = ClusterDefinition();
+  if (!definition && definition.error().code == ErrorCode::kNotFound) {
+    definition = ClusterDefinition{.is_secure = options.is_secure};
+  }
   if (!definition) return definition.error();
+  if (options.is_secure && !definition->is_secure) {
+    return make_error(ErrorCode::kInvalidArgument, "the cluster in {} was created without --secure",
+                      directory_.string());
+  }
   const auto previous_settings = definition->settings;
   if (auto result = definition->update_settings(options.assignments); !result) return result;
   const Result<PortReservation> reservation = add_nodes(*definition, options);
@@ -116,10 +123,12 @@ Result<void> LocalCluster::restart_node(std::string_view name) const {
   const Result<FileDescriptor> node_lock = acquire_lock(directory_ / "run" / (node->name + ".lock"), O_CREAT, LOCK_EX);
   if (!node_lock) return node_lock.error();
 
+  const Result<NetworkDecorator> decorator = load_node_credentials(directory_, *definition);
+  if (!decorator) return decorator.error();
   if (auto result = supervisor_.stop_nodes({*node}, kRestartGracePeriod); !result) return result;
   if (auto result = check_ports_available({*node}); !result) return result;
   if (auto result = supervisor_.launch_nodes(*definition, {*node}); !result) return result;
-  return supervisor_.wait_until_ready({*node}, [&] { return check_node_readiness(*node); });
+  return supervisor_.wait_until_ready({*node}, [&] { return check_node_readiness(*decorator, *node); });
 }
 
 Result<void> LocalCluster::stop_nodes() const {
@@ -138,6 +147,7 @@ Result<LocalClusterStatus> LocalCluster::get_status() const {
   for (const LocalNode& node : definition->nodes) {
     status.nodes.push_back({node, supervisor_.get_process(node).find_pid(), get_data_directory(directory_, node)});
   }
+  if (definition->is_secure) status.admin_credentials = get_admin_credentials(directory_);
   return status;
 }
 
@@ -154,13 +164,18 @@ Result<void> LocalCluster::start_stopped_nodes(const ClusterDefinition& definiti
   std::stable_partition(nodes.begin(), nodes.end(), [](const LocalNode& node) { return node.role == kEtcdRole; });
   if (auto result = check_ports_available(nodes); !result) return result;
   if (auto result = write_cluster_definition(get_definition_path(), definition); !result) return result;
+  if (auto result = create_certificates(directory_); !result) return result;
+  const Result<NetworkDecorator> decorator = load_node_credentials(directory_, definition);
+  if (!decorator) return decorator.error();
 
   Result<void> result = supervisor_.launch_nodes(definition, nodes);
-  if (result)
-    result = supervisor_.wait_until_ready(definition.nodes, [&] { return check_cluster_readiness(definition); });
+  const auto check_readiness = [&] { return check_cluster_readiness(*decorator, definition); };
+  if (result) result = supervisor_.wait_until_ready(definition.nodes, check_readiness);
+  if (result && definition.is_secure) result = create_admin_token(directory_, definition);
   if (!result) {
     std::ignore = supervisor_.stop_nodes(nodes, kStopGracePeriod);
-    std::ignore = write_cluster_definition(get_definition_path(), {definition.nodes, previous_settings});
+    std::ignore =
+        write_cluster_definition(get_definition_path(), {definition.nodes, previous_settings, definition.is_secure});
   }
   return result;
 }

@@ -7,6 +7,7 @@
 
 #include "local/node_supervisor.h"
 #include "local/ports.h"
+#include "storylog/access.h"
 
 namespace storylog::local {
 
@@ -17,6 +18,7 @@ struct StartOptions {
   std::optional<uint64_t> coordinator_count;
   std::optional<uint64_t> etcd_member_count;
   std::optional<uint64_t> base_port;
+  bool is_secure = false;                // A secure cluster stays secure.
   std::vector<std::string> assignments;  // "KEY=VALUE". They are stored, and apply whenever a node starts.
 };
 
@@ -30,6 +32,7 @@ struct LocalClusterStatus {
   std::string endpoint;
   std::string http_endpoint;
   std::vector<LocalNodeStatus> nodes;
+  std::optional<Credentials> admin_credentials;  // The files for a secure cluster.
 };
 
 // A cluster of separate processes on loopback, with all its state in one directory. Any number of processes may

@@ -1,11 +1,12 @@
 #include "local/node_commands.h"
 
+#include "local/credentials.h"
 #include "local/ports.h"
 
 namespace storylog::local {
 namespace {
 
-std::string get_peer_url(const LocalNode& node) { return "http://" + make_loopback_address(node.port + 1); }
+std::string get_peer_url(const LocalNode& node) { return "https://" + make_loopback_address(node.port + 1); }
 
 std::vector<std::string> make_etcd_command(const std::filesystem::path& cluster_directory,
                                            const ClusterDefinition& definition, const LocalNode& node) {
@@ -13,7 +14,8 @@ std::vector<std::string> make_etcd_command(const std::filesystem::path& cluster_
   for (const LocalNode& member : definition.list_nodes(kEtcdRole)) {
     members.push_back(member.name + "=" + get_peer_url(member));
   }
-  const std::string client_url = "http://" + make_loopback_address(node.port);
+  const std::string client_url = "https://" + make_loopback_address(node.port);
+  const TlsOptions tls = get_tls_files(cluster_directory);
   return {"etcd",
           "--name=" + node.name,
           "--data-dir=" + get_data_directory(cluster_directory, node),
@@ -22,6 +24,14 @@ std::vector<std::string> make_etcd_command(const std::filesystem::path& cluster_
           "--listen-peer-urls=" + get_peer_url(node),
           "--initial-advertise-peer-urls=" + get_peer_url(node),
           fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+          "--client-cert-auth",
+          "--trusted-ca-file=" + tls.ca_file,
+          "--cert-file=" + tls.certificate_file,
+          "--key-file=" + tls.key_file,
+          "--peer-client-cert-auth",
+          "--peer-trusted-ca-file=" + tls.ca_file,
+          "--peer-cert-file=" + tls.certificate_file,
+          "--peer-key-file=" + tls.key_file,
           "--heartbeat-interval=50",
           "--election-timeout=500",
           "--pre-vote",
@@ -38,6 +48,11 @@ std::vector<std::string> make_server_command(const std::filesystem::path& cluste
   settings["node.data_directory"] = get_data_directory(cluster_directory, node);
   settings["node.listen_address"] = make_loopback_address(node.port);
   settings["etcd.endpoints"] = definition.join_addresses(kEtcdRole);
+  const TlsOptions tls = get_tls_files(cluster_directory);
+  const std::string tls_prefix = definition.is_secure ? "tls." : "etcd.tls.";
+  settings[tls_prefix + "ca_file"] = tls.ca_file;
+  settings[tls_prefix + "certificate_file"] = tls.certificate_file;
+  settings[tls_prefix + "key_file"] = tls.key_file;
   if (!settings.contains("archive.s3.endpoints")) settings.emplace("archive.directory", cluster_directory / "archive");
 
   std::vector<std::string> command = {std::filesystem::read_symlink("/proc/self/exe"), "server", "--role", node.role};

@@ -23,14 +23,15 @@ Result<void> check_listener(const Address& address) {
   return result;
 }
 
-Result<void> check_server(const Address& address) {
-  const Result<EmptyReply> reply = call_node(address, CheckReadinessRequest{}, kCallTimeout);
+Result<void> check_server(const NetworkDecorator& decorator, const Address& address) {
+  const Result<EmptyReply> reply = call_node(decorator, address, CheckReadinessRequest{}, kCallTimeout);
   return reply ? Result<void>() : reply.error();
 }
 
-Result<void> check_cluster_status(const ClusterDefinition& definition, const LocalNode& coordinator) {
+Result<void> check_cluster_status(const NetworkDecorator& decorator, const ClusterDefinition& definition,
+                                  const LocalNode& coordinator) {
   const Result<ClusterStatus> status =
-      call_node(make_loopback_address(coordinator.port), GetClusterStatusRequest{}, kCallTimeout);
+      call_node(decorator, make_loopback_address(coordinator.port), GetClusterStatusRequest{}, kCallTimeout);
   if (!status) return status.error();
   if (status->is_ready && status->keepers.live_count >= definition.list_nodes(kKeeperRole).size() &&
       status->mergers.live_count >= definition.list_nodes(kMergerRole).size()) {
@@ -43,19 +44,19 @@ Result<void> check_cluster_status(const ClusterDefinition& definition, const Loc
 
 }  // namespace
 
-Result<void> check_node_readiness(const LocalNode& node) {
+Result<void> check_node_readiness(const NetworkDecorator& decorator, const LocalNode& node) {
   const Address address = make_loopback_address(node.port);
-  const Result<void> result = node.role == kEtcdRole ? check_listener(address) : check_server(address);
+  const Result<void> result = node.role == kEtcdRole ? check_listener(address) : check_server(decorator, address);
   if (!result) return make_error(ErrorCode::kUnavailable, "{}: {}", node.name, result.error().message);
   return {};
 }
 
-Result<void> check_cluster_readiness(const ClusterDefinition& definition) {
+Result<void> check_cluster_readiness(const NetworkDecorator& decorator, const ClusterDefinition& definition) {
   for (const LocalNode& node : definition.nodes) {
-    if (auto result = check_node_readiness(node); !result) return result;
+    if (auto result = check_node_readiness(decorator, node); !result) return result;
   }
   for (const LocalNode& coordinator : definition.list_nodes(kCoordinatorRole)) {
-    if (auto result = check_cluster_status(definition, coordinator); !result) return result;
+    if (auto result = check_cluster_status(decorator, definition, coordinator); !result) return result;
   }
   return {};
 }

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "local/cluster_definition.h"
+#include "runtime/network.h"
 
 namespace storylog::local {
 
 // A server is ready once its role runs. An etcd member is ready once it listens, even without a quorum.
-Result<void> check_node_readiness(const LocalNode& node);
+Result<void> check_node_readiness(const NetworkDecorator& decorator, const LocalNode& node);
 
 // Succeeds if every node is ready and the cluster accepts appends.
-Result<void> check_cluster_readiness(const ClusterDefinition& definition);
+Result<void> check_cluster_readiness(const NetworkDecorator& decorator, const ClusterDefinition& definition);
 
 }  // namespace storylog::local

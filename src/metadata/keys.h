@@ -12,6 +12,10 @@ constexpr std::string_view kNodePrefix = "nodes/";
 constexpr std::string_view kPartitionPrefix = "partitions/";
 constexpr std::string_view kStoryPrefix = "stories/";
 constexpr std::string_view kNodeStatePrefix = "node_states/";
+constexpr std::string_view kTokenPrefix = "tokens/";
+
+// The value is the TokenRecord that was revoked last.
+constexpr std::string_view kLastRevocationKey = "last_revocation";
 
 // The value is a BalancerLease.
 constexpr std::string_view kBalancerKey = "balancer";
@@ -44,5 +48,8 @@ inline std::string make_story_key(std::string_view story_path) { return fmt::for
 
 // The value is a StoryPathRecord.
 inline std::string make_story_path_key(StoryId story) { return fmt::format("story_paths/{:016x}", story); }
+
+// The value is a TokenRecord.
+inline std::string make_token_key(std::string_view token_id) { return fmt::format("{}{}", kTokenPrefix, token_id); }
 
 }  // namespace storylog

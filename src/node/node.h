@@ -26,6 +26,8 @@ class Node {
   Node(Runtime& runtime, MetadataStore& metadata, ArchiveFactory open_archive, NodeOptions options,
        Task on_started = {});
 
+  // It does not listen before the event loop runs.
+  RpcServer& get_server() { return server_; }
   // Returns null until the role exists.
   const NodeContext* get_context() const { return context_.get(); }
 

@@ -71,13 +71,14 @@ void ClientChannel::schedule_connection() {
 void ClientChannel::open_connection() {
   next_connection_time_ = runtime_.get_monotonic_time() + reconnect_interval_;
   reconnect_interval_ = std::min(2 * reconnect_interval_, kMaxReconnectInterval);
-  connection_timer_->start(kConnectTimeout,
-                           [this] { close_connection(fmt::format("timed out after {}", kConnectTimeout)); });
+  connection_timer_->start(kConnectTimeout, [this] {
+    close_connection(make_error(ErrorCode::kUnavailable, "timed out after {}", kConnectTimeout));
+  });
   connection_ = runtime_.get_network().connect(address_);
   connection_->set_handlers({
       .on_connected = [this] { send_unsent_requests(); },
       .on_data = [this](std::string_view bytes) { handle_data(bytes); },
-      .on_closed = [this](const Error& error) { close_connection(error.message); },
+      .on_closed = [this](const Error& error) { close_connection(error); },
   });
 }
 
@@ -92,10 +93,14 @@ void ClientChannel::send_unsent_requests() {
   }
 }
 
-void ClientChannel::close_connection(const std::string& reason) {
-  const Error error = state_ == State::kConnected
-                          ? make_error(ErrorCode::kOutcomeUnknown, "lost the connection to {}: {}", address_, reason)
-                          : make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", address_, reason);
+void ClientChannel::close_connection(const Error& cause) {
+  // A peer that fails the handshake, or refuses plaintext, has executed no request.
+  const bool is_refused = cause.code == ErrorCode::kUnauthenticated;
+  const Error error =
+      state_ == State::kConnected && !is_refused
+          ? make_error(ErrorCode::kOutcomeUnknown, "lost the connection to {}: {}", address_, cause.message)
+          : make_error(is_refused ? cause.code : ErrorCode::kUnavailable, "cannot connect to {}: {}", address_,
+                       cause.message);
   state_ = State::kIdle;
   connection_.reset();
   connection_timer_->cancel();
@@ -118,9 +123,9 @@ void ClientChannel::handle_data(std::string_view bytes) {
   const std::weak_ptr lifetime = lifetime_token_;
   while (!bytes.empty() && !lifetime.expired()) {
     Result<std::optional<Frame>> frame = decoder_.decode_frame(bytes);
-    if (!frame) return close_connection(frame.error().message);
+    if (!frame) return close_connection(frame.error());
     if (!*frame) return;
-    if (auto result = handle_frame(std::move(**frame)); !result) return close_connection(result.error().message);
+    if (auto result = handle_frame(std::move(**frame)); !result) return close_connection(result.error());
   }
 }
 
@@ -173,7 +178,7 @@ void ClientChannel::expire_calls() {
   deadline_timer_expiry_ = MonotonicTime::max();
   arm_deadline_timer();
   if (silence_start_time_ && now - *silence_start_time_ >= kMaxSilenceDuration) {
-    close_connection(fmt::format("nothing was received for {}", kMaxSilenceDuration));
+    close_connection(make_error(ErrorCode::kUnavailable, "nothing was received for {}", kMaxSilenceDuration));
   }
 }
 

@@ -47,7 +47,7 @@ class ClientChannel {
   void schedule_connection();
   void open_connection();
   void send_unsent_requests();
-  void close_connection(const std::string& reason);
+  void close_connection(const Error& cause);
 
   void handle_data(std::string_view bytes);
   Result<void> handle_frame(Frame frame);

@@ -13,6 +13,8 @@ namespace {
 // A payload's buffer gets its final size once that is at most this multiple of the bytes received.
 constexpr size_t kMaxReservationFactor = 16;
 
+constexpr std::string_view kTlsAlertPrefix("\x15\x03\x03\x00", 4);
+
 uint32_t compute_header_checksum(const FrameHeader& header) {
   return compute_hash32(view_bytes(header).substr(0, offsetof(FrameHeader, header_checksum)));
 }
@@ -81,6 +83,9 @@ Result<void> FrameDecoder::consume_header(std::string_view& input) {
   // Checked before the header is complete, because another protocol's request may be shorter than a header.
   if (header_size_bytes_ >= kFrameMagic.size() &&
       !std::equal(kFrameMagic.begin(), kFrameMagic.end(), header_bytes_.begin())) {
+    if (std::string_view(header_bytes_.data(), header_size_bytes_).starts_with(kTlsAlertPrefix)) {
+      return Error{ErrorCode::kUnauthenticated, "the peer requires TLS, and no CA file is configured"};
+    }
     return make_error(ErrorCode::kInvalidArgument,
                       "frame has the wrong magic number; the sender does not use the storylog protocol");
   }

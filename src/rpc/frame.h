@@ -55,7 +55,7 @@ std::string encode_frame_prefix(FrameHeader header, std::string_view body, std::
 class FrameDecoder {
  public:
   // Consumes `input` up to the end of the next frame and returns that frame, or consumes all of it and returns
-  // nullopt. After an error the decoder must not be used again.
+  // nullopt. After an error the decoder must not be used again. The alert of a TLS server is kUnauthenticated.
   Result<std::optional<Frame>> decode_frame(std::string_view& input);
 
  private:

@@ -26,6 +26,7 @@ class RpcClient {
   // never inside this call. Besides the handler's own errors, it reports:
   //   kUnavailable     the request was not sent and never will be (no connection, or a full send queue);
   //   kOutcomeUnknown  the request may have been or may still be executed (timeout, or lost connection).
+  // It is kUnauthenticated, and was not executed, if the TLS configurations of the two sides do not match.
   // A request above kMaxMessageBytes is not sent, and gets kInvalidArgument.
   template <typename Request, typename Function>
   void call(const Address& address, const Request& request, SharedBytes attachment, Duration timeout,

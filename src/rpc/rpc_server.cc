@@ -1,5 +1,6 @@
 #include "rpc/rpc_server.h"
 
+#include "core/names.h"
 #include "rpc/server_connection.h"
 
 namespace storylog {
@@ -24,6 +25,16 @@ size_t ReplyChannel::get_queued_bytes() const {
   return connection ? connection->get_queued_bytes() : 0;
 }
 
+bool ReplyChannel::has_right(Right right, std::string_view path) const {
+  return !rights_ || rights_->has_right(right, get_chronicle_name(path));
+}
+
+bool ReplyChannel::require_right(Right right, std::string_view path) const {
+  if (has_right(right, path)) return true;
+  send_error(rights_->check_right(right, get_chronicle_name(path)).error());
+  return false;
+}
+
 Result<Address> RpcServer::listen(const Address& address) {
   auto listener = runtime_.get_network().listen(
       address, [this](std::unique_ptr<Connection> connection) { accept_connection(std::move(connection)); });
@@ -40,9 +51,11 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
   const uint64_t connection_id = ++last_connection_id_;
   ServerConnection::Handlers handlers{
       .on_request =
-          [this](ServerConnection& source, rpc::Frame&& frame) {
-            dispatch_request(frame.header.method, std::move(frame.message),
-                             ReplyChannel(source.weak_from_this(), frame.header.call_id));
+          [this, guard = create_guard_ ? create_guard_() : nullptr](ServerConnection& source, rpc::Frame&& frame) {
+            IncomingRequest request{frame.header.method, std::move(frame.message),
+                                    ReplyChannel(source.weak_from_this(), frame.header.call_id)};
+            if (guard && !source.has_trusted_certificate()) return guard(std::move(request));
+            dispatch_request(std::move(request));
           },
       .on_closed = [this, connection_id] { connections_.erase(connection_id); },
   };
@@ -50,7 +63,8 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
       std::make_shared<ServerConnection>(runtime_, std::move(connection), std::move(handlers));
 }
 
-void RpcServer::dispatch_request(MethodId method, EncodedMessage&& message, ReplyChannel&& channel) {
+void RpcServer::dispatch_request(IncomingRequest&& request) {
+  auto& [method, message, channel] = request;
   const auto handler = handlers_.find(method);
   if (handler == handlers_.end()) {
     return channel.send_error(make_error(ErrorCode::kUnavailable,

@@ -8,6 +8,7 @@
 
 #include "core/serialization.h"
 #include "rpc/message.h"
+#include "rpc/token_rights.h"
 #include "runtime/runtime.h"
 
 namespace storylog {
@@ -27,12 +28,21 @@ class ReplyChannel {
   // Returns the reply bytes that wait for this client to read them.
   size_t get_queued_bytes() const;
 
+  // Returns null if the caller may do anything: it is a node, or the server has no access control.
+  const TokenRights* get_rights() const { return rights_.get(); }
+  void set_rights(std::shared_ptr<const TokenRights> rights) { rights_ = std::move(rights); }
+  // `path` names a story or a chronicle.
+  bool has_right(Right right, std::string_view path) const;
+  // Like has_right, and sends the error if it returns false.
+  bool require_right(Right right, std::string_view path) const;
+
  protected:
   void send_encoded(std::string_view body, SharedBytes attachment) const;
 
  private:
   std::weak_ptr<ServerConnection> connection_;
   uint64_t call_id_ = 0;
+  std::shared_ptr<const TokenRights> rights_;
 };
 
 template <typename Reply>
@@ -47,16 +57,29 @@ class Responder : public ReplyChannel {
   void send_result(const Result<Reply>& result) const { result ? send_reply(*result) : send_error(result.error()); }
 };
 
+struct IncomingRequest {
+  MethodId method = 0;
+  EncodedMessage message;
+  ReplyChannel channel;
+};
+
 // Dispatches requests to handlers. An unknown method or undecodable request gets an error reply; a malformed
 // frame gets an error and closes that connection only. Handlers must stay valid while the event loop runs.
 class RpcServer {
  public:
+  using RequestHandler = std::function<void(IncomingRequest&&)>;
+
   explicit RpcServer(Runtime& runtime) : runtime_(runtime) {}
   RpcServer(const RpcServer&) = delete;
   RpcServer& operator=(const RpcServer&) = delete;
 
   // Returns the bound address. A server has one listener.
   Result<Address> listen(const Address& address);
+
+  // Gives each connection accepted from now on a guard. Unless the peer has a trusted certificate, its requests go to
+  // that guard, which passes the permitted ones to dispatch_request. Sending a reply may destroy the guard.
+  void set_guard_factory(std::function<RequestHandler()> create_guard) { create_guard_ = std::move(create_guard); }
+  void dispatch_request(IncomingRequest&& request);
 
   // `handler` takes (Request, Responder<Request::Reply>) or (Request, SharedBytes attachment, Responder<...>);
   // for a one-way request it takes (Request).
@@ -82,10 +105,10 @@ class RpcServer {
 
   void register_encoded_handler(MethodId method, EncodedHandler handler);
   void accept_connection(std::unique_ptr<Connection> connection);
-  void dispatch_request(MethodId method, EncodedMessage&& message, ReplyChannel&& channel);
 
   Runtime& runtime_;
   std::map<MethodId, EncodedHandler> handlers_;
+  std::function<RequestHandler()> create_guard_;
   uint64_t last_connection_id_ = 0;
   std::map<uint64_t, std::shared_ptr<ServerConnection>> connections_;
   std::unique_ptr<Listener> listener_;

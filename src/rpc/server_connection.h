@@ -26,6 +26,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   void send_error(uint64_t call_id, const Error& error);
 
   bool is_open() const { return connection_ && !close_timer_; }
+  bool has_trusted_certificate() const { return connection_ && connection_->has_trusted_certificate(); }
   size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
 
  private:

@@ -32,6 +32,9 @@ class Connection {
 
   // Returns the number of written bytes that the operating system has not accepted yet.
   virtual size_t get_queued_bytes() const = 0;
+
+  // Returns whether the peer presented a certificate of the cluster's CA. It is known once data has arrived.
+  virtual bool has_trusted_certificate() const { return false; }
 };
 
 // Accepts connections until destroyed.
@@ -54,5 +57,8 @@ class Network {
   // Returns at once. Writes are queued until the connection is established.
   virtual std::unique_ptr<Connection> connect(const Address& address) = 0;
 };
+
+// Returns a network that adds a layer, such as TLS, to the connections of `transport`, which outlives it.
+using NetworkDecorator = std::function<std::unique_ptr<Network>(Network& transport)>;
 
 }  // namespace storylog

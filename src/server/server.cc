@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "access/access_control.h"
+#include "access/token_service.h"
 #include "node/node.h"
 #include "process_statistics/process_statistics.h"
 #include "runtime/linux/linux_runtime.h"
@@ -37,9 +39,16 @@ Result<void> run_server(const ServerOptions& options) {
   set_log_level(*log_level);
   std::signal(SIGPIPE, SIG_IGN);  // The node must survive the exit of a process that collects its log.
 
-  LinuxRuntime runtime;
+  if (auto secure = check_listener_security(options, "node.listen_address", options.node.listen_address); !secure) {
+    return secure;
+  }
+  const Result<NetworkDecorator> add_tls = create_tls_decorator(options.tls);
+  if (!add_tls) return add_tls.error();
+
+  LinuxRuntime runtime(*add_tls);
   if (options.node.role == NodeRole::kKeeper) runtime.set_poll_interval(options.keeper_poll_interval);
-  const Result<std::unique_ptr<MetadataStore>> metadata = create_etcd_store(runtime, options.etcd);
+  const Result<std::unique_ptr<MetadataStore>> metadata =
+      create_etcd_store(runtime, runtime.get_tcp_network(), options.etcd);
   if (!metadata) return metadata.error();
   std::unique_ptr<ObjectStore> archive;
   const auto open_archive = [&](ClusterId cluster) -> Result<ObjectStore*> {
@@ -48,8 +57,14 @@ Result<void> run_server(const ServerOptions& options) {
     archive = std::move(*store);
     return archive.get();
   };
-  Node node(runtime, **metadata, open_archive, options.node,
-            [&node] { register_process_handlers(*node.get_context()); });
+  std::optional<TokenService> token_service;
+  Node node(runtime, **metadata, open_archive, options.node, [&] {
+    register_process_handlers(*node.get_context());
+    if (options.node.role == NodeRole::kCoordinator)
+      token_service.emplace(*node.get_context(), options.tls.is_enabled());
+  });
+  std::optional<AccessControl> access_control;
+  if (options.tls.is_enabled()) access_control.emplace(runtime, node.get_server(), **metadata);
   const std::unique_ptr<Timer> shutdown_timer = runtime.create_timer();
   runtime.handle_termination_signals([&] { start_shutdown(runtime, node, *shutdown_timer); });
   runtime.run();

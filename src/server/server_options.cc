@@ -1,5 +1,7 @@
 #include "server/server_options.h"
 
+#include <netinet/in.h>
+
 #include <algorithm>
 #include <fstream>
 
@@ -22,6 +24,15 @@ Result<std::string> read_config_file(const std::string& path) {
   return document;
 }
 
+bool is_loopback(const io::SocketAddress& address) {
+  const char* bytes = reinterpret_cast<const char*>(&address.storage);
+  if (address.storage.ss_family == AF_INET) {
+    return ntohl(load_value<sockaddr_in>(bytes).sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  const in6_addr host = load_value<sockaddr_in6>(bytes).sin6_addr;
+  return IN6_IS_ADDR_LOOPBACK(&host);
+}
+
 Result<void> validate_address(std::string_view key, const Address& address) {
   const Result<io::HostAndPort> parts = io::split_address(address);
   if (!parts) return make_error(ErrorCode::kInvalidArgument, "setting {}: {}", key, parts.error().message);
@@ -41,6 +52,9 @@ Result<void> validate_failover_timeout(const ReplicationOptions& options) {
 Result<void> validate_options(const ServerOptions& options) {
   if (auto result = validate_failover_timeout(options.node.keeper.replication); !result) return result;
   if (const auto level = parse_log_level(options.log_level); !level) return level.error();
+  if (options.tls.is_enabled() && options.tls.certificate_file.empty()) {
+    return Error{ErrorCode::kInvalidArgument, "TLS needs tls.ca_file, tls.certificate_file and tls.key_file"};
+  }
   for (const Address& endpoint : options.etcd.endpoints) {
     if (auto result = validate_address("etcd.endpoints", endpoint); !result) return result;
   }
@@ -56,6 +70,9 @@ std::vector<Setting> ServerOptions::list_settings() {
       {"log.level", &log_level, "debug, info, warning or error"},
       {"keeper.poll_interval", &keeper_poll_interval, "Shortest gap between two network polls of a busy keeper",
        "0s..5ms"},
+      {"tls.ca_file", &tls.ca_file, "The cluster's CA certificate. With TLS, every client needs a token"},
+      {"tls.certificate_file", &tls.certificate_file, "The node's certificate, which names its advertised host"},
+      {"tls.key_file", &tls.key_file, "Private key of that certificate"},
   };
   for (const std::vector<Setting>& group : {node.list_settings(), etcd.list_settings(), archive.list_settings()}) {
     settings.insert(settings.end(), group.begin(), group.end());
@@ -77,7 +94,19 @@ Result<ServerOptions> load_server_options(const std::optional<std::string>& conf
     if (auto result = apply_assignment(settings, assignment); !result) return result.error();
   }
   if (auto result = validate_options(options); !result) return result.error();
+  if (!options.etcd.tls.is_enabled()) options.etcd.tls = options.tls;
   return options;
+}
+
+Result<void> check_listener_security(const ServerOptions& options, std::string_view key, const Address& address) {
+  if (options.tls.is_enabled() || options.is_insecure) return {};
+  const Result<std::vector<io::SocketAddress>> addresses = io::resolve_address(address, io::Resolution::kBlocking);
+  if (!addresses) return addresses.error();
+  if (std::ranges::all_of(*addresses, is_loopback)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}={} is not a loopback address; set tls.* (see 'storylog certificates create'), or give "
+                    "--insecure to admit anyone on the network",
+                    key, address);
 }
 
 Result<NodeRole> parse_role(std::string_view name) {

@@ -15,6 +15,8 @@ struct ServerOptions {
   NodeOptions node;
   EtcdOptions etcd;
   ArchiveOptions archive;
+  TlsOptions tls;            // Also enables access control.
+  bool is_insecure = false;  // Allows plaintext beyond loopback.
   std::string log_level = "info";
   Duration keeper_poll_interval = 300us;
 
@@ -25,6 +27,9 @@ struct ServerOptions {
 // Applies the TOML file, and then each "KEY=VALUE" of `assignments`, to the defaults.
 Result<ServerOptions> load_server_options(const std::optional<std::string>& config_path,
                                           const std::vector<std::string>& assignments);
+
+// Refuses a listen address beyond loopback, unless `options` enables TLS or is insecure. `key` names its setting.
+Result<void> check_listener_security(const ServerOptions& options, std::string_view key, const Address& address);
 
 Result<NodeRole> parse_role(std::string_view name);
 Result<LogLevel> parse_log_level(std::string_view name);

@@ -112,7 +112,7 @@ def test_start_reports_that_etcd_is_missing(unstarted_cluster, tmp_path):
     [
         ("--keepers=0", "keeper count is 0"),
         ("--keepers=-1", "not a non-negative integer"),
-        ("--keeprs=3", "unexpected argument '--keeprs=3'"),
+        ("--keeprs=3", "unexpected argument '--keeprs'"),
         ("--set=no.such=1", "unknown setting 'no.such'"),
         ("--set=node.name=x", "chooses the setting node.name"),
     ],

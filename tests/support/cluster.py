@@ -44,10 +44,11 @@ class LocalCluster:
         """Like run_storylog, with STORYLOG_ENDPOINT set to this cluster."""
         return run_storylog(*arguments, environment={"STORYLOG_ENDPOINT": self.endpoint}, **options)
 
-    def start_nodes(self, settings=None, **node_counts):
+    def start_nodes(self, settings=None, is_secure=False, **node_counts):
         """`node_counts` may have keepers, mergers, coordinators and etcd_members."""
         arguments = [f"--{name.replace('_', '-')}={count}" for name, count in node_counts.items()]
         arguments += [f"--set={key}={value}" for key, value in (settings or {}).items()]
+        arguments += ["--secure"] if is_secure else []
         self.endpoint = self.run_local_command("start", *arguments).record["endpoint"]
 
     def stop_nodes(self):

@@ -15,13 +15,15 @@ class MinioServer:
         self.process = None
         # MinIO treats each directory in its data directory as a bucket.
         (directory / "data" / BUCKET).mkdir(parents=True)
+        self.secret_file = directory / "secret"
+        self.secret_file.write_text(f"{SECRET_ACCESS_KEY}\n")
 
     def get_settings(self):
         return {
             "archive.s3.endpoints": f"http://{self.address}",
             "archive.s3.buckets": BUCKET,
             "archive.s3.access_key_id": ACCESS_KEY_ID,
-            "archive.s3.secret_access_key": SECRET_ACCESS_KEY,
+            "archive.s3.secret_access_key_file": self.secret_file,
         }
 
     def start_process(self):

@@ -10,14 +10,17 @@ namespace storylog::bench {
 class ClusterTarget final : public BenchTarget {
  public:
   // Requires at least one coordinator. The first must be the same in all processes of a run.
-  explicit ClusterTarget(std::vector<Address> coordinators) : coordinators_(std::move(coordinators)) {}
+  ClusterTarget(std::vector<Address> coordinators, NetworkDecorator decorator)
+      : coordinators_(std::move(coordinators)), decorator_(std::move(decorator)) {}
 
+  NetworkDecorator get_network_decorator() const override { return decorator_; }
   std::unique_ptr<LogClient> create_client(ThreadContext& context) override;
   ActivityList create_probes(ThreadContext& context, const ThreadAssignment& assignment) override;
   ActivityList create_monitors(ThreadContext& context, uint32_t process_index) override;
 
  private:
   const std::vector<Address> coordinators_;
+  const NetworkDecorator decorator_;
 };
 
 }  // namespace storylog::bench

@@ -5,6 +5,7 @@
 #include "cli/bench/load_arguments.h"
 #include "cli/bench/report_output.h"
 #include "cli/read_options.h"
+#include "client/threaded/credentials.h"
 #include "client/threaded/endpoint.h"
 #include "runtime/files.h"
 #include "runtime/linux/linux_runtime.h"
@@ -14,13 +15,15 @@ namespace {
 
 struct BenchArguments {
   LoadArguments load;
-  std::string endpoint;
+  ConnectionArguments connection;
 };
 
 ExitStatus run_bench(const BenchArguments& arguments, Output& output) {
-  const Result<std::vector<Address>> coordinators = parse_endpoint(arguments.endpoint);
+  const Result<std::vector<Address>> coordinators = parse_endpoint(arguments.connection.endpoint);
   if (!coordinators) return output.report_usage_error(coordinators.error().message);
-  bench::ClusterTarget target(*coordinators);
+  const Result<NetworkDecorator> decorator = load_credentials(arguments.connection.credentials);
+  if (!decorator) return output.report_error(decorator.error());
+  bench::ClusterTarget target(*coordinators, *decorator);
   return run_load(arguments.load, target, output);
 }
 
@@ -50,7 +53,7 @@ struct ReplayArguments {
   std::optional<std::string> start;
   std::string end = "now";
   std::optional<std::string> tier;
-  std::string endpoint;
+  ConnectionArguments connection;
 };
 
 Result<ReplayOptions> make_replay_options(const ReplayArguments& arguments) {
@@ -63,9 +66,9 @@ Result<ReplayOptions> make_replay_options(const ReplayArguments& arguments) {
 }
 
 // Uses a new session, so that the time to the first event includes connecting and resolving the story.
-Result<bench::ReplayOutcome> measure_replay(const std::vector<Address>& coordinators,
+Result<bench::ReplayOutcome> measure_replay(const std::vector<Address>& coordinators, const NetworkDecorator& decorator,
                                             const std::vector<std::string>& sources, const ReplayOptions& options) {
-  LinuxRuntime runtime;
+  LinuxRuntime runtime(decorator);
   Session session(runtime, coordinators);
   std::optional<Result<bench::ReplayOutcome>> outcome;
   bench::VerifiedReplay replay(session, sources, options, [&](Result<bench::ReplayOutcome> result) {
@@ -89,16 +92,19 @@ json::object make_replay_figures(const bench::ReplayOutcome& unfiltered, const b
 }
 
 ExitStatus run_replay(const ReplayArguments& arguments, Output& output) {
-  const Result<std::vector<Address>> coordinators = parse_endpoint(arguments.endpoint);
+  const Result<std::vector<Address>> coordinators = parse_endpoint(arguments.connection.endpoint);
   Result<ReplayOptions> options = coordinators ? make_replay_options(arguments) : coordinators.error();
   if (!options) return output.report_usage_error(options.error().message);
-  const Result<bench::ReplayOutcome> unfiltered = measure_replay(*coordinators, arguments.sources, *options);
+  const Result<NetworkDecorator> decorator = load_credentials(arguments.connection.credentials);
+  if (!decorator) return output.report_error(decorator.error());
+  const Result<bench::ReplayOutcome> unfiltered =
+      measure_replay(*coordinators, *decorator, arguments.sources, *options);
   if (!unfiltered) return output.report_error(unfiltered.error());
 
   options->start = unfiltered->verdict.start;
   options->end = unfiltered->verdict.end;
   options->filter = bench::make_rare_kind_filter();
-  const Result<bench::ReplayOutcome> filtered = measure_replay(*coordinators, arguments.sources, *options);
+  const Result<bench::ReplayOutcome> filtered = measure_replay(*coordinators, *decorator, arguments.sources, *options);
   if (!filtered) return output.report_error(filtered.error());
   if (filtered->digest != unfiltered->rare_digest) {
     return output.report_error(make_error(
@@ -136,7 +142,7 @@ void declare_bench_commands(Command& root) {
   Command& bench =
       root.add_subcommand("bench", "Load a cluster, verify every answer and report latency and throughput");
   auto& bench_arguments = bench.set_action(run_bench);
-  bench.add_endpoint_option(bench_arguments.endpoint);
+  bench.add_connection_options(bench_arguments.connection);
   add_load_options(bench, bench_arguments.load);
   add_cluster_options(bench, bench_arguments.load);
 
@@ -151,7 +157,7 @@ void declare_bench_commands(Command& root) {
   replay.add_option("--start", replay_arguments.start, "Start of the range; the oldest retained time by default");
   replay.add_option("--end", replay_arguments.end, "End of the range");
   replay.add_option("--tier", replay_arguments.tier, "Read only this tier: keeper, merged or archive");
-  replay.add_endpoint_option(replay_arguments.endpoint);
+  replay.add_connection_options(replay_arguments.connection);
 }
 
 const CommandRegistration kRegistration(declare_bench_commands);

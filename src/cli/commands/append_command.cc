@@ -1,13 +1,14 @@
 #include "cli/command.h"
 #include "cli/commands/append_file.h"
 #include "cli/commands/append_results.h"
+#include "cli/connection.h"
 #include "core/names.h"
 
 namespace storylog::cli {
 namespace {
 
 struct AppendArguments {
-  std::string endpoint;
+  ConnectionArguments connection;
   std::string story;
   std::optional<std::string> payload;
   std::optional<std::string> file;
@@ -41,7 +42,7 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   if (const Result<void> valid = validate_story_path(arguments.story); !valid)
     return output.report_error(valid.error());
 
-  const Result<Client> client = connect(arguments.endpoint, {.connect_timeout = arguments.timeout});
+  const Result<Client> client = connect_client(arguments.connection, arguments.timeout);
   if (!client) return output.report_error(client.error());
   const Story story = client->story(arguments.story);
   if (arguments.file) {
@@ -66,7 +67,7 @@ void declare_append_command(Command& root) {
   command.add_option("--timeout", arguments.timeout, "How long to retry each event");
   command.add_flag("--unordered", arguments.is_unordered,
                    "With --file, let the events of one run be stored in any order");
-  command.add_endpoint_option(arguments.endpoint);
+  command.add_connection_options(arguments.connection);
 }
 
 const CommandRegistration kRegistration(declare_append_command);

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/connection.h"
 #include "core/format.h"
 #include "json/json_forms.h"
 #include "storylog/client.h"
@@ -7,7 +8,7 @@ namespace storylog::cli {
 namespace {
 
 struct ClaimArguments {
-  std::string endpoint;
+  ConnectionArguments connection;
   std::string story;
   std::string operation_id;
   std::string owner;
@@ -15,7 +16,7 @@ struct ClaimArguments {
 };
 
 ExitStatus run_claim(const ClaimArguments& arguments, Output& output) {
-  const Result<Client> client = connect(arguments.endpoint, {.connect_timeout = arguments.timeout});
+  const Result<Client> client = connect_client(arguments.connection, arguments.timeout);
   if (!client) return output.report_error(client.error());
   const ClaimResult claim =
       client->story(arguments.story).claim(arguments.operation_id, arguments.owner, arguments.timeout);
@@ -32,7 +33,7 @@ void declare_claim_command(Command& root) {
   command.add_required_option("id", arguments.operation_id, "The operation id to claim");
   command.add_required_option("--owner", arguments.owner, "The name that later calls see if this one wins");
   command.add_option("--timeout", arguments.timeout, "How long to retry");
-  command.add_endpoint_option(arguments.endpoint);
+  command.add_connection_options(arguments.connection);
 }
 
 const CommandRegistration kRegistration(declare_claim_command);

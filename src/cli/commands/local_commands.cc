@@ -1,3 +1,5 @@
+#include <boost/algorithm/string/replace.hpp>
+
 #include "cli/command.h"
 #include "local/local_cluster.h"
 
@@ -19,7 +21,11 @@ json::object encode_status(const local::LocalClusterStatus& status) {
                      {"address", local::make_loopback_address(node.port)},
                      {"data_directory", data_directory}});
   }
-  return {{"endpoint", status.endpoint}, {"http_endpoint", status.http_endpoint}, {"nodes", nodes}};
+  json::object object{{"endpoint", status.endpoint}, {"http_endpoint", status.http_endpoint}, {"nodes", nodes}};
+  if (const auto& credentials = status.admin_credentials) {
+    object.insert({{"ca_file", credentials->ca_file}, {"token_file", credentials->token_file}});
+  }
+  return object;
 }
 
 Table make_node_table(const local::LocalClusterStatus& status) {
@@ -31,6 +37,8 @@ Table make_node_table(const local::LocalClusterStatus& status) {
   return table;
 }
 
+std::string quote_for_shell(const std::string& text) { return "'" + boost::replace_all_copy(text, "'", "'\\''") + "'"; }
+
 ExitStatus run_status(const LocalArguments& arguments, Output& output) {
   const Result<local::LocalClusterStatus> status = local::LocalCluster(arguments.directory).get_status();
   if (!status) return output.report_error(status.error());
@@ -39,6 +47,10 @@ ExitStatus run_status(const LocalArguments& arguments, Output& output) {
   } else {
     output.write_table(make_node_table(*status));
     output.write_line("\nexport STORYLOG_ENDPOINT=" + status->endpoint);
+    if (const auto& credentials = status->admin_credentials) {
+      output.write_line("export STORYLOG_CA_FILE=" + quote_for_shell(credentials->ca_file));
+      output.write_line(fmt::format("export STORYLOG_TOKEN=$(cat {})", quote_for_shell(credentials->token_file)));
+    }
   }
   return ExitStatus::kSuccess;
 }
@@ -79,6 +91,7 @@ void declare_local_commands(Command& root) {
   start.add_option("--coordinators", options.coordinator_count, "Number of coordinators (default 1)");
   start.add_option("--etcd-members", options.etcd_member_count, "Number of etcd members (default 1)");
   start.add_option("--base-port", options.base_port, "First port; each node uses two (default: free ports from 7400)");
+  start.add_flag("--secure", options.is_secure, "Create a cluster that requires TLS and tokens");
   start.add_option("--set", options.assignments, "KEY=VALUE for every node; stored for later starts");
 
   set_local_action(group.add_subcommand("status", "Print the endpoint and the nodes"), run_status);

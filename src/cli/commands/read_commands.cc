@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/commands/read_output.h"
+#include "cli/connection.h"
 #include "cli/deferred_interrupt.h"
 #include "cli/read_options.h"
 #include "json/json_forms.h"
@@ -10,7 +11,7 @@ namespace {
 
 template <typename Options>
 struct ReadArguments {
-  std::string endpoint;
+  ConnectionArguments connection;
   std::vector<std::string> sources;
   std::optional<std::string> start;
   Options options;
@@ -39,7 +40,7 @@ ExitStatus write_batches(const Reader& reader, bool writes_progress_marks, Outpu
 template <typename Options>
 Result<EventSource> open_sources(const ReadArguments<Options>& arguments) {
   const Result<Client> client =
-      connect(arguments.endpoint, {.connect_timeout = std::min(arguments.options.timeout, kDefaultTimeout)});
+      connect_client(arguments.connection, std::min(arguments.options.timeout, kDefaultTimeout));
   if (!client) return client.error();
   return client->stories(arguments.sources);
 }
@@ -76,7 +77,7 @@ void add_read_options(Command& command, ReadArguments<Options>& arguments) {
   command.add_option("--run-id", options.filter.run_ids, "Only events of this run; repeatable");
   command.add_flag("--skip-expired", options.skip_expired, "Omit expired and deleted parts instead of failing");
   command.add_option("--timeout", options.timeout, "Fail if no node with the needed data answers for this long");
-  command.add_endpoint_option(arguments.endpoint);
+  command.add_connection_options(arguments.connection);
 }
 
 void declare_read_commands(Command& root) {

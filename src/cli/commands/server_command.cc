@@ -9,6 +9,7 @@ struct ServerArguments {
   std::optional<std::string> role;
   std::optional<std::string> config_path;
   std::vector<std::string> assignments;
+  bool is_insecure = false;
   bool should_list_settings = false;
 };
 
@@ -36,6 +37,7 @@ ExitStatus run_server_command(const ServerArguments& arguments, Output& output) 
   Result<ServerOptions> options = load_server_options(arguments.config_path, arguments.assignments);
   if (!options) return output.report_usage_error(options.error().message);
   options->node.role = *role;
+  options->is_insecure = arguments.is_insecure;
   const Result<void> result = run_server(*options);
   return result ? ExitStatus::kSuccess : output.report_error(result.error());
 }
@@ -46,6 +48,7 @@ void declare_server_command(Command& root) {
   command.add_option("--role", arguments.role, "keeper, merger or coordinator");
   command.add_option("--config", arguments.config_path, "TOML file with settings");
   command.add_option("--set", arguments.assignments, "KEY=VALUE; overrides the file");
+  command.add_flag("--insecure", arguments.is_insecure, "Allow listening beyond loopback without TLS and tokens");
   command.add_flag("--list-settings", arguments.should_list_settings, "Print every setting with its default, and exit");
 }
 

@@ -1,1 +1,1 @@
-storylog_add_library(threaded_client storylog_client storylog_linux_runtime)
+storylog_add_library(threaded_client storylog_client storylog_linux_runtime storylog_tls)

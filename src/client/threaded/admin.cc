@@ -2,6 +2,8 @@
 
 #include "client/admin_operations.h"
 #include "client/threaded/client_thread.h"
+#include "schema/token_messages.h"
+#include "tls/token_secret.h"
 
 namespace storylog {
 namespace {
@@ -95,6 +97,24 @@ Result<void> Admin::remove_node(std::string name) const {
 
 Result<void> Admin::remove_lost_node(std::string name) const {
   return run_operation(*thread_, change_node, {std::move(name), NodeChange::kRemoveLost}, timeout_);
+}
+
+Result<CreatedToken> Admin::create_token(std::string name, std::vector<Grant> grants) const {
+  std::string token = generate_token();
+  Result<TokenDescription> description = call_coordinator(
+      *thread_, CreateTokenRequest{compute_token_digest(token), std::move(name), std::move(grants)}, timeout_);
+  if (!description) return description.error();
+  return CreatedToken{std::move(token), std::move(*description)};
+}
+
+Result<std::vector<TokenDescription>> Admin::list_tokens() const {
+  Result<ListTokensReply> reply = call_coordinator(*thread_, ListTokensRequest{}, timeout_);
+  if (!reply) return reply.error();
+  return std::move(reply->tokens);
+}
+
+Result<TokenDescription> Admin::revoke_token(std::string id) const {
+  return call_coordinator(*thread_, RevokeTokenRequest{std::move(id)}, timeout_);
 }
 
 }  // namespace storylog

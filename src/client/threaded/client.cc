@@ -1,6 +1,7 @@
 #include "storylog/client.h"
 
 #include "client/threaded/client_thread.h"
+#include "client/threaded/credentials.h"
 #include "client/threaded/endpoint.h"
 
 namespace storylog {
@@ -30,8 +31,10 @@ void Client::begin_close(std::optional<Duration> timeout, std::function<void()> 
 Result<Client> connect(std::string_view endpoint, ClientOptions options) {
   Result<std::vector<Address>> coordinators = parse_endpoint(endpoint);
   if (!coordinators) return coordinators.error();
+  const Result<NetworkDecorator> decorator = load_credentials(options.credentials);
+  if (!decorator) return decorator.error();
   const Duration timeout = options.connect_timeout;
-  auto thread = std::make_shared<ClientThread>(std::move(*coordinators), std::move(options));
+  auto thread = std::make_shared<ClientThread>(std::move(*coordinators), *decorator, std::move(options));
   // Any cheap request that only coordinators serve would do.
   using Reply = ListMergersRequest::Reply;
   const Result<Reply> reply = thread->run_operation<Reply>([timeout](Session& session, Callback<Reply> callback) {

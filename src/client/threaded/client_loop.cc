@@ -16,9 +16,9 @@ uint64_t get_fork_count() {
 
 }  // namespace
 
-ClientLoop::ClientLoop(std::vector<Address> coordinators)
+ClientLoop::ClientLoop(std::vector<Address> coordinators, const NetworkDecorator& decorator)
     : fork_count_(get_fork_count()),
-      runtime_(std::make_unique<LinuxRuntime>()),
+      runtime_(std::make_unique<LinuxRuntime>(decorator)),
       session_(std::make_unique<Session>(*runtime_, std::move(coordinators))) {}
 
 ClientLoop::~ClientLoop() = default;

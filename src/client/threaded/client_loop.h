@@ -23,7 +23,7 @@ class ClientLoop {
  public:
   using PendingWrite = std::list<Task>::iterator;
 
-  explicit ClientLoop(std::vector<Address> coordinators);
+  ClientLoop(std::vector<Address> coordinators, const NetworkDecorator& decorator);
   ~ClientLoop();
 
   // These functions may be called from any thread.

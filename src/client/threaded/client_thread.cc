@@ -2,9 +2,9 @@
 
 namespace storylog {
 
-ClientThread::ClientThread(std::vector<Address> coordinators, ClientOptions options)
+ClientThread::ClientThread(std::vector<Address> coordinators, const NetworkDecorator& decorator, ClientOptions options)
     : options_(std::move(options)),
-      loop_(std::make_shared<client::ClientLoop>(std::move(coordinators))),
+      loop_(std::make_shared<client::ClientLoop>(std::move(coordinators), decorator)),
       thread_(std::make_unique<std::thread>([loop = loop_] { loop->run_until_closed(); })) {}
 
 ClientThread::~ClientThread() {

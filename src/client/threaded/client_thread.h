@@ -20,7 +20,7 @@ class ClientThread {
   template <typename T>
   using Operation = std::function<void(Session&, Callback<T>)>;
 
-  ClientThread(std::vector<Address> coordinators, ClientOptions options);
+  ClientThread(std::vector<Address> coordinators, const NetworkDecorator& decorator, ClientOptions options);
   ~ClientThread();
 
   const std::shared_ptr<client::ClientLoop>& get_loop() const { return loop_; }

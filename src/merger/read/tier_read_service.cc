@@ -58,6 +58,8 @@ void TierReadService::read_empty_tail(const ReadTierRequest& request, const Read
 
 void TierReadService::report_watermarks(const GetWatermarksRequest& request,
                                         const Responder<TierWatermarks>& responder) {
+  // The access policy has checked the story's id, but the probe reads by its path.
+  if (!responder.require_right(Right::kRead, request.story.path)) return;
   catalog_.read_record(request.story.id, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
     if (!record) return responder.send_error(record.error());
     const TierWatermarks published = get_watermarks(**record);

@@ -11,8 +11,13 @@ namespace {
 
 class EtcdStore final : public MetadataStore {
  public:
-  EtcdStore(Runtime& runtime, const std::vector<Address>& endpoints, std::string key_prefix)
-      : runtime_(runtime), codec_(std::move(key_prefix)), client_(runtime, endpoints) {}
+  EtcdStore(Runtime& runtime, Network& transport, const NetworkDecorator& add_tls,
+            const std::vector<Address>& endpoints, std::string key_prefix)
+      : runtime_(runtime),
+        tls_network_(add_tls ? add_tls(transport) : nullptr),
+        network_(tls_network_ ? *tls_network_ : transport),
+        codec_(std::move(key_prefix)),
+        client_(runtime, network_, endpoints) {}
 
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
     read_range(codec_.encode_get_request(key), [callback = std::move(callback)](Result<etcd::RangePage> page) {
@@ -35,8 +40,8 @@ class EtcdStore final : public MetadataStore {
 
   std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                             Callback<std::vector<KeyChange>> callback) override {
-    return std::make_unique<etcd::EtcdWatch>(runtime_, client_.get_preferred_endpoint(), codec_, prefix, revision,
-                                             std::move(callback));
+    return std::make_unique<etcd::EtcdWatch>(runtime_, network_, client_.get_preferred_endpoint(), codec_, prefix,
+                                             revision, std::move(callback));
   }
 
  private:
@@ -61,6 +66,8 @@ class EtcdStore final : public MetadataStore {
   }
 
   Runtime& runtime_;
+  const std::unique_ptr<Network> tls_network_;
+  Network& network_;
   etcd::MessageCodec codec_;
   etcd::GatewayClient client_;
 };
@@ -70,14 +77,21 @@ class EtcdStore final : public MetadataStore {
 std::vector<Setting> EtcdOptions::list_settings() {
   return {
       {"etcd.endpoints", &endpoints, "HOST:PORT of each etcd member's client listener"},
+      {"etcd.tls.ca_file", &tls.ca_file, "CA certificate of etcd. If no etcd.tls.* is set, tls.* applies"},
+      {"etcd.tls.certificate_file", &tls.certificate_file, "Certificate that the node presents to etcd"},
+      {"etcd.tls.key_file", &tls.key_file, "Private key of that certificate"},
       {"etcd.key_prefix", &key_prefix, "Prefix of all keys. Clusters that share etcd need different prefixes"},
   };
 }
 
-Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, const EtcdOptions& options) {
+Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, Network& transport,
+                                                         const EtcdOptions& options) {
   if (options.endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "etcd.endpoints is empty");
+  const Result<NetworkDecorator> add_tls = create_tls_decorator(options.tls);
+  if (!add_tls) return make_error(add_tls.error().code, "settings etcd.tls.*: {}", add_tls.error().message);
   const std::string& prefix = options.key_prefix;
-  return std::make_unique<EtcdStore>(runtime, options.endpoints, prefix.ends_with('/') ? prefix : prefix + '/');
+  return std::make_unique<EtcdStore>(runtime, transport, *add_tls, options.endpoints,
+                                     prefix.ends_with('/') ? prefix : prefix + '/');
 }
 
 }  // namespace storylog

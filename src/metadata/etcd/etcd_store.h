@@ -6,18 +6,21 @@
 
 #include "core/settings.h"
 #include "metadata/metadata_store.h"
+#include "tls/tls_network.h"
 
 namespace storylog {
 
 struct EtcdOptions {
   std::vector<Address> endpoints = {"127.0.0.1:2379"};
   std::string key_prefix = "/storylog";
+  TlsOptions tls;
 
   std::vector<Setting> list_settings();
 };
 
 // Returns a MetadataStore over the JSON gateway of etcd 3.4, or kInvalidArgument if `options` has no
-// endpoint. It does not wait for etcd.
-Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, const EtcdOptions& options);
+// endpoint or unusable TLS files. It does not wait for etcd.
+Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, Network& transport,
+                                                         const EtcdOptions& options);
 
 }  // namespace storylog

@@ -17,14 +17,14 @@ std::string describe_stream_end(const Result<std::string>& remainder) {
 
 }  // namespace
 
-EtcdWatch::EtcdWatch(Runtime& runtime, const Address& endpoint, MessageCodec codec, std::string_view prefix,
-                     Revision revision, Callback<std::vector<KeyChange>> callback)
+EtcdWatch::EtcdWatch(Runtime& runtime, Network& network, const Address& endpoint, MessageCodec codec,
+                     std::string_view prefix, Revision revision, Callback<std::vector<KeyChange>> callback)
     : endpoint_(endpoint),
       codec_(std::move(codec)),
       start_revision_(revision),
       callback_(std::move(callback)),
-      stream_connection_(std::in_place, runtime.get_network(), endpoint),
-      probe_connection_(std::in_place, runtime.get_network(), endpoint),
+      stream_connection_(std::in_place, network, endpoint),
+      probe_connection_(std::in_place, network, endpoint),
       probe_timer_(runtime.create_timer()) {
   // etcd 3.4 silently omits deletions from a watch that starts exactly at the compacted revision. Starting one
   // revision early turns that case into a compaction error. Revision 0 would mean "from now on".

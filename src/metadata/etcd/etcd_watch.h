@@ -9,8 +9,8 @@ namespace storylog::etcd {
 // connection, which fail if the member hangs, is cut off or has rebooted.
 class EtcdWatch final : public MetadataWatch {
  public:
-  EtcdWatch(Runtime& runtime, const Address& endpoint, MessageCodec codec, std::string_view prefix, Revision revision,
-            Callback<std::vector<KeyChange>> callback);
+  EtcdWatch(Runtime& runtime, Network& network, const Address& endpoint, MessageCodec codec, std::string_view prefix,
+            Revision revision, Callback<std::vector<KeyChange>> callback);
 
  private:
   void handle_line(std::string_view line);

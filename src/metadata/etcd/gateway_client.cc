@@ -17,8 +17,9 @@ constexpr size_t kMaxQueuedRequestCount = 32768;
 
 }  // namespace
 
-GatewayClient::GatewayClient(Runtime& runtime, const std::vector<Address>& endpoints)
+GatewayClient::GatewayClient(Runtime& runtime, Network& network, const std::vector<Address>& endpoints)
     : runtime_(runtime),
+      network_(network),
       preferred_index_(runtime.generate_random() % endpoints.size()),
       connection_timer_(runtime, kConnectionCheckInterval, [this] { prepare_idle_connections(); }) {
   for (const Address& address : endpoints) members_.push_back({.address = address});
@@ -98,7 +99,7 @@ std::unique_ptr<HttpConnection> GatewayClient::acquire_connection(Member& member
     member.idle_connections.pop_back();
     if (connection->is_open()) return connection;
   }
-  return std::make_unique<HttpConnection>(runtime_.get_network(), member.address);
+  return std::make_unique<HttpConnection>(network_, member.address);
 }
 
 // Keeps a connection to every member open, so that a failover does not wait for a TCP handshake.

@@ -17,7 +17,7 @@ namespace storylog::etcd {
 // Destruction discards pending callbacks, and is allowed inside one.
 class GatewayClient {
  public:
-  GatewayClient(Runtime& runtime, const std::vector<Address>& endpoints);
+  GatewayClient(Runtime& runtime, Network& network, const std::vector<Address>& endpoints);
 
   // Calls `callback` once, within a few seconds. `target` must outlive the request.
   void send_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
@@ -53,6 +53,7 @@ class GatewayClient {
   void prepare_idle_connections();
 
   Runtime& runtime_;
+  Network& network_;
   std::vector<Member> members_;
   size_t preferred_index_;
   std::deque<Request> queued_requests_;

@@ -15,9 +15,9 @@
 namespace storylog {
 namespace {
 
-// The process's umask reduces both.
-constexpr mode_t kFilePermissions = 0666;
-constexpr mode_t kDirectoryPermissions = 0777;
+// Data is private to the user, whatever the umask.
+constexpr mode_t kFilePermissions = 0600;
+constexpr mode_t kDirectoryPermissions = 0700;
 
 std::span<iovec> skip_bytes(std::span<iovec> buffers, size_t size_bytes) {
   while (!buffers.empty() && size_bytes >= buffers.front().iov_len) {

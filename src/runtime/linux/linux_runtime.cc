@@ -26,11 +26,14 @@ struct LinuxRuntime::State {
   std::mt19937_64 random_engine = create_random_engine();
   io::EventLoop loop;
   io::TcpNetwork network{loop};
+  std::unique_ptr<Network> decorated_network;
   FileDescriptor signal_descriptor;
   io::EventHandler signal_handler;
 };
 
-LinuxRuntime::LinuxRuntime() : state_(std::make_unique<State>()) {}
+LinuxRuntime::LinuxRuntime(const NetworkDecorator& decorator) : state_(std::make_unique<State>()) {
+  if (decorator) state_->decorated_network = decorator(state_->network);
+}
 
 LinuxRuntime::~LinuxRuntime() = default;
 
@@ -72,7 +75,11 @@ std::unique_ptr<WorkerPool> LinuxRuntime::create_worker_pool(std::string_view na
   return std::make_unique<io::ThreadPool>(state_->loop, name, thread_count);
 }
 
-Network& LinuxRuntime::get_network() { return state_->network; }
+Network& LinuxRuntime::get_network() {
+  return state_->decorated_network ? *state_->decorated_network : state_->network;
+}
+
+Network& LinuxRuntime::get_tcp_network() { return state_->network; }
 
 FileSystem& LinuxRuntime::get_file_system() { return state_->file_system; }
 

@@ -10,7 +10,8 @@ namespace storylog {
 class LinuxRuntime final : public Runtime {
  public:
   // Throws std::system_error if the process has no file descriptors left.
-  LinuxRuntime();
+  // get_network() returns the result of `decorator`, if one is given.
+  explicit LinuxRuntime(const NetworkDecorator& decorator = {});
   ~LinuxRuntime() override;
 
   // Runs the event loop on the calling thread until stop(). It may be called again afterwards.
@@ -24,6 +25,9 @@ class LinuxRuntime final : public Runtime {
   void set_poll_interval(Duration interval);
   // Runs `task` on each SIGTERM and SIGINT. Call it at most once, while worker pools own all other threads.
   void handle_termination_signals(Task task);
+
+  // Returns the network without the decorator.
+  Network& get_tcp_network();
 
   MonotonicTime get_monotonic_time() override;
   Timestamp get_wall_time() override;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/secret_file.h"
 #include "storage/object_store/directory_object_store.h"
 #include "storage/object_store/partitioned_object_store.h"
 #include "storage/object_store/s3_object_store.h"
@@ -26,7 +27,12 @@ Result<void> validate_s3_options(const S3Options& options) {
   return {};
 }
 
-Result<std::vector<ArchiveMember>> create_s3_members(const S3Options& options) {
+Result<std::vector<ArchiveMember>> create_s3_members(S3Options options, const std::string& secret_file) {
+  if (options.secret_access_key.empty()) {
+    Result<std::string> secret = read_secret_file("archive.s3.secret_access_key_file", secret_file);
+    if (!secret) return secret.error();
+    options.secret_access_key = std::move(*secret);
+  }
   if (const Result<void> result = validate_s3_options(options); !result) return result.error();
   std::vector<ArchiveMember> members;
   for (const std::string& endpoint : options.endpoints) {
@@ -49,7 +55,7 @@ std::vector<Setting> ArchiveOptions::list_settings() {
       {"archive.s3.buckets", &s3.buckets, "Buckets that exist on every endpoint. Their count and order cannot change"},
       {"archive.s3.region", &s3.region, "Region for request signatures"},
       {"archive.s3.access_key_id", &s3.access_key_id, "Access key that may get, put, delete and list objects"},
-      {"archive.s3.secret_access_key", &s3.secret_access_key, "Secret of the access key"},
+      {"archive.s3.secret_access_key_file", &secret_access_key_file, "File that holds the secret of the access key"},
       {"archive.s3.ca_file", &s3.ca_file, "PEM certificates to trust for https, instead of the system's"},
       {"archive.s3.timeout", &s3.timeout, "Timeout of one attempt of a request; each MiB transferred adds a second",
        "10ms..10m"},
@@ -62,7 +68,7 @@ Result<std::unique_ptr<ObjectStore>> create_archive_store(const ArchiveOptions& 
     if (!options.directory.empty()) {
       return Error{ErrorCode::kInvalidArgument, "archive.directory and archive.s3.* are mutually exclusive"};
     }
-    Result<std::vector<ArchiveMember>> members = create_s3_members(options.s3);
+    Result<std::vector<ArchiveMember>> members = create_s3_members(options.s3, options.secret_access_key_file);
     if (!members) return members.error();
     return create_partitioned_object_store(std::move(*members), cluster);
   }

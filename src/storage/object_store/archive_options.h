@@ -24,6 +24,7 @@ struct S3Options {
 struct ArchiveOptions {
   std::string directory;
   S3Options s3;
+  std::string secret_access_key_file;  // Supplies s3.secret_access_key, so that no setting is a secret.
 
   std::vector<Setting> list_settings();
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "local/credentials.h"
 #include "local/node_supervisor.h"
 #include "local/ports.h"
 #include "metadata/etcd/etcd_store.h"
@@ -16,10 +17,15 @@ struct EtcdTest : testing::Test {
 
   void start_members(size_t member_count) {
     ASSERT_TRUE(definition.grow_role(local::kEtcdRole, member_count, ports.base_port));
+    ASSERT_TRUE(local::create_certificates(directory.get_path()));
     ASSERT_TRUE(supervisor.launch_nodes(definition, definition.nodes));
     for (const local::LocalNode& node : definition.nodes) endpoints.push_back(local::make_loopback_address(node.port));
-    store = *create_etcd_store(runtime, {endpoints, "/test"});
+    open_store(endpoints, "/test");
     ASSERT_FALSE(get_key("absent"));
+  }
+
+  void open_store(const std::vector<Address>& store_endpoints, const std::string& key_prefix) {
+    store = *create_etcd_store(runtime, runtime.get_network(), {store_endpoints, key_prefix, tls_files});
   }
 
   template <typename T>
@@ -77,6 +83,7 @@ struct EtcdTest : testing::Test {
   TemporaryDirectory directory;
   local::PortReservation ports = *local::reserve_ports(3 * local::kPortsPerNode);
   local::NodeSupervisor supervisor{directory.get_path()};
+  TlsOptions tls_files = local::get_tls_files(directory.get_path());
   local::ClusterDefinition definition;
   std::vector<Address> endpoints;
   LinuxRuntime runtime;

@@ -45,7 +45,7 @@ TEST_F(EtcdTest, ListsSeveralPagesWithinThePrefixAndTheCluster) {
   const KeyListing listing = list_keys("a/");
   EXPECT_EQ(listing.revision, revision);
   EXPECT_TRUE(std::ranges::equal(listing.entries, expected_keys, {}, &KeyValue::key));
-  store = *create_etcd_store(runtime, {endpoints, "/tes"});
+  open_store(endpoints, "/tes");
   EXPECT_TRUE(list_keys("").entries.empty());
 }
 
@@ -65,7 +65,8 @@ TEST_F(EtcdTest, WatchFailsInsteadOfMissingADeletionAtTheCompactedRevision) {
   start_members(1);
   const Revision revision = write_keys({{"a/1", "value"}});
   const json::object compaction{{"revision", write_keys({{"a/1", std::nullopt}}).value}, {"physical", true}};
-  etcd::GatewayClient client(runtime, endpoints);
+  const std::unique_ptr<Network> network = (*create_tls_decorator(tls_files))(runtime.get_network());
+  etcd::GatewayClient client(runtime, *network, endpoints);
   std::ignore = wait_for_result<json::object>([&](auto callback) {
     client.send_request("/v3/kv/compaction", SharedBytes(json::serialize(compaction)), callback);
   });
@@ -98,7 +99,7 @@ TEST_F(EtcdTest, CommitsWhileAnyOneMemberIsSuspended) {
 
 TEST_F(EtcdTest, WatchEndsWhenItsMemberLosesTheQuorum) {
   start_members(2);
-  store = *create_etcd_store(runtime, {{endpoints[0]}, "/test"});
+  open_store({endpoints[0]}, "/test");
   start_watch("a/", {});
   write_keys({{"a/1", "value"}});
   ASSERT_TRUE(run_until(runtime, [&] { return !changes.empty() || !watch; }));

@@ -1,0 +1,1 @@
+storylog_add_library(access storylog_metadata storylog_rpc storylog_tls)

@@ -1,0 +1,65 @@
+#include "access/access_control.h"
+
+namespace storylog {
+namespace {
+
+// Authenticates one connection. Its requests wait, in order, while the token is being verified.
+class ConnectionGuard {
+ public:
+  ConnectionGuard(TokenVerifier& verifier, AccessPolicy& policy) : verifier_(verifier), policy_(policy) {}
+
+  void handle_request(IncomingRequest&& request) {
+    if (rights_) {
+      request.channel.set_rights(rights_);
+      policy_.authorize_request(std::move(request));
+    } else if (!token_.empty()) {
+      wait_for_verification(std::move(request));
+    } else if (request.method != TokenNotice::kMethod) {
+      request.channel.send_error(
+          {ErrorCode::kUnauthenticated, "the cluster requires a token; set STORYLOG_TOKEN or give a token file"});
+    } else if (Result<TokenNotice> notice = deserialize<TokenNotice>(request.message.body.view())) {
+      token_ = std::move(notice->token);
+    }
+  }
+
+ private:
+  void wait_for_verification(IncomingRequest&& request) {
+    if (waiting_bytes_ >= kMaxMessageBytes) {
+      return request.channel.send_error({ErrorCode::kUnavailable, "the token is still being verified"});
+    }
+    waiting_bytes_ += kKiB + request.message.body.size() + request.message.attachment.size();
+    waiting_requests_.push_back(std::move(request));
+    if (waiting_requests_.size() > 1) return;
+    verifier_.verify_token(token_, scope_.bind(std::bind_front(&ConnectionGuard::finish_verification, this)));
+  }
+
+  // After a failure, the next request starts another verification.
+  void finish_verification(const Result<std::shared_ptr<const TokenRights>>& rights) {
+    if (rights) rights_ = *rights;
+    waiting_bytes_ = 0;
+    // A reply may close the connection, which destroys this guard.
+    auto resume_request = scope_.bind([&](IncomingRequest& request) {
+      rights ? handle_request(std::move(request)) : request.channel.send_error(rights.error());
+    });
+    for (IncomingRequest& request : std::exchange(waiting_requests_, {})) resume_request(request);
+  }
+
+  TokenVerifier& verifier_;
+  AccessPolicy& policy_;
+  std::string token_;
+  std::shared_ptr<const TokenRights> rights_;
+  std::vector<IncomingRequest> waiting_requests_;
+  size_t waiting_bytes_ = 0;
+  CallbackScope scope_;
+};
+
+}  // namespace
+
+AccessControl::AccessControl(Runtime& runtime, RpcServer& server, MetadataStore& metadata)
+    : verifier_(runtime, metadata), policy_(server, metadata) {
+  server.set_guard_factory([this] {
+    return std::bind_front(&ConnectionGuard::handle_request, std::make_shared<ConnectionGuard>(verifier_, policy_));
+  });
+}
+
+}  // namespace storylog

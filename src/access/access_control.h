@@ -1,0 +1,19 @@
+#pragma once
+
+#include "access/access_policy.h"
+#include "access/token_verifier.h"
+
+namespace storylog {
+
+// Makes every connection to `server` that has no node certificate present a token, and applies the AccessPolicy to
+// its requests. Construct it before the server listens, and destroy it only once the event loop has ended.
+class AccessControl {
+ public:
+  AccessControl(Runtime& runtime, RpcServer& server, MetadataStore& metadata);
+
+ private:
+  TokenVerifier verifier_;
+  AccessPolicy policy_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,157 @@
+#include "access/access_policy.h"
+
+#include "core/names.h"
+#include "metadata/keys.h"
+#include "metadata/records.h"
+#include "schema/admin_messages.h"
+#include "schema/clock_messages.h"
+#include "schema/coordinator_messages.h"
+#include "schema/keeper_control_messages.h"
+#include "schema/merger_messages.h"
+#include "schema/process_messages.h"
+#include "schema/token_messages.h"
+#include "schema/watch_messages.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxCachedPathCount = 200'000;
+constexpr size_t kMaxPathLookupCount = 256;
+
+Result<void> check_resolution(const TokenRights& rights, const ResolveStoryRequest& request) {
+  const std::string_view chronicle = get_chronicle_name(request.path);
+  if (rights.has_right(Right::kWrite, chronicle)) return {};
+  return rights.check_right(request.creates_if_missing ? Right::kWrite : Right::kRead, chronicle);
+}
+
+Result<void> check_watch(const TokenRights& rights, const WatchPartitionRequest& request) {
+  for (const std::string& chronicle : request.chronicles) {
+    if (auto allowed = rights.check_right(Right::kRead, chronicle); !allowed) return allowed;
+  }
+  return {};
+}
+
+}  // namespace
+
+template <typename Request, typename Check>
+void AccessPolicy::add_rule(Check check) {
+  rules_[Request::kMethod] = [this, check](IncomingRequest&& incoming) {
+    const Result<Request> request = deserialize<Request>(incoming.message.body.view());
+    const Result<void> allowed = request ? check(*incoming.channel.get_rights(), *request) : request.error();
+    allowed ? server_.dispatch_request(std::move(incoming)) : incoming.channel.send_error(allowed.error());
+  };
+}
+
+template <typename Request>
+void AccessPolicy::allow_any_token() {
+  rules_[Request::kMethod] = std::bind_front(&RpcServer::dispatch_request, &server_);
+}
+
+template <typename Request>
+void AccessPolicy::require_cluster_right(Right right) {
+  add_rule<Request>(
+      [right](const TokenRights& rights, const Request&) { return rights.check_right(right, std::nullopt); });
+}
+
+template <typename Request>
+void AccessPolicy::require_path_right(Right right) {
+  add_rule<Request>([right](const TokenRights& rights, const Request& request) {
+    return rights.check_right(right, get_chronicle_name(request.path));
+  });
+}
+
+template <typename Request, typename Function>
+void AccessPolicy::require_story_read_right(Function get_story) {
+  rules_[Request::kMethod] = [this, get_story](IncomingRequest&& incoming) {
+    if (incoming.channel.get_rights()->has_right(Right::kRead, std::nullopt)) {
+      return server_.dispatch_request(std::move(incoming));
+    }
+    const Result<Request> request = deserialize<Request>(incoming.message.body.view());
+    if (!request) return incoming.channel.send_error(request.error());
+    find_story_path(std::invoke(get_story, *request), [this, incoming](const Result<std::string>& path) mutable {
+      if (!path) return incoming.channel.send_error(path.error());
+      if (incoming.channel.require_right(Right::kRead, *path)) server_.dispatch_request(std::move(incoming));
+    });
+  };
+}
+
+AccessPolicy::AccessPolicy(RpcServer& server, MetadataStore& metadata) : server_(server), metadata_(metadata) {
+  add_common_rules();
+  add_coordinator_rules();
+  add_keeper_rules();
+  add_merger_rules();
+}
+
+void AccessPolicy::authorize_request(IncomingRequest&& request) {
+  if (auto valid = request.channel.get_rights()->check_not_revoked(); !valid) {
+    return request.channel.send_error(valid.error());
+  }
+  if (const auto rule = rules_.find(request.method); rule != rules_.end()) return rule->second(std::move(request));
+  request.channel.send_error(
+      make_error(ErrorCode::kPermissionDenied, "method={} requires a node certificate", request.method));
+}
+
+void AccessPolicy::add_common_rules() {
+  allow_any_token<GetRouteRequest>();
+  allow_any_token<GetTimeRequest>();  // Its handler ignores the time sources that a client names.
+  require_cluster_right<GetProcessStatisticsRequest>(Right::kRead);
+}
+
+void AccessPolicy::add_coordinator_rules() {
+  allow_any_token<ListMergersRequest>();
+  add_rule<ResolveStoryRequest>(check_resolution);
+  require_story_read_right<GetStoryRequest>(&GetStoryRequest::story);
+
+  // Their handlers omit the chronicles that the token may not read.
+  allow_any_token<ListChroniclesRequest>();
+  add_rule<ListStoriesRequest>([](const TokenRights& rights, const ListStoriesRequest& request) {
+    return request.chronicle ? rights.check_right(Right::kRead, request.chronicle) : Result<void>();
+  });
+
+  require_path_right<DescribeStoryRequest>(Right::kRead);
+  require_path_right<CreateStoryRequest>(Right::kAdmin);
+  require_path_right<DeleteStoryRequest>(Right::kAdmin);
+  require_path_right<ReshardStoryRequest>(Right::kAdmin);
+  require_path_right<SetRetentionRequest>(Right::kAdmin);
+
+  require_cluster_right<GetClusterStatusRequest>(Right::kRead);
+  require_cluster_right<ListNodesRequest>(Right::kRead);
+  require_cluster_right<ChangeNodeRequest>(Right::kAdmin);
+  require_cluster_right<CreateTokenRequest>(Right::kAdmin);
+  require_cluster_right<ListTokensRequest>(Right::kAdmin);
+  require_cluster_right<RevokeTokenRequest>(Right::kAdmin);
+}
+
+void AccessPolicy::add_keeper_rules() {
+  add_rule<WatchPartitionRequest>(check_watch);
+
+  // Only the partition's state knows a shard's chronicle, so their handlers call ReplyChannel::require_right.
+  allow_any_token<AppendRequest>();
+  allow_any_token<ReadShardRequest>();
+  allow_any_token<ResolveNowRequest>();
+  allow_any_token<DescribeShardRequest>();
+}
+
+void AccessPolicy::add_merger_rules() {
+  require_story_read_right<ReadTierRequest>(&ReadTierRequest::story);
+  require_story_read_right<GetWatermarksRequest>([](const GetWatermarksRequest& request) { return request.story.id; });
+}
+
+void AccessPolicy::find_story_path(StoryId story, Callback<std::string> callback) {
+  if (const auto cached = story_paths_.find(story); cached != story_paths_.end()) return callback(cached->second);
+  if (path_lookup_count_ >= kMaxPathLookupCount) {
+    return callback(make_error(ErrorCode::kOverloaded, "{} requests wait for authorization", path_lookup_count_));
+  }
+  ++path_lookup_count_;
+  const auto on_read = [this, story,
+                        callback = std::move(callback)](const Result<StoredRecord<StoryPathRecord>>& stored) {
+    --path_lookup_count_;
+    if (!stored) return callback(stored.error());
+    if (!stored->record) return callback(make_error(ErrorCode::kNotFound, "no story has the id {}", story));
+    if (story_paths_.size() >= kMaxCachedPathCount) story_paths_.clear();
+    callback(story_paths_[story] = stored->record->path);
+  };
+  read_record<StoryPathRecord>(metadata_, make_story_path_key(story), scope_.bind(on_read));
+}
+
+}  // namespace storylog

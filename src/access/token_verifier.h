@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "metadata/records.h"
+#include "rpc/token_rights.h"
+#include "runtime/periodic_timer.h"
+#include "schema/token_messages.h"
+
+namespace storylog {
+
+// Finds the rights of tokens in the metadata store, and caches them. Each second it reads the one key that every
+// revocation writes, and after a change it reads the cached tokens again. While the store is unreachable, cached
+// tokens stay valid.
+class TokenVerifier {
+ public:
+  using RightsCallback = Callback<std::shared_ptr<const TokenRights>>;
+
+  TokenVerifier(Runtime& runtime, MetadataStore& metadata);
+
+  // Yields kUnauthenticated for an unknown token, and kUnavailable if the store did not answer. The rights reflect
+  // past and future revocations. `callback` may run inside this call.
+  void verify_token(std::string_view token, RightsCallback callback);
+
+ private:
+  struct CachedToken {
+    std::shared_ptr<TokenRights> rights;
+    Revision revocation_revision;  // The record was read after this revocation.
+  };
+
+  // Returns the callbacks of the token's pending lookup.
+  std::vector<RightsCallback>& enqueue_lookup(const std::string& digest);
+  void start_lookups();
+  Result<std::shared_ptr<const TokenRights>> update_cache(const std::string& digest, Revision revocation_revision,
+                                                          const Result<StoredRecord<TokenRecord>>& stored);
+  void poll_revocations();
+  void refresh_cache();
+
+  MetadataStore& metadata_;
+  std::map<std::string, CachedToken> cache_;                    // By digest. Holds only tokens that exist.
+  std::map<std::string, std::vector<RightsCallback>> lookups_;  // By digest; queued and active ones.
+  std::deque<std::string> queued_digests_;
+  Revision revocation_revision_;
+  PeriodicTimer poll_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

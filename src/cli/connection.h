@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cli/command.h"
+#include "storylog/client.h"
+
+namespace storylog::cli {
+
+inline Result<Client> connect_client(const ConnectionArguments& arguments, Duration timeout) {
+  return connect(arguments.endpoint, {.connect_timeout = timeout, .credentials = arguments.credentials});
+}
+
+}  // namespace storylog::cli

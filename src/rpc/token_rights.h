@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "storylog/access.h"
+#include "storylog/result.h"
+
+namespace storylog {
+
+// Returns "read", "write" or "admin", or an empty string for any other value.
+std::string_view get_right_name(Right right);
+
+// What the holder of one token may do. All of the token's connections share the object, so they see a revocation
+// at once. In each function, an absent `chronicle` asks for a cluster-wide right.
+class TokenRights {
+ public:
+  explicit TokenRights(const TokenDescription& token);
+
+  bool has_right(Right right, std::optional<std::string_view> chronicle) const;
+  // Returns kUnauthenticated if the token was revoked, or else kPermissionDenied if it lacks the right.
+  Result<void> check_right(Right right, std::optional<std::string_view> chronicle) const;
+  Result<void> check_not_revoked() const;
+
+  void mark_revoked() { is_revoked_ = true; }
+
+ private:
+  using RightMask = uint8_t;
+
+  std::string label_;
+  bool is_revoked_;
+  RightMask cluster_mask_ = 0;
+  std::map<std::string, RightMask, std::less<>> chronicle_masks_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,53 @@
+// The presentation and the management of tokens.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "rpc/message.h"
+#include "storylog/access.h"
+
+namespace storylog {
+
+// One-way. A client sends it first on each TLS connection.
+struct TokenNotice {
+  static constexpr MethodId kMethod = 18;
+
+  std::string token;
+};
+
+// It outlives a revocation, so that a delayed CreateTokenRequest cannot restore the token.
+struct TokenRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::string digest;
+  TokenDescription description;
+};
+
+// The client generates the token, which makes the request idempotent.
+struct CreateTokenRequest {
+  static constexpr MethodId kMethod = 115;
+  using Reply = TokenDescription;
+
+  std::string digest;
+  std::string name;
+  std::vector<Grant> grants;
+};
+
+struct ListTokensReply {
+  std::vector<TokenDescription> tokens;  // Oldest first.
+};
+
+struct ListTokensRequest {
+  static constexpr MethodId kMethod = 116;
+  using Reply = ListTokensReply;
+};
+
+struct RevokeTokenRequest {
+  static constexpr MethodId kMethod = 117;
+  using Reply = TokenDescription;
+
+  std::string id;
+};
+
+}  // namespace storylog

@@ -1,0 +1,1 @@
+storylog_add_library(tls storylog_linux_runtime libssl.a libcrypto.a)

@@ -1,0 +1,28 @@
+// TLS 1.3 as a decorator of a Network.
+#pragma once
+
+#include <string>
+
+#include "runtime/network.h"
+
+namespace storylog {
+
+// Paths of PEM files. All are empty for plaintext. A process that only connects needs no certificate and key.
+struct TlsOptions {
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+
+  bool is_enabled() const { return !ca_file.empty() || !certificate_file.empty() || !key_file.empty(); }
+};
+
+// Loads the files and verifies the certificate against the CA; a failure is kInvalidArgument. Returns an empty
+// function unless options.is_enabled(). Several threads may use the result at once.
+//
+// An outgoing connection requires a certificate of the CA for the host in its address, and then sends `preamble`
+// before any other data. A failed handshake is kUnauthenticated until the network has listened or completed a
+// handshake. From then on it is kUnavailable, because the fault lies with that one peer and another may serve.
+// An accepted connection may present no certificate; see Connection::has_trusted_certificate.
+Result<NetworkDecorator> create_tls_decorator(const TlsOptions& options, std::string preamble = {});
+
+}  // namespace storylog

@@ -1,0 +1,146 @@
+import pytest
+
+from support.frames import decode_message, encode_message
+from support.waiting import wait_until
+
+UNAUTHENTICATED, PERMISSION_DENIED = 10, 11
+ROLE_NODES = ["coordinator-0", "keeper-0", "merger-0"]
+NODE_ONLY_METHODS = [2, 19, *range(20, 26), 50, *range(52, 62), 82, 122, *range(130, 136), 150, 151, 152, 9999]
+APPEND, READ_SHARD, RESOLVE_NOW, WATCH_PARTITION, DESCRIBE_SHARD = 40, 41, 42, 44, 51
+RESOLVE_STORY, GET_STORY, READ_TIER, GET_WATERMARKS = 80, 81, 120, 121
+
+# The right that each command needs.
+CHRONICLE_COMMANDS = {
+    "replay {}/story": "read",
+    "replay {}": "read",
+    "story describe {}/story": "read",
+    "story list {}": "read",
+    "append {}/story payload": "write",
+    "append {}/new payload": "write",
+    "story create {}/created": "admin",
+    "story reshard {}/story --shards=2": "admin",
+    "story set-retention {}/story 1h": "admin",
+    "story delete {}/story": "admin",
+}
+CLUSTER_COMMANDS = {
+    "status": "read",
+    "node list": "read",
+    "node drain keeper-0 --cancel": "admin",
+    "token list": "admin",
+    "token create other --read={}": "admin",
+}
+
+
+def get_command_error(cluster, token, command):
+    result = cluster.run_command(token, *command.split(), expected_status=None)
+    return result.records[-1]["error"] if result.exit_status else None
+
+
+def resolve_story(cluster, path):
+    """Returns the ids of the story, of its first shard's partition, and of that shard."""
+    _, reply = cluster.call_method(cluster.admin_token, "coordinator-0", RESOLVE_STORY, encode_message(path.encode()))
+    layout = decode_message(decode_message(reply)[1])
+    shard = decode_message(layout[2])
+    return decode_message(layout[1])[1], shard[2], shard[1]
+
+
+def list_members(cluster, path):
+    return cluster.run_admin_command("story", "describe", path).record["shards"][0]["members"]
+
+
+def encode_append(partition, shard):
+    writer, sequence, allows_forwarding = 1, 1, 1
+    return encode_message(partition, shard, writer, sequence, 0, 0, 0, allows_forwarding)
+
+
+@pytest.mark.parametrize("scope", ["chronicle", "other_chronicle", "cluster"])
+@pytest.mark.parametrize("right", ["read", "write", "admin"])
+def test_token_may_run_exactly_the_commands_of_its_right(secure_cluster, chronicle, right, scope):
+    options = {
+        "chronicle": f"--{right}={chronicle}",
+        "other_chronicle": f"--{right}={chronicle[:-1]}",
+        "cluster": f"--cluster-{right}",
+    }
+    token = secure_cluster.create_token(options[scope])["token"]
+    for command, required_right in (CHRONICLE_COMMANDS | CLUSTER_COMMANDS).items():
+        is_in_scope = scope == "cluster" or (scope == "chronicle" and command in CHRONICLE_COMMANDS)
+        expected_error = None if is_in_scope and right in (required_right, "admin") else "PERMISSION_DENIED"
+        assert get_command_error(secure_cluster, token, command.format(chronicle)) == expected_error, command
+
+
+def test_listings_show_only_readable_chronicles(secure_cluster, chronicle):
+    secure_cluster.run_admin_command("append", f"{chronicle}-hidden/story", "payload")
+    token = secure_cluster.create_token(f"--read={chronicle}", f"--write={chronicle}-hidden")["token"]
+    assert secure_cluster.run_command(token, "story", "list").record["story"] == f"{chronicle}/story"
+    assert secure_cluster.run_command(token, "chronicle", "list").record["chronicle"] == chronicle
+
+
+def test_read_right_covers_the_merged_tier(secure_cluster, chronicle):
+    token = secure_cluster.create_token(f"--read={chronicle}")["token"]
+    path = f"{chronicle}/story"
+    end = secure_cluster.run_admin_command("append", path, "second").record["timestamp"]
+    wait_until(
+        lambda: (secure_cluster.run_command(token, "story", "describe", path).record["merged_through"] or "") > end
+    )
+    event, _ = secure_cluster.run_command(token, "replay", path, "--tier=merged", "--end", end).records
+    assert event["payload"] == "first"
+
+
+@pytest.mark.parametrize("node_name", ROLE_NODES)
+def test_every_method_needs_a_token(secure_cluster, node_name):
+    assert {secure_cluster.call_method(None, node_name, method)[0] for method in [1, *range(19, 160)]} == {
+        UNAUTHENTICATED
+    }
+
+
+@pytest.mark.parametrize("node_name", ROLE_NODES)
+def test_admin_token_cannot_call_the_methods_of_nodes(secure_cluster, node_name):
+    for method in NODE_ONLY_METHODS:
+        code, reply = secure_cluster.call_method(secure_cluster.admin_token, node_name, method)
+        assert code == PERMISSION_DENIED and b"requires a node certificate" in reply, method
+
+
+def test_ids_are_checked_against_the_real_chronicle(secure_cluster, chronicle):
+    path, own_path = f"{chronicle}/story", f"{chronicle}-own/story"
+    token = secure_cluster.create_token(f"--admin={chronicle}-own")["token"]
+    secure_cluster.run_command(token, "append", own_path, "payload")
+    story, partition, shard = resolve_story(secure_cluster, path)
+    own_story, _, _ = resolve_story(secure_cluster, own_path)
+    leader = list_members(secure_cluster, path)[0]
+    calls = [
+        ("coordinator-0", GET_STORY, encode_message(story)),
+        ("merger-0", READ_TIER, encode_message(story)),
+        ("merger-0", GET_WATERMARKS, encode_message(encode_message(story, own_path.encode()))),
+        ("merger-0", GET_WATERMARKS, encode_message(encode_message(own_story, path.encode()))),
+        (leader, WATCH_PARTITION, encode_message(partition, chronicle.encode())),
+    ]
+    for call in calls:
+        assert secure_cluster.call_method(token, *call)[0] == PERMISSION_DENIED, call
+
+    def is_denied_by_leader(method):
+        leader = list_members(secure_cluster, path)[0]
+        return (
+            secure_cluster.call_method(token, leader, method, encode_message(partition, shard))[0] == PERMISSION_DENIED
+        )
+
+    wait_until(lambda: all(map(is_denied_by_leader, [READ_SHARD, RESOLVE_NOW, DESCRIBE_SHARD])))
+
+
+def test_follower_checks_an_append_before_forwarding_it(secure_cluster, chronicle):
+    path = f"{chronicle}/story"
+    token = secure_cluster.create_token("--cluster-read")["token"]
+    request = encode_append(*resolve_story(secure_cluster, path)[1:])
+
+    def list_error_codes():
+        return [
+            secure_cluster.call_method(token, name, APPEND, request)[0] for name in list_members(secure_cluster, path)
+        ]
+
+    # A follower that has not applied the shard's creation rejects the append without an error code.
+    wait_until(lambda: list_error_codes() == [PERMISSION_DENIED] * 3)
+
+
+def test_no_token_can_append_to_a_registry(secure_cluster, chronicle):
+    request = encode_append(*resolve_story(secure_cluster, f"{chronicle}/")[1:])
+    code = wait_until(lambda: secure_cluster.call_method(secure_cluster.admin_token, "keeper-0", APPEND, request)[0])
+    assert code == PERMISSION_DENIED
