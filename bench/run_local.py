@@ -21,6 +21,7 @@ BINARY = Path(__file__).resolve().parents[1] / "build/release/bin/storylog"
 CHRONICLE = "bench"
 BUSIEST_STORY = f"{CHRONICLE}/story-0"
 TIER_TIMEOUT_SECONDS = 300
+SETUP_SECONDS = 5
 # Settings under which all events reach the tier and stay there.
 TIER_SETTINGS = {
     "keeper": ["tiers.merge_after=1h", "tiers.archive_after=2h"],
@@ -77,14 +78,32 @@ def inject_fault(arguments: argparse.Namespace, pids: dict[str, int], bench: sub
         os.kill(pids[keeper], signal.SIGCONT)
 
 
+def list_process_arguments(process_count: int, result_directory: str) -> list[list[str]]:
+    if process_count == 1:
+        return [[]]
+    start_time = time.time_ns() + SETUP_SECONDS * 10**9
+    shared_arguments = [f"--process-count={process_count}", f"--start-time={start_time}"]
+    return [
+        [*shared_arguments, f"--process-index={index}", f"--result-file={result_directory}/{index}"]
+        for index in range(process_count)
+    ]
+
+
 def run_load(arguments: argparse.Namespace, bench_arguments: list[str], pids: dict[str, int]) -> int:
-    with subprocess.Popen([BINARY, "bench", "--json", "--chronicle", CHRONICLE, *bench_arguments]) as bench:
-        try:
-            if arguments.fault:
-                inject_fault(arguments, pids, bench)
-            return bench.wait()
-        finally:
-            bench.kill()
+    with contextlib.ExitStack() as stack:
+        result_directory = stack.enter_context(tempfile.TemporaryDirectory())
+        command = [str(BINARY), "bench", "--json", "--chronicle", CHRONICLE, *bench_arguments]
+        processes = []
+        for process_arguments in list_process_arguments(arguments.processes, result_directory):
+            processes.append(stack.enter_context(subprocess.Popen(command + process_arguments)))
+            stack.callback(processes[-1].kill)
+        for _ in range(arguments.fault_count if arguments.fault else 0):
+            inject_fault(arguments, pids, processes[0])
+        exit_status = max(abs(process.wait()) for process in processes)
+        if result_paths := list(Path(result_directory).iterdir()):
+            timeline = ["--timeline"] if "--timeline" in bench_arguments else []
+            return subprocess.call([BINARY, "bench", "merge", "--json", *timeline, *result_paths]) or exit_status
+        return exit_status
 
 
 def measure_replay(tier: str) -> int:
@@ -107,6 +126,8 @@ def main() -> int:
     parser.add_argument("--fault", choices=["pause", "kill"], help="applies to a keeper of the busiest Zipf story")
     parser.add_argument("--fault-target", choices=["leader", "follower"], default="leader")
     parser.add_argument("--fault-after-seconds", type=float, default=7, help="includes set-up and warm-up")
+    parser.add_argument("--fault-count", type=int, default=1, help="repeats the wait and the fault")
+    parser.add_argument("--processes", type=int, default=1, help="benchmark processes; a client may hold 4 descriptors")
     parser.add_argument("--pause-seconds", type=float, default=30)
     parser.add_argument("--replay-tier", choices=TIER_SETTINGS, help="afterwards, replay that story from this tier")
     arguments, bench_arguments = parser.parse_known_args()

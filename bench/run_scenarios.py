@@ -15,7 +15,8 @@ FLEET_TRAFFIC = "--writers 6000 --readers 900 --stories 900"
 BULK_TRAFFIC = "--shape bulk --readers 16 --stories 16"
 SCENARIOS = {
     "baseline": "run_local.py --rate 50000 --writers 1000 --duration 20s",
-    "fleet": f"run_local.py --keepers 10 --mergers 4 {FLEET_TRAFFIC} --rate 300000 --warmup 8s --duration 20s",
+    "fleet": f"run_local.py --keepers 12 --mergers 4 {FLEET_TRAFFIC} --rate 300000 --warmup 8s --duration 20s"
+    " --processes 2 --threads 6 --append-timeout 3s",
     "bulk": f"run_local.py --keepers 8 --mergers 4 {BULK_TRAFFIC} --saturate --warmup 8s --duration 20s",
     "hot": "run_local.py --keepers 12 --mergers 4 --rate 10000 --hot-rate 200000 --duration 15s",
     "stories": "run_local.py --keepers 6 --rate 10000 --idle-stories 20000 --story-creation-rate 200 --duration 20s",

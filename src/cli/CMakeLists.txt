@@ -10,5 +10,6 @@ target_link_libraries(storylog PRIVATE
 # Sanitizers supply their own allocator, and intercept calls of the shared libstdc++.
 if(NOT STORYLOG_SANITIZER)
   target_link_options(storylog PRIVATE -static-libgcc -static-libstdc++)
-  target_link_libraries(storylog PRIVATE libjemalloc_pic.a)
+  target_link_libraries(storylog PRIVATE libtcmalloc_minimal.a)
+  set_source_files_properties(huge_page_allocator.cc PROPERTIES COMPILE_DEFINITIONS STORYLOG_USES_TCMALLOC)
 endif()

@@ -2,7 +2,7 @@
 
 #include <fmt/compile.h>
 
-#include <charconv>
+#include "core/bytes.h"
 
 namespace storylog {
 namespace {
@@ -12,24 +12,41 @@ constexpr size_t kWriterOffset = 17;
 constexpr size_t kCounterOffset = 33;
 constexpr size_t kGeneratedIdBytes = 41;
 
+constexpr size_t kDigitsPerWord = sizeof(uint64_t);
+
+constexpr uint64_t repeat_byte(uint8_t byte) { return byte * uint64_t{0x0101010101010101}; }
+
+// Every replica parses every id. Random digits defeat branch prediction, so eight are handled at once instead.
+uint64_t convert_digits_to_nibbles(uint64_t digits) {
+  return ((digits & repeat_byte(0x0f)) + 9 * (digits >> 6 & repeat_byte(1))) & repeat_byte(0x0f);
+}
+
+uint64_t convert_nibbles_to_digits(uint64_t nibbles) {
+  const uint64_t is_letter = (nibbles + repeat_byte(6)) >> 4 & repeat_byte(1);
+  return nibbles + repeat_byte('0') + ('a' - '0' - 10) * is_letter;
+}
+
 bool is_generated_id(std::string_view operation_id) {
   // A first digit above 7 would be a negative time.
   if (operation_id.size() != kGeneratedIdBytes || operation_id[0] != '~' || operation_id[kTimeOffset] > '7')
     return false;
-  // Counting without an early exit lets the compiler vectorize the loop.
-  uint8_t digit_count = 0;
-  for (size_t index = kTimeOffset; index < kGeneratedIdBytes; ++index) {
-    const char digit = operation_id[index];
-    digit_count += static_cast<uint8_t>((digit >= '0' && digit <= '9') || (digit >= 'a' && digit <= 'f'));
+  for (size_t offset = kTimeOffset; offset < kGeneratedIdBytes; offset += kDigitsPerWord) {
+    const auto digits = load_value<uint64_t>(&operation_id[offset]);
+    if (convert_nibbles_to_digits(convert_digits_to_nibbles(digits)) != digits) return false;
   }
-  return digit_count == kGeneratedIdBytes - kTimeOffset;
+  return true;
 }
 
 template <typename Integer>
 Integer parse_field(std::string_view operation_id, size_t offset) {
-  Integer value = 0;
-  std::from_chars(operation_id.data() + offset, operation_id.data() + offset + 2 * sizeof value, value, 16);
-  return value;
+  uint64_t value = 0;
+  for (const size_t end_offset = offset + 2 * sizeof(Integer); offset < end_offset; offset += kDigitsPerWord) {
+    uint64_t bits = __builtin_bswap64(convert_digits_to_nibbles(load_value<uint64_t>(&operation_id[offset])));
+    bits = (bits | bits >> 4) & 0x00ff00ff00ff00ff;
+    bits = (bits | bits >> 8) & 0x0000ffff0000ffff;
+    value = value << 32 | static_cast<uint32_t>(bits | bits >> 16);
+  }
+  return static_cast<Integer>(value);
 }
 
 std::string_view get_routing_key(std::string_view operation_id) {

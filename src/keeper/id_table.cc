@@ -7,13 +7,17 @@
 namespace storylog::keeper {
 namespace {
 
+uint16_t get_tag(IdFingerprint fingerprint) { return 1U << (fingerprint.high & 15); }
+
 // Returns the bucket that holds the entries of `bucket_index` while that bucket does not exist.
 size_t get_parent_index(size_t bucket_index) { return bucket_index - std::bit_floor(bucket_index); }
 
 }  // namespace
 
 const IdRecord* IdTable::find_id(IdFingerprint fingerprint) const {
-  for (uint64_t sequence = buckets_[get_bucket_index(fingerprint)]; sequence >= first_sequence_;) {
+  const Bucket bucket = buckets_[get_bucket_index(fingerprint)];
+  if ((bucket.tags & get_tag(fingerprint)) == 0) return nullptr;
+  for (uint64_t sequence = bucket.newest_sequence; sequence >= first_sequence_;) {
     const Slot& slot = get_slot(sequence);
     if (slot.record.fingerprint == fingerprint) return &slot.record;
     sequence = slot.previous_sequence;
@@ -38,7 +42,7 @@ void IdTable::pop_front() {
 }
 
 void IdTable::pop_back() {
-  buckets_[get_bucket_index(slots_.back().record.fingerprint)] = slots_.back().previous_sequence;
+  buckets_[get_bucket_index(slots_.back().record.fingerprint)].newest_sequence = slots_.back().previous_sequence;
   slots_.pop_back();
   remove_excess_buckets();
 }
@@ -56,11 +60,15 @@ size_t IdTable::get_bucket_index(IdFingerprint fingerprint) const {
 
 void IdTable::link_slot(uint64_t sequence) {
   Slot& slot = slots_[sequence - first_sequence_];
-  slot.previous_sequence = std::exchange(buckets_[get_bucket_index(slot.record.fingerprint)], sequence);
+  Bucket& bucket = buckets_[get_bucket_index(slot.record.fingerprint)];
+  if (bucket.newest_sequence < first_sequence_) bucket.tags = 0;
+  bucket.tags |= get_tag(slot.record.fingerprint);
+  slot.previous_sequence = bucket.newest_sequence;
+  bucket.newest_sequence = sequence;
 }
 
 void IdTable::detach_chain(size_t bucket_index) {
-  uint64_t sequence = std::exchange(buckets_[bucket_index], 0);
+  uint64_t sequence = std::exchange(buckets_[bucket_index], {}).newest_sequence;
   for (; sequence >= first_sequence_; sequence = get_slot(sequence).previous_sequence) {
     detached_sequences_.push_back(sequence);
   }
@@ -74,7 +82,7 @@ void IdTable::link_detached_slots() {
 
 void IdTable::add_bucket() {
   detach_chain(get_parent_index(buckets_.size()));
-  buckets_.push_back(0);
+  buckets_.emplace_back();
   link_detached_slots();
 }
 

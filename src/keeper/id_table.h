@@ -45,6 +45,11 @@ class IdTable {
     uint64_t needs_id_record : 1;
   };
 
+  struct Bucket {
+    uint64_t newest_sequence : 48;
+    uint64_t tags : 16;  // Has the bit of each entry in the chain, so most lookups of a new id read no entry.
+  };
+
   const Slot& get_slot(uint64_t sequence) const { return slots_[sequence - first_sequence_]; }
   size_t get_bucket_index(IdFingerprint fingerprint) const;
   void link_slot(uint64_t sequence);
@@ -54,7 +59,7 @@ class IdTable {
   void remove_excess_buckets();
 
   std::deque<Slot> slots_;
-  std::deque<uint64_t> buckets_ = {0};  // The sequence number of each chain's newest entry.
+  std::deque<Bucket> buckets_ = {Bucket{}};
   std::vector<uint64_t> detached_sequences_;
   uint64_t first_sequence_ = 1;
 };

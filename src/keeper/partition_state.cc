@@ -9,8 +9,8 @@ namespace storylog::keeper {
 Result<void> PartitionState::apply_entry(const LogEntry& entry, ShardObserver& observer) {
   // Trimmed memory is released in steps, so that a large trim does not stall the event loop. The steps grow with the
   // entries, so that the release keeps up during a replay of the log.
-  constexpr size_t kMinReleaseCount = 8192;
-  release_trimmed_memory(kMinReleaseCount + entry.content.payload.size() / 64);
+  constexpr size_t kMinReleaseCount = 512;
+  release_trimmed_memory(kMinReleaseCount + entry.content.payload.size() / 128);
 
   const bool is_consecutive = entry.index == applied_index_ + 1;
   applied_index_ = entry.index;

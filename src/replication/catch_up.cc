@@ -37,6 +37,7 @@ void CatchUp::prefer_source(const std::string& node_name) {
   source_index_ = std::ranges::find(sources, node_name, &NodeEndpoint::name) - sources.begin();
   scope_.cancel_callbacks();
   timer_->cancel();
+  sources_without_entry_.clear();
   is_fetching_ = false;
   fetch_missing_entries();
 }
@@ -54,8 +55,13 @@ void CatchUp::fetch_missing_entries() {
   if (sources.empty()) return;
   const NodeEndpoint& source = sources[source_index_ % sources.size()];
   is_fetching_ = true;
+  // The source may hold an entry of the active epoch without knowing that it is committed.
+  const Epoch active_epoch = get_active_epoch(state_.key.get_record()).number;
+  const LogIndex commit_index = store.get_commit_index(active_epoch);
+  const bool is_in_epoch = first_index <= commit_index;
   const LogIndex last_index = std::max({first_index, state_.catch_up_index, state_.applied_index});
-  fetch_entries(state_, source, Epoch(), first_index, last_index,
+  fetch_entries(state_, source, is_in_epoch ? active_epoch : Epoch(), first_index,
+                is_in_epoch ? std::min(last_index, commit_index) : last_index,
                 scope_.bind([this, source_name = source.name](const Result<FetchedEntries>& fetched) {
                   handle_reply(source_name, fetched);
                 }));

@@ -68,6 +68,9 @@ void Reconfiguration::advance_steps() {
     return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
   }
   if (step_ == Step::kProbe) return evaluate_probe();
+  if (step_ == Step::kFetch && state_.applied_index < plan_.seal_index) {
+    if (auto recoverable = catch_up_.check_recoverable(); !recoverable) return fail_attempt(recoverable.error());
+  }
   if (step_ == Step::kFetch && state_.applied_index >= plan_.seal_index &&
       plan_.seal_index + carried_entries_.size() == plan_.log_end) {
     enter_step(Step::kCarryOver);
