@@ -1,0 +1,76 @@
+"""Faults that a host injects into itself. Every host calls each function, and only the targets act."""
+
+import ctypes
+import json
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+
+from host import PORTS, Host
+
+PAUSE_SECONDS = 30
+MAX_CLOCK_OFFSET_SECONDS = 0.005
+MAX_CLOCK_DRIFT_PPM = 50
+CLOCK_STEPS_SECONDS = (5, -5, 30)
+ADJ_FREQUENCY = 2
+
+
+def step_clock(seconds: float) -> None:
+    time.clock_settime_ns(time.CLOCK_REALTIME, time.time_ns() + round(seconds * 1e9))
+
+
+def skew_clocks(host: Host, _story: str) -> None:
+    generator = random.Random(host.name)
+    step_clock(generator.choice((-1, 1)) * MAX_CLOCK_OFFSET_SECONDS)
+    drift_ppm = generator.randint(-MAX_CLOCK_DRIFT_PPM, MAX_CLOCK_DRIFT_PPM)
+    timex = (ctypes.c_long * 26)(ADJ_FREQUENCY, 0, drift_ppm << 16)  # struct timex: modes, offset, freq.
+    if ctypes.CDLL(None, use_errno=True).adjtimex(timex) < 0:
+        raise OSError(ctypes.get_errno(), f"adjtimex failed for drift_ppm={drift_ppm}")
+
+
+def step_clocks(host: Host, _story: str) -> None:
+    for role in ("keeper", "merger", "load", "recorder"):
+        for name, seconds in zip(host.hosts[role], CLOCK_STEPS_SECONDS, strict=False):
+            if name == host.name:
+                step_clock(seconds)
+    if host.name == host.hosts["coordinator"][-1]:
+        step_clock(CLOCK_STEPS_SECONDS[0])
+
+
+def pause_process(host: Host, role: str) -> None:
+    print(f"pausing {role} on {host.name}", flush=True)
+    host.send_signal(role, signal.SIGSTOP)
+    time.sleep(PAUSE_SECONDS)
+    host.send_signal(role, signal.SIGCONT)
+
+
+def pause_keeper(host: Host, story: str) -> None:
+    if not host.has_role("keeper"):
+        return
+    if host.run_storylog("story", "describe", story)["shards"][0]["members"][0] == f"keeper-{host.name}":
+        pause_process(host, "keeper")
+
+
+def kill_merger(host: Host, _story: str) -> None:
+    if host.name == host.hosts["merger"][-1]:
+        host.send_signal("merger", signal.SIGKILL)
+
+
+def pause_etcd_leader(host: Host, _story: str) -> None:
+    if not host.has_role("etcd"):
+        return
+    command = ["etcdctl", f"--endpoints={host.name}:{PORTS['etcd']}", "--write-out=json", "endpoint", "status"]
+    status = json.loads(subprocess.check_output(command))[0]["Status"]
+    if status["leader"] == status["header"]["member_id"]:
+        pause_process(host, "etcd")
+
+
+FAULTS: dict[str, Callable[[Host, str], None]] = {
+    "skew-clocks": skew_clocks,
+    "step-clocks": step_clocks,
+    "pause-keeper": pause_keeper,
+    "kill-merger": kill_merger,
+    "pause-etcd-leader": pause_etcd_leader,
+}

@@ -1,0 +1,85 @@
+"""Starts and stops a host's servers. They are unauthenticated, so the network must be private."""
+
+import shutil
+import signal
+import time
+
+from host import PORTS, SERVER_ROLES, Host
+
+ETCD_PEER_PORT = 2380
+BUCKET = "archive"
+ACCESS_KEY_ID = "benchmark-access-key"
+SECRET_ACCESS_KEY = "benchmark-secret-key"
+
+
+def make_etcd_command(host: Host) -> list[str]:
+    members = ",".join(f"{name}=http://{name}:{ETCD_PEER_PORT}" for name in host.hosts["etcd"])
+    return [
+        "etcd",
+        f"--name={host.name}",
+        f"--data-dir={host.data_directory / 'etcd'}",
+        f"--initial-cluster={members}",
+        f"--listen-peer-urls=http://0.0.0.0:{ETCD_PEER_PORT}",
+        f"--initial-advertise-peer-urls=http://{host.name}:{ETCD_PEER_PORT}",
+        f"--listen-client-urls=http://0.0.0.0:{PORTS['etcd']}",
+        f"--advertise-client-urls=http://{host.name}:{PORTS['etcd']}",
+        "--heartbeat-interval=50",
+        "--election-timeout=500",
+        "--pre-vote",
+        "--auto-compaction-mode=periodic",
+        "--auto-compaction-retention=1m",
+        f"--quota-backend-bytes={8 << 30}",
+    ]
+
+
+def make_archive_command(host: Host) -> list[str]:
+    environment = [f"MINIO_ROOT_USER={ACCESS_KEY_ID}", f"MINIO_ROOT_PASSWORD={SECRET_ACCESS_KEY}"]
+    environment += ["MINIO_UPDATE=off", "MINIO_BROWSER=off"]
+    options = ["--quiet", f"--address=:{PORTS['archive']}", str(host.data_directory / "archive")]
+    return ["env", *environment, "minio", "server", *options]
+
+
+def make_node_command(host: Host, role: str, extra_settings: list[str]) -> list[str]:
+    settings = [
+        f"node.name={role}-{host.name}",
+        f"node.machine={host.name}",
+        f"node.data_directory={host.data_directory / role}",
+        f"node.listen_address=0.0.0.0:{PORTS[role]}",
+        f"node.advertise_address={host.name}:{PORTS[role]}",
+        f"etcd.endpoints={host.get_endpoints('etcd')}",
+    ]
+    if host.hosts["archive"]:
+        settings += [
+            f"archive.s3.endpoints={host.get_endpoints('archive', 'http://')}",
+            f"archive.s3.buckets={BUCKET}",
+            f"archive.s3.access_key_id={ACCESS_KEY_ID}",
+            f"archive.s3.secret_access_key={SECRET_ACCESS_KEY}",
+        ]
+    options = [f"--set={setting}" for setting in settings + extra_settings]
+    return ["storylog", "server", f"--role={role}", *options]
+
+
+def start_servers(host: Host, settings: list[str]) -> None:
+    """Starts those of the host's servers that are not running, on the data that they have."""
+    for role in SERVER_ROLES:
+        if not host.has_role(role) or host.find_process(role):
+            continue
+        if role == "etcd":
+            command = make_etcd_command(host)
+        elif role == "archive":
+            # MinIO treats each directory in its data directory as a bucket.
+            (host.data_directory / role / BUCKET).mkdir(parents=True, exist_ok=True)
+            command = make_archive_command(host)
+        else:
+            command = make_node_command(host, role, settings)
+        host.start_process(role, command)
+
+
+def delete_servers(host: Host) -> None:
+    """Kills the host's servers, and deletes their data and logs."""
+    for role in SERVER_ROLES:
+        host.send_signal(role, signal.SIGKILL)
+        while host.find_process(role):
+            time.sleep(0.05)
+        shutil.rmtree(host.data_directory / role, ignore_errors=True)
+        (host.log_directory / f"{role}.log").unlink(missing_ok=True)
