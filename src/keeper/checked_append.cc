@@ -19,6 +19,19 @@ void add_outcome(std::vector<AppendOutcome>& groups, const AppendOutcome& outcom
   }
 }
 
+// Returns whether a generated id is too new for any event below the trim point. This needs no filter, so such
+// appends do not depend on the mergers after a handoff or a restart.
+bool is_newer_than_published_ids(const StoredShard& shard, Timestamp id_time) {
+  return id_time > shard.record.highest_future_id_time && id_time - kMaxIdLead >= shard.ids->get_trim_point();
+}
+
+void raise_future_id_time(Proposer& proposer, ShardId shard, Timestamp id_time) {
+  if (id_time <= proposer.find_shard(shard)->highest_future_id_time) return;
+  ShardRecord record = *proposer.find_shard(shard);
+  record.highest_future_id_time = id_time;
+  proposer.update_shard(std::move(record));
+}
+
 }  // namespace
 
 Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
@@ -46,9 +59,11 @@ std::vector<std::string> CheckedAppend::start_duplicate_check(const StoredShard&
   std::vector<std::string> lookup_ids;
   for (size_t index = 0; index < events_.size(); ++index) {
     CheckedEvent& event = events_[index];
+    event.id_time = parse_generated_id(event.view.operation_id).value_or(GeneratedId{}).time;
     if (const IdRecord* original = shard.ids->get_table().find_id(event.fingerprint)) {
       event.original = *original;
-    } else if (published_ids.may_contain(event.view.operation_id, event.fingerprint)) {
+    } else if (!is_newer_than_published_ids(shard, event.id_time) &&
+               published_ids.may_contain(event.view.operation_id, event.fingerprint)) {
       lookup_indexes_.push_back(index);
       lookup_ids.emplace_back(event.view.operation_id);
     }
@@ -120,6 +135,7 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
   size_t run_offset = 0;
   size_t run_bytes = 0;
   Timestamp highest_timestamp;
+  Timestamp future_id_time;
   const auto propose_run = [&] {
     if (run_bytes == 0) return;
     proposer.add_events(shard.record.shard.id, call_.records.substr(run_offset, run_bytes),
@@ -134,12 +150,14 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
       ++decision.stored_count;
       run_bytes += event.view.get_record_size();
       highest_timestamp = std::max(highest_timestamp, outcome.timestamp);
+      if (event.id_time > outcome.timestamp + kMaxIdLead) future_id_time = std::max(future_id_time, event.id_time);
     } else {
       propose_run();
       run_offset += std::exchange(run_bytes, 0) + event.view.get_record_size();
     }
   }
   propose_run();
+  raise_future_id_time(proposer, shard.record.shard.id, future_id_time);
   return decision;
 }
 

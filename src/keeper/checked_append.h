@@ -46,6 +46,7 @@ class CheckedAppend {
     EventView view;
     IdFingerprint fingerprint;
     std::optional<IdRecord> original;  // As of the duplicate check.
+    Timestamp id_time;                 // The epoch unless the id is generated.
   };
 
   static const IdRecord* find_original(const StoredShard& shard, const CheckedEvent& event);

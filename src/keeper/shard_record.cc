@@ -23,7 +23,7 @@ std::optional<ShardEnd> ShardRecord::get_end() const {
 }
 
 ShardInheritance ShardRecord::get_inheritance() const {
-  return {{shard, highest_timestamp}, floor, min_stamp, trimmed_through};
+  return {{shard, highest_timestamp}, floor, min_stamp, trimmed_through, highest_future_id_time};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
@@ -32,6 +32,7 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   min_stamp = std::max(min_stamp, inheritance.min_stamp);
   highest_timestamp = std::max(highest_timestamp, inheritance.predecessor.highest_timestamp);
   trimmed_through = std::max(trimmed_through, inheritance.trimmed_through);
+  highest_future_id_time = std::max(highest_future_id_time, inheritance.highest_future_id_time);
   predecessors.push_back(inheritance.predecessor);
   remove_trimmed_predecessors(*this);
 }

@@ -22,6 +22,8 @@ struct ShardRecord {
   Timestamp changed_at;                        // The partition clock when the record was last logged.
   std::vector<ShardPredecessor> predecessors;  // Those with untrimmed events.
   std::vector<ShardDescriptor> successors;
+  // Over the generated ids of its own and its ancestors' events whose time is more than kMaxIdLead after the event's.
+  Timestamp highest_future_id_time;
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }

@@ -16,6 +16,7 @@ struct ShardInheritance {
   Timestamp floor;
   Timestamp min_stamp;
   Timestamp trimmed_through;
+  Timestamp highest_future_id_time;
 };
 
 // Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to

@@ -3,6 +3,12 @@
 #include "core/coverage.h"
 
 namespace storylog {
+namespace {
+
+// Keepers retry a lookup that times out. Without a limit, abandoned lookups would delay all later ones indefinitely.
+constexpr size_t kMaxPendingLookupCount = 256;
+
+}  // namespace
 
 struct IdService::Lookup {
   FindIdsRequest request;
@@ -34,6 +40,11 @@ IdService::IdService(const MergerContext& context, Catalog& catalog, IdSectionRe
       });
   context.server.register_handler<FindIdsRequest>(
       [this](FindIdsRequest request, const Responder<FindIdsReply>& responder) {
+        if (pending_lookup_count_ >= kMaxPendingLookupCount) {
+          return responder.send_error(
+              make_error(ErrorCode::kOverloaded, "{} id lookups are pending", pending_lookup_count_));
+        }
+        ++pending_lookup_count_;
         auto lookup = std::make_shared<Lookup>(
             Lookup{std::move(request), responder, runtime_.get_monotonic_time() + kMergerCallTimeout});
         for (const std::string& id : lookup->request.operation_ids)
@@ -51,13 +62,22 @@ void IdService::start_lookup(const LookupPointer& lookup) {
                          lookup->expired_through = (*record)->expired_through;
                          const Timestamp start = std::max(request.indexed_start, lookup->expired_through);
                          if (start >= request.indexed_end) return search_events(lookup);
-                         index_.load_chain(request.story, lookup->expired_through, request.indexed_end,
-                                           [this, lookup, start](const Result<IdRunChain>& chain) {
-                                             // Without the archive, the id sections of the merged tier still answer for
-                                             // recent events.
-                                             search_runs(lookup, start, chain ? *chain : IdRunChain());
-                                           });
+                         load_chain(*lookup, std::bind_front(&IdService::search_runs, this, lookup, start));
                        });
+}
+
+// Concurrent lookups of a story share one listing of the archive. The chain may be too short, or empty without the
+// archive, because the id sections of the segments answer for the time after it.
+void IdService::load_chain(const Lookup& lookup, ChainHandler on_loaded) {
+  const StoryId story = lookup.request.story;
+  std::vector<ChainHandler>& handlers = chain_handlers_[story];
+  handlers.push_back(std::move(on_loaded));
+  if (handlers.size() > 1) return;
+  index_.load_chain(story, lookup.expired_through, lookup.request.indexed_end,
+                    [this, story](const Result<IdRunChain>& chain) {
+                      const auto entry = chain_handlers_.extract(story);
+                      for (const ChainHandler& handler : entry.mapped()) handler(chain ? *chain : IdRunChain());
+                    });
 }
 
 void IdService::search_runs(const LookupPointer& lookup, Timestamp start, IdRunChain chain) {
@@ -109,14 +129,19 @@ void IdService::search_events(const LookupPointer& lookup) {
   scanner_.find_ids(request.story, std::move(candidates), [this, lookup](Result<std::vector<IdRecord>> records) {
     if (!records) return handle_error(lookup, records.error());
     if (!records->empty()) STORYLOG_COVER("ids.published_original_found");
-    lookup->responder.send_reply({std::move(*records)});
+    finish_lookup(*lookup, FindIdsReply{std::move(*records)});
   });
 }
 
 void IdService::handle_error(const LookupPointer& lookup, const Error& error) {
   // A segment or run may have moved or expired since the catalog record was cached.
   if (std::exchange(lookup->freshness, Freshness::kCurrent) == Freshness::kCached) return start_lookup(lookup);
-  lookup->responder.send_error(error);
+  finish_lookup(*lookup, error);
+}
+
+void IdService::finish_lookup(const Lookup& lookup, const Result<FindIdsReply>& result) {
+  --pending_lookup_count_;
+  lookup.responder.send_result(result);
 }
 
 }  // namespace storylog

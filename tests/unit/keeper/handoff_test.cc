@@ -58,6 +58,29 @@ TEST_F(KeeperHandoffTest, SuccessorsDeduplicateAgainstPublishedAndUnpublishedEve
   expect_duplicates(lower, kLocalHalf);
 }
 
+TEST_F(KeeperHandoffTest, SuccessorNeedsNoMergerForNewGeneratedIds) {
+  constexpr ShardDescriptor kSuccessor{ShardId{103}, kSecondPartition, {}};
+  store_batch("a", 10, {});
+  trim_story(kFirstPartition, publish_events());
+  ASSERT_THAT(wait_for_reply(send_handoff(kShard, {kSuccessor})), IsAccepted());
+  id_runs_.is_reachable = false;
+  id_runs_.has_false_positives = true;
+  simulator_.run_for(kMaxIdLead);
+  EXPECT_THAT(try_append({{format_generated_id({simulator_.get_time()})}}, kSuccessor), IsAccepted());
+}
+
+TEST_F(KeeperHandoffTest, SuccessorDeduplicatesPublishedIdFromTheFuture) {
+  constexpr ShardDescriptor kSuccessor{ShardId{103}, kSecondPartition, {}};
+  const std::vector<TestEvent> events = {{format_generated_id({simulator_.get_time() + 1h})}};
+  const StoredBatch batch{events, append_events(events)};
+  trim_story(kFirstPartition, publish_events());
+  expect_duplicates(batch, kShard);
+  ASSERT_THAT(wait_for_reply(send_handoff(kShard, {kSuccessor})), IsAccepted());
+  simulator_.run_for(1s);
+  restart_leader(kSecondPartition);
+  expect_duplicates(batch, kSuccessor);
+}
+
 TEST_F(KeeperHandoffTest, SuccessorWithASlowClockContinuesTheSourcesOrder) {
   simulator_.get_machine("keeper-0").get_clock().step_wall_time(200ms);
   const Timestamp stamp = store_batch("a", 1, kUpperHalf).outcomes.at(0).second;
