@@ -1,0 +1,44 @@
+# Access control
+
+**Problem.** Add TLS and revocable tokens so that protocol code and the simulator stay unchanged, plaintext pays nothing,
+and a failover needs no coordinator.
+
+## Choices
+
+The alternatives were rejected by reasoning; none was built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where TLS lives | A decorator of `Network`, shared by RPC and etcd. It also sends the token, which therefore cannot travel in plaintext | Inside the RPC classes: every owner of an `RpcClient` would carry credentials |
+| Token format | 256 random bits; etcd holds the digest, and each node reads it on first use | Signed tokens still need a revocation list on every node, and a signing key |
+| Revocation | Each node reads one key a second, and reads its tokens again if that changed | A watch of all tokens on every node; leases from coordinators, which end while those are down |
+| Authorization | One table of the methods open to tokens; every other method needs a certificate | A check in each handler, where an omission grants access |
+| A local etcd and browsers | Client certificates, always | `--cors` and `--host-whitelist` do not stop a simple cross-origin POST to 127.0.0.1; Unix sockets limit the directory's path length |
+| The S3 secret | The setting names a file | A private configuration file per node: `local start --set` would still show the secret in its own arguments |
+
+Four keeper methods name only a shard, so their handlers check the chronicle. An append to a shard that the keeper does
+not know is rejected at once: it could open while the append is queued, and a forwarded append arrives with the
+follower's certificate.
+
+A handshake failure is `UNAUTHENTICATED` only until the client has verified one server. After that it is `UNAVAILABLE`,
+so that one keeper's expired certificate does not fail reads that other replicas can serve.
+
+## Measurements
+
+All on a shared 32-core machine with a load average of 70 to 130, so they overstate every cost.
+
+The check of a right takes 18 ns for a token with one chronicle and 36 ns with 100, once per request.
+
+`bench/run_local.py --rate 20000 --duration 10s --timeline`, with 1,000 writers; p99 time-to-final of each second, in ms:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Plaintext | 217 | 174 | 295 | 365 | 209 | 110 | 133 | 205 | 229 | 162 |
+| `--secure` | 2533 | 3914 | 4915 | 5636 | 6816 | 7078 | 8520 | 8192 | 410 | 164 |
+
+The initial backlog coincides with the writers' connecting, and the benchmark's own loops were up to 4.9 s late.
+Under `openssl s_time`, a node used about 3.5 ms of CPU per handshake, and handshakes run on its event loop.
+
+**Open.** Writers connect to a new leader only after a failover, so their handshakes lengthen it. With 50 writers and a
+killed leader, the worst freeze of one run was 2.2 s under TLS and 0.9 s in plaintext. Not tried: connecting to followers
+in advance, session resumption, and handshakes on worker threads.
