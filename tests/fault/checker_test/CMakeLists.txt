@@ -1,0 +1,1 @@
+storylog_add_test(fault_checker storylog_fault_checker storylog_fault_recorder)

@@ -1,0 +1,47 @@
+import json
+import time
+import urllib.request
+
+import pytest
+
+from support.waiting import wait_until
+
+
+def is_etcd_leader(node):
+    with urllib.request.urlopen(f"http://{node['address']}/v3/maintenance/status", data=b"{}") as response:
+        status = json.load(response)
+    return status.get("leader") == status["header"]["member_id"]
+
+
+def test_survives_kill_of_every_process(run_under_load):
+    with run_under_load() as (cluster, load):
+        for _ in range(2):
+            with cluster.keep_killed(*cluster.list_node_names()):
+                time.sleep(1)
+            load.wait_for_progress()
+
+
+def test_survives_power_loss_on_every_node(run_under_load):
+    with run_under_load() as (cluster, load):
+        servers = [name for name in cluster.list_node_names() if name != "etcd-0"]
+        for _ in range(2):
+            with cluster.keep_powered_off(*servers), cluster.keep_killed("etcd-0"):
+                time.sleep(1)
+            load.wait_for_progress()
+
+
+def test_fails_over_while_etcd_leader_is_paused(run_under_load):
+    with run_under_load(etcd_members=3) as (cluster, load):
+        etcd_leader = wait_until(lambda: next(filter(is_etcd_leader, cluster.list_nodes("etcd")), None))
+        with cluster.keep_paused(etcd_leader["name"]):
+            load.wait_for_progress()
+            cluster.wait_until_healthy()
+            with cluster.keep_killed("keeper-0"):
+                load.wait_for_progress()
+
+
+@pytest.mark.parametrize("role", ["coordinator", "etcd"])
+def test_connected_clients_continue_while_every_node_of_role_is_down(run_under_load, role):
+    with run_under_load(coordinators=2) as (cluster, load), cluster.keep_killed(*cluster.list_node_names(role)):
+        time.sleep(5)
+        load.wait_for_progress()

@@ -1,0 +1,42 @@
+import time
+
+import pytest
+
+from fault.recorded_load import BUSIEST_STORY
+from support.waiting import wait_until
+
+
+@pytest.mark.parametrize("fault", ["keep_killed", "keep_paused", "keep_powered_off"])
+def test_replays_across_moving_boundaries_while_nodes_fail(run_under_load, fault):
+    settings = {"tiers.merge_after": "200ms", "tiers.archive_after": "1s", "tiers.repair_after": "2s"}
+    with run_under_load(mergers=3, settings=settings) as (cluster, load):
+        for index in range(2):
+            with getattr(cluster, fault)(f"merger-{index}", f"keeper-{index}"):
+                load.wait_for_progress()
+                cluster.wait_for_watermark(BUSIEST_STORY, "archived_through")
+            cluster.wait_until_healthy()
+
+
+def test_merger_resumes_handoff_that_another_has_taken_over(run_under_load):
+    with run_under_load(mergers=3) as (cluster, _):
+        for merger in cluster.list_node_names("merger")[:2]:
+            with cluster.keep_fsync_stalled(merger) as is_blocked:
+                wait_until(is_blocked)
+                with cluster.keep_paused(merger):
+                    cluster.wait_for_watermark(BUSIEST_STORY, "merged_through")
+            cluster.wait_until_healthy()
+
+
+def test_events_wait_on_keepers_while_all_mergers_are_down(run_under_load):
+    with run_under_load() as (cluster, load), cluster.keep_killed(*cluster.list_node_names("merger")):
+        time.sleep(5)
+        load.wait_for_progress()
+
+
+def test_events_wait_on_mergers_while_archive_is_unmounted(run_under_load):
+    with run_under_load() as (cluster, load):
+        cluster.wait_for_watermark(BUSIEST_STORY, "archived_through")
+        with cluster.keep_archive_unmounted():
+            time.sleep(5)
+            load.wait_for_progress()
+            cluster.wait_for_watermark(BUSIEST_STORY, "merged_through")
