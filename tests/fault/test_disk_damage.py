@@ -11,7 +11,7 @@ from fault.recorded_load import BUSIEST_STORY
 
 for_each_damage = pytest.mark.parametrize("damage_file", [flip_bit, truncate_file, Path.unlink])
 reports_other_error = pytest.mark.xfail(
-    reason="a partition whose copies are all damaged is reported as UNAVAILABLE",
+    reason="a partition whose copies are all corrupted is UNAVAILABLE",
     raises=pytest.fail.Exception,
     strict=True,
 )
@@ -68,9 +68,11 @@ def test_damaged_archive_is_data_loss_until_it_is_restored(run_under_load, damag
 
 
 @for_each_damage
-@pytest.mark.parametrize("role", [pytest.param("keeper", marks=reports_other_error), "merger"])
-def test_damage_to_every_copy_is_data_loss(tmp_path, role, damage_file):
+@pytest.mark.parametrize("role", ["keeper", "merger"])
+def test_damage_to_every_copy_is_data_loss(request, tmp_path, role, damage_file):
     """The events cannot be restored for the checker's final read, so this test compares one replay itself."""
+    if role == "keeper" and damage_file is not Path.unlink:
+        request.applymarker(reports_other_error)
     settings = {"tiers.merge_after" if role == "keeper" else "tiers.archive_after": "1h"}
     generator = random.Random(1)
     payloads = [generator.randbytes(500).hex() for _ in range(12_000)]

@@ -40,3 +40,30 @@ def test_events_wait_on_mergers_while_archive_is_unmounted(run_under_load):
             time.sleep(5)
             load.wait_for_progress()
             cluster.wait_for_watermark(BUSIEST_STORY, "merged_through")
+
+
+def test_expiring_range_is_whole_or_expired_across_restarts(run_under_load):
+    story = "retention/short"
+    with run_under_load() as (cluster, _):
+        results = cluster.run_client_command("append", story, "--file=-", stdin=b'{"payload": "x"}\n' * 100).records
+        timestamps = sorted(result["timestamp"] for result in results)
+
+        def check_replay():
+            """Returns whether the range has expired."""
+            options = [f"--start={timestamps[0]}", "--wait=1m", "--timeout=1m"]
+            *events, last = cluster.run_client_command("replay", story, *options, expected_status=None).records
+            if last.get("error") == "EXPIRED":
+                return True
+            assert [event["timestamp"] for event in events] == timestamps, last
+            return False
+
+        cluster.wait_for_watermark(story, "archived_through")
+        assert not check_replay()
+        cluster.run_client_command("story", "set-retention", story, "6s")
+        for role in ["merger", "keeper", "coordinator"]:
+            with cluster.keep_killed(*cluster.list_node_names(role)):
+                time.sleep(0.5)
+            check_replay()
+        wait_until(check_replay)
+        cluster.wait_for_watermark(BUSIEST_STORY, "archived_through")  # Takes longer than tiers.collect_interval.
+        assert check_replay()

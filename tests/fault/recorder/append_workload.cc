@@ -30,6 +30,8 @@ AppendRecord make_append(Workload& workload, AppendType type, std::string story,
 }
 
 void start_single_append(Workload& workload, AppendRecord append, Duration timeout = kAppendTimeout) {
+  // After a lost attempt, a future timestamp fails only at the timeout, which would delay the final reads.
+  if (append.supplied_timestamp != kNoTimestamp) timeout = 3s;
   RecordingClient& client = workload.draw_client();
   const Writer writer = client.get_client().story(append.story).writer({.timeout = timeout});
   client.start_append(writer, std::move(append));
@@ -86,7 +88,7 @@ void append_mixed_batch(Workload& workload) {
 }
 
 void contend_for_claim(Workload& workload) {
-  const int64_t claim_index = get_interval_index(workload, 100ms);
+  const int64_t claim_index = get_interval_index(workload, 100ms) - (draw_one_in(4) ? draw_below(1000) : 0);
   for (RecordingClient& client : workload.clients) {
     AppendRecord claim = make_append(workload, AppendType::kClaim, workload.stories[claim_index % kSharedStoryCount]);
     claim.operation_id = fmt::format("launch/{}", claim_index);

@@ -1,0 +1,29 @@
+# Black-box fault testing
+
+## Problem
+
+Histories must cover hundreds of thousands of events per second on many machines, fit in 64 MiB, and not depend on host
+clocks.
+
+## Decisions
+
+- An event's content is a function of one integer, and a read is recorded as a count and two hashes. Only each recorder's
+  final read lists events, and only its own. The checker rebuilds the log from the appends and recomputes each hash.
+  Listing the events of every read was not tried: a campaign round reads each event 9 to 13 times.
+- Records are delta-coded columns under zstd. Measured: 13 bytes per event at 2,000 events/s, and 4.1 at 65,000. Checking
+  1.05 M events took 3.7 CPU-seconds.
+- Order between calls comes from the order of one process's records, and from the highest cluster timestamp that a client
+  had seen. So read-your-writes is checked between the clients of one recorder, not between machines.
+- Wrong guess: short timeouts would produce `OUTCOME_UNKNOWN`. Without faults, none of 510 did. Closing a client with
+  pending appends does.
+
+## Bugs found
+
+| Symptom | Cause |
+|---|---|
+| The first campaign round had a complete chronicle replay with 259,376 events, where 258,576 existed | A merger's scan listed segments again after archiving had joined them, and read the joined one from the scan's start. Fixed in a358cbf |
+| With every keeper's log deleted, reads were `UNAVAILABLE` | Keepers logged `DATA_LOSS` but did not return it when resolving `now` |
+| After jemalloc was linked, the program hung at start-up under libfaketime | jemalloc reads the clock while it initializes, and libfaketime allocates while it does |
+
+One test was wrong. It expected a node with a damaged identity file to rejoin by itself, which nothing promises. It now
+requires that the node refuses to start with `DATA_LOSS`, changes no data file, and rejoins once it is wiped.
