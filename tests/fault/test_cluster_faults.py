@@ -1,4 +1,5 @@
 import json
+import ssl
 import time
 import urllib.request
 
@@ -7,10 +8,17 @@ import pytest
 from support.waiting import wait_until
 
 
-def is_etcd_leader(node):
-    with urllib.request.urlopen(f"http://{node['address']}/v3/maintenance/status", data=b"{}") as response:
-        status = json.load(response)
-    return status.get("leader") == status["header"]["member_id"]
+def find_etcd_leader(cluster):
+    certificates = cluster.directory / "certificates"
+    context = ssl.create_default_context(cafile=certificates / "ca.crt")
+    context.load_cert_chain(certificates / "node.crt", certificates / "node.key")
+    for node in cluster.list_nodes("etcd"):
+        url = f"https://{node['address']}/v3/maintenance/status"
+        with urllib.request.urlopen(url, data=b"{}", context=context) as response:
+            status = json.load(response)
+        if status.get("leader") == status["header"]["member_id"]:
+            return node["name"]
+    return None
 
 
 def test_survives_kill_of_every_process(run_under_load):
@@ -32,8 +40,8 @@ def test_survives_power_loss_on_every_node(run_under_load):
 
 def test_fails_over_while_etcd_leader_is_paused(run_under_load):
     with run_under_load(etcd_members=3) as (cluster, load):
-        etcd_leader = wait_until(lambda: next(filter(is_etcd_leader, cluster.list_nodes("etcd")), None))
-        with cluster.keep_paused(etcd_leader["name"]):
+        etcd_leader = wait_until(lambda: find_etcd_leader(cluster))
+        with cluster.keep_paused(etcd_leader):
             load.wait_for_progress()
             cluster.wait_until_healthy()
             with cluster.keep_killed("keeper-0"):
