@@ -22,8 +22,8 @@ clocks.
 | Symptom | Cause |
 |---|---|
 | The first campaign round had a complete chronicle replay with 259,376 events, where 258,576 existed | A merger's scan listed segments again after archiving had joined them, and read the joined one from the scan's start. Fixed in a358cbf |
-| With every keeper's log deleted, reads were `UNAVAILABLE` | Keepers logged `DATA_LOSS` but did not return it when resolving `now` |
-| After jemalloc was linked, the program hung at start-up under libfaketime | jemalloc reads the clock while it initializes, and libfaketime allocates while it does |
+| With every keeper's log deleted, truncated or corrupted, reads were `UNAVAILABLE`, not `DATA_LOSS` | Keepers only logged the loss, or retried recovery forever. Fixed as of 8cb3ad1 |
+| After jemalloc was linked, the program hung at start-up under libfaketime | jemalloc reads the clock while it initializes, and libfaketime allocates while it does. The program no longer uses jemalloc |
 
 One test was wrong. It expected a node with a damaged identity file to rejoin by itself, which nothing promises. It now
 requires that the node refuses to start with `DATA_LOSS`, changes no data file, and rejoins once it is wiped.

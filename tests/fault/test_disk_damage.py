@@ -10,11 +10,6 @@ from fault.file_damage import flip_bit, list_data_files, truncate_file
 from fault.recorded_load import BUSIEST_STORY
 
 for_each_damage = pytest.mark.parametrize("damage_file", [flip_bit, truncate_file, Path.unlink])
-reports_other_error = pytest.mark.xfail(
-    reason="a partition whose copies are all corrupted is UNAVAILABLE",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
 
 
 def damage_node(cluster, name, damage_file):
@@ -69,10 +64,8 @@ def test_damaged_archive_is_data_loss_until_it_is_restored(run_under_load, damag
 
 @for_each_damage
 @pytest.mark.parametrize("role", ["keeper", "merger"])
-def test_damage_to_every_copy_is_data_loss(request, tmp_path, role, damage_file):
+def test_damage_to_every_copy_is_data_loss(tmp_path, role, damage_file):
     """The events cannot be restored for the checker's final read, so this test compares one replay itself."""
-    if role == "keeper" and damage_file is not Path.unlink:
-        request.applymarker(reports_other_error)
     settings = {"tiers.merge_after" if role == "keeper" else "tiers.archive_after": "1h"}
     generator = random.Random(1)
     payloads = [generator.randbytes(500).hex() for _ in range(12_000)]
@@ -89,7 +82,5 @@ def test_damage_to_every_copy_is_data_loss(request, tmp_path, role, damage_file)
         *events, last = cluster.run_client_command(
             "replay", "damage/all", f"--tier={tier}", expected_status=None
         ).records
-        assert "error" in last, f"{last} after {len(events)} of {len(payloads)} events"
+        assert last.get("error") == "DATA_LOSS", f"{last} after {len(events)} of {len(payloads)} events"
         assert [event["payload"] for event in events] == payloads[: len(events)]
-        if last["error"] != "DATA_LOSS":
-            pytest.fail(f"expected DATA_LOSS: {last}")
