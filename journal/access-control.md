@@ -29,16 +29,15 @@ All on a shared 32-core machine with a load average of 70 to 130, so they overst
 
 The check of a right takes 18 ns for a token with one chronicle and 36 ns with 100, once per request.
 
-`bench/run_local.py --rate 20000 --duration 10s --timeline`, with 1,000 writers; p99 time-to-final of each second, in ms:
+Handshakes run on the event loop, and a writer connects to a new leader only after a failover. The first version took the
+order of key exchange groups from the system's OpenSSL configuration, which on that machine preferred P-384; `perf` put
+36% of all samples of a short run in `bn_mul_mont`. The TLS context now prefers X25519. One run each of
+`bench/run_local.py --rate 20000 --fault kill`, with 1,000 writers, beside a simultaneous plaintext run:
 
-| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
-|---|---|---|---|---|---|---|---|---|---|---|
-| Plaintext | 217 | 174 | 295 | 365 | 209 | 110 | 133 | 205 | 229 | 162 |
-| `--secure` | 2533 | 3914 | 4915 | 5636 | 6816 | 7078 | 8520 | 8192 | 410 | 164 |
+| Key exchange | A node's CPU per handshake | Worst freeze | Worst freeze in plaintext |
+|---|---|---|---|
+| P-384 | 3.5 ms | 5.4 s, with a backlog from the start | 0.66 s |
+| X25519 | 0.6 ms | 0.54 s | 0.29 s |
 
-The initial backlog coincides with the writers' connecting, and the benchmark's own loops were up to 4.9 s late.
-Under `openssl s_time`, a node used about 3.5 ms of CPU per handshake, and handshakes run on its event loop.
-
-**Open.** Writers connect to a new leader only after a failover, so their handshakes lengthen it. With 50 writers and a
-killed leader, the worst freeze of one run was 2.2 s under TLS and 0.9 s in plaintext. Not tried: connecting to followers
-in advance, session resumption, and handshakes on worker threads.
+Handshakes still lengthen a failover. Not tried: connecting to followers in advance, session resumption, and handshakes
+on worker threads.

@@ -76,6 +76,8 @@ Result<NetworkDecorator> create_tls_decorator(const TlsOptions& options, std::st
   if (!context) return make_error(ErrorCode::kInvalidArgument, "cannot initialize TLS: {}", tls::take_error_reason());
   SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
+  // Handshakes run on the event loop, and a key exchange on P-384 costs milliseconds.
+  SSL_CTX_set1_groups_list(context.get(), "X25519:P-256:P-384");
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);  // The peer has the CA certificate; parsing it is slow.
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
