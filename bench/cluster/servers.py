@@ -49,14 +49,17 @@ def make_node_command(host: Host, role: str, extra_settings: list[str]) -> list[
         f"etcd.endpoints={host.get_endpoints('etcd')}",
     ]
     if host.hosts["archive"]:
+        secret_path = host.data_directory / "archive-secret"
+        secret_path.touch(0o600)
+        secret_path.write_text(SECRET_ACCESS_KEY)
         settings += [
             f"archive.s3.endpoints={host.get_endpoints('archive', 'http://')}",
             f"archive.s3.buckets={BUCKET}",
             f"archive.s3.access_key_id={ACCESS_KEY_ID}",
-            f"archive.s3.secret_access_key={SECRET_ACCESS_KEY}",
+            f"archive.s3.secret_access_key_file={secret_path}",
         ]
     options = [f"--set={setting}" for setting in settings + extra_settings]
-    return ["storylog", "server", f"--role={role}", *options]
+    return ["storylog", "server", "--insecure", f"--role={role}", *options]
 
 
 def start_servers(host: Host, settings: list[str]) -> None:

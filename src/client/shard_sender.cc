@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxBatchBytes = 256 * kKiB;
 constexpr size_t kMinCompressedBatchBytes = 8 * kKiB;
+constexpr size_t kMinPipelinedBatchBytes = 32 * kKiB;
 constexpr size_t kMaxInFlightCount = 64;
 constexpr size_t kMaxInFlightBytes = 8 * kMiB;
 constexpr Duration kLayoutRefreshInterval = 1s;
@@ -73,7 +74,7 @@ void ShardSender::send_batches() {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
   if (in_flight_count_ == 0) last_progress_time_ = now;
   for (auto batch = batches_.begin(); batch != batches_.end() && has_window_space(); ++batch) {
-    if (batch->sequence == 0) send_batch(*batch, now);
+    if (batch->sequence == 0 && !should_delay_batch(*batch)) send_batch(*batch, now);
   }
 }
 
@@ -85,6 +86,12 @@ void ShardSender::stop_sending() {
 
 bool ShardSender::has_window_space() const {
   return in_flight_count_ < window_size_ && in_flight_bytes_ < kMaxInFlightBytes;
+}
+
+// Nagle's algorithm. A request costs far more than an event, so a busy keeper gets fewer and larger requests.
+bool ShardSender::should_delay_batch(const AppendBatch& batch) const {
+  return in_flight_count_ > 0 && &batch == &batches_.back() && batch.sent_records.empty() &&
+         batch.open_records.size() < kMinPipelinedBatchBytes;
 }
 
 void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {

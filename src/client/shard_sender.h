@@ -53,6 +53,7 @@ class ShardSender {
   };
 
   bool has_window_space() const;
+  bool should_delay_batch(const AppendBatch& batch) const;
   void send_batch(AppendBatch& batch, MonotonicTime now);
   void handle_reply(const Attempt& attempt, const Result<AppendReply>& reply);
   void handle_error(BatchIterator batch, const Error& error);

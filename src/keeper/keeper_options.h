@@ -19,6 +19,7 @@ struct KeeperOptions {
   uint64_t commit_backlog_bytes = 4 * kMiB;
   uint64_t min_compressed_entry_bytes = 16 * kMiB;
   Duration page_interval = 10ms;
+  uint64_t shard_pages_per_second = 5000;
   Duration max_queue_delay = 100ms;
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
@@ -40,6 +41,8 @@ struct KeeperOptions {
          "Size from which the leader compresses a log entry that clients have not compressed"},
         {"keeper.page_interval", &page_interval, "Shortest time range of a page for a reader that waits for events",
          "0s..1s"},
+        {"keeper.shard_pages_per_second", &shard_pages_per_second,
+         "Rate above which a replica sends a shard's waiting readers fewer, longer pages", "100..100000"},
         {"keeper.max_queue_delay", &max_queue_delay, "Queueing delay above which a story's appends are rejected",
          "1ms..1m"},
         {"keeper.snapshot_interval", &snapshot_interval, "Time between snapshots of a partition with little traffic",

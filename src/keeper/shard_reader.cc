@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxDelayedReadCount = 100'000;
 constexpr size_t kMaxQueuedReplyBytes = 16 * kMiB;
 constexpr Duration kColdReadAge = 1s;
+constexpr Duration kMaxSharedPageInterval = 80ms;  // Below the duration of a client's long poll.
 
 Result<void> validate_read(const ReadShardRequest& request) {
   if (request.max_bytes > kMaxPageBytes) {
@@ -23,40 +24,49 @@ Result<void> validate_read(const ReadShardRequest& request) {
   return validate_filter(request.filter);
 }
 
-// Returns the partition clock at which an open shard is closed through `time`.
-Timestamp compute_closing_clock(Timestamp time, Duration acceptance_window) {
-  return std::min(time, Timestamp::max() - acceptance_window) + acceptance_window;
-}
-
-// Returns the time through which the shard must be closed for the page to include an event at `timestamp`.
-// A reader that has just received a page waits for `page_interval`, so that a busy story needs few requests.
-Timestamp compute_required_close(const ReadShardRequest& request, Timestamp timestamp, const KeeperOptions& options) {
-  if (request.includes_provisional) return {};
-  return std::max(timestamp + 1ns, std::min(request.position.timestamp, timestamp) + options.page_interval);
+Timestamp add_saturating(Timestamp time, Duration duration) {
+  return std::min(time, Timestamp::max() - duration) + duration;
 }
 
 }  // namespace
 
+Timestamp ShardReader::Read::compute_required_close(Timestamp timestamp) const {
+  return request.includes_provisional ? Timestamp() : std::max(timestamp + 1ns, min_page_end);
+}
+
+Timestamp ShardReader::compute_min_page_end(const ReadShardRequest& request) const {
+  const KeeperOptions& options = partition_.keeper.options;
+  const Duration interval_per_reader = Duration(1s) / static_cast<int64_t>(options.shard_pages_per_second);
+  Duration interval{};
+  for (auto element = delayed_reads_.lower_bound({request.shard, 0});
+       element != delayed_reads_.end() && element->first.first == request.shard && interval < kMaxSharedPageInterval;
+       ++element) {
+    interval += interval_per_reader;
+  }
+  return add_saturating(request.position.timestamp, std::max(interval, options.page_interval));
+}
+
 void ShardReader::read_shard(ReadShardRequest request, Responder<ReadShardReply> responder) {
   if (auto valid = validate_read(request); !valid) return responder.send_error(valid.error());
   HashedFilter filter(request.filter);
-  auto read = std::make_shared<const Read>(Read{std::move(request), std::move(responder), std::move(filter)});
+  const Timestamp min_page_end = compute_min_page_end(request);
+  auto read =
+      std::make_shared<const Read>(Read{std::move(request), std::move(responder), std::move(filter), min_page_end});
   const StoredShard* shard = require_readable_shard(*read);
   if (shard == nullptr) return;
 
   const ShardRecord& record = shard->record;
   const StoryPosition& position = read->request.position;
   const Timestamp closed_through = record.get_closed_through(partition_.state.get_clock());
-  Timestamp required_close = std::min(read->request.wait_through, read->request.end);
+  Timestamp required_close = std::min(std::max(read->request.wait_through, min_page_end), read->request.end);
   if (read->request.max_wait > 0ns && record.is_open() && position.timestamp >= record.trimmed_through &&
       required_close > closed_through) {
     if (const auto first_match = shard->index.find_first_match({position, read->request.end, read->filter})) {
-      required_close =
-          std::min(required_close, compute_required_close(read->request, *first_match, partition_.keeper.options));
+      required_close = std::min(required_close, read->compute_required_close(*first_match));
     }
     const Duration window = record.story.acceptance_window;
     if (required_close > closed_through) {
-      return delay_read(std::move(read), window, compute_closing_clock(required_close, window));
+      return delay_read(std::move(read), window, add_saturating(required_close, window));
     }
   }
   const bool is_cold = position.timestamp < closed_through - kColdReadAge;
@@ -113,8 +123,7 @@ void ShardReader::handle_new_events(ShardId shard, std::span<const IndexEntry> e
     DelayedRead& delayed_read = element->second;
     const Read& read = *delayed_read.read;
     const auto compute_wake_clock = [&](Timestamp timestamp) {
-      return compute_closing_clock(compute_required_close(read.request, timestamp, partition_.keeper.options),
-                                   delayed_read.acceptance_window);
+      return add_saturating(read.compute_required_close(timestamp), delayed_read.acceptance_window);
     };
     if (compute_wake_clock(lowest_timestamp) >= delayed_read.wake_clock) continue;
     Timestamp first_match = read.request.end;

@@ -31,6 +31,10 @@ class ShardReader final : public ShardObserver {
     ReadShardRequest request;
     Responder<ReadShardReply> responder;
     HashedFilter filter;
+    Timestamp min_page_end;
+
+    // Returns the time through which the shard must be closed to send an event at `timestamp`.
+    Timestamp compute_required_close(Timestamp timestamp) const;
   };
 
   struct DelayedRead {
@@ -42,6 +46,8 @@ class ShardReader final : public ShardObserver {
 
   using ReadKey = std::pair<ShardId, uint64_t>;
 
+  // A reader that has just received a page waits for the next, and longer if many readers wait for the shard.
+  Timestamp compute_min_page_end(const ReadShardRequest& request) const;
   // Answers the read with a rejection or an error if it returns null.
   const StoredShard* require_readable_shard(const Read& read) const;
   void delay_read(std::shared_ptr<const Read> read, Duration acceptance_window, Timestamp wake_clock);

@@ -64,8 +64,8 @@ void ShardSource::wait_for_close() {
   const size_t source_count = context_.get_usage().source_count;
   if (idle_index_ && story_.watches != nullptr && source_count >= kMinWideSourceCount) return join_watch();
 
-  // Replacing the pending request of a busy shard would transfer its next page twice, so it replies at every close.
-  const bool is_busy = !was_last_page_empty_ && source_count > 1 && context_.is_follow();
+  // Replacing the pending request of a busy shard would transfer its next page twice, so the keeper sets the pace.
+  const bool is_busy = (!was_last_page_empty_ || !idle_index_) && source_count > 1 && context_.is_follow();
   const Timestamp wait_through =
       is_busy ? get_final_through() + 1ns : context_.choose_wait_through(get_final_through());
   if (call_.is_active() && wait_through_ <= wait_through) return;

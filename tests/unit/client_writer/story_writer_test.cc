@@ -31,7 +31,8 @@ struct WriterHarness : FakeCluster {
 
   void append_in_separate_requests(size_t count) {
     for (size_t index = 0; index < count; ++index) {
-      append_numbered_events(1);
+      const std::string number = std::to_string(results.size());
+      append_event({.payload = number + std::string(32 * kKiB, ' '), .run_id = "0", .operation_id = number});
       simulator.run_for(10us);
     }
   }
@@ -83,6 +84,18 @@ TEST_F(StoryWriterTest, BatchesTheEventsOfOneIteration) {
   expect_stored_once_in_run_order();
   ASSERT_EQ(requests.size(), 1);
   EXPECT_EQ(requests[0].offered_event_count, 1000);
+}
+
+TEST_F(StoryWriterTest, BatchesSmallEventsWhileARequestIsInFlight) {
+  open_story();
+  for (int index = 0; index < 10; ++index) {
+    append_numbered_events(1);
+    simulator.run_for(1us);
+  }
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  ASSERT_EQ(requests.size(), 3);
+  EXPECT_EQ(requests[2].offered_event_count, 9);
 }
 
 TEST_F(StoryWriterTest, SplitsLargeEventsOverRequestsAndReportsBacklog) {
