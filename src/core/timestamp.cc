@@ -58,9 +58,19 @@ std::string format_timestamp(Timestamp timestamp) {
   const date::year_month_day day(midnight);
   const date::hh_mm_ss<std::chrono::seconds> time(seconds - midnight);
   const Duration fraction = (timestamp.time_since_epoch() % 1s + 1s) % 1s;
-  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:09}Z", static_cast<int>(day.year()),
-                     static_cast<unsigned>(day.month()), static_cast<unsigned>(day.day()), time.hours().count(),
-                     time.minutes().count(), time.seconds().count(), fraction.count());
+  // JSON output calls this once per event, where fmt::format with seven padded fields would be the largest cost.
+  std::string text = "0000-00-00T00:00:00.000000000Z";
+  const auto write_digits = [&text](size_t end_index, uint32_t number) {
+    for (; number > 0; number /= 10) text[--end_index] = static_cast<char>('0' + number % 10);
+  };
+  write_digits(4, static_cast<int>(day.year()));
+  write_digits(7, static_cast<unsigned>(day.month()));
+  write_digits(10, static_cast<unsigned>(day.day()));
+  write_digits(13, time.hours().count());
+  write_digits(16, time.minutes().count());
+  write_digits(19, time.seconds().count());
+  write_digits(29, fraction.count());
+  return text;
 }
 
 Result<Timestamp> parse_timestamp(std::string_view text) {
