@@ -63,12 +63,24 @@ struct NodeDescription {
   // The remaining fields are zero unless the node is a keeper.
   uint32_t partition_count = 0;  // Of which it is a home.
   uint32_t led_partition_count = 0;
-  double utilization = 0;  // The busy fraction of its event loop.
+  double utilization = 0;          // The busy fraction of its event loop.
+  uint64_t events_per_second = 0;  // That it stores as a leader.
+  Duration clock_error{};          // A bound on its clock's difference from the time references.
 };
 
 struct RoleStatus {
   uint32_t registered_count = 0;
   uint32_t live_count = 0;
+};
+
+struct StoryProgress {
+  std::string path;
+  Duration lag{};  // Of complete_through behind the cluster time. A lower bound if no keeper of a shard answers.
+  std::vector<std::string> overdue_keepers;  // Those that hold the story back. Empty unless it is behind.
+  uint64_t events_per_second = 0;
+  // Each watermark is absent if no merger answered in time.
+  std::optional<Timestamp> merged_through;
+  std::optional<Timestamp> archived_through;
 };
 
 struct ClusterStatus {
@@ -80,6 +92,11 @@ struct ClusterStatus {
   uint32_t partition_count = 0;
   uint64_t story_count = 0;
   std::vector<std::string> problems;  // Empty if the cluster is healthy.
+  uint64_t events_per_second = 0;
+  uint64_t bytes_per_second = 0;
+  Duration max_clock_error{};          // Among the live keepers.
+  uint64_t lagging_story_count = 0;    // Stories with a shard in a partition that has committed nothing for a second.
+  std::vector<StoryProgress> stories;  // Up to 20: those furthest behind, then the busiest.
 };
 
 // One part of a sorted list.

@@ -19,6 +19,7 @@ const char* get_class_name(const StoryDescription& /*value*/) { return "StoryDes
 const char* get_class_name(const ChronicleSummary& /*value*/) { return "ChronicleSummary"; }
 const char* get_class_name(const NodeDescription& /*value*/) { return "NodeDescription"; }
 const char* get_class_name(const RoleStatus& /*value*/) { return "RoleStatus"; }
+const char* get_class_name(const StoryProgress& /*value*/) { return "StoryProgress"; }
 const char* get_class_name(const ClusterStatus& /*value*/) { return "ClusterStatus"; }
 
 template <typename T>

@@ -72,6 +72,8 @@ class NodeDescription:
     partition_count: int
     led_partition_count: int
     utilization: float
+    events_per_second: int
+    clock_error: float
 
 
 @dataclass(frozen=True)
@@ -80,6 +82,18 @@ class RoleStatus:
 
     registered_count: int
     live_count: int
+
+
+@dataclass(frozen=True)
+class StoryProgress:
+    """A story's lag in seconds. `overdue_keepers` is empty unless the story is behind."""
+
+    path: str
+    lag: float
+    overdue_keepers: list[str]
+    events_per_second: int
+    merged_through: int | None
+    archived_through: int | None
 
 
 @dataclass(frozen=True)
@@ -94,6 +108,11 @@ class ClusterStatus:
     partition_count: int
     story_count: int
     problems: list[str]
+    events_per_second: int
+    bytes_per_second: int
+    max_clock_error: float
+    lagging_story_count: int
+    stories: list[StoryProgress]
 
 
 class Admin:

@@ -12,6 +12,12 @@ RoleStatus& get_role_status(ClusterStatus& status, NodeRole role) {
   return role == NodeRole::kMerger ? status.mergers : status.coordinators;
 }
 
+uint64_t sum_partition_rates(const KeeperLoad& load, uint64_t AppendLoad::*rate) {
+  uint64_t sum = 0;
+  for (const PartitionLoad& partition : load.partitions) sum += partition.load.*rate;
+  return sum;
+}
+
 void check_node(const NodeView& node, ClusterStatus& status) {
   const NodeRecord& record = node.status.node;
   RoleStatus& role_status = get_role_status(status, record.role);
@@ -55,6 +61,9 @@ ClusterStatus compute_cluster_status(const ClusterView& view) {
   size_t available_keeper_count = 0;
   for (const auto& [name, node] : view.nodes) {
     check_node(node, status);
+    status.events_per_second += sum_partition_rates(node.load, &AppendLoad::events_per_second);
+    status.bytes_per_second += sum_partition_rates(node.load, &AppendLoad::bytes_per_second);
+    status.max_clock_error = std::max(status.max_clock_error, node.load.clock_error);
     if (node.is_available_keeper()) ++available_keeper_count;
   }
   if (status.keepers.live_count < kMinHomeCount) {
@@ -86,7 +95,9 @@ std::vector<NodeDescription> describe_nodes(const ClusterView& view) {
                             .machine = record.machine,
                             .partition_count = home_counts[name],
                             .led_partition_count = leader_counts[name],
-                            .utilization = node.load.loop_utilization});
+                            .utilization = node.load.loop_utilization,
+                            .events_per_second = sum_partition_rates(node.load, &AppendLoad::events_per_second),
+                            .clock_error = node.load.clock_error});
   }
   return descriptions;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/cluster_status.h"
+#include "coordinator/status_service.h"
 #include "core/names.h"
 #include "metadata/keys.h"
 
@@ -57,25 +58,13 @@ RecordMutation<NodeStateRecord> make_state_mutation(const std::string& name, Nod
 
 }  // namespace
 
-NodeAdminService::NodeAdminService(CoordinatorContext& context, const BalancerElection& election)
-    : context_(context), election_(election) {
+NodeAdminService::NodeAdminService(CoordinatorContext& context, const BalancerElection& election) : context_(context) {
   RpcServer& server = context.node.server;
   server.register_handler<ChangeNodeRequest>(std::bind_front(&NodeAdminService::change_node, this));
-  server.register_handler<GetClusterStatusRequest>(
-      [this](GetClusterStatusRequest, const Responder<ClusterStatus>& responder) {
-        responder.send_reply(get_cluster_status());
-      });
+  register_status_handler(context, election);
   server.register_handler<ListNodesRequest>([this](ListNodesRequest, const Responder<ListNodesReply>& responder) {
     responder.send_reply({describe_nodes(context_.cluster.get_view())});
   });
-}
-
-ClusterStatus NodeAdminService::get_cluster_status() const {
-  ClusterStatus status = compute_cluster_status(context_.cluster.get_view());
-  status.balancer = election_.get_balancer_name();
-  if (status.balancer.empty()) status.problems.emplace_back("no balancer holds the lease; etcd may be unavailable");
-  for (const auto& [chronicle, story_count] : context_.stories.get_story_counts()) status.story_count += story_count;
-  return status;
 }
 
 void NodeAdminService::change_node(const ChangeNodeRequest& request, const Responder<ChangeNodeReply>& responder) {

@@ -13,11 +13,9 @@ class NodeAdminService {
   NodeAdminService(CoordinatorContext& context, const BalancerElection& election);
 
  private:
-  ClusterStatus get_cluster_status() const;
   void change_node(const ChangeNodeRequest& request, const Responder<ChangeNodeReply>& responder);
 
   CoordinatorContext& context_;
-  const BalancerElection& election_;
   CallbackScope scope_;
 };
 

@@ -2,12 +2,20 @@
 
 #include <cmath>
 
+#include "core/units.h"
+
 namespace storylog {
 namespace {
 
 json::value convert_watermark(const std::optional<Timestamp>& watermark) {
   return watermark ? json::value(format_timestamp(*watermark)) : json::value();
 }
+
+std::string format_clock_error(Duration error) {
+  return format_duration(std::chrono::ceil<std::chrono::microseconds>(error));
+}
+
+std::string format_lag(Duration lag) { return format_duration(lag - lag % (lag < 10s ? 1ms : 1s)); }
 
 }  // namespace
 
@@ -53,11 +61,22 @@ json::object convert_to_json(const NodeDescription& node) {
           {"machine", node.machine},
           {"partition_count", node.partition_count},
           {"led_partition_count", node.led_partition_count},
-          {"utilization_percent", std::lround(100 * node.utilization)}};
+          {"utilization_percent", std::lround(100 * node.utilization)},
+          {"events_per_second", node.events_per_second},
+          {"clock_error", format_clock_error(node.clock_error)}};
 }
 
 json::object convert_to_json(const RoleStatus& status) {
   return {{"live", status.live_count}, {"registered", status.registered_count}};
+}
+
+json::object convert_to_json(const StoryProgress& story) {
+  return {{"story", story.path},
+          {"lag", format_lag(story.lag)},
+          {"overdue_keepers", json::array(story.overdue_keepers.begin(), story.overdue_keepers.end())},
+          {"events_per_second", story.events_per_second},
+          {"merged_through", convert_watermark(story.merged_through)},
+          {"archived_through", convert_watermark(story.archived_through)}};
 }
 
 json::object convert_to_json(const ClusterStatus& status) {
@@ -69,7 +88,12 @@ json::object convert_to_json(const ClusterStatus& status) {
           {"coordinators", convert_to_json(status.coordinators)},
           {"partition_count", status.partition_count},
           {"story_count", status.story_count},
-          {"problems", json::array(status.problems.begin(), status.problems.end())}};
+          {"lagging_story_count", status.lagging_story_count},
+          {"events_per_second", status.events_per_second},
+          {"bytes_per_second", status.bytes_per_second},
+          {"max_clock_error", format_clock_error(status.max_clock_error)},
+          {"problems", json::array(status.problems.begin(), status.problems.end())},
+          {"stories", convert_to_json(status.stories)}};
 }
 
 }  // namespace storylog

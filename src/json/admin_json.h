@@ -14,6 +14,7 @@ json::object convert_to_json(const StoryDescription& story);
 json::object convert_to_json(const ChronicleSummary& chronicle);
 json::object convert_to_json(const NodeDescription& node);
 json::object convert_to_json(const RoleStatus& status);
+json::object convert_to_json(const StoryProgress& story);
 json::object convert_to_json(const ClusterStatus& status);
 
 template <typename Item>

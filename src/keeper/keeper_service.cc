@@ -150,7 +150,8 @@ KeeperLoad KeeperService::make_load_report(uint64_t max_shard_events_per_second)
   KeeperLoad report{.loop_utilization = resource_monitor_.get_loop_utilization(),
                     .wal_bytes = get_wal_bytes_(),
                     .index_bytes = compute_index_bytes(),
-                    .back_pressure_cause = back_pressure_cause_};
+                    .back_pressure_cause = back_pressure_cause_,
+                    .clock_error = context_.node.clock.get_error_bound()};
   for (const auto& [partition, replica] : replicas_) {
     report.partitions.push_back(replica.make_load_report(max_shard_events_per_second));
   }

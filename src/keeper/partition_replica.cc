@@ -163,6 +163,8 @@ PartitionLoad PartitionReplica::make_load_report(uint64_t max_shard_events_per_s
                        .is_leader = leadership_ != nullptr,
                        .is_caught_up = partition_.log.check_readable().has_value(),
                        .shard_count = partition_.state.get_shards().size()};
+  report.committed_through = partition_.state.get_clock();
+  report.commit_lag = std::max<Duration>(partition_.keeper.node.clock.get_time() - report.committed_through, 0s);
   if (leadership_) leadership_->load_meter.fill_report(partition_.state, max_shard_events_per_second, report);
   return report;
 }

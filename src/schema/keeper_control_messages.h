@@ -159,6 +159,8 @@ struct PartitionLoad {
   uint64_t shard_count = 0;
   AppendLoad load;                        // Zero unless leading.
   std::vector<ShardLoad> busiest_shards;  // Up to 32 open shards with traffic, by descending offered rate.
+  Timestamp committed_through;            // The clock of the last applied entry, or the epoch if none.
+  Duration commit_lag{};                  // The age of `committed_through`.
 };
 
 struct KeeperLoad {
@@ -167,6 +169,7 @@ struct KeeperLoad {
   uint64_t index_bytes = 0;
   std::string back_pressure_cause;  // Not empty while appends are rejected for lack of disk space or memory.
   std::vector<PartitionLoad> partitions;
+  Duration clock_error{};
 };
 
 // A long poll that the balancer keeps open to each keeper. The reply is sent after `max_wait`, or at the end of the
