@@ -25,7 +25,8 @@ CTEST = ctest -j$(JOBS) --output-on-failure --progress --no-tests=error
 PYTEST = $(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
 CREATE_ENVIRONMENT := micromamba create --quiet --yes --channel conda-forge --prefix
 SANITIZED_PYTHON_TESTS := tests/integration/test_all_tiers_under_load.py
-SOAK_PYTHON_TESTS := $(SANITIZED_PYTHON_TESTS) $(patsubst %,tests/integration/test_%.py,*_command* published_ids tiers)
+SOAK_PYTHON_TESTS := $(SANITIZED_PYTHON_TESTS) $(patsubst %,tests/integration/test_%.py,*_command* published_ids tiers) \
+  tests/integration/http_api
 
 export PATH := $(CURDIR)/$(BUILD_DIRECTORY)/bin:$(PATH):$(TOOLS_DIRECTORY)/bin:$(PEER_TOOLS_DIRECTORY)/bin
 export UBSAN_OPTIONS := print_stacktrace=1
@@ -52,6 +53,7 @@ fault-tools: build
 
 test-python: fault-tools
 	ninja -C $(BUILD_DIRECTORY) append_and_replay
+	@scripts/install-packages chromium curl
 	$(PYTEST)
 
 test-sanitizers: build-address build-thread

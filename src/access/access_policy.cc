@@ -8,6 +8,7 @@
 #include "schema/coordinator_messages.h"
 #include "schema/keeper_control_messages.h"
 #include "schema/merger_messages.h"
+#include "schema/metrics_messages.h"
 #include "schema/process_messages.h"
 #include "schema/token_messages.h"
 #include "schema/watch_messages.h"
@@ -95,6 +96,7 @@ void AccessPolicy::add_common_rules() {
   allow_any_token<GetRouteRequest>();
   allow_any_token<GetTimeRequest>();  // Its handler ignores the time sources that a client names.
   require_cluster_right<GetProcessStatisticsRequest>(Right::kRead);
+  require_cluster_right<GetMetricsRequest>(Right::kRead);
 }
 
 void AccessPolicy::add_coordinator_rules() {

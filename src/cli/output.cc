@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "core/format.h"
+#include "json/json_forms.h"
 
 namespace storylog::cli {
 namespace {
@@ -66,10 +67,7 @@ void Output::write_line(std::string_view line) {
   exit_on_write_error();
 }
 
-void Output::write_json(const json::object& object) {
-  const std::string line = json::serialize(object);
-  utf8::is_valid(line) ? write_line(line) : write_line(utf8::replace_invalid(line));
-}
+void Output::write_json(const json::object& object) { write_line(serialize_json(object)); }
 
 void Output::write_result(const json::object& object, std::string_view text) {
   is_json_ ? write_json(object) : write_line(escape_for_terminal(text));
@@ -97,13 +95,11 @@ void Output::flush() {
 }
 
 ExitStatus Output::report_error(const Error& error, const json::object& details) {
-  json::object object{{"error", get_error_name(error.code)}, {"message", error.message}};
   std::string text = fmt::format("{}", error);
   for (const auto& [key, value] : details) {
-    object[key] = value;
     text += fmt::format(" {}={}", std::string_view(key), json::serialize(value));
   }
-  if (is_json_) write_json(object);
+  if (is_json_) write_json(encode_error(error, details));
   // A user who redirects only standard output must still see the error.
   if (!is_json_ || (is_terminal(STDERR_FILENO) && !is_terminal(STDOUT_FILENO))) {
     fmt::print(stderr, "storylog: {}\n", escape_for_terminal(text));

@@ -1,5 +1,6 @@
 #include "json/json_forms.h"
 
+#include <utf8cpp/utf8.h>
 #include <boost/json/serializer.hpp>
 
 #include <array>
@@ -58,6 +59,8 @@ void append_acknowledgement_json(std::string& output, const Acknowledgement& ack
   output += acknowledgement.duplicate ? R"(,"duplicate":true})" : R"(,"duplicate":false})";
 }
 
+std::string serialize_json(const json::object& object) { return utf8::replace_invalid(json::serialize(object)); }
+
 json::object encode_verdict(const Verdict& verdict) {
   json::object object{{"verdict", verdict.complete ? "complete" : "incomplete"},
                       {"start", format_timestamp(verdict.start)},
@@ -76,6 +79,12 @@ json::object encode_progress_mark(const EventBatch& batch) {
 
 json::object encode_claim(const Claim& claim) {
   return {{"won", claim.won}, {"owner", claim.owner}, {"timestamp", format_timestamp(claim.timestamp)}};
+}
+
+json::object encode_error(const Error& error, const json::object& details) {
+  json::object object{{"error", get_error_name(error.code)}, {"message", error.message}};
+  for (const auto& [key, value] : details) object[key] = value;
+  return object;
 }
 
 json::object encode_error_details(const AppendError& error) {

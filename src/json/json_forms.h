@@ -12,9 +12,14 @@ namespace storylog {
 void append_event_json(std::string& output, const Event& event);
 void append_acknowledgement_json(std::string& output, const Acknowledgement& acknowledgement);
 
+// Replaces invalid UTF-8, which an error message may quote.
+std::string serialize_json(const json::object& object);
+
 json::object encode_verdict(const Verdict& verdict);
 json::object encode_progress_mark(const EventBatch& batch);
 json::object encode_claim(const Claim& claim);
+// Returns {"error": ..., "message": ...} with the members of `details`.
+json::object encode_error(const Error& error, const json::object& details = {});
 // Returns the members that the JSON form of `error` has besides "error" and "message".
 json::object encode_error_details(const AppendError& error);
 

@@ -4,6 +4,11 @@
 
 namespace storylog {
 
+std::string_view remove_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
 void LineSplitter::add_bytes(std::string_view bytes) {
   for (size_t end = bytes.find('\n'); end != std::string_view::npos; end = bytes.find('\n')) {
     finish_line(bytes.substr(0, end));
@@ -18,11 +23,9 @@ void LineSplitter::buffer_bytes(std::string_view bytes) {
 }
 
 void LineSplitter::finish_line(std::string_view suffix) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   buffer_bytes(suffix);
   ++line_number_;
-  std::string_view line = line_;
-  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  const std::string_view line = remove_byte_order_mark(line_);
   if (line_size_bytes_ > max_line_bytes_) {
     on_line_(line_number_, make_error(ErrorCode::kInvalidArgument, "the line has {} bytes; the limit is {}",
                                       line_size_bytes_, max_line_bytes_));

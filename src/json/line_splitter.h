@@ -9,6 +9,8 @@
 
 namespace storylog {
 
+std::string_view remove_byte_order_mark(std::string_view text);
+
 // Splits a stream of JSON Lines in bounded memory. Omits blank lines, and a byte order mark at the start of a line.
 class LineSplitter {
  public:

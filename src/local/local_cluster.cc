@@ -143,7 +143,8 @@ Result<LocalClusterStatus> LocalCluster::get_status() const {
   const Result<ClusterDefinition> definition = read_definition();
   if (!definition) return definition.error();
   LocalClusterStatus status{.endpoint = definition->join_addresses(kCoordinatorRole),
-                            .http_endpoint = "http://" + make_loopback_address(definition->nodes.front().port + 1)};
+                            .http_endpoint = (definition->is_secure ? "https://" : "http://") +
+                                             make_loopback_address(definition->nodes.front().port + 1)};
   for (const LocalNode& node : definition->nodes) {
     status.nodes.push_back({node, supervisor_.get_process(node).find_pid(), get_data_directory(directory_, node)});
   }

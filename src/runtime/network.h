@@ -33,6 +33,10 @@ class Connection {
   // Returns the number of written bytes that the operating system has not accepted yet.
   virtual size_t get_queued_bytes() const = 0;
 
+  // A hint that lets TCP flow control slow the peer down. While reading is disabled, a bounded amount of data may still
+  // arrive, and the peer's closure may go unnoticed. The simulator ignores it.
+  virtual void set_reading_enabled(bool /*is_enabled*/) {}
+
   // Returns whether the peer presented a certificate of the cluster's CA. It is known once data has arrived.
   virtual bool has_trusted_certificate() const { return false; }
 };

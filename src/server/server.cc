@@ -4,10 +4,12 @@
 
 #include "access/access_control.h"
 #include "access/token_service.h"
+#include "metrics/metrics_service.h"
 #include "node/node.h"
 #include "process_statistics/process_statistics.h"
 #include "runtime/linux/linux_runtime.h"
 #include "schema/readiness_messages.h"
+#include "server/http_setup.h"
 
 namespace storylog {
 namespace {
@@ -58,13 +60,21 @@ Result<void> run_server(const ServerOptions& options) {
     return archive.get();
   };
   std::optional<TokenService> token_service;
+  std::optional<MetricsService> metrics_service;
   Node node(runtime, **metadata, open_archive, options.node, [&] {
     register_process_handlers(*node.get_context());
+    metrics_service.emplace(*node.get_context());
     if (options.node.role == NodeRole::kCoordinator)
       token_service.emplace(*node.get_context(), options.tls.is_enabled());
   });
   std::optional<AccessControl> access_control;
   if (options.tls.is_enabled()) access_control.emplace(runtime, node.get_server(), **metadata);
+  Result<std::unique_ptr<HttpService>> http_service = nullptr;
+  // This follows the node's first task, so a second process in the same data directory reports that as the cause.
+  runtime.post_task([&] {
+    http_service = start_http_service(runtime, options, *add_tls);
+    if (!http_service) runtime.terminate_process(http_service.error());
+  });
   const std::unique_ptr<Timer> shutdown_timer = runtime.create_timer();
   runtime.handle_termination_signals([&] { start_shutdown(runtime, node, *shutdown_timer); });
   runtime.run();

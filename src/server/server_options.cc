@@ -74,7 +74,8 @@ std::vector<Setting> ServerOptions::list_settings() {
       {"tls.certificate_file", &tls.certificate_file, "The node's certificate, which names its advertised host"},
       {"tls.key_file", &tls.key_file, "Private key of that certificate"},
   };
-  for (const std::vector<Setting>& group : {node.list_settings(), etcd.list_settings(), archive.list_settings()}) {
+  for (const std::vector<Setting>& group :
+       {node.list_settings(), etcd.list_settings(), archive.list_settings(), http.list_settings()}) {
     settings.insert(settings.end(), group.begin(), group.end());
   }
   std::ranges::sort(settings, {}, &Setting::key);

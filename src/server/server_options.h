@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/logging.h"
+#include "http/http_options.h"
 #include "metadata/etcd/etcd_store.h"
 #include "node/node_options.h"
 #include "storage/object_store/archive_options.h"
@@ -15,6 +16,7 @@ struct ServerOptions {
   NodeOptions node;
   EtcdOptions etcd;
   ArchiveOptions archive;
+  HttpOptions http;
   TlsOptions tls;            // Also enables access control.
   bool is_insecure = false;  // Allows plaintext beyond loopback.
   std::string log_level = "info";

@@ -56,6 +56,10 @@ size_t TlsConnection::get_queued_bytes() const {
   return transport_ ? early_writes_.size() + transport_->get_queued_bytes() : 0;
 }
 
+void TlsConnection::set_reading_enabled(bool is_enabled) {
+  if (transport_) transport_->set_reading_enabled(is_enabled);
+}
+
 // A certificate that does not verify fails the handshake.
 bool TlsConnection::has_trusted_certificate() const {
   return is_established_ && SSL_get0_peer_certificate(session_.get()) != nullptr;

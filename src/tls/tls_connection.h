@@ -27,6 +27,7 @@ class TlsConnection final : public Connection {
   void set_handlers(Handlers handlers) override;
   void write(std::string_view header, SharedBytes body) override;
   size_t get_queued_bytes() const override;
+  void set_reading_enabled(bool is_enabled) override;
   bool has_trusted_certificate() const override;
 
  private:

@@ -85,8 +85,19 @@ void TcpConnection::flush_queue() {
 }
 
 void TcpConnection::set_connected_state(State state) {
-  if (std::exchange(state_, state) == state) return;
-  loop_.change_events(socket_, state == State::kWritable ? EPOLLIN : EPOLLIN | EPOLLOUT, event_handler_);
+  if (std::exchange(state_, state) != state) update_events();
+}
+
+void TcpConnection::set_reading_enabled(bool is_enabled) {
+  const bool is_connected = state_ == State::kWritable || state_ == State::kSendBufferFull;
+  if (std::exchange(is_reading_enabled_, is_enabled) != is_enabled && is_connected) update_events();
+}
+
+void TcpConnection::update_events() {
+  uint32_t events = 0;
+  if (is_reading_enabled_) events |= EPOLLIN;
+  if (state_ == State::kSendBufferFull) events |= EPOLLOUT;
+  loop_.change_events(socket_, events, event_handler_);
 }
 
 void TcpConnection::close_socket() {

@@ -26,6 +26,7 @@ class TcpConnection final : public Connection {
   void set_handlers(Handlers handlers) override;
   void write(std::string_view header, SharedBytes body) override;
   size_t get_queued_bytes() const override { return send_queue_.get_size_bytes(); }
+  void set_reading_enabled(bool is_enabled) override;
 
  private:
   enum class State { kConnecting, kWritable, kSendBufferFull, kClosed };
@@ -36,12 +37,14 @@ class TcpConnection final : public Connection {
   void receive_bytes();
   void flush_queue();
   void set_connected_state(State state);
+  void update_events();
   void close_socket();
   void report_closure(std::string reason);
 
   EventLoop& loop_;
   std::span<char> receive_buffer_;
   State state_ = State::kConnecting;
+  bool is_reading_enabled_ = true;
   FileDescriptor socket_;
   std::vector<SocketAddress> untried_addresses_;
   SendQueue send_queue_;

@@ -1,0 +1,284 @@
+openapi: 3.1.0
+info:
+  title: storylog
+  version: "1"
+  description: Coordinators serve every path. Keepers and mergers serve /metrics, /healthz, /readyz and /v1.
+servers:
+  - url: http://127.0.0.1:7401
+security:
+  - {}
+  - token: []
+
+paths:
+  /v1/chronicles/{chronicle}/stories/{story}/events:
+    parameters: &story_path
+      - $ref: "#/components/parameters/chronicle"
+      - $ref: "#/components/parameters/story"
+    post:
+      operationId: appendEvents
+      summary: Append one event, or JSON Lines of events
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/NewEvent"}}
+          application/x-ndjson: {schema: {$ref: "#/components/schemas/NewEvent"}}
+      responses:
+        "200":
+          description: One result per event, in input order. In a chunked response, later lines may be errors.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Acknowledgement"}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/AppendResult"}}
+        "207":
+          description: Some events failed, and others may be stored.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/AppendResult"}}
+        default: &error {$ref: "#/components/responses/Error"}
+    get:
+      operationId: replayStory
+      summary: Read a time range of a story
+      parameters: &replay_parameters
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/run_id"
+        - $ref: "#/components/parameters/tier"
+        - $ref: "#/components/parameters/skip_expired"
+        - $ref: "#/components/parameters/timeout"
+      responses: &replay_responses
+        "200":
+          description: One line per event, then the verdict. Without a verdict, the read has failed.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Event"
+                  - $ref: "#/components/schemas/Verdict"
+                  - $ref: "#/components/schemas/Error"
+        default: *error
+  /v1/chronicles/{chronicle}/stories/{story}/follow:
+    parameters: *story_path
+    get:
+      operationId: followStory
+      summary: Stream a story's events as they become final
+      parameters: &follow_parameters
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/run_id"
+        - $ref: "#/components/parameters/skip_expired"
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/last_event_id"
+      responses: &follow_responses
+        "200":
+          description: >-
+            Server-Sent Events whose ids are cursors. The data is an Event; for the type "progress", an object with
+            complete_through and cursor; and for the type "error", an Error.
+          content:
+            text/event-stream: {schema: {type: string}}
+        default: *error
+  /v1/chronicles/{chronicle}/stories/{story}/claims:
+    parameters: *story_path
+    post:
+      operationId: claimId
+      summary: Claim an operation id; one call wins
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [operation_id, owner]
+              additionalProperties: false
+              properties: {operation_id: {type: string}, owner: {type: string}}
+      responses:
+        "200":
+          description: This call won.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Claim"}}
+        "409":
+          description: Another call won, or the id belongs to an event that is not a claim.
+          content:
+            application/json:
+              schema: {oneOf: [{$ref: "#/components/schemas/Claim"}, {$ref: "#/components/schemas/Error"}]}
+        default: *error
+  /v1/chronicles/{chronicle}/stories/{story}:
+    parameters: *story_path
+    get:
+      operationId: describeStory
+      summary: The output of `storylog story describe`
+      responses: &object_responses
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {type: object}}
+        default: *error
+  /v1/chronicles/{chronicle}/events:
+    parameters: &chronicle_path
+      - $ref: "#/components/parameters/chronicle"
+    get:
+      operationId: replayChronicle
+      summary: Read a time range of all stories of a chronicle
+      parameters: *replay_parameters
+      responses: *replay_responses
+  /v1/chronicles/{chronicle}/follow:
+    parameters: *chronicle_path
+    get:
+      operationId: followChronicle
+      summary: Stream a chronicle's events as they become final
+      parameters: *follow_parameters
+      responses: *follow_responses
+  /v1/chronicles/{chronicle}/stories:
+    parameters: *chronicle_path
+    get:
+      operationId: listStories
+      summary: One page of `storylog story list`
+      parameters:
+        - $ref: "#/components/parameters/page_token"
+      responses: &list_responses
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/List"}}
+        default: *error
+  /v1/chronicles:
+    get:
+      operationId: listChronicles
+      summary: One page of `storylog chronicle list`
+      parameters:
+        - $ref: "#/components/parameters/page_token"
+      responses: *list_responses
+  /v1/nodes:
+    get: {operationId: listNodes, summary: The output of `storylog node list`, responses: *list_responses}
+  /v1/status:
+    get: {operationId: getStatus, summary: The output of `storylog status`, responses: *object_responses}
+  /v1:
+    get: {operationId: listRoutes, summary: The routes of this node, security: [], responses: *object_responses}
+  /healthz:
+    get: {operationId: checkHealth, summary: The process runs, security: [], responses: *object_responses}
+  /readyz:
+    get: {operationId: checkReadiness, summary: The role serves requests, security: [], responses: *object_responses}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      responses: &text_responses
+        "200":
+          description: Success.
+          content:
+            text/*: {schema: {type: string}}
+        default: *error
+  /:
+    get: {operationId: getPage, summary: The status page, security: [], responses: *text_responses}
+  /status.js:
+    get: {operationId: getPageScript, summary: The status page's script, security: [], responses: *text_responses}
+  /status.css:
+    get: {operationId: getPageStyle, summary: The status page's style, security: [], responses: *text_responses}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Required if the cluster uses TLS.}
+
+  parameters:
+    chronicle: {name: chronicle, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    story: {name: story, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    start:
+      name: start
+      in: query
+      description: RFC 3339, integer nanoseconds, now or now-5m. The default is the oldest retained time.
+      schema: {type: string}
+    end: {name: end, in: query, description: "Exclusive, in the forms of start.", schema: {type: string, default: now}}
+    wait:
+      name: wait
+      in: query
+      description: Waits for the range to close, if it is due to within this time.
+      schema: {type: string, default: 5s}
+    kind: {name: kind, in: query, schema: &strings {type: array, items: {type: string}}}
+    run_id: {name: run_id, in: query, schema: *strings}
+    tier: {name: tier, in: query, description: Reads only this tier., schema: {enum: [keeper, merged, archive]}}
+    skip_expired: {name: skip_expired, in: query, schema: {type: boolean, default: false}}
+    timeout:
+      name: timeout
+      in: query
+      description: How long to retry unavailable nodes. The default is 10s, and 60s for a follow.
+      schema: {type: string}
+    cursor: {name: cursor, in: query, description: Resumes at this cursor., schema: {type: string}}
+    last_event_id: {name: Last-Event-ID, in: header, description: Overrides start and cursor., schema: {type: string}}
+    page_token: {name: page_token, in: query, description: A previous next_page_token., schema: {type: string}}
+
+  responses:
+    Error:
+      description: The request failed. An append returns one such line per event.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Error"}}
+
+  schemas:
+    Name: {type: string, minLength: 1, description: Up to 128 bytes of UTF-8 without / or control characters.}
+    Timestamp: {type: string, format: date-time, examples: ["2027-01-08T01:02:03.000000004Z"]}
+    NewEvent:
+      type: object
+      additionalProperties: false
+      oneOf: [{required: [payload]}, {required: [payload_base64]}]
+      properties:
+        payload: {description: Up to 1 MiB. A value that is not a string is stored as its JSON text.}
+        payload_base64: {type: string, contentEncoding: base64}
+        kind: &optional_string {type: [string, "null"]}
+        run_id: *optional_string
+        operation_id: *optional_string
+        timestamp: {type: [string, integer, "null"], description: Assigned by the keeper if absent.}
+        story: {type: string, description: Must match the path.}
+    Acknowledgement:
+      type: object
+      required: [timestamp, operation_id, duplicate]
+      properties:
+        timestamp: &timestamp {$ref: "#/components/schemas/Timestamp"}
+        operation_id: {type: string}
+        duplicate: {type: boolean}
+    AppendResult:
+      oneOf: [{$ref: "#/components/schemas/Acknowledgement"}, {$ref: "#/components/schemas/Error"}]
+    Event:
+      type: object
+      required: [timestamp, story, operation_id, kind, run_id]
+      properties:
+        timestamp: *timestamp
+        story: {type: string}
+        operation_id: {type: string}
+        kind: *optional_string
+        run_id: *optional_string
+        payload: {type: string}
+        payload_base64: {type: string, contentEncoding: base64, description: Replaces a payload that is not UTF-8.}
+        provisional: {const: true}
+    Verdict:
+      type: object
+      required: [verdict, start, end, complete_through, closes_at]
+      properties:
+        verdict: {enum: [complete, incomplete]}
+        start: *timestamp
+        end: *timestamp
+        complete_through: *timestamp
+        closes_at: {oneOf: [*timestamp, {type: "null"}]}
+        overdue_keepers: *strings
+        skipped_stories: *strings
+    Claim:
+      type: object
+      required: [won, owner, timestamp]
+      properties: {won: {type: boolean}, owner: {type: string}, timestamp: *timestamp}
+    List:
+      type: object
+      required: [items]
+      properties: {items: {type: array, items: {type: object}}, next_page_token: *optional_string}
+    Error:
+      type: object
+      required: [error, message]
+      properties:
+        error:
+          enum: [OUTSIDE_ACCEPTANCE_WINDOW, OPERATION_ID_CONFLICT, OUTCOME_UNKNOWN, OVERLOADED, UNAVAILABLE, NOT_FOUND,
+                 EXPIRED, DATA_LOSS, INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED]
+        message: {type: string}
+        operation_id: {type: string}
+        timestamp: *timestamp
+        line: {type: integer}

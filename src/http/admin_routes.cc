@@ -1,0 +1,53 @@
+#include "client/admin_operations.h"
+#include "http/routes.h"
+#include "json/admin_json.h"
+
+namespace storylog::http {
+namespace {
+
+json::object encode_reply(const auto& reply) { return convert_to_json(reply); }
+
+json::object encode_reply(const ListNodesReply& reply) { return {{"items", convert_to_json(reply.nodes)}}; }
+
+template <typename Item>
+json::object encode_reply(const Page<Item>& page) {
+  return {{"items", convert_to_json(page.items)},
+          {"next_page_token", page.next_token ? json::value(*page.next_token) : json::value()}};
+}
+
+template <typename Reply>
+Callback<Reply> make_reply_callback(Call& call) {
+  return call.scope.bind([&response = call.response](const Result<Reply>& reply) {
+    reply ? response.send_json(Status::kOk, encode_reply(*reply)) : response.send_error(reply.error());
+  });
+}
+
+template <typename AdminRequest>
+RouteResult forward_request(Call& call) {
+  AdminRequest request;
+  if constexpr (requires { request.page_token; }) call.query.read_value("page_token", request.page_token);
+  if constexpr (requires { request.chronicle; }) request.chronicle = call.source;
+  if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
+  call.get_session().call_coordinator(request, kDefaultTimeout,
+                                      make_reply_callback<typename AdminRequest::Reply>(call));
+  return nullptr;
+}
+
+RouteResult get_story(Call& call) {
+  describe_story(call.get_session(), call.source, kDefaultTimeout, make_reply_callback<StoryDescription>(call));
+  return nullptr;
+}
+
+}  // namespace
+
+std::vector<Route> list_admin_routes() {
+  return {
+      {"GET", "/v1/chronicles", {"page_token"}, forward_request<ListChroniclesRequest>},
+      {"GET", "/v1/chronicles/{chronicle}/stories", {"page_token"}, forward_request<ListStoriesRequest>},
+      {"GET", "/v1/chronicles/{chronicle}/stories/{story}", {}, get_story},
+      {"GET", "/v1/nodes", {}, forward_request<ListNodesRequest>},
+      {"GET", "/v1/status", {}, forward_request<GetClusterStatusRequest>},
+  };
+}
+
+}  // namespace storylog::http

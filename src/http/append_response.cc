@@ -1,0 +1,47 @@
+#include "http/append_response.h"
+
+#include "core/format.h"
+#include "json/json_forms.h"
+
+namespace storylog::http {
+
+void AppendResponse::write_ready_results() {
+  for (; !entries_.empty() && entries_.front().result; entries_.pop_front()) encode_result(entries_.front());
+  if (has_success_ && lines_.size() > kMaxBufferedBytes) start_streaming();
+  if (!is_streaming_ || lines_.empty()) return;
+  if (!response_.has_started())
+    response_.start_stream(error_code_ ? Status::kMultiStatus : Status::kOk, kJsonLinesType);
+  response_.write_chunk(std::exchange(lines_, {}));
+}
+
+void AppendResponse::finish_response() {
+  if (has_too_many_errors()) {
+    add_entry(std::nullopt).result = AppendError{make_error(
+        ErrorCode::kInvalidArgument, "the first {} events failed, so any further ones were ignored", result_count_)};
+    write_ready_results();
+  }
+  if (response_.has_started()) return response_.finish_stream();
+  if (result_count_ == 0) return response_.send_error({ErrorCode::kInvalidArgument, "the body contains no event"});
+  Status status = Status::kOk;
+  if (error_code_) status = has_success_ ? Status::kMultiStatus : get_error_status(*error_code_);
+  response_.send_response(status, result_count_ == 1 ? "application/json" : kJsonLinesType, std::move(lines_));
+}
+
+void AppendResponse::encode_result(const Entry& entry) {
+  ++result_count_;
+  if (const AppendResult& result = *entry.result) {
+    has_success_ = true;
+    append_acknowledgement_json(lines_, *result);
+  } else {
+    const AppendError& error = result.error();
+    if (!error_code_ || error.code == ErrorCode::kOutcomeUnknown) error_code_ = error.code;
+    json::object details = encode_error_details(error);
+    if (entry.line_number) details["line"] = *entry.line_number;
+    const std::string line = serialize_json(encode_error(error, details));
+    error_bytes_ += line.size();
+    lines_ += line;
+  }
+  lines_ += '\n';
+}
+
+}  // namespace storylog::http

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "http/protocol/response_writer.h"
+#include "storylog/event.h"
+
+namespace storylog::http {
+
+// Sends one line per event, in input order. It holds the lines back, so that the status can cover all of them, until
+// an event is stored and they exceed kMaxBufferedBytes, or until start_streaming is called.
+class AppendResponse {
+ public:
+  static constexpr size_t kMaxBufferedBytes = 16 * kMiB;
+
+  // Stays valid until its result is stored.
+  struct Entry {
+    std::optional<uint64_t> line_number;  // Absent if the body is a single JSON event.
+    std::optional<AppendResult> result;
+  };
+
+  explicit AppendResponse(ResponseWriter& response) : response_(response) {}
+
+  Entry& add_entry(std::optional<uint64_t> line_number) { return entries_.emplace_back(Entry{line_number}); }
+  size_t get_pending_count() const { return entries_.size(); }
+
+  // Encodes the results that no pending entry precedes.
+  void write_ready_results();
+  void start_streaming() { is_streaming_ = true; }
+  // Returns whether the buffer is full of errors alone. The caller then ignores the rest of the body.
+  bool has_too_many_errors() const { return !has_success_ && error_bytes_ > kMaxBufferedBytes; }
+  // Requires that no entry is pending.
+  void finish_response();
+
+ private:
+  void encode_result(const Entry& entry);
+
+  ResponseWriter& response_;
+  std::deque<Entry> entries_;
+  std::string lines_;
+  bool is_streaming_ = false;
+  uint64_t result_count_ = 0;
+  size_t error_bytes_ = 0;
+  bool has_success_ = false;
+  std::optional<ErrorCode> error_code_;  // kOutcomeUnknown if any result has it, or else that of the first failure.
+};
+
+}  // namespace storylog::http

@@ -1,0 +1,91 @@
+#include "http/http_service.h"
+
+#include <list>
+
+#include "http/browser_guard.h"
+#include "http/router.h"
+#include "http/routes.h"
+
+namespace storylog {
+namespace {
+
+// Beyond the limit, this many connections get an error response. Any further one is closed at once.
+constexpr size_t kMaxRefusedConnectionCount = 64;
+
+std::vector<http::Route> list_routes(RpcClient& node_client, const HttpService::NodeAccess& node) {
+  std::vector<http::Route> routes = http::list_monitoring_routes(node_client, node.address, node.role);
+  if (node.role != NodeRole::kCoordinator) return routes;
+  for (const auto& group : {http::list_append_routes(), http::list_claim_routes(), http::list_read_routes(),
+                            http::list_admin_routes(), http::list_page_routes()}) {
+    routes.insert(routes.end(), group.begin(), group.end());
+  }
+  return routes;
+}
+
+}  // namespace
+
+class HttpService::Implementation {
+ public:
+  Implementation(HttpOptions options, const NodeAccess& node)
+      : options_(std::move(options)),
+        uses_tls_(!node.ca_file.empty()),
+        runtime_(node.add_tls),
+        sessions_(runtime_, node.address, node.ca_file),
+        router_(sessions_, list_routes(node_client_, node)) {}
+
+  ~Implementation() { runtime_.stop(); }
+
+  Result<void> start_serving(Runtime& node_runtime) {
+    Result<std::unique_ptr<Listener>> listener = runtime_.get_network().listen(
+        options_.listen_address, std::bind_front(&Implementation::accept_connection, this));
+    if (!listener) return make_error(listener.error().code, "http.listen_address: {}", listener.error().message);
+    listener_ = std::move(*listener);
+    thread_ = node_runtime.create_worker_pool("http", 1);
+    thread_->submit_job([this] { runtime_.run(); }, {});
+    return {};
+  }
+
+ private:
+  void accept_connection(std::unique_ptr<Connection> connection) {
+    if (connections_.size() >= options_.max_connection_count + kMaxRefusedConnectionCount) return;
+    const auto position = connections_.emplace(connections_.end());
+    position->emplace(runtime_, std::move(connection), options_.idle_timeout,
+                      std::bind_front(&Implementation::dispatch_request, this, connections_.size()),
+                      [this, position] { connections_.erase(position); });
+  }
+
+  // `connection_count` is the number of connections when this one was accepted.
+  std::unique_ptr<http::RequestHandler> dispatch_request(size_t connection_count, const http::Request& request,
+                                                         http::ServerConnection& connection) {
+    // With TLS, a rebound host name matches no certificate, and its pages have no token.
+    Result<void> admitted = uses_tls_ ? Result<void>() : check_host(request, options_.allowed_hosts);
+    if (connection_count > options_.max_connection_count) {
+      admitted =
+          make_error(ErrorCode::kOverloaded, "http.max_connections={} is reached", options_.max_connection_count);
+      connection.get_response().disable_keep_alive();
+    }
+    http::RouteResult handler = admitted ? router_.route_request(request, connection) : admitted.error();
+    if (handler) return std::move(*handler);
+    connection.get_response().send_error(handler.error());
+    return nullptr;
+  }
+
+  const HttpOptions options_;
+  const bool uses_tls_;
+  LinuxRuntime runtime_;
+  RpcClient node_client_{runtime_};
+  http::SessionPool sessions_;
+  http::Router router_;
+  std::list<std::optional<http::ServerConnection>> connections_;
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<WorkerPool> thread_;  // Last, so that the loop has ended before the other members are destroyed.
+};
+
+HttpService::HttpService(HttpOptions options, const NodeAccess& node)
+    : implementation_(std::make_unique<Implementation>(std::move(options), node)) {}
+
+HttpService::~HttpService() = default;
+
+Result<void> HttpService::start_serving(Runtime& node_runtime) { return implementation_->start_serving(node_runtime); }
+
+}  // namespace storylog

@@ -1,0 +1,1 @@
+storylog_add_library(http_protocol storylog_json storylog_runtime)

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "http/protocol/request_parser.h"
+#include "http/protocol/response_writer.h"
+#include "runtime/callback_scope.h"
+
+namespace storylog::http {
+
+// Serves the requests of one HTTP/1 connection, in order and in bounded memory.
+//
+// It closes if a request's header takes over `timeout` to arrive, or if the peer, when it is its turn, sends no body
+// byte or reads no response byte for that long.
+class ServerConnection {
+ public:
+  // Returns null if it has sent the response. The request is valid until the handler is destroyed.
+  using Dispatcher = std::function<std::unique_ptr<RequestHandler>(const Request&, ServerConnection&)>;
+
+  // `on_closed` must destroy this object.
+  ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, Duration timeout,
+                   Dispatcher dispatch_request, Task on_closed);
+
+  ResponseWriter& get_response() { return response_; }
+  // Applies back-pressure to the request's body. The bytes that were already received are still delivered.
+  void set_body_paused(bool is_paused);
+
+ private:
+  enum class State { kReadingHeader, kReadingBody, kResponding, kFinishing, kClosing };
+
+  void await_request();
+  void handle_data(std::string_view bytes);
+  void parse_input(std::string_view& input);
+  void start_request();
+  void finish_request();
+  void reject_request(const Error& error);
+  void finish_response();
+  void start_close_timer(Duration delay);
+  void close_connection();
+
+  std::unique_ptr<Connection> connection_;
+  Duration timeout_;
+  Dispatcher dispatch_request_;
+  Task on_closed_;
+  std::unique_ptr<Timer> close_timer_;
+  State state_ = State::kReadingHeader;
+  bool is_request_complete_ = false;
+  bool is_body_paused_ = false;
+  std::string unparsed_input_;
+  std::optional<RequestParser> parser_;
+  ResponseWriter response_;
+  std::unique_ptr<RequestHandler> handler_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog::http

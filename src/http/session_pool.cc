@@ -1,0 +1,77 @@
+#include "http/session_pool.h"
+
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "client/threaded/credentials.h"
+#include "tls/token_secret.h"
+
+namespace storylog::http {
+namespace {
+
+constexpr size_t kCachedSessionCount = 256;
+constexpr size_t kCachedWriterCount = 1024;
+
+// The same event loop with another network.
+class TokenRuntime final : public Runtime {
+ public:
+  TokenRuntime(LinuxRuntime& base, const NetworkDecorator& decorator)
+      : base_(base), network_(decorator(base.get_tcp_network())) {}
+
+  Network& get_network() override { return *network_; }
+
+  MonotonicTime get_monotonic_time() override { return base_.get_monotonic_time(); }
+  Timestamp get_wall_time() override { return base_.get_wall_time(); }
+  Duration get_busy_time() override { return base_.get_busy_time(); }
+  uint64_t generate_random() override { return base_.generate_random(); }
+  void post_task(Task task) override { base_.post_task(std::move(task)); }
+  std::unique_ptr<Timer> create_timer() override { return base_.create_timer(); }
+  std::unique_ptr<WorkerPool> create_worker_pool(std::string_view name, size_t thread_count) override {
+    return base_.create_worker_pool(name, thread_count);
+  }
+  FileSystem& get_file_system() override { return base_.get_file_system(); }
+  void terminate_process(const Error& error) override { base_.terminate_process(error); }
+
+ private:
+  Runtime& base_;
+  std::unique_ptr<Network> network_;
+};
+
+// It never returns an empty token, for which load_credentials would use the server's own STORYLOG_TOKEN.
+Result<std::string> parse_bearer_token(const Request& request) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view header = request.find_header("authorization").value_or("");
+  if (!boost::istarts_with(header, kScheme) || !is_token(header.substr(kScheme.size()))) {
+    return Error{ErrorCode::kUnauthenticated, "the request needs the header 'Authorization: Bearer slt_...'"};
+  }
+  return std::string(header.substr(kScheme.size()));
+}
+
+}  // namespace
+
+TokenSession::TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address)
+    : token_runtime_(decorator ? std::make_unique<TokenRuntime>(runtime, decorator) : nullptr),
+      session_(token_runtime_ ? *token_runtime_ : runtime, {node_address}),
+      writers_(kCachedWriterCount) {}
+
+std::shared_ptr<StoryWriter> TokenSession::get_writer(const std::string& story_path) {
+  if (auto writer = writers_.find_object(story_path)) return writer;
+  return writers_.add_object(story_path, std::make_shared<StoryWriter>(session_, story_path, StoryWriterOptions{}));
+}
+
+SessionPool::SessionPool(LinuxRuntime& runtime, Address node_address, std::string ca_file)
+    : runtime_(runtime),
+      node_address_(std::move(node_address)),
+      ca_file_(std::move(ca_file)),
+      sessions_(kCachedSessionCount) {}
+
+Result<std::shared_ptr<TokenSession>> SessionPool::get_session(const Request& request) {
+  const Result<std::string> token = ca_file_.empty() ? std::string() : parse_bearer_token(request);
+  if (!token) return token.error();
+  if (auto session = sessions_.find_object(*token)) return session;
+  const Result<NetworkDecorator> decorator =
+      ca_file_.empty() ? NetworkDecorator() : load_credentials({.ca_file = ca_file_, .token = *token});
+  if (!decorator) return decorator.error();
+  return sessions_.add_object(*token, std::make_shared<TokenSession>(runtime_, *decorator, node_address_));
+}
+
+}  // namespace storylog::http

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/story_writer.h"
+#include "http/protocol/request.h"
+#include "http/shared_cache.h"
+#include "runtime/linux/linux_runtime.h"
+
+namespace storylog::http {
+
+// The client that serves all requests with the same token. Its connections present that token and no certificate,
+// so the nodes themselves enforce exactly the token's rights, and its revocation.
+class TokenSession {
+ public:
+  // `decorator` adds TLS and the token to the connections. It is empty in a cluster without TLS.
+  TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address);
+
+  Session& get_session() { return session_; }
+  // Concurrent requests share a story's writer, and therefore its batches. The result must not outlive this object.
+  std::shared_ptr<StoryWriter> get_writer(const std::string& story_path);
+
+ private:
+  std::unique_ptr<Runtime> token_runtime_;  // Null without TLS.
+  Session session_;
+  SharedCache<StoryWriter> writers_;
+};
+
+class SessionPool {
+ public:
+  // `ca_file` is empty in a cluster without TLS, where all requests share one session.
+  SessionPool(LinuxRuntime& runtime, Address node_address, std::string ca_file);
+
+  // Checks only the form of the Bearer token. The operations of a session with an unknown token fail.
+  Result<std::shared_ptr<TokenSession>> get_session(const Request& request);
+
+ private:
+  LinuxRuntime& runtime_;
+  Address node_address_;
+  std::string ca_file_;
+  SharedCache<TokenSession> sessions_;
+};
+
+}  // namespace storylog::http

@@ -1,0 +1,46 @@
+#include "metrics/metrics_service.h"
+
+#include "metrics/report_metrics.h"
+#include "schema/admin_messages.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kReportTimeout = 4s;
+
+}  // namespace
+
+MetricsService::MetricsService(const NodeContext& node) : node_(node), client_(node.runtime) {
+  node.server.register_handler<GetMetricsRequest>(
+      [this](GetMetricsRequest, const Responder<GetMetricsReply>& responder) { collect_metrics(responder); });
+}
+
+template <typename Request, typename Continuation>
+void MetricsService::add_report(MetricSet metrics, const Responder<GetMetricsReply>& responder, Continuation on_added) {
+  client_.call(node_.self.address, Request{}, kReportTimeout,
+               [=](const Result<typename Request::Reply>& report) mutable {
+                 if (!report) return responder.send_error(report.error());
+                 add_report_metrics(metrics, *report);
+                 on_added(metrics);
+               });
+}
+
+void MetricsService::collect_metrics(const Responder<GetMetricsReply>& responder) {
+  MetricSet node_metrics;
+  add_node_metrics(node_metrics, node_.self, node_.clock.get_error_bound(), node_.runtime.get_busy_time());
+  add_report<GetProcessStatisticsRequest>(node_metrics, responder, [this, responder](const MetricSet& metrics) {
+    const auto send_metrics = [responder](const MetricSet& all_metrics) {
+      responder.send_reply({all_metrics.format_text()});
+    };
+    switch (node_.self.role) {
+      case NodeRole::kKeeper:
+        return add_report<GetKeeperLoadRequest>(metrics, responder, send_metrics);
+      case NodeRole::kMerger:
+        return add_report<GetMergerStatusRequest>(metrics, responder, send_metrics);
+      case NodeRole::kCoordinator:
+        return add_report<GetClusterStatusRequest>(metrics, responder, send_metrics);
+    }
+  });
+}
+
+}  // namespace storylog

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "metadata/node_context.h"
+#include "metrics/metric_set.h"
+#include "rpc/rpc_client.h"
+#include "schema/metrics_messages.h"
+
+namespace storylog {
+
+// Answers GetMetricsRequest by asking its own node for the reports that the role already serves, so the roles keep no
+// state for metrics.
+class MetricsService {
+ public:
+  // Registers the handler. `node` must outlive the service.
+  explicit MetricsService(const NodeContext& node);
+
+ private:
+  void collect_metrics(const Responder<GetMetricsReply>& responder);
+  // Adds the metrics of the request's reply and passes the set to `on_added`, or sends the request's error.
+  template <typename Request, typename Continuation>
+  void add_report(MetricSet metrics, const Responder<GetMetricsReply>& responder, Continuation on_added);
+
+  const NodeContext& node_;
+  RpcClient client_;
+};
+
+}  // namespace storylog

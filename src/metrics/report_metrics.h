@@ -1,0 +1,18 @@
+// The metrics that are derived from each kind of report. docs/monitoring.md lists them.
+#pragma once
+
+#include "metrics/metric_set.h"
+#include "schema/keeper_control_messages.h"
+#include "schema/merger_messages.h"
+#include "schema/process_messages.h"
+#include "storylog/admin_types.h"
+
+namespace storylog {
+
+void add_node_metrics(MetricSet& metrics, const NodeRecord& node, Duration clock_error, Duration loop_busy_time);
+void add_report_metrics(MetricSet& metrics, const ProcessStatistics& statistics);
+void add_report_metrics(MetricSet& metrics, const KeeperLoad& load);
+void add_report_metrics(MetricSet& metrics, const MergerStatus& status);
+void add_report_metrics(MetricSet& metrics, const ClusterStatus& status);
+
+}  // namespace storylog

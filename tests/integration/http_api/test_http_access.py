@@ -1,0 +1,87 @@
+import pytest
+
+from support.cluster import run_cluster
+from support.http_client import HttpClient, make_story_url, parse_server_sent_events
+from support.secure_cluster import SecureCluster
+
+EVENT = {"payload": "text"}
+
+
+@pytest.fixture(scope="module")
+def secure_cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("secure_http"), is_secure=True) as cluster:
+        yield SecureCluster(cluster)
+
+
+def create_client(cluster, token, node_name="coordinator-0"):
+    return HttpClient(cluster.local, node_name, cluster.ca_file, token)
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"Origin": "https://site.example"},
+        {"Origin": "http://127.0.0.1:1"},
+        {"Origin": "null"},
+        {"Sec-Fetch-Site": "cross-site"},
+        {"Sec-Fetch-Site": "same-site"},
+        {"Host": "site.example:7401", "Origin": "http://site.example:7401", "Sec-Fetch-Site": "same-origin"},
+        {"Host": "127.0.0.1.site.example"},
+    ],
+)
+def test_request_of_another_site_is_refused(api, headers):
+    url = make_story_url("http-other-site")
+    api.send_request(url, EVENT, 403, headers=headers)
+    for path in (url, "/v1/status", "/metrics"):
+        api.send_request(path, expected_status=403, headers=headers)
+    api.send_request(url, expected_status=404)
+
+
+@pytest.mark.parametrize("host", ["localhost:7401", "LOCALHOST", "[::1]:7401", "[::1]"])
+def test_local_host_names_are_accepted(api, host):
+    api.send_request("/v1/chronicles", headers={"Host": host})
+
+
+def test_token_has_exactly_its_rights(secure_cluster):
+    reader, writer = (
+        create_client(secure_cluster, secure_cluster.create_token(option, "granted")["token"])
+        for option in ("--read", "--write")
+    )
+    granted_url, other_url = make_story_url("granted"), make_story_url("other")
+    create_client(secure_cluster, secure_cluster.admin_token).send_request(other_url, EVENT)
+
+    writer.send_request(granted_url, EVENT)
+    writer.send_request(other_url, EVENT, 403)
+    writer.send_request(granted_url, expected_status=403)
+    assert len(reader.send_request(granted_url).records) == 2
+    reader.send_request(granted_url, EVENT, 403)
+    for path in (other_url, "/v1/status", "/metrics"):
+        reader.send_request(path, expected_status=403)
+    assert [item["chronicle"] for item in reader.send_request("/v1/chronicles").record["items"]] == ["granted"]
+
+
+@pytest.mark.parametrize("token", [None, "malformed", "slt_" + "0" * 64])
+def test_only_health_checks_work_without_a_valid_token(secure_cluster, token):
+    coordinator, keeper = create_client(secure_cluster, token), create_client(secure_cluster, token, "keeper-0")
+    assert coordinator.url == secure_cluster.local.run_local_command("status").record["http_endpoint"]
+    assert coordinator.send_request(make_story_url("granted"), EVENT, 401).headers["WWW-Authenticate"] == "Bearer"
+    coordinator.send_request(make_story_url("granted"), expected_status=401)
+    for node in (coordinator, keeper):
+        node.send_request("/metrics", expected_status=401)
+        node.send_request("/readyz")
+
+
+def test_cluster_wide_right_allows_metrics(secure_cluster):
+    keeper = create_client(secure_cluster, secure_cluster.admin_token, "keeper-0")
+    assert b"storylog_keeper_wal_bytes" in keeper.send_request("/metrics").body
+
+
+def test_revocation_ends_a_follow(secure_cluster):
+    token = secure_cluster.create_token("--admin", "revoked")
+    client = create_client(secure_cluster, token["token"])
+    client.send_request(make_story_url("revoked"), EVENT)
+    with client.open_response(make_story_url("revoked", "follow")) as stream:
+        secure_cluster.run_admin_command("token", "revoke", token["id"])
+        error = next(message for message in parse_server_sent_events(stream) if message["event"] == "error")
+    assert error["data"]["error"] == "UNAUTHENTICATED"
+    assert token["token"] not in secure_cluster.local.read_log("coordinator-0")

@@ -1,0 +1,1 @@
+storylog_add_test(http storylog_http_protocol)
