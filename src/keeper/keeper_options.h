@@ -29,7 +29,7 @@ struct KeeperOptions {
     std::vector<Setting> settings = {
         {"keeper.index_bytes", &index_bytes,
          "Memory for the index and ids of unpublished events; appends are refused above it", "64KiB..1TiB"},
-        {"keeper.id_filter_bytes", &id_filter_bytes, "Memory for the filters over published operation ids", "1..1TiB"},
+        {"keeper.id_filter_bytes", &id_filter_bytes, "Memory for the filters over published operation ids", "0..1TiB"},
         {"keeper.id_run_interval", &id_run_interval, "Published time range of a quiet story that becomes one id run",
          "100ms..365d"},
         {"keeper.disk_reserve_bytes", &disk_reserve_bytes, "Free disk space below which appends are refused"},
