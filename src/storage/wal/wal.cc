@@ -11,7 +11,12 @@ namespace {
 
 constexpr Duration kDiskFullRetryDelay = 100ms;
 
-Result<WalFileScan> open_and_scan(FileSystem& file_system, WalFile& wal_file, ClusterId cluster) {
+struct RecoveredFile : WalFileScan {
+  uint64_t size_bytes = 0;
+};
+
+// Runs on the writer thread, so it must not write wal_file.size_bytes, which the event loop reads at any time.
+Result<RecoveredFile> open_and_scan(FileSystem& file_system, WalFile& wal_file, ClusterId cluster) {
   auto file = file_system.open_file(wal_file.path, OpenMode::kReadWrite);
   if (!file) return file.error();
   // After a crash without power loss, records may still be in the page cache only.
@@ -19,8 +24,9 @@ Result<WalFileScan> open_and_scan(FileSystem& file_system, WalFile& wal_file, Cl
   const auto content = read_file(file_system, wal_file.path);
   if (!content) return content.error();
   wal_file.file = *file;
-  wal_file.size_bytes = content->size();
-  return scan_wal_file(*content, compute_wal_file_salt(cluster, wal_file.number));
+  auto scan = scan_wal_file(*content, compute_wal_file_salt(cluster, wal_file.number));
+  if (!scan) return scan.error();
+  return RecoveredFile{std::move(*scan), content->size()};
 }
 
 }  // namespace
@@ -51,11 +57,12 @@ void Wal::recover_file(size_t file_index, RecordHandler on_record, Task on_recov
   writer_->compute_result(
       [this, file = recovering_files_[file_index]] { return open_and_scan(file_system_, *file, cluster_); },
       [this, file_index, on_record = std::move(on_record),
-       on_recovered = std::move(on_recovered)](const Result<WalFileScan>& scan) {
+       on_recovered = std::move(on_recovered)](const Result<RecoveredFile>& scan) {
         const std::shared_ptr<WalFile>& file = recovering_files_[file_index];
         if (!scan)
           return runtime_.terminate_process(
               make_error(scan.error().code, "cannot recover {}: {}", file->path, scan.error().message));
+        file->size_bytes = scan->size_bytes;
         if (scan->invalid_bytes > 0) {
           STORYLOG_COVER("wal.invalid_bytes");
           STORYLOG_LOG(kWarning, "ignored {} torn or corrupted bytes in {}", scan->invalid_bytes, file->path);
