@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/logging.h"
 #include "metadata/etcd/gateway_messages.h"
 
 namespace storylog::etcd {
@@ -12,6 +13,7 @@ constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kHedgeDelay = 100ms;  // Per outstanding attempt.
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kConnectionCheckInterval = 1s;
+constexpr Duration kRejectionLogInterval = 10s;
 constexpr size_t kMaxActiveRequestCount = 64;
 constexpr size_t kMaxQueuedRequestCount = 32768;
 
@@ -81,9 +83,19 @@ void GatewayClient::handle_response(RequestIterator request, size_t attempt_inde
     preferred_index_ = member_index;
     return finish_request(request, std::move(*reply));
   }
-  if (!reply.error().is_retryable) return finish_request(request, reply.error().error);
+  if (!reply.error().is_retryable) {
+    log_rejection(member, reply.error().error);
+    return finish_request(request, reply.error().error);
+  }
   request->last_failure = fmt::format("{}: {}", member.address, reply.error().error.message);
   schedule_attempt(request, request->attempts.size() < members_.size() ? 0ms : kRetryDelay);
+}
+
+// Most callers retry silently, but an operator must act on errors such as the space alarm.
+void GatewayClient::log_rejection(const Member& member, const Error& error) {
+  if (runtime_.get_monotonic_time() < next_log_time_) return;
+  next_log_time_ = runtime_.get_monotonic_time() + kRejectionLogInterval;
+  STORYLOG_LOG(kWarning, "etcd member {} rejected a request: {}", member.address, error.message);
 }
 
 void GatewayClient::finish_request(RequestIterator request, Result<json::object> result) {

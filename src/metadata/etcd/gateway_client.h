@@ -47,6 +47,7 @@ class GatewayClient {
   void schedule_attempt(RequestIterator request, Duration delay);
   void start_attempt(RequestIterator request);
   void handle_response(RequestIterator request, size_t attempt_index, const Result<std::string>& response);
+  void log_rejection(const Member& member, const Error& error);
   void finish_request(RequestIterator request, Result<json::object> result);
 
   std::unique_ptr<HttpConnection> acquire_connection(Member& member);
@@ -58,6 +59,7 @@ class GatewayClient {
   size_t preferred_index_;
   std::deque<Request> queued_requests_;
   std::list<Request> active_requests_;
+  MonotonicTime next_log_time_;
   PeriodicTimer connection_timer_;
   CallbackScope scope_;
 };

@@ -45,8 +45,11 @@ GatewayError decode_error(const json::object& reply) {
   const bool is_nested = reply.at("error").is_object();
   const json::object& status = is_nested ? reply.at("error").as_object() : reply;
   const json::value& code = status.at(is_nested ? "grpc_code" : "code");
+  const std::string_view message = get_text(status, "message");
+  // A member that is behind with applying its log uses the status code of an exceeded quota.
+  if (message == "etcdserver: too many requests") return {.error = {ErrorCode::kUnavailable, std::string(message)}};
   return {.error = {code == kGrpcInvalidArgument ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
-                    std::string(get_text(status, "message"))},
+                    std::string(message)},
           .is_retryable = code != kGrpcInvalidArgument && code != kGrpcResourceExhausted && code != kGrpcOutOfRange};
 }
 
