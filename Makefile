@@ -56,15 +56,15 @@ test-python: fault-tools
 	@scripts/install-packages chromium curl
 	$(PYTEST)
 
-test-sanitizers: build-address build-thread
+test-sanitizers: fault-tools build-address build-thread
 	$(CTEST) --test-dir build/address --label-exclude '^simulation$$'
 	build/address/test_bin/simulation_runner --seed 1 --count 8 --jobs $(JOBS)
-	STORYLOG_TEST_BINARY=build/address/bin/storylog $(PYTEST) $(SANITIZED_PYTHON_TESTS)
+	STORYLOG_TEST_BUILD=build/address $(PYTEST) $(SANITIZED_PYTHON_TESTS)
 	build/thread/test_bin/linux_runtime_test --gtest_brief
-	STORYLOG_TEST_BINARY=build/thread/bin/storylog $(PYTEST) $(SANITIZED_PYTHON_TESTS)
+	STORYLOG_TEST_BUILD=build/thread $(PYTEST) $(SANITIZED_PYTHON_TESTS)
 
 build-address: NINJA_TARGETS := all
-build-thread: NINJA_TARGETS := storylog linux_runtime_test
+build-thread: NINJA_TARGETS := storylog storylog_record linux_runtime_test
 build-address build-thread: build-%: configure
 	@scripts/install-packages clang libclang-rt-dev lld llvm
 	cmake $(CMAKE_OPTIONS) -B build/$* -DCMAKE_CXX_COMPILER=clang++ -DSTORYLOG_SANITIZER=$*
@@ -78,8 +78,8 @@ soak: tools fault-tools build-address build-thread
 	$(BUILD_DIRECTORY)/test_bin/simulation_runner --seed $(SEED) --count $(SIMULATION_COUNT) --jobs $(JOBS)
 	build/address/test_bin/simulation_runner --seed $(SEED) --count $(SANITIZED_SIMULATION_COUNT) --jobs $(JOBS)
 	scripts/run-fuzzers $(JOBS) build/fuzz/soak -seed=$(SEED) -max_total_time=$(FUZZ_SECONDS)
-	STORYLOG_TEST_BINARY=build/address/bin/storylog $(PYTEST) $(SOAK_PYTHON_TESTS)
-	STORYLOG_TEST_BINARY=build/thread/bin/storylog $(PYTEST) $(SOAK_PYTHON_TESTS)
+	STORYLOG_TEST_BUILD=build/address $(PYTEST) $(SOAK_PYTHON_TESTS)
+	STORYLOG_TEST_BUILD=build/thread $(PYTEST) $(SOAK_PYTHON_TESTS)
 	cd tests && $(PYTHON) -m fault.campaign --seed $(SEED) --duration $(CAMPAIGN_SECONDS)
 
 lint: configure tools

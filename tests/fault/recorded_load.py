@@ -6,6 +6,7 @@ import operator
 import subprocess
 
 from fault.fault_cluster import RECOVERY_TIMEOUT_SECONDS, TEST_BINARY_DIRECTORY
+from support.cli import BUILD_DIRECTORY
 from support.waiting import wait_until
 
 BUSIEST_STORY = "fault/shared-0"
@@ -20,7 +21,7 @@ class Recorder:
     def __init__(self, endpoint, history_path, events_per_second):
         self.history_path = history_path
         self.progress_path = history_path.with_suffix(".progress")
-        command = [TEST_BINARY_DIRECTORY / "storylog_record", f"--endpoint={endpoint}", f"--output={history_path}"]
+        command = [BUILD_DIRECTORY / "test_bin/storylog_record", f"--endpoint={endpoint}", f"--output={history_path}"]
         with self.progress_path.open("w") as output:
             self.process = subprocess.Popen([*command, f"--rate={events_per_second}", "--duration=2h"], stdout=output)
 

@@ -1,5 +1,6 @@
 """Runs every thread of every role at once. `make test-sanitizers` repeats it with instrumented programs."""
 
+from fault.recorded_load import Recorder, run_checker
 from support.waiting import wait_until
 
 FAST_MAINTENANCE = {
@@ -29,3 +30,16 @@ def test_events_of_a_verified_load_reach_the_archive(start_cluster):
         ).records
 
     wait_until(lambda: replay_archive()[:-1] == events)
+
+
+def test_threads_that_share_a_client_get_right_answers(start_cluster, tmp_path):
+    recorder = Recorder(start_cluster(settings=FAST_MAINTENANCE).endpoint, tmp_path / "history", events_per_second=200)
+    with recorder.process:
+        try:
+            wait_until(recorder.read_progress)
+            wait_until(lambda: not recorder.read_progress()["missing_cases"], 300)
+        finally:
+            recorder.process.terminate()
+    assert recorder.process.returncode == 0
+    report = run_checker(recorder.history_path)
+    assert report.returncode == 0, report.stdout

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
-STORYLOG_BINARY = REPOSITORY_ROOT / os.environ.get("STORYLOG_TEST_BINARY", "build/release/bin/storylog")
+BUILD_DIRECTORY = REPOSITORY_ROOT / os.environ.get("STORYLOG_TEST_BUILD", "build/release")
+STORYLOG_BINARY = BUILD_DIRECTORY / "bin/storylog"
 
 
 @dataclass
