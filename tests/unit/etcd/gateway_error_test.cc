@@ -20,7 +20,8 @@ TEST(GatewayErrorTest, OverloadIsRetryableButExceededQuotaIsNot) {
 
 TEST_F(EtcdTest, SpaceAlarmIsLoggedAndLeavesReadsAvailable) {
   start_members(1);
-  etcd::GatewayClient client(runtime, endpoints);
+  const std::unique_ptr<Network> network = (*create_tls_decorator(tls_files))(runtime.get_network());
+  etcd::GatewayClient client(runtime, *network, endpoints);
   wait_for_value<json::object>([&](auto callback) {
     client.send_request("/v3/maintenance/alarm", SharedBytes(R"({"action":"ACTIVATE","alarm":"NOSPACE"})"), callback);
   });
