@@ -14,7 +14,7 @@ namespace {
 
 // A shard asks for newer id runs once it has trimmed this many indexed ids, or this much time, beyond its runs.
 constexpr size_t kRefreshKeyCount = size_t{1} << 18;
-constexpr size_t kMaxActiveRefreshes = 8;
+constexpr size_t kMaxActiveRefreshes = 2;  // A shard that is in use queues behind those of all keepers at the merger.
 constexpr Duration kRefreshTimeout = 10s;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kLookupTimeout = 3s;
@@ -86,6 +86,27 @@ class ShardPublishedIds final : public PublishedIds {
                 Callback<std::vector<std::optional<IdRecord>>> callback) override {
     if (state_ == RefreshState::kQueued) start_refresh();  // A shard that is in use does not wait for its turn.
     auto lookup = std::make_shared<Lookup>(Lookup{std::move(operation_ids), std::move(callback)});
+    // Without filters, every id costs archive reads, which would delay the refresh that makes them unnecessary.
+    if (state_ == RefreshState::kActive && filters_.has_gap()) return waiting_lookups_.push_back(std::move(lookup));
+    probe_filters(lookup);
+  }
+
+ private:
+  enum class RefreshState { kIdle, kQueued, kActive, kDelayed };
+
+  struct Lookup {
+    std::vector<std::string> operation_ids;
+    Callback<std::vector<std::optional<IdRecord>>> callback;
+    std::vector<TimeHull> times;  // Where the filters admit each id.
+  };
+
+  // Returns whether the id is generated, and its own time admits an event below the trim point.
+  bool has_trimmed_time(std::string_view operation_id) const {
+    const std::optional<GeneratedId> id = parse_generated_id(operation_id);
+    return id && id->time - kMaxIdLead < trim_point_;
+  }
+
+  void probe_filters(const std::shared_ptr<Lookup>& lookup) {
     std::vector<IdFilterCache::SpilledProbe> probes;
     std::vector<std::pair<size_t, IdRunPartReference>> probe_sources;
     for (const std::string& id : lookup->operation_ids) {
@@ -106,21 +127,6 @@ class ShardPublishedIds final : public PublishedIds {
           }
           ask_merger(lookup);
         }));
-  }
-
- private:
-  enum class RefreshState { kIdle, kQueued, kActive, kDelayed };
-
-  struct Lookup {
-    std::vector<std::string> operation_ids;
-    Callback<std::vector<std::optional<IdRecord>>> callback;
-    std::vector<TimeHull> times;  // Where the filters admit each id.
-  };
-
-  // Returns whether the id is generated, and its own time admits an event below the trim point.
-  bool has_trimmed_time(std::string_view operation_id) const {
-    const std::optional<GeneratedId> id = parse_generated_id(operation_id);
-    return id && id->time - kMaxIdLead < trim_point_;
   }
 
   void ask_merger(const std::shared_ptr<Lookup>& lookup) {
@@ -221,6 +227,7 @@ class ShardPublishedIds final : public PublishedIds {
       state_ = RefreshState::kIdle;
       queue_refresh_if_needed();
     }));
+    for (const std::shared_ptr<Lookup>& lookup : std::exchange(waiting_lookups_, {})) probe_filters(lookup);
   }
 
   SharedIdState& shared_;
@@ -231,6 +238,7 @@ class ShardPublishedIds final : public PublishedIds {
   Timestamp trim_point_;
   RefreshState state_ = RefreshState::kIdle;
   std::vector<RunFilters> loading_runs_;
+  std::vector<std::shared_ptr<Lookup>> waiting_lookups_;
   CallbackScope scope_;
 };
 

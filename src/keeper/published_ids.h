@@ -31,8 +31,9 @@ class PublishedIds {
   // Returns false only if no event below the trim point has this id, given that the id is not in memory.
   virtual bool may_contain(std::string_view operation_id, IdFingerprint fingerprint) = 0;
 
-  // Asks a merger for each id's event below the current trim point. Calls `callback` once, within a few seconds and
-  // never inside this call, unless the object is destroyed first. An error proves nothing about the ids.
+  // Asks a merger for each id's event below the current trim point. Waits for skipped ids' filters that are loading.
+  // Calls `callback` once, never inside this call, unless the object is destroyed first. An error proves nothing about
+  // the ids.
   virtual void find_ids(std::vector<std::string> operation_ids,
                         Callback<std::vector<std::optional<IdRecord>>> callback) = 0;
 };

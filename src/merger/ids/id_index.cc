@@ -40,6 +40,7 @@ IdIndex::IdIndex(const MergerContext& context, const MergerDirectory& directory,
       chains_(kChainCacheBytes),
       collect_timer_(context.runtime, 1s, [this] { collect_garbage(); }),
       read_pool_(context.runtime.create_worker_pool("id-read", 4)),
+      search_pool_(context.runtime.create_worker_pool("id-search", 4)),
       write_pool_(context.runtime.create_worker_pool("id-write", 2)),
       merge_pool_(context.runtime.create_worker_pool("id-merge", kMaxActiveMerges)) {}
 
@@ -74,7 +75,7 @@ void IdIndex::find_keys(StoryId story, std::vector<IdRun> runs, std::vector<IdKe
     }
     return matches;
   };
-  run_job(*read_pool_, story, std::move(search_runs), callback);
+  run_job(*search_pool_, story, std::move(search_runs), callback);
 }
 
 void IdIndex::read_filter(const IdRunPartReference& part, const Callback<std::string>& callback) {

@@ -57,6 +57,7 @@ class IdIndex {
   bool is_collecting_ = false;
   PeriodicTimer collect_timer_;
   std::unique_ptr<WorkerPool> read_pool_;
+  std::unique_ptr<WorkerPool> search_pool_;  // Separate, so that lookups do not delay the loading of filters.
   std::unique_ptr<WorkerPool> write_pool_;
   std::unique_ptr<WorkerPool> merge_pool_;
 };
