@@ -77,8 +77,15 @@ RoutingHash compute_routing_hash(std::string_view operation_id) {
   return compute_hash32(get_routing_key(operation_id));
 }
 
+// The lowest bits select a hash table's bucket. They are consecutive for the ids that one writer generates within a
+// second, so that a batch touches few cache lines.
 IdFingerprint compute_id_fingerprint(std::string_view operation_id) {
-  const Hash128 hash = compute_hash128(operation_id);
+  Hash128 hash = compute_hash128(operation_id);
+  if (const std::optional<GeneratedId> id = parse_generated_id(operation_id)) {
+    constexpr uint64_t kSequentialMask = 0xffffff;
+    const uint64_t base = compute_hash64(view_bytes(get_nanoseconds(id->time) >> 30), id->writer.value);
+    hash.low = (hash.low & ~kSequentialMask) | ((base + id->counter) & kSequentialMask);
+  }
   return {uint64_t{compute_routing_hash(operation_id)} << 32 | hash.high >> 32, hash.low};
 }
 
