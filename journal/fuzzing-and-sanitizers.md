@@ -23,6 +23,7 @@ target bounds that field.
 | TSan, on real clusters with restarts | WAL recovery set a file's size on the writer thread while a load report summed the sizes | `test_published_ids.py` and `test_tiers.py` with TSan, in `make soak`; the race needs a load poll during recovery, so no test forces it |
 
 Client requests with extreme field values (`arbitrary_request_test.cc`) found nothing in five seeds.
+After the fixes, 20 s per target (151,000 to 1,173,000 inputs) found nothing more; no longer run has been made.
 
 ## Cost
 
@@ -33,8 +34,9 @@ CPU seconds, user plus system, measured on 32 cores with a load average of 45 to
 | clang-tidy | about 3,900 | 200 s for every twentieth of 394 files |
 | ASan build | over 2,340 | Two incremental builds that compiled most files |
 | TSan build | 1,185 | The program and one test, from scratch |
+| 706 C++ tests with ASan | 650 | |
 | 8 simulation seeds with ASan | 68 | |
 | Quick fuzzing | 35 | 11 of 15 targets ran to the end |
 
-Compilation and clang-tidy dominate, and running the tests is cheap. So TSan builds only what has threads, and ASan runs all
+Compilation and clang-tidy dominate. So TSan builds only what has threads, and ASan runs all
 C++ tests but only 8 simulation seeds.
