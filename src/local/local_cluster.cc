@@ -170,7 +170,11 @@ Result<void> LocalCluster::start_stopped_nodes(const ClusterDefinition& definiti
   if (!decorator) return decorator.error();
 
   Result<void> result = supervisor_.launch_nodes(definition, nodes);
-  const auto check_readiness = [&] { return check_cluster_readiness(*decorator, definition); };
+  // Start-up reports problems briefly, such as an unverified archive. A lasting one must not prevent the start.
+  const auto health_deadline = std::chrono::steady_clock::now() + 8s;
+  const auto check_readiness = [&] {
+    return check_cluster_readiness(*decorator, definition, std::chrono::steady_clock::now() < health_deadline);
+  };
   if (result) result = supervisor_.wait_until_ready(definition.nodes, check_readiness);
   if (result && definition.is_secure) result = create_admin_token(directory_, definition);
   if (!result) {

@@ -29,11 +29,12 @@ Result<void> check_server(const NetworkDecorator& decorator, const Address& addr
 }
 
 Result<void> check_cluster_status(const NetworkDecorator& decorator, const ClusterDefinition& definition,
-                                  const LocalNode& coordinator) {
+                                  const LocalNode& coordinator, bool requires_health) {
   const Result<ClusterStatus> status =
       call_node(decorator, make_loopback_address(coordinator.port), GetClusterStatusRequest{}, kCallTimeout);
   if (!status) return status.error();
-  if (status->is_ready && status->keepers.live_count >= definition.list_nodes(kKeeperRole).size() &&
+  if (status->is_ready && (!requires_health || status->problems.empty()) &&
+      status->keepers.live_count >= definition.list_nodes(kKeeperRole).size() &&
       status->mergers.live_count >= definition.list_nodes(kMergerRole).size()) {
     return {};
   }
@@ -51,12 +52,13 @@ Result<void> check_node_readiness(const NetworkDecorator& decorator, const Local
   return {};
 }
 
-Result<void> check_cluster_readiness(const NetworkDecorator& decorator, const ClusterDefinition& definition) {
+Result<void> check_cluster_readiness(const NetworkDecorator& decorator, const ClusterDefinition& definition,
+                                     bool requires_health) {
   for (const LocalNode& node : definition.nodes) {
     if (auto result = check_node_readiness(decorator, node); !result) return result;
   }
   for (const LocalNode& coordinator : definition.list_nodes(kCoordinatorRole)) {
-    if (auto result = check_cluster_status(decorator, definition, coordinator); !result) return result;
+    if (auto result = check_cluster_status(decorator, definition, coordinator, requires_health); !result) return result;
   }
   return {};
 }

@@ -9,7 +9,8 @@ namespace storylog::local {
 // A server is ready once its role runs. An etcd member is ready once it listens, even without a quorum.
 Result<void> check_node_readiness(const NetworkDecorator& decorator, const LocalNode& node);
 
-// Succeeds if every node is ready and the cluster accepts appends.
-Result<void> check_cluster_readiness(const NetworkDecorator& decorator, const ClusterDefinition& definition);
+// Succeeds if every node is ready and the cluster accepts appends and, if `requires_health`, reports no problem.
+Result<void> check_cluster_readiness(const NetworkDecorator& decorator, const ClusterDefinition& definition,
+                                     bool requires_health);
 
 }  // namespace storylog::local

@@ -1,0 +1,181 @@
+// Decodes bytes that a release has stored. A released line of samples.txt never changes; a new format adds lines.
+#include <gtest/gtest.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <fstream>
+
+#include "client/read/read_position.h"
+#include "core/compressed_blocks.h"
+#include "keeper/shard_record.h"
+#include "node/data_directory.h"
+#include "storage/id_run/id_run_store.h"
+#include "storage/segment/sealed_record.h"
+#include "storage/segment/segment_file.h"
+#include "storage/segment/segment_reader.h"
+#include "storage/segment/segment_writer.h"
+#include "storage/wal/wal_format.h"
+
+namespace storylog {
+namespace {
+
+constexpr Timestamp kStart = make_timestamp(1'800'000'000'000'000'000);
+constexpr StoryId kStory{11};
+constexpr std::array<EventView, 2> kEvents = {{
+    {kStart + 1ms, "~18fae27693b40000000000000000002a00000007", "probe", "run-1", R"({"score": 0.93})"},
+    {kStart + 2ms, "{run-2}/launch", "launch", "run-2", "payload"},
+}};
+
+// Fails if there is no such sample, and then prints `current_bytes` as the line to add.
+std::string load_sample(std::string_view name, const std::string& current_bytes) {
+  std::ifstream samples(SAMPLES_PATH);
+  for (std::string sample_name, digits; samples >> sample_name >> digits;) {
+    if (sample_name == name) return boost::algorithm::unhex(digits);
+  }
+  ADD_FAILURE() << "missing sample: " << name << ' ' << boost::algorithm::hex_lower(current_bytes);
+  return current_bytes;
+}
+
+template <typename Record>
+void check_record(std::string_view name, const Record& expected) {
+  const Result<Record> decoded = deserialize_versioned<Record>(load_sample(name, serialize_versioned(expected)));
+  ASSERT_TRUE(decoded) << name;
+  EXPECT_EQ(serialize(*decoded), serialize(expected)) << name;
+}
+
+StoryDescriptor make_story() { return {.id = kStory, .path = "c/s", .acceptance_window = 15ms, .created_at = kStart}; }
+
+ShardDescriptor make_shard(uint64_t id) {
+  return {.id = {id}, .partition = {2}, .hash_range = {.first = 3, .last = 4}};
+}
+
+Extent make_extent() {
+  return {.start = kStart,
+          .end = kStart + 1s,
+          .empty_through = kStart + 1ms,
+          .file = {5},
+          .bytes = {.offset = 6, .size_bytes = 7},
+          .index_size_bytes = 8,
+          .level = 1,
+          .holders = {{9}}};
+}
+
+TEST(StoredFormats, DecodesTopologyRecords) {
+  check_record("identity", NodeIdentity{.cluster = {1}, .name = "n", .role = NodeRole::kMerger, .disk = {3}});
+  check_record("node", NodeRecord{.name = "n",
+                                  .address = "h:1",
+                                  .role = NodeRole::kCoordinator,
+                                  .zone = "z",
+                                  .machine = "m",
+                                  .core_count = 2,
+                                  .incarnation = {4},
+                                  .disk = {5}});
+  const EpochMember member{.node = {.name = "a", .address = "a:1"}, .incarnation = {7}, .disk = {8}};
+  check_record(
+      "partition",
+      PartitionRecord{.id = {1},
+                      .homes = {member.node},
+                      .spares = {{"b", "b:1"}},
+                      .lost_nodes = {"c"},
+                      .last_claimed_epoch = {3},
+                      .epochs = {{.number = {2}, .base_index = 10, .checkpoint_index = 12, .members = {member}}},
+                      .claimant = {4},
+                      .trim_index = 5});
+}
+
+TEST(StoredFormats, DecodesStoryRecords) {
+  check_record("story", StoryRecord{.story = make_story(),
+                                    .state = StoryState::kActive,
+                                    .shards = {make_shard(20)},
+                                    .retention = 1h,
+                                    .expired_through = kStart + 1s,
+                                    .deleted_at = kStart + 2s,
+                                    .handoffs = {{.sources = {make_shard(21)}, .successors = {make_shard(22)}}},
+                                    .target_shard_count = 5,
+                                    .min_shard_count = 6,
+                                    .is_shard_count_pinned = true});
+  check_record("registry_entry",
+               RegistryEntry{.story = kStory, .path = "c/s", .acceptance_window = 1ms, .is_deletion = true});
+  check_record("cursor", ReadPosition{.timestamp = kStart, .story = "c/s", .operation_id = "id"});
+
+  const keeper::ShardRecord shard{.story = make_story(),
+                                  .shard = make_shard(20),
+                                  .state = ShardState::kEnded,
+                                  .floor = kStart + 1s,
+                                  .min_stamp = kStart + 2s,
+                                  .highest_timestamp = kStart + 3s,
+                                  .trimmed_through = kStart + 4s,
+                                  .skipped_ids_through = kStart + 5s,
+                                  .prefetched_ids_through = kStart + 6s,
+                                  .changed_at = kStart + 7s,
+                                  .predecessors = {{.shard = make_shard(21), .highest_timestamp = kStart + 8s}},
+                                  .successors = {make_shard(22)}};
+  EXPECT_EQ(serialize(*deserialize<keeper::ShardRecord>(load_sample("shard", serialize(shard)))), serialize(shard));
+}
+
+TEST(StoredFormats, DecodesCatalogRecords) {
+  check_record("catalog",
+               CatalogRecord{.expired_through = kStart, .merged_through = kStart + 1s, .extents = {make_extent()}});
+  check_record("manifest_page", ManifestPage{.story = kStory, .extents = {make_extent()}});
+  check_record("file_table",
+               SegmentFileTable{.file = {1},
+                                .holders = {{2}},
+                                .merged_at = kStart,
+                                .compaction_count = 3,
+                                .content_size_bytes = 4,
+                                .content_checksum = 5,
+                                .entries = {{.story = kStory, .extent = make_extent(), .source_file = {6}}}});
+  check_record("id_run", IdRun{.story = kStory,
+                               .start = kStart,
+                               .end = kStart + 1s,
+                               .parts = {{.first_key = 1, .last_key = 2, .id_count = 3}}});
+}
+
+TEST(StoredFormats, DecodesSegment) {
+  const EncodedSegment current = encode_segment(kStory, kStart, kStart + 1s, kEvents, build_id_section(kEvents));
+  const std::string segment = load_sample("segment", current.bytes);
+  const auto index = unseal_record<SegmentIndex>(load_sample("segment_index", seal_record(current.index)));
+  const BlockRead read = plan_block_reads(*index, {}).at(0);
+  const auto records = decode_block_read(read, segment.substr(0, read.ranges.at(0).size_bytes), {});
+  std::string expected_records;
+  for (const EventView& event : kEvents) append_event_record(expected_records, event);
+  EXPECT_EQ(*records, expected_records);
+  const ByteRange ids = index->id_sections.at(0).bytes;
+  EXPECT_EQ(segment.substr(ids.offset, ids.size_bytes), build_id_section(kEvents));
+}
+
+TEST(StoredFormats, DecodesWalFile) {
+  const std::string content(1000, 'x');
+  std::string current_blocks;
+  append_compressed_blocks(current_blocks, content);
+  const std::string blocks = load_sample("compressed_blocks", current_blocks);
+  EXPECT_EQ(*decompress_blocks(blocks, content.size()), content);
+
+  const WalRecord record{.partition = {1},
+                         .epoch = {2},
+                         .index = 5,
+                         .clock = kStart,
+                         .commit_index = 4,
+                         .payload_checksum = compute_hash64(blocks),
+                         .payload_size = static_cast<uint32_t>(blocks.size()),
+                         .type = WalRecordType::kSnapshotEntry,
+                         .encoding = WalEncoding::kCompressedBlocks};
+  const uint64_t salt = compute_wal_file_salt(ClusterId{7}, 8);
+  const std::string current_file =
+      encode_wal_file_header() + encode_wal_record_header(record, salt, kWalFileHeaderBytes) + blocks;
+  const auto scan = scan_wal_file(load_sample("wal_file", current_file), salt);
+  EXPECT_EQ(view_bytes(scan->records.at(0).record), view_bytes(record));
+}
+
+TEST(StoredFormats, KeepsHashesOfIdsAndContent) {
+  std::string hashes;
+  for (const EventView& event : kEvents) {
+    hashes.append(view_bytes(compute_id_fingerprint(event.operation_id)))
+        .append(view_bytes(compute_content_checksum(event)));
+  }
+  EXPECT_EQ(load_sample("hashes", hashes), hashes);
+  const std::string part = encode_id_run_part(std::array{IdLocation{1, kStart}, IdLocation{2, kStart + 1s}});
+  EXPECT_EQ(load_sample("id_run_part", part), part);
+}
+
+}  // namespace
+}  // namespace storylog
