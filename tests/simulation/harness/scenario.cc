@@ -3,6 +3,8 @@
 namespace storylog::simulation {
 namespace {
 
+constexpr size_t kLargePayloadBytes = 128 * kKiB;
+
 // Keeps the default of `setting` half of the time.
 template <typename T>
 void vary_setting(SeededRandom& random, T& setting, std::initializer_list<std::type_identity_t<T>> alternatives) {
@@ -60,7 +62,7 @@ void draw_special_workload(SeededRandom& random, Scenario& scenario) {
   } else if (random.draw_bool(0.06)) {
     // Fills several blocks and chunks of a segment, with many events or with large ones.
     scenario.has_hot_story = random.draw_bool(0.7);
-    scenario.max_payload_bytes = scenario.has_hot_story ? 100 : 128 * kKiB;
+    scenario.max_payload_bytes = scenario.has_hot_story ? 100 : kLargePayloadBytes;
     scenario.max_append_interval = 150ms;
     scenario.max_read_interval = 2s;
     scenario.fault_phase_count = 1;
