@@ -34,7 +34,8 @@ def read_source(file):
 
 def insert_bug(bug):
     """Returns the edited source text by file, as does shrink_limits."""
-    return {bug["file"]: replace_once(read_source(bug["file"]), re.escape(bug["old"]), bug["new"])}
+    sources = shrink_limits() if bug.get("needs_small_limits") else {}
+    return sources | {bug["file"]: replace_once(read_source(bug["file"]), re.escape(bug["old"]), bug["new"])}
 
 
 def shrink_limits():

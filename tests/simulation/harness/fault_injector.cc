@@ -12,7 +12,7 @@ FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, Sim
       network_(simulator.get_network()),
       hosts_(cluster.get_hosts()),
       operator_(cluster_operator),
-      exceeds_fault_model_(scenario.exceeds_fault_model) {
+      scenario_(scenario) {
   const auto add_kind = [this](size_t weight, FaultKind kind) {
     if (random_.draw_bool(0.6)) enabled_kinds_.insert(enabled_kinds_.end(), weight, kind);
   };
@@ -36,7 +36,7 @@ FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, Sim
     add_kind(1, {"replace_node", &FaultInjector::replace_node});
   }
   if (scenario.has_hot_story) add_kind(16, {"overload_cpu", &FaultInjector::overload_cpu});
-  if (exceeds_fault_model_) {
+  if (scenario_.exceeds_fault_model) {
     enabled_kinds_.insert(enabled_kinds_.end(), 8, {"damage_disk", &FaultInjector::damage_disk});
     add_kind(2, {"damage_archive", &FaultInjector::damage_archive});
   }
@@ -123,13 +123,13 @@ void FaultInjector::stall_connections(Host& host, Duration duration) {
 
 void FaultInjector::delay_messages(Host& /*host*/, Duration duration) {
   network_.get_faults().delay_probability = random_.draw_choice({0.005, 0.1});
-  schedule_healing(duration, [this] { network_.get_faults() = {}; });
+  schedule_healing(duration, [this] { network_.get_faults() = {.latency = scenario_.network_latency}; });
 }
 
 void FaultInjector::lose_and_repeat_messages(Host& /*host*/, Duration duration) {
   network_.get_faults().loss_probability = random_.draw_choice({0.0, 0.01, 0.1});
   network_.get_faults().duplication_probability = random_.draw_choice({0.0, 0.01, 0.1});
-  schedule_healing(duration, [this] { network_.get_faults() = {}; });
+  schedule_healing(duration, [this] { network_.get_faults() = {.latency = scenario_.network_latency}; });
 }
 
 void FaultInjector::degrade_disk(Host& host, Duration duration) {
@@ -144,11 +144,11 @@ void FaultInjector::degrade_disk(Host& host, Duration duration) {
                faults.error_probability, faults.capacity_bytes);
   disk.get_faults() = faults;
   if (faults.error_probability > 0 || disk.get_space().available_bytes <= kKiB) host.may_terminate = true;
-  schedule_healing(duration, [&disk] { disk.get_faults() = {}; });
+  schedule_healing(duration, [&disk, &host] { disk.get_faults() = host.healthy_disk; });
 }
 
 bool FaultInjector::may_damage_disk(const Host& host) const {
-  return exceeds_fault_model_ || std::ranges::none_of(hosts_, [&](const Host& peer) {
+  return scenario_.exceeds_fault_model || std::ranges::none_of(hosts_, [&](const Host& peer) {
            return &peer != &host && peer.role == host.role && peer.disk_damage != DiskDamage::kNone;
          });
 }
@@ -157,7 +157,7 @@ void FaultInjector::damage_disk(Host& host, Duration duration) {
   if (!may_damage_disk(host)) return;
   SimulatedDisk& disk = host.machine.get_disk();
   // Nothing can detect that all remaining copies were rolled back.
-  if (!exceeds_fault_model_ && !old_disks_.contains(host.get_name()) && random_.draw_bool()) {
+  if (!scenario_.exceeds_fault_model && !old_disks_.contains(host.get_name()) && random_.draw_bool()) {
     STORYLOG_LOG(kInfo, "saving the disk for a later rollback");
     old_disks_[host.get_name()] = disk.take_snapshot();
     return schedule_healing(duration, [this, &host] { damage_disk(host, random_.draw_duration({0ms, 1s})); });

@@ -57,7 +57,7 @@ class FaultInjector {
   SimulatedNetwork& network_;
   std::deque<Host>& hosts_;
   ClusterOperator& operator_;
-  bool exceeds_fault_model_;
+  const Scenario& scenario_;
   std::vector<FaultKind> enabled_kinds_;
   std::map<std::string, DiskImage> old_disks_;  // By host name.
   size_t active_fault_count_ = 0;

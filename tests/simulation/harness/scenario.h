@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "node/node_options.h"
-#include "simulator/seeded_random.h"
+#include "simulator/simulated_disk.h"
+#include "simulator/simulated_network.h"
 
 namespace storylog::simulation {
 
@@ -16,6 +17,9 @@ struct Scenario {
   size_t client_count = 0;
   bool has_archive = false;
   NodeOptions node_options;
+  // High latencies make a scan last long enough to overlap with moves of its segments.
+  DurationRange network_latency = NetworkFaults().latency;
+  DurationRange merger_job_latency = DiskFaults().job_latency;
 
   std::vector<std::string> stories;
   std::string temporary_story;        // The element of `stories` that may be deleted, or that may expire. May be empty.

@@ -11,6 +11,7 @@ Address make_address(const std::string& host_name) { return host_name + ":7400";
 
 SimulatedCluster::SimulatedCluster(Simulator& simulator, const Scenario& scenario, WorkloadState& workload)
     : simulator_(simulator), scenario_(scenario), workload_(workload) {
+  simulator.get_network().get_faults().latency = scenario.network_latency;
   add_hosts(NodeRole::kCoordinator, scenario.coordinator_count);
   for (const Host& host : hosts_) coordinators_.push_back(make_address(host.get_name()));
   add_hosts(NodeRole::kKeeper, scenario.keeper_count);
@@ -36,6 +37,7 @@ void SimulatedCluster::add_hosts(std::optional<NodeRole> role, size_t host_count
     SeededRandom& random = simulator_.get_random();
     machine.get_clock().step_wall_time(random.draw_duration({-5ms, 5ms}));
     machine.get_clock().set_rate(random.draw_real(0.9999, 1.0001));
+    if (role == NodeRole::kMerger) machine.get_disk().get_faults().job_latency = scenario_.merger_job_latency;
     hosts_.push_back(
         {.machine = machine, .role = role, .restart_time = simulator_.get_time() + random.draw_duration({0ms, 200ms})});
   }

@@ -24,6 +24,7 @@ struct Host {
   Timestamp restart_time;             // An ended process is not restarted before it.
   bool may_terminate = false;         // A fault justifies a call of terminate_process.
   DiskDamage disk_damage = DiskDamage::kNone;
+  DiskFaults healthy_disk = machine.get_disk().get_faults();
 
   const std::string& get_name() const { return machine.get_name(); }
 };
