@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tomllib
@@ -32,10 +33,14 @@ def read_source(file):
     return (REPOSITORY / "src" / file).read_text()
 
 
+def get_correct_sources(bug):
+    """Returns the edited source text by file, as do insert_bug and shrink_limits."""
+    return shrink_limits() if bug.get("needs_small_limits") else {}
+
+
 def insert_bug(bug):
-    """Returns the edited source text by file, as does shrink_limits."""
-    sources = shrink_limits() if bug.get("needs_small_limits") else {}
-    return sources | {bug["file"]: replace_once(read_source(bug["file"]), re.escape(bug["old"]), bug["new"])}
+    text = replace_once(read_source(bug["file"]), re.escape(bug["old"]), bug["new"])
+    return get_correct_sources(bug) | {bug["file"]: text}
 
 
 def shrink_limits():
@@ -90,14 +95,22 @@ def detect_by_test(bug, arguments):
     return f"{test} fails" if is_passing({}) and not is_passing(insert_bug(bug)) else None
 
 
+def find_violations(runner, first_seed, seed_count, job_count):
+    """Returns the kind of the first violation of each failing seed."""
+    command = [runner, f"--seed={first_seed}", f"--count={seed_count}", f"--jobs={job_count}"]
+    output = subprocess.run(command, capture_output=True, text=True).stderr
+    return {int(seed): kind for seed, kind in reversed(re.findall(r"^seed=(\d+) ([^:]+):", output, re.MULTILINE))}
+
+
 def detect_by_simulation(bug, arguments):
-    runner = build_program("simulation_runner", insert_bug(bug), arguments.jobs)
+    runner = build_program("simulation_runner", get_correct_sources(bug), arguments.jobs)
+    correct_runner = shutil.copy(runner, runner.with_name("correct_runner"))
+    build_program("simulation_runner", insert_bug(bug), arguments.jobs)
     for first_seed in range(1, arguments.count + 1, SEEDS_PER_BATCH):
-        command = [runner, f"--seed={first_seed}", f"--count={SEEDS_PER_BATCH}", f"--jobs={arguments.jobs}"]
-        output = subprocess.run(command, capture_output=True, text=True).stderr
-        if first_violations := dict(reversed(re.findall(r"^seed=(\d+) ([^:]+):", output, re.MULTILINE))):
-            counts = ", ".join(f"{count} {kind}" for kind, count in Counter(first_violations.values()).most_common())
-            return f"{counts} in {first_seed + SEEDS_PER_BATCH - 1} seeds, first in {min(map(int, first_violations))}"
+        violations = find_violations(runner, first_seed, SEEDS_PER_BATCH, arguments.jobs)
+        if violations and not find_violations(correct_runner, min(violations), 1, 1):
+            counts = ", ".join(f"{count} {kind}" for kind, count in Counter(violations.values()).most_common())
+            return f"{counts} in {first_seed + SEEDS_PER_BATCH - 1} seeds, first in seed {min(violations)}"
     return None
 
 
@@ -120,7 +133,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("edits", choices=["bugs", "small-limits"])
     parser.add_argument("--only", nargs="+", choices=load_table("bugs"), metavar="BUG", help="names from bugs.toml")
-    parser.add_argument("--count", type=int, default=2000, help="number of seeds, which the unedited source must pass")
+    parser.add_argument("--count", type=int, default=2000, help="number of seeds; for a bug, the maximum")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="number of parallel processes")
     arguments = parser.parse_args()
     prepare_scratch_copy()
