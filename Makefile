@@ -77,6 +77,8 @@ fuzz: build-address
 soak: tools fault-tools build-address build-thread
 	$(BUILD_DIRECTORY)/test_bin/simulation_runner --seed $(SEED) --count $(SIMULATION_COUNT) --jobs $(JOBS)
 	build/address/test_bin/simulation_runner --seed $(SEED) --count $(SANITIZED_SIMULATION_COUNT) --jobs $(JOBS)
+	$(PYTHON) tests/mutation/run.py small-limits --jobs $(JOBS)
+	$(PYTHON) tests/mutation/run.py bugs --jobs $(JOBS)
 	scripts/run-fuzzers $(JOBS) build/fuzz/soak -seed=$(SEED) -max_total_time=$(FUZZ_SECONDS)
 	STORYLOG_TEST_BUILD=build/address $(PYTEST) $(SOAK_PYTHON_TESTS)
 	STORYLOG_TEST_BUILD=build/thread $(PYTEST) $(SOAK_PYTHON_TESTS)
