@@ -21,8 +21,10 @@ class RequestParser::Implementation final : public beast::http::basic_parser<tru
 
   Result<Part> parse_part(std::string_view& input) {
     while (!is_done()) {
-      if (input.empty()) return Part{};
       const bool had_header = is_header_done();
+      // Beast 1.81 fails an assertion if an empty chunked body arrives in pieces.
+      const bool awaits_first_chunk = had_header && chunked() && !has_chunk_;
+      if (input.size() < (awaits_first_chunk ? kEmptyChunkedBody.size() : 1)) return Part{};
       beast::error_code error;
       const size_t consumed_bytes = put(boost::asio::const_buffer(input.data(), input.size()), error);
       input.remove_prefix(consumed_bytes);
@@ -40,6 +42,8 @@ class RequestParser::Implementation final : public beast::http::basic_parser<tru
   }
 
  private:
+  static constexpr std::string_view kEmptyChunkedBody = "0\r\n\r\n";
+
   Result<Part> finish_header() {
     const std::optional<std::string_view> encoding = request_.find_header("transfer-encoding");
     if (encoding && !beast::iequals(*encoding, "chunked")) {
@@ -76,11 +80,12 @@ class RequestParser::Implementation final : public beast::http::basic_parser<tru
   void on_response_impl(int, beast::string_view, int, beast::error_code&) override {}
   void on_header_impl(beast::error_code&) override {}
   void on_body_init_impl(const boost::optional<uint64_t>&, beast::error_code&) override {}
-  void on_chunk_header_impl(uint64_t, beast::string_view, beast::error_code&) override {}
+  void on_chunk_header_impl(uint64_t, beast::string_view, beast::error_code&) override { has_chunk_ = true; }
   void on_finish_impl(beast::error_code&) override {}
 
   Request request_;
   size_t header_bytes_ = 0;
+  bool has_chunk_ = false;
   std::string_view body_;
 };
 
