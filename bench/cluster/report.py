@@ -56,7 +56,8 @@ def main() -> int:
     commands = [["storylog", "bench", "merge", "--json", *(["--timeline"] if options.timeline else []), *result_paths]]
     if history_paths:
         commands.append(["storylog_check", *history_paths])
-    return int(any([subprocess.call(command) for command in commands]))
+    exit_statuses = [subprocess.call(command) for command in commands]
+    return int(any(exit_statuses))
 
 
 if __name__ == "__main__":
