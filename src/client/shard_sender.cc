@@ -11,7 +11,6 @@ constexpr size_t kMaxBatchBytes = 256 * kKiB;
 constexpr size_t kMinCompressedBatchBytes = 8 * kKiB;
 constexpr size_t kMinPipelinedBatchBytes = 32 * kKiB;
 constexpr size_t kMaxInFlightCount = 64;
-constexpr size_t kMaxInFlightBytes = 8 * kMiB;
 constexpr Duration kLayoutRefreshInterval = 1s;
 
 bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
@@ -73,8 +72,12 @@ void ShardSender::send_batches() {
   }
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
   if (in_flight_count_ == 0) last_progress_time_ = now;
-  for (auto batch = batches_.begin(); batch != batches_.end() && has_window_space(); ++batch) {
-    if (batch->sequence == 0 && !should_delay_batch(*batch)) send_batch(*batch, now);
+  for (auto batch = batches_.begin(); batch != batches_.end(); ++batch) {
+    if (batch->sequence != 0) continue;
+    is_window_limited_ = in_flight_bytes_ + batch->get_records().size() > congestion_window_.get_size_bytes();
+    if (in_flight_count_ > 0 && (is_window_limited_ || !can_pipeline_batch(*batch))) return;
+    split_batch(batch, congestion_window_.get_size_bytes());
+    send_batch(*batch, now);
   }
 }
 
@@ -84,14 +87,29 @@ void ShardSender::stop_sending() {
   finish_recovery();
 }
 
-bool ShardSender::has_window_space() const {
-  return in_flight_count_ < window_size_ && in_flight_bytes_ < kMaxInFlightBytes;
+bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
+  // Nagle's algorithm. A request costs far more than an event, so a busy keeper gets fewer and larger requests.
+  if (&batch == &batches_.back() && batch.sent_records.empty() && batch.open_records.size() < kMinPipelinedBatchBytes)
+    return false;
+  return in_flight_count_ < window_size_;
 }
 
-// Nagle's algorithm. A request costs far more than an event, so a busy keeper gets fewer and larger requests.
-bool ShardSender::should_delay_batch(const AppendBatch& batch) const {
-  return in_flight_count_ > 0 && &batch == &batches_.back() && batch.sent_records.empty() &&
-         batch.open_records.size() < kMinPipelinedBatchBytes;
+void ShardSender::split_batch(BatchIterator batch, size_t max_bytes) {
+  const std::string_view records = batch->get_records();
+  if (records.size() <= max_bytes || batch->appends.size() == 1) return;
+  size_t head_bytes = 0;
+  auto tail_start = batch->appends.begin();
+  for (const EventView event : EventRecords(records)) {
+    if (head_bytes > 0 && head_bytes + event.get_record_size() > max_bytes) break;
+    head_bytes += event.get_record_size();
+    ++tail_start;
+  }
+  batches_.insert(std::next(batch), {++batch_count_,
+                                     batch->delivery,
+                                     {std::move_iterator(tail_start), std::move_iterator(batch->appends.end())},
+                                     std::string(records.substr(head_bytes))});
+  batch->appends.erase(tail_start, batch->appends.end());
+  *batch = {batch->id, batch->delivery, std::move(batch->appends), std::string(records.substr(0, head_bytes))};
 }
 
 void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
@@ -129,6 +147,9 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
   if (had_no_effect) --batch->delivery.unanswered_attempt_count;
   if (batch->sequence != attempt.sequence) return;  // The attempt was superseded.
 
+  if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kOverloaded && !is_recovering_) {
+    congestion_window_.handle_overload(in_flight_bytes_);
+  }
   end_attempt(*batch);
   last_progress_time_ = session_.get_runtime().get_monotonic_time();
   if (reply) target_.report_reply();
@@ -142,6 +163,8 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
     --batch->delivery.unanswered_attempt_count;
     session_.observe_cluster_time(reply->cluster_time, attempt.send_time);
     window_size_ = std::min(window_size_ + 1, kMaxInFlightCount);
+    congestion_window_.handle_acknowledgement(batch->sent_records.size(), last_progress_time_ - attempt.send_time,
+                                              is_window_limited_);
     backoff_ = {};
     next_layout_refresh_time_.reset();
     if (!is_recovering_) last_error_.reset();
@@ -193,6 +216,7 @@ void ShardSender::resend_batches() {
   backoff_ = {};
   is_recovering_ = reported_shard_end_.has_value();
   window_size_ = kMaxInFlightCount;
+  congestion_window_.handle_failover();
   send_batches();
 }
 

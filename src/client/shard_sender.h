@@ -7,6 +7,7 @@
 
 #include "client/append_batch.h"
 #include "client/append_target.h"
+#include "client/congestion_window.h"
 
 namespace storylog::client {
 
@@ -52,8 +53,9 @@ class ShardSender {
     MonotonicTime send_time;
   };
 
-  bool has_window_space() const;
-  bool should_delay_batch(const AppendBatch& batch) const;
+  bool can_pipeline_batch(const AppendBatch& batch) const;
+  // Moves the events beyond `max_bytes`, except the first one, to a new batch. `batch` must not be in flight.
+  void split_batch(BatchIterator batch, size_t max_bytes);
   void send_batch(AppendBatch& batch, MonotonicTime now);
   void handle_reply(const Attempt& attempt, const Result<AppendReply>& reply);
   void handle_error(BatchIterator batch, const Error& error);
@@ -79,6 +81,8 @@ class ShardSender {
   size_t in_flight_count_ = 0;
   size_t in_flight_bytes_ = 0;
   size_t window_size_;  // The limit of `in_flight_count_`.
+  CongestionWindow congestion_window_;
+  bool is_window_limited_ = false;  // The congestion window delayed or split the last batch that was due.
   uint64_t last_sequence_ = 0;
   MonotonicTime last_progress_time_;
 

@@ -15,6 +15,9 @@ class ReplicaSet {
  public:
   ReplicaSet(Session& session, PartitionId partition);
 
+  // Starts with the leader instead of a random member. It learns of each commit one log entry before the followers.
+  void prefer_leader() { member_offset_ = 0; }
+
   // Returns the members, starting at a random one so that readers spread over them, then the other home keepers.
   std::vector<NodeEndpoint> list_replicas();
   void refresh_route();

@@ -25,7 +25,10 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
       shard_(shard),
       handoff_time_(handoff_time),
       replicas_(context.get_session(), shard.partition),
-      is_caught_up_(handoff_time != Timestamp()) {}
+      is_caught_up_(handoff_time != Timestamp()) {
+  // A story can have many filtered follows, which need all of its replicas.
+  if (context.is_follow() && story.filter.kinds.empty() && story.filter.run_ids.empty()) replicas_.prefer_leader();
+}
 
 bool ShardSource::has_fetched_all() const {
   const Timestamp end = context_.get_parameters().end;

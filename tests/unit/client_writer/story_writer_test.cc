@@ -32,7 +32,8 @@ struct WriterHarness : FakeCluster {
   void append_in_separate_requests(size_t count) {
     for (size_t index = 0; index < count; ++index) {
       const std::string number = std::to_string(results.size());
-      append_event({.payload = number + std::string(32 * kKiB, ' '), .run_id = "0", .operation_id = number});
+      // Events with different deadlines do not share a request.
+      append_event({.payload = number, .run_id = "0", .operation_id = number}, 10s - results.size() * 1ms);
       simulator.run_for(10us);
     }
   }
@@ -96,6 +97,18 @@ TEST_F(StoryWriterTest, BatchesSmallEventsWhileARequestIsInFlight) {
   expect_stored_once_in_run_order();
   ASSERT_EQ(requests.size(), 3);
   EXPECT_EQ(requests[2].offered_event_count, 9);
+}
+
+TEST_F(StoryWriterTest, ShrinksRequestsUnderOverloadAndGrowsThemAfterwards) {
+  reject_request = reject_as_overloaded;
+  append_numbered_events(50'000);
+  ASSERT_TRUE(simulator.run_until([&] { return requests.size() == 6; }));
+  reject_request = [](const AppendRequest&) { return std::optional<Rejection>(); };
+  ASSERT_TRUE(simulator.run_until([&] { return !events.empty(); }));
+  EXPECT_LT(events.size(), 250);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  EXPECT_LT(requests.size(), 30);
 }
 
 TEST_F(StoryWriterTest, SplitsLargeEventsOverRequestsAndReportsBacklog) {

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/units.h"
+#include "runtime/runtime.h"
+
+namespace storylog::client {
+
+// Limits the record bytes that one writer has in flight to one shard.
+//
+// A keeper can reject a request only after receiving it. Without this limit, many writers would fill its network link
+// and delay the replication and handoff messages that end the overload.
+class CongestionWindow {
+ public:
+  static constexpr size_t kMinBytes = 4 * kKiB;
+
+  size_t get_size_bytes() const { return size_bytes_; }
+
+  // Doubles the window in each round trip in which it is the limit, unless the latency shows that requests queue.
+  void handle_acknowledgement(size_t acknowledged_bytes, Duration latency, bool is_window_limited) {
+    min_latency_ = std::min(min_latency_, latency);
+    if (latency > min_latency_ + kMaxQueueDelay) {
+      size_bytes_ -= std::min(acknowledged_bytes / 2, size_bytes_ - kMinBytes);
+    } else if (is_window_limited) {
+      size_bytes_ = std::min(size_bytes_ + acknowledged_bytes, kMaxBytes);
+    }
+  }
+
+  void handle_overload(size_t in_flight_bytes) {
+    size_bytes_ = std::clamp(in_flight_bytes / 2, kMinBytes, size_bytes_);
+  }
+
+  // All writers resend at once to a new leader.
+  void handle_failover() {
+    size_bytes_ = kMinBytes;
+    min_latency_ = Duration::max();
+  }
+
+ private:
+  static constexpr size_t kMaxBytes = 8 * kMiB;
+  static constexpr Duration kMaxQueueDelay = 100ms;
+
+  size_t size_bytes_ = 64 * kKiB;
+  Duration min_latency_ = Duration::max();
+};
+
+}  // namespace storylog::client
