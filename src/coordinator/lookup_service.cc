@@ -20,6 +20,12 @@ Result<void> validate_resolved_path(std::string_view path) {
   return is_registry_path(path) ? validate_name("chronicle name", get_chronicle_name(path)) : validate_story_path(path);
 }
 
+// `read_time` precedes the read of `record`, so a later change of the retention cannot invalidate the status.
+StoryStatus make_story_status(StoryId story, const std::optional<StoryRecord>& record, Timestamp read_time) {
+  if (!record) return {.story = story, .is_deleted = true};
+  return {.story = story, .expired_through = get_expired_through(*record, read_time), .retention = record->retention};
+}
+
 }  // namespace
 
 LookupService::LookupService(CoordinatorContext& context, StoryDriver& driver) : context_(context), driver_(driver) {
@@ -81,19 +87,19 @@ Result<ResolveStoryReply> LookupService::make_resolve_reply(const ResolveStoryRe
   return reply;
 }
 
-void LookupService::find_story(StoryId story, const StoryCallback& callback) {
+void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCallback& callback) {
   const auto report_record = [story, callback](const Result<StoryRecord>& record) {
     if (!record) return callback(record.error());
     const bool is_deleted = record->story.id != story || record->state == StoryState::kDeleted;
     callback(is_deleted ? std::nullopt : std::optional(*record));
   };
-  const StoryRecord* cached = context_.stories.find_story(story);
+  const StoryRecord* cached = bypasses_cache ? nullptr : context_.stories.find_story(story);
   if (cached != nullptr && cached->state != StoryState::kCreating) return report_record(*cached);
   if (pending_path_read_count_ >= kMaxPathReadCount) {
     return callback(
         make_error(ErrorCode::kOverloaded, "the coordinator has {} pending story lookups", kMaxPathReadCount));
   }
-  STORYLOG_COVER("coordinator.story_id_cache_miss");
+  if (!bypasses_cache) STORYLOG_COVER("coordinator.story_id_cache_miss");
   ++pending_path_read_count_;
   const auto on_read = [this, story, report_record](const Result<StoredRecord<StoryPathRecord>>& stored) {
     --pending_path_read_count_;
@@ -104,17 +110,11 @@ void LookupService::find_story(StoryId story, const StoryCallback& callback) {
   read_record<StoryPathRecord>(context_.node.metadata, make_story_path_key(story), on_read);
 }
 
-StoryStatus LookupService::make_story_status(StoryId story, const std::optional<StoryRecord>& record) {
-  if (!record) return {.story = story, .is_deleted = true};
-  return {.story = story,
-          .expired_through = get_expired_through(*record, context_.node.clock.get_time()),
-          .retention = record->retention};
-}
-
 void LookupService::get_story(const GetStoryRequest& request, const Responder<GetStoryReply>& responder) {
-  find_story(request.story, [this, request, responder](const Result<std::optional<StoryRecord>>& record) {
+  const Timestamp read_time = context_.node.clock.get_time();
+  find_story(request.story, false, [=, this](const Result<std::optional<StoryRecord>>& record) {
     if (!record) return responder.send_error(record.error());
-    GetStoryReply reply{.status = make_story_status(request.story, *record)};
+    GetStoryReply reply{.status = make_story_status(request.story, *record, read_time)};
     if (*record) reply.layout = make_story_layout(context_, **record);
     responder.send_reply(reply);
   });
@@ -129,9 +129,10 @@ void LookupService::get_story_statuses(const GetStoryStatusesRequest& request,
   if (request.stories.empty()) return responder.send_reply({});
   const auto reply = std::make_shared<GetStoryStatusesReply>();
   const auto pending_count = std::make_shared<size_t>(request.stories.size());
+  const Timestamp read_time = context_.node.clock.get_time();
   for (const StoryId story : request.stories) {
-    find_story(story, [=, this](const Result<std::optional<StoryRecord>>& record) {
-      if (record) reply->statuses.push_back(make_story_status(story, *record));
+    find_story(story, request.bypasses_cache, [=, this](const Result<std::optional<StoryRecord>>& record) {
+      if (record) reply->statuses.push_back(make_story_status(story, *record, read_time));
       if (--*pending_count == 0) responder.send_reply(*reply);
     });
   }

@@ -58,6 +58,8 @@ struct GetStoryStatusesRequest {
   using Reply = GetStoryStatusesReply;
 
   std::vector<StoryId> stories;
+  // Reads each story from the metadata store. A cached retention may be outdated, so it must not decide a deletion.
+  bool bypasses_cache = false;
 };
 
 enum class NodeState : uint8_t {

@@ -6,20 +6,78 @@
 namespace storylog {
 namespace {
 
-using ExpiryTimes = std::map<StoryId, Timestamp>;
+// Each story costs the coordinator two metadata reads, of which it allows only a limited number at a time.
+constexpr size_t kMaxUncachedStoryCount = 64;
 
-// Skips records that would advance by less than `min_step`, which bounds the write rate of a story with retention.
-void expire_records(Catalog& catalog, const ExpiryTimes& times, Duration min_step, const Task& on_done) {
+using Statuses = std::map<StoryId, StoryStatus>;
+using StoriesCallback = std::function<void(const std::set<StoryId>&)>;
+
+// Omits the stories whose status is unavailable, and sends no further request once one has failed.
+void fetch_statuses(Session& session, const std::set<StoryId>& stories, Freshness freshness,
+                    const std::function<void(const Statuses&)>& callback) {
+  const bool bypasses_cache = freshness == Freshness::kCurrent;
+  const size_t max_story_count = bypasses_cache ? kMaxUncachedStoryCount : GetStoryStatusesRequest::kMaxStoryCount;
+  std::vector<GetStoryStatusesRequest> requests;
+  for (const StoryId story : stories) {
+    if (requests.empty() || requests.back().stories.size() == max_story_count) {
+      requests.push_back({.bypasses_cache = bypasses_cache});
+    }
+    requests.back().stories.push_back(story);
+  }
+  const auto statuses = std::make_shared<Statuses>();
+  const auto has_failed = std::make_shared<bool>(false);
+  const auto send_request = [=, &session](size_t index, const Task& on_done) {
+    if (*has_failed) return on_done();
+    session.call_coordinator(requests[index], 1s, [=](const Result<GetStoryStatusesReply>& reply) {
+      *has_failed = !reply;
+      if (!reply) return on_done();
+      for (const StoryStatus& status : reply->statuses) statuses->emplace(status.story, status);
+      on_done();
+    });
+  };
+  run_concurrent_loop(requests.size(), 1, send_request, [=] { callback(*statuses); });
+}
+
+// The grace period lets a replay that started at the oldest retained time get ahead of the deletions.
+Timestamp get_expiry_time(const StoryStatus& status, Duration grace_period) {
+  return status.is_deleted ? Timestamp::max() : status.expired_through - grace_period;
+}
+
+// Yields the stories whose record would change. A record advances by at least `grace_period` at a time, which bounds
+// the write rate of a story with retention.
+void select_due_stories(Catalog& catalog, const Statuses& statuses, Duration grace_period,
+                        const StoriesCallback& callback) {
   std::set<StoryId> stories;
-  for (const auto& [story, timestamp] : times) stories.insert(story);
-  catalog.read_records(stories, Freshness::kCached, [=, &catalog](const CatalogRecords& records) {
+  for (const auto& [story, status] : statuses) {
+    if (get_expiry_time(status, grace_period) > Timestamp()) stories.insert(story);
+  }
+  const auto on_current_records = [=](const CatalogRecords& records) {
     std::set<StoryId> due_stories;
     for (const auto& [story, record] : records) {
-      if (!record->is_deleted() && times.at(story) - min_step >= record->expired_through) due_stories.insert(story);
+      if (statuses.at(story).is_deleted || record->expired_through < record->merged_through) due_stories.insert(story);
     }
-    catalog.update_records(
-        due_stories, [times](StoryId story, CatalogRecord& record) { return expire_extents(record, times.at(story)); },
-        [on_done](const CatalogRecords& /*records*/) { on_done(); });
+    callback(due_stories);
+  };
+  catalog.read_records(stories, Freshness::kCached, [=, &catalog](const CatalogRecords& records) {
+    std::set<StoryId> candidates;
+    for (const auto& [story, record] : records) {
+      const Timestamp expiry_time = get_expiry_time(statuses.at(story), grace_period);
+      if (expiry_time - grace_period >= record->expired_through) candidates.insert(story);
+    }
+    catalog.read_records(candidates, Freshness::kCurrent, on_current_records);
+  });
+}
+
+// A coordinator that has lost the metadata store still caches a retention that may have been extended since, so only
+// current statuses expire events.
+void expire_stories(const MergerContext& context, Catalog& catalog, const std::set<StoryId>& stories,
+                    const Task& on_done) {
+  const Duration grace_period = context.options.collect_interval;
+  fetch_statuses(context.session, stories, Freshness::kCurrent, [=, &catalog](const Statuses& statuses) {
+    const auto mutation = [statuses, grace_period](StoryId story, CatalogRecord& record) {
+      return statuses.contains(story) && expire_extents(record, get_expiry_time(statuses.at(story), grace_period));
+    };
+    catalog.update_records(stories, mutation, [on_done](const CatalogRecords& /*records*/) { on_done(); });
   });
 }
 
@@ -27,30 +85,16 @@ void expire_records(Catalog& catalog, const ExpiryTimes& times, Duration min_ste
 
 void apply_expiry(const MergerContext& context, Catalog& catalog, const std::set<StoryId>& stories,
                   const std::function<void(const Retentions&)>& callback) {
-  std::vector<GetStoryStatusesRequest> requests;
-  for (const StoryId story : stories) {
-    if (requests.empty() || requests.back().stories.size() == GetStoryStatusesRequest::kMaxStoryCount) {
-      requests.emplace_back();
+  fetch_statuses(context.session, stories, Freshness::kCached, [=, &context, &catalog](const Statuses& statuses) {
+    Retentions retentions;
+    for (const auto& [story, status] : statuses) {
+      if (status.retention) retentions.emplace(story, *status.retention);
     }
-    requests.back().stories.push_back(story);
-  }
-  // The grace period lets a replay that started at the oldest retained time get ahead of the deletions.
-  const Duration grace_period = context.options.collect_interval;
-  const auto times = std::make_shared<ExpiryTimes>();
-  const auto retentions = std::make_shared<Retentions>();
-  const auto fetch_statuses = [=, &context](size_t index, const Task& on_fetched) {
-    context.session.call_coordinator(requests[index], 1s, [=](const Result<GetStoryStatusesReply>& reply) {
-      if (!reply) return on_fetched();
-      for (const StoryStatus& status : reply->statuses) {
-        const Timestamp timestamp = status.is_deleted ? Timestamp::max() : status.expired_through - grace_period;
-        if (timestamp > Timestamp()) times->emplace(status.story, timestamp);
-        if (status.retention) retentions->emplace(status.story, *status.retention);
-      }
-      on_fetched();
-    });
-  };
-  run_concurrent_loop(requests.size(), requests.size(), fetch_statuses,
-                      [=, &catalog] { expire_records(catalog, *times, grace_period, [=] { callback(*retentions); }); });
+    const auto on_selected = [=, &context, &catalog](const std::set<StoryId>& due_stories) {
+      expire_stories(context, catalog, due_stories, [=] { callback(retentions); });
+    };
+    select_due_stories(catalog, statuses, context.options.collect_interval, on_selected);
+  });
 }
 
 }  // namespace storylog

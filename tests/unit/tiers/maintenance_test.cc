@@ -124,6 +124,24 @@ TEST_F(ArchiveTier, RetentionDeletesObjectsDespiteStoriesThatNeverExpire) {
   EXPECT_EQ(get_replay_error(), ErrorCode::kExpired);
 }
 
+TEST_F(ArchiveTier, CoordinatorThatMissedALongerRetentionDeletesNothing) {
+  scenario_.coordinator_count = 2;
+  start_cluster({.retention = 1min});
+  append_events();
+  wait_until_archived();
+  simulator_.get_network().cut_link(SimulatedMetadata::kMachineName, "coordinator-0");
+  ASSERT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+    session_->get_rpc_client().call(cluster_->get_coordinators().at(1), SetRetentionRequest{kStoryPath, 24h}, 10s,
+                                    callback);
+  }));
+  simulator_.get_network().isolate_machine("coordinator-1");
+  simulator_.run_for(90s);
+  simulator_.get_network().heal_all();
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_catalog_record().expired_through, Timestamp());
+  expect_all_events();
+}
+
 TEST_F(ArchiveTier, DeletingAStoryFreesBothTiers) {
   start_cluster();
   simulator_.run_for(10s);
