@@ -97,11 +97,9 @@ void KeeperService::register_handlers() {
     if (replica != nullptr) return replica->handle_request(request, std::move(responder));
     responder.send_error({ErrorCode::kNotFound, make_no_replica_rejection(request.partition).message});
   });
-  server.register_handler<BackPressureNotice>(
-      [this](const BackPressureNotice& notice, const Responder<EmptyReply>& responder) {
-        if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice.cause);
-        responder.send_reply({});
-      });
+  server.register_handler<BackPressureNotice>([this](const BackPressureNotice& notice) {
+    if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice.cause);
+  });
   server.register_handler<GetKeeperLoadRequest>([this](GetKeeperLoadRequest request, Responder<KeeperLoad> responder) {
     handle_load_poll(request, std::move(responder));
   });

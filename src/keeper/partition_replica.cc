@@ -143,8 +143,7 @@ void PartitionReplica::apply_back_pressure(const std::string& cause) {
 void PartitionReplica::report_back_pressure(const std::string& cause) {
   apply_back_pressure(cause);
   if (const NodeEndpoint* leader = find_remote_leader()) {
-    partition_.keeper.session.get_rpc_client().call(leader->address, BackPressureNotice{partition_.id, cause}, 1s,
-                                                    [](const Result<EmptyReply>& /*reply*/) {});
+    partition_.keeper.session.get_rpc_client().notify(leader->address, BackPressureNotice{partition_.id, cause});
   }
 }
 

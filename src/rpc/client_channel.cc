@@ -40,10 +40,6 @@ void ClientChannel::start_call(MethodId method, std::string_view body, SharedByt
   send_request(call_id, method, body, std::move(attachment));
 }
 
-void ClientChannel::send_notification(MethodId method, std::string_view body) {
-  if (check_capacity(body.size())) send_request(kNoCallId, method, body, {});
-}
-
 Result<void> ClientChannel::check_capacity(size_t message_size_bytes) const {
   const size_t queued_bytes = state_ == State::kConnected ? connection_->get_queued_bytes() : unsent_size_bytes_;
   if (queued_bytes >= kMaxQueuedRequestBytes) {
@@ -88,7 +84,7 @@ void ClientChannel::send_unsent_requests() {
   connection_timer_->cancel();
   unsent_size_bytes_ = 0;
   for (UnsentRequest& request : std::exchange(unsent_requests_, {})) {
-    const bool has_timed_out = request.call_id != kNoCallId && !calls_.contains(request.call_id);
+    const bool has_timed_out = !calls_.contains(request.call_id);
     if (!has_timed_out) connection_->write(request.frame_prefix, std::move(request.attachment));
   }
 }

@@ -23,7 +23,6 @@ class ClientChannel {
 
   void start_call(MethodId method, std::string_view body, SharedBytes attachment, Duration timeout,
                   Callback<EncodedMessage> callback);
-  void send_notification(MethodId method, std::string_view body);
 
  private:
   enum class State { kIdle, kConnecting, kConnected };

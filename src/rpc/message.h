@@ -1,4 +1,4 @@
-// A request type is a serializable struct with `static constexpr MethodId kMethod` and, unless it is one-way,
+// A request type is a serializable struct with `static constexpr MethodId kMethod` and, unless it is a notification,
 // a member type `Reply`. Bulk data travels beside the struct as an attachment, which is not re-encoded.
 #pragma once
 

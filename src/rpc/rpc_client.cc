@@ -10,17 +10,9 @@ RpcClient::~RpcClient() = default;
 
 void RpcClient::call_encoded(const Address& address, MethodId method, std::string_view body, SharedBytes attachment,
                              Duration timeout, Callback<EncodedMessage> callback) {
-  get_channel(address).start_call(method, body, std::move(attachment), timeout, std::move(callback));
-}
-
-void RpcClient::notify_encoded(const Address& address, MethodId method, std::string_view body) {
-  get_channel(address).send_notification(method, body);
-}
-
-rpc::ClientChannel& RpcClient::get_channel(const Address& address) {
   std::unique_ptr<rpc::ClientChannel>& channel = channels_[address];
   if (!channel) channel = std::make_unique<rpc::ClientChannel>(runtime_, address);
-  return *channel;
+  channel->start_call(method, body, std::move(attachment), timeout, std::move(callback));
 }
 
 }  // namespace storylog

@@ -47,10 +47,10 @@ class RpcClient {
     call(address, request, SharedBytes(), timeout, std::move(callback));
   }
 
-  // Sends a one-way request, which may be lost.
+  // Sends a request that may be lost. Its reply is awaited only so that a dead connection is replaced.
   template <typename Request>
   void notify(const Address& address, const Request& request) {
-    notify_encoded(address, Request::kMethod, serialize(request));
+    call_encoded(address, Request::kMethod, serialize(request), {}, 1s, [](const Result<EncodedMessage>&) {});
   }
 
  private:
@@ -64,8 +64,6 @@ class RpcClient {
 
   void call_encoded(const Address& address, MethodId method, std::string_view body, SharedBytes attachment,
                     Duration timeout, Callback<EncodedMessage> callback);
-  void notify_encoded(const Address& address, MethodId method, std::string_view body);
-  rpc::ClientChannel& get_channel(const Address& address);
 
   Runtime& runtime_;
   std::unordered_map<Address, std::unique_ptr<rpc::ClientChannel>> channels_;

@@ -82,7 +82,7 @@ class RpcServer {
   void dispatch_request(IncomingRequest&& request);
 
   // `handler` takes (Request, Responder<Request::Reply>) or (Request, SharedBytes attachment, Responder<...>);
-  // for a one-way request it takes (Request).
+  // for a notification it takes (Request), and the reply is empty.
   template <typename Request, typename Handler>
   void register_handler(Handler handler) {
     register_encoded_handler(
@@ -91,6 +91,7 @@ class RpcServer {
           if (!request) return channel.send_error(request.error());
           if constexpr (std::is_invocable_v<Handler, Request>) {
             handler(std::move(*request));
+            Responder<EmptyReply>(std::move(channel)).send_reply({});
           } else if constexpr (std::is_invocable_v<Handler, Request, Responder<typename Request::Reply>>) {
             handler(std::move(*request), Responder<typename Request::Reply>(std::move(channel)));
           } else {

@@ -38,7 +38,6 @@ struct TransferShardRequest {
 // A member that lacks disk space or memory repeats it, and the leader meanwhile stores no new events.
 struct BackPressureNotice {
   static constexpr MethodId kMethod = 61;
-  using Reply = EmptyReply;  // Only reveals a dead connection.
 
   PartitionId partition;
   std::string cause;

@@ -76,7 +76,7 @@ struct FindMissingFilesRequest {
   std::vector<SegmentFileId> files;
 };
 
-// One-way. The sender has proof that no segment of the file is published or can ever be.
+// A notification. The sender has proof that no segment of the file is published or can ever be.
 struct DiscardFileRequest {
   static constexpr MethodId kMethod = 135;
 

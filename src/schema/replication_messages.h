@@ -99,14 +99,14 @@ struct FetchRequest {
   LogIndex last_index = 0;
 };
 
-// One-way. Tells the leader that a reader waits on a follower.
+// A notification. Tells the leader that a reader waits on a follower.
 struct FrequentClosesRequest {
   static constexpr MethodId kMethod = 24;
 
   PartitionId partition;
 };
 
-// One-way. The leader asks a follower to start a new epoch without a pre-vote.
+// A notification. The leader asks a follower to start a new epoch without a pre-vote.
 struct HandoverRequest {
   static constexpr MethodId kMethod = 25;
 

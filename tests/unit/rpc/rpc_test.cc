@@ -53,7 +53,7 @@ TEST_F(RpcTest, DeliversRequestsInOrderAndRepliesInAnyOrder) {
   simulator.run_for(10ms);
   ASSERT_THAT(received_numbers, testing::ElementsAre(1, 2, 3));
   responders[2].send_error({ErrorCode::kExpired, "expired"});
-  responders[1].send_error({ErrorCode::kNotFound, "a one-way request gets no reply"});
+  responders[1].send_error({ErrorCode::kNotFound, "the reply to a notification is ignored"});
   responders[0].send_reply({}, SharedBytes("attachment"));
   simulator.run_for(10ms);
   EXPECT_EQ(results.at(1)->view(), "attachment");
@@ -110,6 +110,19 @@ TEST_F(RpcTest, ReplacesASilentConnection) {
   simulator.get_network().stall_connections("server", 1h);
   for (int number = 1; number <= 6; ++number) {
     start_call(number, 500ms);
+    simulator.run_for(600ms);
+  }
+  EXPECT_EQ(received_numbers.back(), 6);
+}
+
+TEST_F(RpcTest, ReplacesASilentConnectionThatCarriesOnlyNotifications) {
+  ASSERT_TRUE(server.listen(kAddress));
+  server.register_handler<TestRequest>([this](TestRequest request) { received_numbers.push_back(request.number); });
+  client->notify(kAddress, TestRequest{0});
+  simulator.run_for(10ms);
+  simulator.get_network().stall_connections("server", 1h);
+  for (int number = 1; number <= 6; ++number) {
+    client->notify(kAddress, TestRequest{number});
     simulator.run_for(600ms);
   }
   EXPECT_EQ(received_numbers.back(), 6);
