@@ -5,12 +5,12 @@
 #include <vector>
 
 #include "clock/clock_options.h"
-#include "clock/cluster_clock.h"
 #include "clock/slewed_clock.h"
 #include "clock/time_sampler.h"
 #include "metadata/metadata_store.h"
 #include "rpc/rpc_server.h"
 #include "runtime/callback_scope.h"
+#include "runtime/cluster_clock.h"
 #include "schema/topology.h"
 
 namespace storylog {

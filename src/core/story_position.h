@@ -20,10 +20,6 @@ inline StoryPosition get_position_before(const EventView& event) {
   return {event.timestamp, std::string(event.operation_id)};
 }
 
-inline StoryPosition get_position_after(const EventView& event) {
-  return {event.timestamp, std::string(event.operation_id) + '\0'};
-}
-
 inline bool is_before(const EventView& event, const StoryPosition& position) {
   return event.timestamp != position.timestamp ? event.timestamp < position.timestamp
                                                : event.operation_id < position.operation_id;

@@ -4,7 +4,7 @@
 #include <deque>
 #include <vector>
 
-#include "storage/id_run/id_record.h"
+#include "schema/id_record.h"
 
 namespace storylog::keeper {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "metadata/node_context.h"
-#include "storage/id_run/id_record.h"
+#include "schema/id_record.h"
 
 namespace storylog {
 

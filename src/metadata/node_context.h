@@ -3,9 +3,9 @@
 #include <string>
 #include <vector>
 
-#include "clock/cluster_clock.h"
 #include "metadata/metadata_store.h"
 #include "rpc/rpc_server.h"
+#include "runtime/cluster_clock.h"
 #include "runtime/runtime.h"
 #include "schema/topology.h"
 

@@ -38,7 +38,7 @@ Result<void> Follower::store_entries(const ReplicateRequest& request, const Shar
   const Timestamp clock_limit = clock.get_time() + clock.get_max_offset();
   for (const LogEntry& entry : *entries) {
     if (entry.index <= log_end_) continue;
-    // A committed entry closes time ranges for good, so one from the future must not commit.
+    // A committed entry closes time ranges permanently, so one from the future must not commit.
     if (entry.clock > clock_limit) {
       STORYLOG_COVER("replication.entry_clock_ahead");
       return make_error(ErrorCode::kUnavailable, "entry clock {} is above this keeper's limit of {}", entry.clock,

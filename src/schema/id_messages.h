@@ -7,7 +7,7 @@
 
 #include "core/identifiers.h"
 #include "rpc/message.h"
-#include "storage/id_run/id_record.h"
+#include "schema/id_record.h"
 
 namespace storylog {
 

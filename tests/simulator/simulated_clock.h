@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "clock/cluster_clock.h"
+#include "runtime/cluster_clock.h"
 #include "simulator/scheduler.h"
 
 namespace storylog {

@@ -73,7 +73,7 @@ void SegmentFetcher::read_next_copy(const FetchPointer& fetch) {
   if (source == kArchiveSource) return archive_.read_ranges(fetch->file, fetch->ranges, on_read);
   if (source == context_.self.disk) return local_files_.read_ranges(fetch->file, fetch->ranges, on_read);
   if (directory_.find_merger(source) != nullptr) return read_from_peer(fetch, source, on_read);
-  // Only a current listing proves that the disk is gone.
+  // Only a current listing proves that the disk was removed.
   directory_.refresh_listing([=, this](const Result<void>& refreshed) {
     refreshed ? read_from_peer(fetch, source, on_read) : on_read(refreshed.error());
   });

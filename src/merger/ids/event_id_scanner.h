@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "merger/read/scan_pool.h"
-#include "storage/id_run/id_record.h"
+#include "schema/id_record.h"
 
 namespace storylog {
 

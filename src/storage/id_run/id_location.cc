@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/id_run/id_record.h"
+#include "schema/id_record.h"
 
 namespace storylog {
 
