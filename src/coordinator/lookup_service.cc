@@ -131,7 +131,7 @@ void LookupService::get_story_statuses(const GetStoryStatusesRequest& request,
   const auto pending_count = std::make_shared<size_t>(request.stories.size());
   const Timestamp read_time = context_.node.clock.get_time();
   for (const StoryId story : request.stories) {
-    find_story(story, request.bypasses_cache, [=, this](const Result<std::optional<StoryRecord>>& record) {
+    find_story(story, request.bypasses_cache, [=](const Result<std::optional<StoryRecord>>& record) {
       if (record) reply->statuses.push_back(make_story_status(story, *record, read_time));
       if (--*pending_count == 0) responder.send_reply(*reply);
     });

@@ -22,7 +22,7 @@ def list_pids(cluster):
 
 
 def replay_payloads(cluster, story):
-    return [event["payload"] for event in cluster.run_client_command("replay", story).records[:-1]]
+    return [event["payload"] for event in cluster.replay_events(story)]
 
 
 def test_start_reuses_processes_ports_and_data(cluster):

@@ -14,11 +14,7 @@ def store_events(cluster):
     cluster.run_client_command("story", "create", "lab/story", "--expected-rate", 1_000_000)
     for index in range(30):
         cluster.run_client_command("append", "lab/story", "--operation-id", index, "payload")
-    return replay_events(cluster)
-
-
-def replay_events(cluster, *arguments):
-    return cluster.run_client_command("replay", "lab/story", *arguments).records[:-1]
+    return cluster.replay_events("lab/story")
 
 
 def test_status_and_node_list_report_a_dead_keeper(cluster):
@@ -47,18 +43,14 @@ def test_events_survive_removal_loss_and_replacement_of_keepers(start_cluster):
     wait_until(lambda: get_status(cluster)["healthy"])
 
     cluster.kill_node("keeper-2")
-    assert replay_events(cluster) == events
+    assert cluster.replay_events("lab/story") == events
     assert get_status(cluster)["keepers"]["registered"] == 4
 
 
 def test_merged_events_survive_removal_of_mergers(start_cluster):
     cluster = start_cluster(mergers=4, settings={"tiers.merge_after": "200ms", "tiers.archive_after": "1h"})
     events = store_events(cluster)
-
-    def get_merged_through():
-        return cluster.run_client_command("story", "describe", "lab/story").record["merged_through"] or ""
-
-    wait_until(lambda: get_merged_through() > events[-1]["timestamp"])
+    cluster.wait_for_watermark_above("lab/story", "merged_through", events[-1]["timestamp"])
     for name in ("merger-0", "merger-1"):
         cluster.run_client_command("node", "remove", name)
         cluster.kill_node(name)
@@ -66,4 +58,4 @@ def test_merged_events_survive_removal_of_mergers(start_cluster):
         cluster.run_client_command("node", "drain", "merger-2", expected_status=1).record["error"] == "INVALID_ARGUMENT"
     )
     cluster.kill_node("merger-2")
-    assert replay_events(cluster, "--tier", "merged") == events
+    assert cluster.replay_events("lab/story", "--tier", "merged") == events

@@ -1,6 +1,5 @@
 """A retry gets its original timestamp after the event has left the keepers."""
 
-import json
 import shutil
 
 import pytest
@@ -16,11 +15,6 @@ FAST_TIERS = {
 }
 
 
-def append_events(cluster, events):
-    lines = "".join(json.dumps(event) + "\n" for event in events)
-    return cluster.run_client_command("append", STORY, "--file", "-", stdin=lines.encode()).records
-
-
 def publish_events(cluster, watermark):
     """Stores events with both kinds of id in several segments. Returns them with their ids, and their timestamps."""
     events, timestamps = [], []
@@ -28,19 +22,17 @@ def publish_events(cluster, watermark):
         batch = [{"payload": f"{batch_index}/{index}"} for index in range(400)]
         for event in batch[::2]:
             event["operation_id"] = "chosen/" + event["payload"]
-        for event, acknowledgement in zip(batch, append_events(cluster, batch), strict=True):
+        for event, acknowledgement in zip(batch, cluster.append_events(STORY, batch), strict=True):
             events.append({**event, "operation_id": acknowledgement["operation_id"]})
             timestamps.append(acknowledgement["timestamp"])
-        wait_until(
-            lambda: (cluster.run_client_command("story", "describe", STORY).record[watermark] or "") > timestamps[-1]
-        )
+        cluster.wait_for_watermark_above(STORY, watermark, timestamps[-1])
     last_event_on_keepers = ("replay", STORY, "--tier", "keeper", "--start", timestamps[-1])
     wait_until(lambda: cluster.run_client_command(*last_event_on_keepers, expected_status=None).exit_status == 1)
     return events, timestamps
 
 
 def check_retries(cluster, events, timestamps):
-    results = append_events(cluster, events)
+    results = cluster.append_events(STORY, events)
     assert [result["timestamp"] for result in results] == timestamps
     assert all(result["duplicate"] for result in results)
     for event, timestamp in zip(events[:2], timestamps[:2], strict=True):
@@ -66,7 +58,7 @@ def test_retry_gets_original_timestamp_across_restart(start_cluster, settings, w
     cluster.start_nodes()
     check_retries(cluster, events, timestamps)
     new_events = [{"payload": "new", "operation_id": f"new/{index}"} for index in range(100)]
-    assert not any(result["duplicate"] for result in append_events(cluster, new_events))
+    assert not any(result["duplicate"] for result in cluster.append_events(STORY, new_events))
 
 
 @pytest.mark.parametrize("damage", ["zeroed", "deleted"])

@@ -1,13 +1,11 @@
-import json
-
 import pytest
 
 from support.waiting import wait_until
 
 
 def append_events(cluster, story, event_count=50):
-    lines = [json.dumps({"operation_id": f"id-{index}", "payload": "x"}) for index in range(event_count)]
-    return cluster.run_client_command("append", story, "--file", "-", stdin="\n".join(lines).encode()).records
+    events = [{"operation_id": f"id-{index}", "payload": "x"} for index in range(event_count)]
+    return cluster.append_events(story, events)
 
 
 def get_error(cluster, *arguments):

@@ -1,6 +1,5 @@
 """The merged and archive tiers on a cluster of real processes."""
 
-import json
 import shutil
 import signal
 from pathlib import Path
@@ -30,13 +29,12 @@ def minio(tmp_path):
 def append_events(cluster, event_count=500):
     """Returns the timestamp, operation id and payload of each event."""
     payloads = [f"step {index} " * 10 for index in range(event_count)]
-    lines = "".join(json.dumps({"payload": payload}) + "\n" for payload in payloads)
-    results = cluster.run_client_command("append", STORY, "--file", "-", stdin=lines.encode()).records
+    results = cluster.append_events(STORY, [{"payload": payload} for payload in payloads])
     return [(ack["timestamp"], ack["operation_id"], payload) for ack, payload in zip(results, payloads, strict=True)]
 
 
 def replay_events(cluster, *arguments):
-    *events, _verdict = cluster.run_client_command("replay", STORY, *arguments).records
+    events = cluster.replay_events(STORY, *arguments)
     return [(event["timestamp"], event["operation_id"], event["payload"]) for event in events]
 
 
@@ -47,9 +45,7 @@ def get_replay_error(cluster, *arguments):
 def wait_for_watermark(cluster, watermark, events):
     """Also waits until the keepers have trimmed the events."""
     last_timestamp = events[-1][0]
-    wait_until(
-        lambda: (cluster.run_client_command("story", "describe", STORY).record[watermark] or "") > last_timestamp
-    )
+    cluster.wait_for_watermark_above(STORY, watermark, last_timestamp)
     wait_until(lambda: get_replay_error(cluster, "--tier=keeper", "--start", last_timestamp) == "NOT_FOUND")
 
 

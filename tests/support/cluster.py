@@ -1,6 +1,7 @@
 """Controls a cluster of real processes through `storylog local`."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -43,6 +44,21 @@ class LocalCluster:
     def run_client_command(self, *arguments, **options):
         """Like run_storylog, with STORYLOG_ENDPOINT set to this cluster."""
         return run_storylog(*arguments, environment={"STORYLOG_ENDPOINT": self.endpoint}, **options)
+
+    def append_events(self, story, events):
+        """Appends events in their JSON form, and returns the acknowledgements."""
+        lines = "".join(json.dumps(event) + "\n" for event in events)
+        return self.run_client_command("append", story, "--file", "-", stdin=lines.encode()).records
+
+    def replay_events(self, *arguments):
+        """Returns the events of a replay, which must be complete."""
+        *events, verdict = self.run_client_command("replay", *arguments).records
+        assert verdict["verdict"] == "complete"
+        return events
+
+    def wait_for_watermark_above(self, story, watermark, timestamp):
+        """`watermark` is a field of `story describe`, such as "merged_through"."""
+        wait_until(lambda: (self.run_client_command("story", "describe", story).record[watermark] or "") > timestamp)
 
     def start_nodes(self, settings=None, is_secure=False, **node_counts):
         """`node_counts` may have keepers, mergers, coordinators and etcd_members."""

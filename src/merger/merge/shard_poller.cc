@@ -36,10 +36,8 @@ void ShardPoller::report_shards(const std::vector<ShardDescription>& shards) {
       reports[owner.address].shards.push_back(shard);
     }
   }
-  // The next poll repeats a lost report. The reply exists so that a dead connection times out and is replaced.
-  for (const auto& [address, report] : reports) {
-    context_.get_rpc_client().call(address, report, kMergerCallTimeout, [](const Result<EmptyReply>& /*reply*/) {});
-  }
+  // The next poll repeats a lost report.
+  for (const auto& [address, report] : reports) context_.get_rpc_client().notify(address, report);
 }
 
 }  // namespace storylog

@@ -30,13 +30,10 @@ bool ClusterFixture::wait_until_ready(size_t live_keeper_count) {
   });
 }
 
-simulation::Host& ClusterFixture::get_host(const std::string& name) {
-  return *std::ranges::find(cluster_->get_hosts(), name, &simulation::Host::get_name);
-}
-
 void ClusterFixture::stop_node(const std::string& name, Duration restart_delay) {
-  get_host(name).machine.kill_processes();
-  get_host(name).restart_time = simulator_.get_time() + restart_delay;
+  simulation::Host& host = cluster_->get_host(name);
+  host.machine.kill_processes();
+  host.restart_time = simulator_.get_time() + restart_delay;
 }
 
 Result<Timestamp> ClusterFixture::append_event(const std::string& path, const std::string& operation_id) {

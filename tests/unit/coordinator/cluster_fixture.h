@@ -28,7 +28,6 @@ class ClusterFixture : public testing::Test {
   bool wait_until(const std::function<bool()>& predicate, Duration timeout = 30s);
   bool wait_until_ready(size_t live_keeper_count);
 
-  simulation::Host& get_host(const std::string& name);
   void stop_node(const std::string& name, Duration restart_delay = 1000h);
 
   template <typename Value, typename Function>
