@@ -18,7 +18,7 @@ The test offers a sink of 100 KB/ms one story with 250 KB/ms in large requests a
 
 ## Load reports are pulled
 
-The design has leaders push overload reports. The balancer instead keeps a long poll open to each keeper, which returns
+The first plan had leaders push overload reports. The balancer instead keeps a long poll open to each keeper, which returns
 at the end of the first 100 ms interval with an overloaded shard. Keepers then need not know which coordinator balances.
 
 ## Followers report their own limits
@@ -29,4 +29,4 @@ appends to that keeper's partitions until space is freed or the keeper is draine
 
 The notice has a reply although nothing reads it. A simulation showed a story that was never merged again, because one
 merger's one-way shard reports to another stopped arriving after network faults. Only a call that times out reveals a
-dead connection, so periodic messages that may be alone on theirs are calls.
+dead connection, so every notification is a call (see [the review](code-review.md)).

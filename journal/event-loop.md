@@ -3,7 +3,7 @@
 ## Problem
 
 A keeper has tens of thousands of connections that each send about 1 KB at a time. The loop should need no receive
-buffer per connection, and no system call per request beyond one read and one write. The design named Boost.Asio.
+buffer per connection, and no system call per request beyond one read and one write. The first plan was Boost.Asio.
 
 ## Options
 

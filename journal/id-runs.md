@@ -7,7 +7,7 @@ few seconds, and the archive may take at most 0.3 bytes per payload byte.
 |---|---|---|
 | Fingerprint, timestamp and content checksum for every id, in segment and run | 64 | Rejected: 0.06 of the 0.3 budget |
 | Key and timestamp only, confirmed by reading the event | 32 | Chosen for caller-chosen ids |
-| No index if a generated id's own time brackets the event | 0 | Chosen; replaces the design's separate runs for generated ids |
+| No index if a generated id's own time brackets the event | 0 | Chosen; avoids separate runs for generated ids |
 
 **No catalog for runs.** Publishing runs in etcd beside the segments would have needed its own compare-and-swap,
 garbage collection and repair. A run is a pure function of a closed range, so naming it by that range makes races

@@ -32,7 +32,7 @@ into a tree with them. At most one event of a tie has an unknown id, and the pag
 
 ## Lookups without reservations
 
-The design reserves an id before asking a merger about it. That needs a third state for ids, and waiting lists between
+The first plan reserved an id before asking a merger about it. That needs a third state for ids, and waiting lists between
 writers. Instead, the memory check is repeated in the step that stamps the event. The only original that both checks can
 miss is one that was stored, published and trimmed during the lookup. Its timestamp is at least the shard's closed time at
 the start of the lookup, so the request is rejected for a retry if the trim point has passed that time.

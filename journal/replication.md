@@ -2,7 +2,7 @@
 
 **Problem.** Commit on two fsyncs, keep every closed range through any crash, and fail over within 500 ms.
 
-**Chosen:** vertical Paxos with the epoch chain in etcd, as designed. Decisions that the design left open:
+**Chosen:** vertical Paxos with the epoch chain in etcd. Further decisions:
 
 - *Snapshots are log entries.* A separate snapshot transfer would need its own file format, its own crash rules and a
   second catch-up path. With the shard table inside an ordinary entry, a wiped keeper just starts fetching at that entry.
@@ -13,7 +13,7 @@
   entries, a close could overtake events that were stamped but not yet proposed.
 - *The claim names its claimant.* Two candidates write identical bytes otherwise, so after an unconfirmed transaction
   neither could tell whose claim had committed.
-- *Activation is retried if only the placement changed.* The design fails it on any change of the key; safety needs only
+- *Activation is retried if only the placement changed.* The first plan failed it on any change of the key; safety needs only
   that no later epoch was claimed.
 - *Idle entries every 40 ms and a 200 ms timeout,* instead of 100 ms and 150 ms, which leave 50 ms for a slow fsync. In
   the simulator, pausing or isolating the leader stops commits for under 350 ms, and a planned change or a hung leader

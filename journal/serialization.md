@@ -1,7 +1,7 @@
 # Message encoding
 
 **Problem.** About sixty messages and stored records carry identifiers, timestamps and durations that have distinct C++
-types. The design named FlatBuffers.
+types. The first plan was FlatBuffers.
 
 | Option | Outcome |
 |---|---|
