@@ -43,6 +43,8 @@ struct PendingAppend {
   std::optional<RunKey> run;  // Absent if the event needs no ordering.
   uint32_t size_bytes = 0;
   bool is_keeper_stamped = true;
+  bool has_own_id =
+      false;  // The writer generated the id, so no other client can send it before the result is reported.
 };
 
 // An event that waits outside a batch.
@@ -70,6 +72,7 @@ struct AppendBatch {
   SharedBytes sent_records;        // From the first attempt on.
   SharedBytes compressed_records;  // Sent instead, if not empty.
   uint64_t sequence = 0;           // Of the attempt in flight, or 0.
+  Timestamp ids_absent_through;    // See AppendRequest.
 
   std::string_view get_records() const { return sent_records.empty() ? open_records : sent_records.view(); }
 };

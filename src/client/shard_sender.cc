@@ -124,6 +124,11 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   request.backlog_event_count = backlog_event_count_;
   request.offered_event_count = std::exchange(offered_event_count_, 0);
 
+  if (batch.delivery.unanswered_attempt_count == 0 && std::ranges::all_of(batch.appends, &PendingAppend::has_own_id)) {
+    batch.ids_absent_through = closed_through_;
+  }
+  request.ids_absent_through = batch.ids_absent_through;
+
   if (batch.sent_records.empty()) seal_batch(batch);
   request.is_compressed = !batch.compressed_records.empty();
   batch.sequence = last_sequence_ = request.sequence;
@@ -152,7 +157,10 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
   }
   end_attempt(*batch);
   last_progress_time_ = session_.get_runtime().get_monotonic_time();
-  if (reply) target_.report_reply();
+  if (reply) {
+    target_.report_reply();
+    closed_through_ = std::max(closed_through_, reply->window_start);
+  }
   if (!reply) {
     handle_error(batch, reply.error());
   } else if (reply->rejection) {

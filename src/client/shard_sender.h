@@ -85,6 +85,7 @@ class ShardSender {
   bool is_window_limited_ = false;  // The congestion window delayed or split the last batch that was due.
   uint64_t last_sequence_ = 0;
   MonotonicTime last_progress_time_;
+  Timestamp closed_through_;  // Of the shard, according to its replies.
 
   // An attempt failed. Nothing is sent until the others are answered and `retry_timer_` has expired.
   bool is_recovering_ = false;

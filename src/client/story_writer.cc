@@ -79,6 +79,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     if (event.operation_id.empty()) {
       append.operation_id = format_generated_id({session_.estimate_cluster_time(), writer_id_, generated_id_count_++});
       event.operation_id = append.operation_id;
+      append.has_own_id = true;
     }
     if (local_deadline < deadline_.local_time || local_deadline > deadline_reuse_limit_) {
       const Duration timeout = local_deadline - runtime_.get_monotonic_time();

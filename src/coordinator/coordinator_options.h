@@ -14,6 +14,7 @@ struct CoordinatorOptions {
   uint64_t expected_rate_per_shard = 20'000;
   Duration replace_after = 45s;
   double max_utilization = 0.65;
+  uint64_t max_shard_count = 64;
   Duration merge_after = 1min;
 
   std::vector<Setting> list_settings() {
@@ -27,6 +28,8 @@ struct CoordinatorOptions {
          "1s..365d"},
         {"balancer.max_utilization", &max_utilization,
          "Busy fraction of a keeper above which its shards are split or moved; 1 turns that off", "0.01..1"},
+        {"balancer.max_shard_count", &max_shard_count,
+         "Shard count at which automatic splitting of a story stops; its readers poll every shard", "1..256"},
         {"balancer.merge_after", &merge_after, "Time at low load after which a story's shards are merged", "1s..365d"},
     };
   }

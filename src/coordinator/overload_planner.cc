@@ -25,8 +25,9 @@ size_t count_required_shards(double demand) { return static_cast<size_t>(std::ce
 
 }  // namespace
 
-OverloadPlanner::OverloadPlanner(const ClusterView& view, LoadModel& model, StoryFinder find_story)
-    : model_(model), find_story_(std::move(find_story)) {
+OverloadPlanner::OverloadPlanner(const ClusterView& view, LoadModel& model, StoryFinder find_story,
+                                 size_t max_shard_count)
+    : model_(model), find_story_(std::move(find_story)), max_shard_count_(max_shard_count) {
   for (const auto& [name, node] : view.nodes) {
     for (const ShardEstimate& estimate : estimate_shards(node)) story_demands_[estimate.story] += estimate.demand;
   }
@@ -85,7 +86,7 @@ size_t OverloadPlanner::choose_successor_count(const ShardEstimate& source, cons
   size_t shard_count = 1;
   for (const auto& [partition, count] : other_shards) shard_count += count;
   const size_t max_shard_count =
-      std::min<size_t>(kMaxShardCount, count_required_shards(kMaxShardSurplusFactor * get_story_demand(source.story)));
+      std::min(max_shard_count_, count_required_shards(kMaxShardSurplusFactor * get_story_demand(source.story)));
   if (source.demand <= kTargetShardCost || shard_count >= max_shard_count) return 1;
   const size_t destination_count = model_.count_partitions_below(
       model_.get_leader_utilization(source.shard.partition) - kMinUtilizationGap, other_shards);

@@ -20,7 +20,7 @@ class OverloadPlanner {
   // Returns null for a story that is unknown.
   using StoryFinder = std::function<const StoryRecord*(StoryId)>;
 
-  OverloadPlanner(const ClusterView& view, LoadModel& model, StoryFinder find_story);
+  OverloadPlanner(const ClusterView& view, LoadModel& model, StoryFinder find_story, size_t max_shard_count);
 
   // Returns the leader time that the story's writers ask for, in keepers, summed over its reported shards.
   double get_story_demand(StoryId story) const;
@@ -48,6 +48,7 @@ class OverloadPlanner {
 
   LoadModel& model_;
   StoryFinder find_story_;
+  size_t max_shard_count_;
   std::map<StoryId, double> story_demands_;
   std::map<StoryId, std::vector<HandoffIntent>> handoffs_;
 };

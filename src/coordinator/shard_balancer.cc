@@ -18,9 +18,12 @@ constexpr size_t kMaxBackgroundChangeCount = 64;
 
 void ShardBalancer::balance_shards() {
   const MonotonicTime now = context_.node.runtime.get_monotonic_time();
-  OverloadPlanner planner(context_.cluster.get_view(), context_.cluster.get_load_model(), [this](StoryId story) {
-    return changing_stories_.contains(story) ? nullptr : context_.stories.find_story(story);
-  });
+  OverloadPlanner planner(
+      context_.cluster.get_view(), context_.cluster.get_load_model(),
+      [this](StoryId story) {
+        return changing_stories_.contains(story) ? nullptr : context_.stories.find_story(story);
+      },
+      context_.options.max_shard_count);
   reduce_keeper_loads(planner, now);
   merge_underloaded_stories(planner, now);
   resume_operations(now);

@@ -134,7 +134,9 @@ Duration Appender::try_finish_held_append(const CheckedAppend& append) {
   if (append.is_waiting_for_lookup()) return kLookupPollInterval;
   const Result<void> confirmed = append.confirm_duplicate_check(*shard);
   if (confirmed) return try_finish_append(append, *shard);
-  send_rejection(call.responder, make_unavailable_rejection(confirmed.error().message));
+  // With `window_start`, the writer's next request may need no lookup.
+  call.responder.send_reply({.rejection = make_unavailable_rejection(confirmed.error().message),
+                             .window_start = shard->record.get_closed_through(partition_.state.get_clock())});
   return 0ns;
 }
 

@@ -56,13 +56,15 @@ Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
 std::vector<std::string> CheckedAppend::start_duplicate_check(const StoredShard& shard, Timestamp partition_clock) {
   checked_through_ = std::max(shard.record.get_closed_through(partition_clock), shard.ids->get_trim_point());
   PublishedIds& published_ids = shard.ids->get_published_ids(shard.record.shard.id);
+  const Timestamp absent_through = call_.request.ids_absent_through;
+  const bool may_be_published = absent_through == Timestamp() || absent_through < shard.ids->get_trim_point();
   std::vector<std::string> lookup_ids;
   for (size_t index = 0; index < events_.size(); ++index) {
     CheckedEvent& event = events_[index];
     event.id_time = parse_generated_id(event.view.operation_id).value_or(GeneratedId{}).time;
     if (const IdRecord* original = shard.ids->get_table().find_id(event.fingerprint)) {
       event.original = *original;
-    } else if (!is_newer_than_published_ids(shard, event.id_time) &&
+    } else if (may_be_published && !is_newer_than_published_ids(shard, event.id_time) &&
                published_ids.may_contain(event.view.operation_id, event.fingerprint)) {
       lookup_indexes_.push_back(index);
       lookup_ids.emplace_back(event.view.operation_id);

@@ -38,7 +38,7 @@ struct KeeperOptions {
         {"keeper.commit_backlog_bytes", &commit_backlog_bytes,
          "Uncommitted log size of a partition above which appends are queued", "8KiB..1GiB"},
         {"keeper.min_compressed_entry_bytes", &min_compressed_entry_bytes,
-         "Size from which the leader compresses a log entry that clients have not compressed"},
+         "Size from which a keeper compresses a page for a reader, or a log entry that clients have not compressed"},
         {"keeper.page_interval", &page_interval, "Shortest time range of a page for a reader that waits for events",
          "0s..1s"},
         {"keeper.shard_pages_per_second", &shard_pages_per_second,

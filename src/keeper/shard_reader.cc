@@ -1,5 +1,6 @@
 #include "keeper/shard_reader.h"
 
+#include "core/compressed_blocks.h"
 #include "core/coverage.h"
 #include "keeper/page_refinement.h"
 #include "keeper/rejections.h"
@@ -26,6 +27,12 @@ Result<void> validate_read(const ReadShardRequest& request) {
 
 Timestamp add_saturating(Timestamp time, Duration duration) {
   return std::min(time, Timestamp::max() - duration) + duration;
+}
+
+SharedBytes compress_page(const SharedBytes& records) {
+  std::string blocks;
+  append_compressed_blocks(blocks, records.view());
+  return SharedBytes(std::move(blocks));
 }
 
 }  // namespace
@@ -217,11 +224,14 @@ void ShardReader::send_page(const std::shared_ptr<const Read>& read) {
   auto charge = partition_.keeper.read_scheduler.charge_page(page.size_bytes, page.scanned_count);
   if (page.slices.empty()) return read->responder.send_reply(reply);
   partition_.log.read_slices(
-      std::move(page.slices), [read, reply = std::move(reply), timestamps = std::move(page.timestamps),
-                               charge = std::move(charge)](Result<std::string> records) mutable {
+      std::move(page.slices),
+      [read, reply = std::move(reply), timestamps = std::move(page.timestamps), charge = std::move(charge),
+       min_compressed_bytes =
+           partition_.keeper.options.min_compressed_entry_bytes](Result<std::string> records) mutable {
         if (!records) return read->responder.send_error(records.error());
         SharedBytes exact_page = refine_page(std::move(*records), timestamps, read->request, reply.next_position);
-        read->responder.send_reply(reply, std::move(exact_page));
+        reply.is_compressed = exact_page.size() >= min_compressed_bytes;
+        read->responder.send_reply(reply, reply.is_compressed ? compress_page(exact_page) : std::move(exact_page));
       });
 }
 

@@ -87,6 +87,8 @@ struct AppendRequest {
   uint32_t offered_event_count = 0;
   uint32_t backlog_event_count = 0;
   bool is_compressed = false;  // The attachment holds the records as compressed blocks, which must be smaller.
+  // No id of the request is stored below it, because the writer generated them and first sent them after it was closed.
+  Timestamp ids_absent_through;
 };
 
 struct ReadShardReply {
@@ -104,6 +106,7 @@ struct ReadShardReply {
   Timestamp cluster_time;
   LogIndex applied_index = 0;   // The page reflects the log up to this entry.
   Timestamp highest_timestamp;  // Of the committed events of the shard and its ancestors; the epoch without any.
+  bool is_compressed = false;   // The attachment holds the records as compressed blocks.
 };
 
 // Reads one page of committed events from any caught-up replica. The keeper keeps no state between pages.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/compressed_blocks.h"
 #include "core/coverage.h"
 #include "core/names.h"
 
@@ -166,6 +167,11 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
     return handle_stall(node_name);
   }
 
+  if (reply.is_compressed) {
+    Result<std::string> content = decompress_blocks(records.view(), kMaxPageBytes);
+    if (!content) return call_.report_failure(node_name, content.error());
+    records = SharedBytes(std::move(*content));
+  }
   was_last_page_empty_ = records.empty();
   const Result<void> appended = buffer_.append_page(story_.layout.story.path, std::move(records), reply.next_position);
   if (!appended) return call_.report_failure(node_name, appended.error());

@@ -25,10 +25,11 @@ class OverloadPlannerTest : public testing::Test, public ClusterViewBuilder {
     return stories_[story] = {.story = {story}, .state = StoryState::kActive, .shards = {shard}};
   }
 
-  std::vector<HandoffIntent> plan_handoffs(double utilization) {
+  std::vector<HandoffIntent> plan_handoffs(double utilization, size_t max_shard_count = kMaxShardCount) {
     get_keeper(0).utilization = utilization;
     LoadModel model(get_view(), 1);
-    OverloadPlanner planner(get_view(), model, [this](StoryId story) { return &stories_.at(story); });
+    OverloadPlanner planner(
+        get_view(), model, [this](StoryId story) { return &stories_.at(story); }, max_shard_count);
     planner.reduce_keeper_load(get_keeper(0), 0.65);
     std::vector<HandoffIntent> handoffs;
     for (const auto& [story, planned] : planner.get_handoffs())
@@ -48,6 +49,11 @@ TEST_F(OverloadPlannerTest, SplitsForTheOfferedRateInOneStep) {
   for (const ShardDescriptor& shard : handoffs.front().successors) partitions.insert(shard.partition);
   EXPECT_THAT(handoffs.front().successors, SizeIs(partitions.size()));
   EXPECT_GE(partitions.size(), 20U);
+}
+
+TEST_F(OverloadPlannerTest, StopsSplittingAtTheShardLimit) {
+  add_story(50'000, 200'000);
+  EXPECT_THAT(plan_handoffs(1, 5).at(0).successors, SizeIs(5));
 }
 
 TEST_F(OverloadPlannerTest, KeepsShardOnKeeperThatIsFastEnough) {

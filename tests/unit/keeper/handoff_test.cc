@@ -69,6 +69,19 @@ TEST_F(KeeperHandoffTest, SuccessorNeedsNoMergerForNewGeneratedIds) {
   EXPECT_THAT(try_append({{format_generated_id({simulator_.get_time()})}}, kSuccessor), IsAccepted());
 }
 
+TEST_F(KeeperHandoffTest, DelayedFirstAttemptNeedsNoMerger) {
+  const std::vector<TestEvent> events = {{format_generated_id({simulator_.get_time()})}};
+  store_batch("a", 10, {});
+  trim_story(kFirstPartition, publish_events());
+  id_runs_.is_reachable = false;
+  id_runs_.has_false_positives = true;
+  const Result<AppendReply> rejected = try_append(events);
+  ASSERT_THAT(rejected, IsRejected(RejectionReason::kUnavailable));
+  AppendRequest request = make_append_request();
+  request.ids_absent_through = rejected->window_start;
+  EXPECT_THAT(wait_for_reply(send_append(request, events)), IsAccepted());
+}
+
 TEST_F(KeeperHandoffTest, SuccessorDeduplicatesPublishedIdFromTheFuture) {
   constexpr ShardDescriptor kSuccessor{ShardId{103}, kSecondPartition, {}};
   const std::vector<TestEvent> events = {{format_generated_id({simulator_.get_time() + 1h})}};
