@@ -11,6 +11,7 @@ from collections.abc import Callable
 from host import PORTS, Host
 
 PAUSE_SECONDS = 30
+SELECTION_SECONDS = 10
 MAX_CLOCK_OFFSET_SECONDS = 0.005
 MAX_CLOCK_DRIFT_PPM = 50
 CLOCK_STEPS_SECONDS = (5, -5, 30)
@@ -21,7 +22,7 @@ def step_clock(seconds: float) -> None:
     time.clock_settime_ns(time.CLOCK_REALTIME, time.time_ns() + round(seconds * 1e9))
 
 
-def skew_clocks(host: Host, _story: str) -> None:
+def skew_clocks(host: Host, _chronicle: str) -> None:
     generator = random.Random(host.name)
     step_clock(generator.choice((-1, 1)) * MAX_CLOCK_OFFSET_SECONDS)
     drift_ppm = generator.randint(-MAX_CLOCK_DRIFT_PPM, MAX_CLOCK_DRIFT_PPM)
@@ -30,7 +31,7 @@ def skew_clocks(host: Host, _story: str) -> None:
         raise OSError(ctypes.get_errno(), f"adjtimex failed for drift_ppm={drift_ppm}")
 
 
-def step_clocks(host: Host, _story: str) -> None:
+def step_clocks(host: Host, _chronicle: str) -> None:
     for role in ("keeper", "merger", "load", "recorder"):
         for name, seconds in zip(host.hosts[role], CLOCK_STEPS_SECONDS, strict=False):
             if name == host.name:
@@ -46,19 +47,27 @@ def pause_process(host: Host, role: str) -> None:
     host.send_signal(role, signal.SIGCONT)
 
 
-def pause_keeper(host: Host, story: str) -> None:
+def pause_keeper(host: Host, chronicle: str) -> None:
+    """Pauses a leader of the hot story after SELECTION_SECONDS, over which the keepers spread their queries."""
+    pause_time = time.monotonic() + SELECTION_SECONDS
+    selection_story = f"control/{chronicle}-pause"
+    if host.name == host.hosts["coordinator"][0]:
+        leader = host.run_storylog("story", "describe", f"{chronicle}/hot")["shards"][0]["leader"]
+        host.run_storylog("append", selection_story, f"--kind={leader}", "{}")
     if not host.has_role("keeper"):
         return
-    if host.run_storylog("story", "describe", story)["shards"][0]["members"][0] == f"keeper-{host.name}":
+    time.sleep(SELECTION_SECONDS * random.uniform(0.4, 0.9))
+    if host.run_storylog("replay", selection_story)["kind"] == f"keeper-{host.name}":
+        time.sleep(max(0, pause_time - time.monotonic()))
         pause_process(host, "keeper")
 
 
-def kill_merger(host: Host, _story: str) -> None:
+def kill_merger(host: Host, _chronicle: str) -> None:
     if host.name == host.hosts["merger"][-1]:
         host.send_signal("merger", signal.SIGKILL)
 
 
-def pause_etcd_leader(host: Host, _story: str) -> None:
+def pause_etcd_leader(host: Host, _chronicle: str) -> None:
     if not host.has_role("etcd"):
         return
     command = ["etcdctl", f"--endpoints={host.name}:{PORTS['etcd']}", "--write-out=json", "endpoint", "status"]

@@ -58,6 +58,6 @@ class Host:
             os.kill(pid, signal_number)
 
     def run_storylog(self, *arguments: str) -> Any:
-        """Runs a client command on the cluster, and returns the last JSON line that it prints."""
+        """Runs a client command on the cluster, and returns the first JSON line that it prints."""
         command = ["storylog", *arguments, "--json", f"--endpoint={self.get_endpoints('coordinator')}"]
-        return json.loads(subprocess.check_output(command).splitlines()[-1])
+        return json.loads(subprocess.check_output(command).splitlines()[0])

@@ -64,7 +64,7 @@ class Scenario:
 
     def inject_fault(self, seconds: int, fault: str) -> None:
         self.wait_until(seconds)
-        FAULTS[fault](self.host, f"{self.options.name}/hot")
+        FAULTS[fault](self.host, self.options.name)
 
     def record_usage(self) -> None:
         sampler = UsageSampler(self.host)
