@@ -25,7 +25,7 @@ class OverloadPlannerTest : public testing::Test, public ClusterViewBuilder {
     return stories_[story] = {.story = {story}, .state = StoryState::kActive, .shards = {shard}};
   }
 
-  std::vector<HandoffIntent> plan_handoffs(double utilization, size_t max_shard_count = kMaxShardCount) {
+  std::vector<HandoffIntent> plan_handoffs(double utilization, size_t max_shard_count = 256) {
     get_keeper(0).utilization = utilization;
     LoadModel model(get_view(), 1);
     OverloadPlanner planner(
