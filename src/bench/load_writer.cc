@@ -73,7 +73,12 @@ void LoadWriter::record_acknowledgement(const PendingAppend& append, const Ackno
   const Duration now = context_.get_time();
   const Duration latency = now - append.send_time;
   if (context_.is_measured(append.send_time)) context_.measurements.acknowledgement_latency.add_sample(latency);
-  if (TimelineEntry* entry = context_.find_timeline_entry(now)) entry->acknowledgement_latency.add_sample(latency);
+  TimelineEntry* entry = context_.find_timeline_entry(now);
+  if (entry == nullptr) return;
+  entry->acknowledgement_latency.add_sample(latency);
+  if (context_.workload.has_hot_story() && writer_index_ < context_.workload.writer_count) {
+    entry->background_acknowledgement_latency.add_sample(latency);
+  }
 }
 
 void LoadWriter::record_failure(const PendingAppend& append, ErrorCode code) {

@@ -28,8 +28,10 @@ void merge_value(TimelineEntry& total, const TimelineEntry& other) {
   total.offered_count += other.offered_count;
   total.error_count += other.error_count;
   total.acknowledgement_latency.add_histogram(other.acknowledgement_latency);
-  total.time_to_final.add_histogram(other.time_to_final);
-  total.longest_freeze = std::max(total.longest_freeze, other.longest_freeze);
+  total.background_acknowledgement_latency.add_histogram(other.background_acknowledgement_latency);
+  total.background_followers.add_measurements(other.background_followers);
+  total.hot_followers.add_measurements(other.hot_followers);
+  total.filtered_followers.add_measurements(other.filtered_followers);
 }
 
 template <typename Map>
@@ -38,6 +40,11 @@ void merge_map(Map& total, const Map& other) {
 }
 
 }  // namespace
+
+void FollowerMeasurements::add_measurements(const FollowerMeasurements& other) {
+  time_to_final.add_histogram(other.time_to_final);
+  longest_freeze = std::max(longest_freeze, other.longest_freeze);
+}
 
 void Measurements::add_violation(std::string description) {
   ++violation_count;

@@ -18,13 +18,22 @@ struct StoryMeasurements {
   Duration longest_freeze{};
 };
 
+struct FollowerMeasurements {
+  LatencyHistogram time_to_final;
+  Duration longest_freeze{};
+
+  void add_measurements(const FollowerMeasurements& other);
+};
+
 // What happened during one second after the warm-up. Latencies count in the second in which they end.
 struct TimelineEntry {
   uint64_t offered_count = 0;
   uint64_t error_count = 0;
   LatencyHistogram acknowledgement_latency;
-  LatencyHistogram time_to_final;
-  Duration longest_freeze{};
+  LatencyHistogram background_acknowledgement_latency;  // Its part for the Zipf stories, if there is a hot story.
+  FollowerMeasurements background_followers;            // Of the Zipf and idle stories.
+  FollowerMeasurements hot_followers;
+  FollowerMeasurements filtered_followers;
 };
 
 struct RoleUsage {

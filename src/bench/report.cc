@@ -73,6 +73,14 @@ void add_verification_figures(json::object& report, const Measurements& measurem
   report["violation_count"] = measurements.violation_count;
 }
 
+void add_hot_story_columns(json::object& row, const TimelineEntry& entry) {
+  row["background_ack_p99_us"] = count_microseconds(entry.background_acknowledgement_latency.get_quantile(0.99));
+  row["background_p99_us"] = count_microseconds(entry.background_followers.time_to_final.get_quantile(0.99));
+  row["hot_p99_us"] = count_microseconds(entry.hot_followers.time_to_final.get_quantile(0.99));
+  row["filtered_p99_us"] = count_microseconds(entry.filtered_followers.time_to_final.get_quantile(0.99));
+  row["hot_freeze_us"] = count_microseconds(entry.hot_followers.longest_freeze);
+}
+
 }  // namespace
 
 int64_t compute_rate_per_second(uint64_t count, Duration duration) {
@@ -102,17 +110,21 @@ json::object make_summary(const Workload& workload, const Measurements& measurem
   return report;
 }
 
-std::vector<json::object> make_timeline(const Measurements& measurements) {
+std::vector<json::object> make_timeline(const Workload& workload, const Measurements& measurements) {
   std::vector<json::object> rows;
   for (const TimelineEntry& entry : measurements.timeline) {
+    FollowerMeasurements followers = entry.background_followers;
+    followers.add_measurements(entry.hot_followers);
+    followers.add_measurements(entry.filtered_followers);
     rows.push_back({{"second", rows.size()},
                     {"offered", entry.offered_count},
                     {"acknowledged", entry.acknowledgement_latency.sample_count},
-                    {"read", entry.time_to_final.sample_count},
+                    {"read", followers.time_to_final.sample_count},
                     {"errors", entry.error_count},
                     {"ack_p99_us", count_microseconds(entry.acknowledgement_latency.get_quantile(0.99))},
-                    {"time_to_final_p99_us", count_microseconds(entry.time_to_final.get_quantile(0.99))},
-                    {"worst_freeze_us", count_microseconds(entry.longest_freeze)}});
+                    {"time_to_final_p99_us", count_microseconds(followers.time_to_final.get_quantile(0.99))},
+                    {"worst_freeze_us", count_microseconds(followers.longest_freeze)}});
+    if (workload.has_hot_story()) add_hot_story_columns(rows.back(), entry);
   }
   return rows;
 }

@@ -14,6 +14,6 @@ int64_t compute_rate_per_second(uint64_t count, Duration duration);
 
 // The fields are listed in docs/benchmarks.md. Those of a latency without samples are omitted.
 json::object make_summary(const Workload& workload, const Measurements& measurements);
-std::vector<json::object> make_timeline(const Measurements& measurements);
+std::vector<json::object> make_timeline(const Workload& workload, const Measurements& measurements);
 
 }  // namespace storylog::bench

@@ -50,10 +50,12 @@ class Worker {
       }
     }
     if (!workload.has_hot_story()) return;
-    for (const uint32_t index :
-         assignment.list_indexes(workload.hot_follower_count + workload.hot_filtered_follower_count)) {
-      add_follower(target.create_client(context_), workload.get_hot_story_index(),
-                   index >= workload.hot_follower_count);
+    add_hot_followers(target, assignment.list_indexes(workload.hot_filtered_follower_count).size(), true);
+  }
+
+  void add_hot_followers(BenchTarget& target, size_t follower_count, bool is_filtered) {
+    for (size_t index = 0; index < follower_count; ++index) {
+      add_follower(target.create_client(context_), context_.workload.get_hot_story_index(), is_filtered);
     }
   }
 
@@ -123,6 +125,15 @@ size_t compute_max_pending_count(const Workload& workload, const ProcessOptions&
   return std::max<size_t>(1, options.max_pending_mib * kMiB / workload.payload_bytes / local_writer_count);
 }
 
+// Each unfiltered follower of the hot story has a thread of its own, because it verifies every event of that story.
+// They are assigned from the last process down, since the first ones follow the busiest Zipf stories.
+size_t count_hot_follower_threads(const Workload& workload, const ProcessOptions& options) {
+  if (!workload.has_hot_story()) return 0;
+  const ThreadAssignment process{.process_index = workload.process_count - 1 - options.process_index,
+                                 .process_count = workload.process_count};
+  return process.list_indexes(workload.hot_follower_count).size();
+}
+
 Result<Duration> choose_load_start(const RunState& run, Duration now) {
   if (!run.workload.start_time) return now + 10ms;
   const Duration load_start = *run.workload.start_time - run.reference_clock_epoch;
@@ -145,7 +156,8 @@ std::vector<uint32_t> ThreadAssignment::list_indexes(uint32_t count) const {
 }
 
 Result<Measurements> run_workload(const Workload& workload, const ProcessOptions& options, BenchTarget& target) {
-  RunState run(workload, options.thread_count + 1);
+  const size_t follower_thread_count = count_hot_follower_threads(workload, options);
+  RunState run(workload, 1 + options.thread_count + follower_thread_count);
   std::deque<Worker> workers;
   Worker& monitor = workers.emplace_back(run, target);
   monitor.add_activities(target.create_monitors(monitor.get_context(), options.process_index));
@@ -156,6 +168,9 @@ Result<Measurements> run_workload(const Workload& workload, const ProcessOptions
     worker.add_writers(target, assignment, compute_max_pending_count(workload, options));
     worker.add_followers(target, assignment);
     worker.add_activities(target.create_probes(worker.get_context(), assignment));
+  }
+  for (size_t index = 0; index < follower_thread_count; ++index) {
+    workers.emplace_back(run, target).add_hot_followers(target, 1, false);
   }
 
   run_in_parallel(workers, &Worker::prepare_activities);

@@ -75,7 +75,13 @@ void StoryFollower::record_event(const Event& event, const PayloadHeader& header
   }
   const Duration latency = now - header.send_time;
   if (context_.is_measured(header.send_time)) story_.time_to_final.add_sample(latency);
-  if (TimelineEntry* entry = context_.find_timeline_entry(now)) entry->time_to_final.add_sample(latency);
+  if (TimelineEntry* entry = context_.find_timeline_entry(now))
+    get_follower_group(*entry).time_to_final.add_sample(latency);
+}
+
+FollowerMeasurements& StoryFollower::get_follower_group(TimelineEntry& entry) const {
+  if (history_.is_filtered) return entry.filtered_followers;
+  return story_index_ == context_.workload.get_hot_story_index() ? entry.hot_followers : entry.background_followers;
 }
 
 // Ends the interval since complete_through last advanced. Only its measured part counts.
@@ -85,7 +91,7 @@ void StoryFollower::record_freeze(Duration now) {
   story_.longest_freeze = std::max(story_.longest_freeze, end - start);
   // Each second that the interval overlaps gets the length that the interval had reached in that second.
   for (Duration time = end; time > start; time -= (time - context_.run.get_measurement_start()) % 1s + 1ns) {
-    Duration& longest_freeze = context_.find_timeline_entry(time)->longest_freeze;
+    Duration& longest_freeze = get_follower_group(*context_.find_timeline_entry(time)).longest_freeze;
     longest_freeze = std::max(longest_freeze, time - start);
   }
 }

@@ -25,6 +25,7 @@ class StoryFollower final : public Activity {
   void read_next_batch();
   Result<void> record_batch(const EventBatch& batch);
   void record_event(const Event& event, const PayloadHeader& header, Duration now);
+  FollowerMeasurements& get_follower_group(TimelineEntry& entry) const;
   void record_freeze(Duration now);
 
   ThreadContext& context_;

@@ -35,7 +35,7 @@ std::vector<OptionRange> list_option_ranges(const Workload& workload) {
           OptionRange("--payload-bytes", workload.payload_bytes, kMinPayloadBytes, kMaxPayloadBytes),
           OptionRange("--hot-rate", workload.hot_ramp.rate, 0, kMaxRate),
           OptionRange("--hot-writers", workload.hot_writer_count, 1, kMaxCount),
-          OptionRange("--hot-followers", workload.hot_follower_count, 1, kMaxCount),
+          OptionRange("--hot-followers", workload.hot_follower_count, 1, 1000),
           OptionRange("--hot-filtered-followers", workload.hot_filtered_follower_count, 0, kMaxCount),
           OptionRange("--idle-stories", workload.idle_story_count, 0, kMaxCount),
           OptionRange("--story-creation-rate", workload.story_creation_rate, 0, kMaxCount),
@@ -45,7 +45,7 @@ std::vector<OptionRange> list_option_ranges(const Workload& workload) {
 }  // namespace
 
 double RateRamp::get_rate(double initial_rate, Duration elapsed) const {
-  if (rate == 0 || elapsed < start) return initial_rate;
+  if (rate == 0 || elapsed < start || (stop > 0s && elapsed >= stop)) return initial_rate;
   if (elapsed >= start + duration) return rate;
   return std::lerp(initial_rate, rate, 1.0 * (elapsed - start) / duration);
 }

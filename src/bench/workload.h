@@ -12,11 +12,12 @@ namespace storylog::bench {
 
 enum class IdKind : uint8_t { kGenerated, kTagged, kUntagged, kMixed };
 
-// A linear change to `rate` events per second. `start` counts from the end of the warm-up.
+// A linear change to `rate` events per second. `start` and `stop` count from the end of the warm-up.
 struct RateRamp {
   double rate = 0;  // Zero disables the ramp.
   Duration start{};
   Duration duration{};
+  Duration stop{};  // Unless zero, the rate returns to its initial value at this time.
 
   double get_rate(double initial_rate, Duration elapsed) const;
 };

@@ -124,8 +124,11 @@ void add_cluster_options(Command& command, LoadArguments& arguments) {
                      "Add a story that ramps from 0 to this many events per second");
   command.add_option("--hot-start", workload.hot_ramp.start, "Start of that ramp, after the warm-up");
   command.add_option("--hot-ramp-duration", workload.hot_ramp.duration, "Length of that ramp");
+  command.add_option("--hot-stop", workload.hot_ramp.stop,
+                     "End of the hot story's load, after the warm-up; 0s is never");
   command.add_option("--hot-writers", workload.hot_writer_count, "Additional writers of the hot story");
-  command.add_option("--hot-followers", workload.hot_follower_count, "Additional readers of all of its events");
+  command.add_option("--hot-followers", workload.hot_follower_count,
+                     "Additional readers of all of its events, one thread each");
   command.add_option("--hot-filtered-followers", workload.hot_filtered_follower_count,
                      "Additional readers of its rarest kind");
   command.add_option("--idle-stories", workload.idle_story_count, "Additional stories without events");

@@ -42,7 +42,7 @@ void write_figures(const json::object& figures, Output& output) {
 ExitStatus write_run_report(const bench::Workload& workload, bench::Measurements measurements, bool prints_timeline,
                             Output& output) {
   verify_histories(workload, measurements);
-  if (prints_timeline) write_timeline(make_timeline(measurements), output);
+  if (prints_timeline) write_timeline(make_timeline(workload, measurements), output);
   const ExitStatus status = write_violations(measurements, output);
   write_figures(make_summary(workload, measurements), output);
   return status;

@@ -238,7 +238,7 @@ TEST_F(VerificationTest, CountsFreezeThatLastsUntilTheEnd) {
   run_.reference_clock_offset = 1min;
   follower_->finish_run();
   EXPECT_EQ(reader_context_.measurements.stories[0].longest_freeze, workload_.duration - 1ns);
-  EXPECT_EQ(reader_context_.measurements.timeline.at(2).longest_freeze, 3s - 1ns);
+  EXPECT_EQ(reader_context_.measurements.timeline.at(2).background_followers.longest_freeze, 3s - 1ns);
 }
 
 }  // namespace
