@@ -65,7 +65,9 @@ void HedgedCall::report_stall(const std::string& node_name) {
 }
 
 void HedgedCall::report_lag(const std::string& node_name) {
-  session_.get_node_health().mark_suspect(node_name, session_.get_runtime().get_monotonic_time());
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  observed_health_.mark_suspect(node_name, now);
+  session_.get_node_health().mark_suspect(node_name, now);
 }
 
 void HedgedCall::report_failure(const std::string& node_name, const Error& error, Duration retry_delay) {
@@ -121,8 +123,8 @@ std::vector<NodeEndpoint> HedgedCall::select_nodes(std::vector<NodeEndpoint> nod
   });
   if (asks_all_nodes_ || nodes.empty()) return nodes;
   const auto get_rank = [&](const NodeEndpoint& node) {
-    return std::tuple(attempts_[node.name].failure_count, session_.get_node_health().is_suspect(node.name, now),
-                      node.name != preferred_node_);
+    return std::tuple(attempts_[node.name].failure_count, observed_health_.is_suspect(node.name, now),
+                      session_.get_node_health().is_suspect(node.name, now), node.name != preferred_node_);
   };
   return {std::move(*std::ranges::min_element(nodes, {}, get_rank))};
 }

@@ -65,6 +65,8 @@ class HedgedCall {
   Handler& handler_;
   std::unique_ptr<Timer> timer_;
   std::string preferred_node_;
+  // Under overload each keeper lags for some partition, so the session alone would suspect all of them equally.
+  NodeHealth observed_health_;
   std::map<std::string, NodeAttempts> attempts_;
   bool is_active_ = false;
   bool asks_all_nodes_ = false;

@@ -66,6 +66,19 @@ TEST_F(FollowTest, LeavesAPausedOrLaggingReplica) {
   }
 }
 
+TEST_F(FollowTest, LeavesALaggingReplicaWhileTheSessionSuspectsAllKeepers) {
+  model.replace_shards("c/s", 0, 1, 8);
+  for (FakeNode& lagging_keeper : cluster.keepers) {
+    const auto read = start_idle_follow();
+    for (const FakeNode& keeper : cluster.keepers) {
+      session.get_node_health().mark_suspect(keeper.endpoint.name, session.get_runtime().get_monotonic_time());
+    }
+    for (; lagging_keeper.lag < 1s; lagging_keeper.lag += 1ms) simulator.run_for(4ms);
+    EXPECT_GT(read->marks.back().complete_through, simulator.get_time() - 200ms);
+    lagging_keeper.lag = 0s;
+  }
+}
+
 TEST_F(FollowTest, ContinuesAsSoonAsAFailoverEnds) {
   model.replace_shards("c/s", 0, 1, 8);
   const auto read = start_idle_follow();
