@@ -5,6 +5,8 @@ namespace {
 
 // Longer than a failover takes, so that forwarding is used only for a leader that its followers can reach.
 constexpr Duration kProbeTimeout = 400ms;
+// Spares short-lived writers the standby connections. As much again is random, to spread the handshakes.
+constexpr Duration kMinStandbyDelay = 1s;
 
 }  // namespace
 
@@ -21,7 +23,7 @@ bool AppendTarget::refresh_target() {
   if (route == nullptr) return false;
   keeper_index_ = route->epoch == epoch_ ? next_keeper_index_ % route->keepers.size() : 0;
   next_keeper_index_ = keeper_index_;
-  epoch_ = route->epoch;
+  if (std::exchange(epoch_, route->epoch) != route->epoch) schedule_standby_connections();
   address_ = route->keepers[keeper_index_].address;
   ++progress_count_;
   return true;
@@ -37,6 +39,7 @@ void AppendTarget::watch_route() {
 
 void AppendTarget::report_reply() {
   ++progress_count_;
+  if (standby_time_ && session_.get_runtime().get_monotonic_time() >= *standby_time_) open_standby_connections();
   if (!is_forwarding()) return;
   probe_keeper(session_.find_route(partition_)->keepers.front().address, [this](bool is_reachable) {
     if (is_reachable) {
@@ -59,6 +62,21 @@ void AppendTarget::report_stall() {
     report_connection_failure();
     on_obsolete_();
   });
+}
+
+void AppendTarget::schedule_standby_connections() {
+  Runtime& runtime = session_.get_runtime();
+  if (!runtime.get_network().has_costly_handshake()) return;
+  const Duration jitter(runtime.generate_random() % kMinStandbyDelay.count());
+  standby_time_ = runtime.get_monotonic_time() + kMinStandbyDelay + jitter;
+}
+
+// Without them, the followers would have to complete a handshake with every writer in the middle of a failover.
+void AppendTarget::open_standby_connections() {
+  standby_time_.reset();
+  for (const NodeEndpoint& keeper : session_.find_route(partition_)->keepers) {
+    session_.get_rpc_client().open_connection(keeper.address);
+  }
 }
 
 void AppendTarget::probe_keeper(const Address& address, std::function<void(bool)> callback) {

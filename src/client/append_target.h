@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include <optional>
+
 #include "client/session.h"
 #include "runtime/callback_scope.h"
 
@@ -29,6 +31,8 @@ class AppendTarget {
   void report_stall();
 
  private:
+  void schedule_standby_connections();
+  void open_standby_connections();
   void probe_keeper(const Address& address, std::function<void(bool is_reachable)> callback);
 
   Session& session_;
@@ -41,6 +45,7 @@ class AppendTarget {
   uint64_t progress_count_ = 0;  // Of replies and changes of target.
   bool is_watching_route_ = false;
   MonotonicTime next_probe_time_;
+  std::optional<MonotonicTime> standby_time_;  // The first reply after it opens connections to the other keepers.
   CallbackScope scope_;
 };
 

@@ -54,10 +54,11 @@ void ClientChannel::send_request(uint64_t call_id, MethodId method, std::string_
   if (state_ == State::kConnected) return connection_->write(prefix, std::move(attachment));
   unsent_size_bytes_ += prefix.size() + attachment.size();
   unsent_requests_.push_back({call_id, std::move(prefix), std::move(attachment)});
-  if (state_ == State::kIdle) schedule_connection();
+  schedule_connection();
 }
 
 void ClientChannel::schedule_connection() {
+  if (state_ != State::kIdle) return;
   state_ = State::kConnecting;
   const Duration delay = next_connection_time_ - runtime_.get_monotonic_time();
   if (delay <= 0ns) return open_connection();

@@ -23,6 +23,8 @@ class ClientChannel {
 
   void start_call(MethodId method, std::string_view body, SharedBytes attachment, Duration timeout,
                   Callback<EncodedMessage> callback);
+  // Does nothing if the channel is connecting or connected.
+  void schedule_connection();
 
  private:
   enum class State { kIdle, kConnecting, kConnected };
@@ -43,7 +45,6 @@ class ClientChannel {
   Result<void> check_capacity(size_t message_size_bytes) const;
   void send_request(uint64_t call_id, MethodId method, std::string_view body, SharedBytes attachment);
 
-  void schedule_connection();
   void open_connection();
   void send_unsent_requests();
   void close_connection(const Error& cause);

@@ -10,9 +10,15 @@ RpcClient::~RpcClient() = default;
 
 void RpcClient::call_encoded(const Address& address, MethodId method, std::string_view body, SharedBytes attachment,
                              Duration timeout, Callback<EncodedMessage> callback) {
+  get_channel(address).start_call(method, body, std::move(attachment), timeout, std::move(callback));
+}
+
+void RpcClient::open_connection(const Address& address) { get_channel(address).schedule_connection(); }
+
+rpc::ClientChannel& RpcClient::get_channel(const Address& address) {
   std::unique_ptr<rpc::ClientChannel>& channel = channels_[address];
   if (!channel) channel = std::make_unique<rpc::ClientChannel>(runtime_, address);
-  channel->start_call(method, body, std::move(attachment), timeout, std::move(callback));
+  return *channel;
 }
 
 }  // namespace storylog

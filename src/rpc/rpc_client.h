@@ -53,6 +53,9 @@ class RpcClient {
     call_encoded(address, Request::kMethod, serialize(request), {}, 1s, [](const Result<EncodedMessage>&) {});
   }
 
+  // Connects ahead of the first request, unless there is a connection. A failure is not reported.
+  void open_connection(const Address& address);
+
  private:
   template <typename Reply>
   static Result<Reply> decode_reply(const Result<EncodedMessage>& message) {
@@ -64,6 +67,7 @@ class RpcClient {
 
   void call_encoded(const Address& address, MethodId method, std::string_view body, SharedBytes attachment,
                     Duration timeout, Callback<EncodedMessage> callback);
+  rpc::ClientChannel& get_channel(const Address& address);
 
   Runtime& runtime_;
   std::unordered_map<Address, std::unique_ptr<rpc::ClientChannel>> channels_;

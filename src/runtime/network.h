@@ -60,6 +60,9 @@ class Network {
 
   // Returns at once. Writes are queued until the connection is established.
   virtual std::unique_ptr<Connection> connect(const Address& address) = 0;
+
+  // Returns whether accepting a connection takes the peer far more CPU time than answering a request.
+  virtual bool has_costly_handshake() const { return false; }
 };
 
 // Returns a network that adds a layer, such as TLS, to the connections of `transport`, which outlives it.

@@ -29,6 +29,8 @@ class TlsNetwork final : public Network {
     return connection;
   }
 
+  bool has_costly_handshake() const override { return true; }
+
  private:
   Network& transport_;
   const std::string preamble_;
