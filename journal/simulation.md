@@ -14,8 +14,10 @@ tests reach few of them and cannot repeat one.
   merge or filter. A deleted story has no final replay, so the union of what clients saw in it stands in.
 - **Each seed enables a random 60% of the fault kinds.** With all kinds at once, the cluster would rarely be healthy
   enough to get deep into a handoff or repair.
-- **One damaged disk per role and run.** A second one is inside the fault model only after repair, which clients cannot
-  observe.
+- **One damaged disk per role until repair.** The cluster status shows when a keeper has caught up. It does not show
+  when a merger's files are repaired, so a run damages only one merger.
+- **Small limits are edits to a scratch copy**, like the deliberate bugs. Settings for 30 internal constants would be
+  of no use to an operator, and workloads that reach the real limits would cost minutes a seed.
 
 ## Bugs found
 
@@ -29,19 +31,39 @@ A seed changes meaning with every change to the code, so each bug's regression t
 | Reads with a timeout of 1 s failed forever | The cached layout named a forgotten shard, and was refreshed only after 1 s | Refresh at the first rejection |
 
 Two reports were errors of the harness. The final replay started before a writer-supplied future timestamp had passed,
-which looked like a lost event. And an incomplete replay may omit acknowledged events from its provisional part when it
-cannot reach a leader; the checker now accepts that only if the verdict names an overdue keeper.
+which looked like a lost event. The other, an exemption for provisional events of a replay that ends now, was removed
+once the reader required the leader there.
 
-## Deliberate bugs
+## Why 3,500 seeds missed repeated events
 
-Each was inserted alone and run on seeds 1-60.
+A fault test found a merger scan that repeated events when segments were joined between two of its listings. A scan
+lists twice only beyond 64 segments, at a manifest page, or with a stale catalog record, and the simulated scans lasted a
+few milliseconds. Slow readers alone did not find the reinserted bug in 100 seeds. With two segments per listing, and
+randomized network and disk latencies, seed 29 does.
 
-| Bug | Failing seeds | First report |
+## 100,000 seeds
+
+The first run failed 278 seeds, although 600 local seeds had shown only two failures.
+
+| Symptom | Cause | Fix |
 |---|---|---|
-| Commit on the leader's fsync alone | 15 | 12 crashes, 1 `durable`, 1 `final`, 1 `recovery` |
-| Skip the WAL's fsync | 17 | 17 `recovery` |
-| Count a restarted member as continuous | 6 | 3 `error`, 2 crashes, 1 `final` |
-| Report a refusal despite an unanswered attempt | 21 | 21 `refused means absent` |
+| Acknowledged events lost, and complete reads without them (5 seeds) | With `keeper.tombstone_retention` below one minute, a delayed request opened a forgotten shard again | The request expires within half of the retention |
+| A partition never got a leader again (about 35) | A keeper trimmed at its last committed entry and restarted. No WAL record said that the entry had committed, so the seal index lay below the trim point | The trim record names the entry's epoch |
+| A replay up to now was complete and empty (39) | The cached layout named a deleted story, and the range ended before the scan could notice | Resolving now fails on a deleted story, and the read restarts |
+| One call stored its event twice (54) | The writer retried an unanswered append in a new story with the same path | It reports `OUTCOME_UNKNOWN` |
+| Final events above the verdict's `complete_through` (3) | A lagging shard lowered it into a trimmed or expired range | Such a range counts as closed for every shard |
+| A false `DATA_LOSS` (12) | One transient read error marked the only copy of an entry as damaged | Three attempts; this has no unit test |
+| A lost node blocked failover (1) | A concurrent cancellation of a drain overwrote its state | A cancellation changes only a draining node |
+
+Errors of the harness: the archive's check for reused keys saw injected corruption (27), the bound on clock error was too
+tight (3), and clients cancelled the drain of a node that was being removed.
+
+Not fixed:
+
+- An id that expires between two attempts of a call breaks *refused means absent* or *writer order* (47 seeds, with
+  retentions of 1-16 s). The guarantees now state this limit, and the checker accepts it.
+- With one disk wiped, a flipped bit in the last WAL record of a second keeper looks like a torn write, and a complete
+  read lacks the event (1 seed). That exceeds the fault model, and still counts as a failure.
 
 ## Freeze in simulated time
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/event_record.h"
+#include "core/identifiers.h"
 #include "runtime/runtime.h"
 
 namespace storylog::client {
@@ -26,6 +27,7 @@ struct AppendDeadline {
 struct DeliveryState {
   AppendDeadline deadline;
   uint32_t unanswered_attempt_count = 0;  // Attempts that may have stored the event, or may still do so.
+  StoryId story;                          // To which the attempts go.
 
   bool has_expired(MonotonicTime now) const {
     return now >= deadline.local_time + (unanswered_attempt_count > 0 ? kOutcomeGracePeriod : 0ms);

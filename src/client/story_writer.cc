@@ -88,10 +88,11 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     }
     if (options_.is_ordered && append.is_keeper_stamped) append.run = compute_hash64(event.run_id);
     const ShardDescriptor& shard = find_shard(event.operation_id);
+    const DeliveryState delivery{.deadline = deadline_, .story = story_id_};
     if (append.run && !sequencer_.try_dispatch(*append.run, shard.id)) {
-      return sequencer_.hold_event(make_held_event(event, std::move(append), {deadline_}));
+      return sequencer_.hold_event(make_held_event(event, std::move(append), delivery));
     }
-    get_sender(shard).add_event(event, std::move(append), {deadline_});
+    get_sender(shard).add_event(event, std::move(append), delivery);
   }
 
   const ShardDescriptor& find_shard(std::string_view operation_id) const {
@@ -107,6 +108,10 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     if (event.delivery.has_expired(runtime_.get_monotonic_time())) {
       return fail_append(event.append, {ErrorCode::kUnavailable, "the append timed out while it waited to be sent"},
                          event.delivery);
+    }
+    // A new story with the same path knows no ids of the deleted one.
+    if (std::exchange(event.delivery.story, story_id_) != story_id_ && event.delivery.unanswered_attempt_count > 0) {
+      return fail_append(event.append, make_deletion_error(), event.delivery);
     }
     get_sender(find_shard(event.append.operation_id))
         .add_event(event.get_view(), std::move(event.append), event.delivery);
@@ -196,8 +201,10 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     return sender.get_shard_end() && sender.get_shard_end()->successors.empty() && shard_map_->contains_shard(shard);
   }
 
+  Error make_deletion_error() const { return make_error(ErrorCode::kNotFound, "story {:?} was deleted", story_path_); }
+
   void fail_deleted_story_events() {
-    const Error error = make_error(ErrorCode::kNotFound, "story {:?} was deleted", story_path_);
+    const Error error = make_deletion_error();
     for (auto next_sender = senders_.begin(); next_sender != senders_.end();) {
       const auto sender = next_sender++;
       if (!is_awaiting_new_story(sender->first, sender->second)) continue;

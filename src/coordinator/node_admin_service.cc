@@ -50,6 +50,8 @@ RecordMutation<NodeStateRecord> make_state_mutation(const std::string& name, Nod
     // The record of a removal may be left from before the node registered again.
     const bool is_first_removal_attempt = is_removal && !std::exchange(has_run, true);
     if (record && record->state == state && !is_first_removal_attempt) return false;
+    // A delayed cancellation must not undo a removal.
+    if (record && state == NodeState::kActive && record->state != NodeState::kDraining) return false;
     record = NodeStateRecord{name, state};
     if (is_removal) transaction.writes.push_back({make_node_key(name), std::nullopt});
     return true;

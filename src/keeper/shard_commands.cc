@@ -106,6 +106,8 @@ std::optional<Rejection> ShardCommands::check_table_space() const {
 }
 
 std::optional<Rejection> ShardCommands::check_new_shard(Timestamp deadline) const {
+  // A request that outlived the shard's tombstone would open the shard a second time, without its events.
+  deadline -= std::max<Duration>(kShardOpenTimeout - partition_.keeper.options.tombstone_retention / 2, 0s);
   if (partition_.log.advance_clock() <= deadline) return check_table_space();
   return make_unavailable_rejection(fmt::format("the deadline {} for opening the shard has passed", deadline));
 }

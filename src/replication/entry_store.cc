@@ -51,6 +51,8 @@ EntryStore::EntryStore(PartitionId partition, Wal& wal, EntryCache& cache, Worke
 void EntryStore::recover_record(const WalRecord& record, WalLocation location) {
   if (record.type == WalRecordType::kTrim) {
     if (record.index < trim_index_) return;
+    // No entry may record that the snapshot committed, and the log cannot be applied from an earlier index.
+    if (record.epoch) commit_entries(record.epoch, record.index);
     extract_entries_below(record.index);
     trim_record_ = std::move(location);
     return;
@@ -133,7 +135,9 @@ void EntryStore::apply_epoch_chain(const std::vector<EpochRecord>& epochs) {
 
 void EntryStore::trim_entries(LogIndex snapshot_index) {
   if (snapshot_index <= trim_index_) return;
+  const EntryPointer snapshot = find_entry(Epoch(), snapshot_index);
   const WalRecord record{.partition = partition_,
+                         .epoch = snapshot ? snapshot->record.epoch : Epoch(),
                          .index = snapshot_index,
                          .payload_checksum = compute_hash64(""),
                          .type = WalRecordType::kTrim};

@@ -1,13 +1,15 @@
 #include "simulator/simulated_object_store.h"
 
+#include "core/hash.h"
 #include "core/logging.h"
 
 namespace storylog {
 
 Result<void> SimulatedObjectStore::put_object(const std::string& key, std::string_view content) {
   if (Result<void> sent = transmit_message(); !sent) return sent;
-  const std::string& stored_content = objects_.emplace(key, content).first->second;
-  STORYLOG_CHECK(stored_content == content, "object key={} was reused for other bytes", key);
+  const uint64_t hash = compute_hash64(content);
+  if (objects_.insert_or_assign(key, std::string(content)).second) original_hashes_[key] = hash;
+  STORYLOG_CHECK(original_hashes_[key] == hash, "object key={} was reused for other bytes", key);
   return transmit_message();
 }
 

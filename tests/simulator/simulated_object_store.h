@@ -29,6 +29,7 @@ class SimulatedObjectStore final : public ObjectStore {
   SeededRandom& random_;
   double error_probability_ = 0;
   std::map<std::string, std::string> objects_;
+  std::map<std::string, uint64_t> original_hashes_;  // Unaffected by injected damage.
 };
 
 }  // namespace storylog

@@ -21,7 +21,10 @@ NowResolver::NowResolver(Session& session, const std::vector<StoryLayout>& stori
       timeout_(timeout),
       deadline_(session.get_runtime().get_monotonic_time() + timeout),
       callback_(std::move(callback)) {
-  for (const StoryLayout& layout : stories) add_story(layout);
+  for (const StoryLayout& layout : stories) {
+    named_stories_.insert(layout.story.id);
+    add_story(layout);
+  }
   for (const StoryLayout& layout : unlisted_registries_) add_story(layout);
   send_requests();
 }
@@ -58,6 +61,7 @@ void NowResolver::handle_reply(const ShardQuery& query, const ResolveNowReply& r
     barrier_indexes_.try_emplace(query.shard.partition, reply.index);
   } else if (const std::optional<ShardEnd>& shard_end = reply.rejection->shard_end) {
     STORYLOG_COVER("read.now_on_ended_shard");
+    if (shard_end->successors.empty() && named_stories_.contains(query.story.id)) return report_deletion(query.story);
     now_ = std::max(now_, shard_end->handoff_time);
     add_shards(query.story, shard_end->successors);
   } else {
@@ -79,6 +83,11 @@ void NowResolver::handle_failure(ShardQuery query, const Error& error) {
       scope_.bind([this, query](const Result<StoryLayout>& layout) { retry_query(query, layout); }));
 }
 
+// The path may name a newer story by now. The scan would not notice, since its range can end before the deletion.
+void NowResolver::report_deletion(const StoryDescriptor& story) {
+  finish_resolution(make_error(ErrorCode::kExpired, "{} was deleted", story.path));
+}
+
 void NowResolver::retry_query(const ShardQuery& query, const Result<StoryLayout>& layout) {
   if (layout && std::ranges::count(layout->shards, query.shard) == 0) {
     STORYLOG_COVER("read.now_on_forgotten_shard");
@@ -87,6 +96,8 @@ void NowResolver::retry_query(const ShardQuery& query, const Result<StoryLayout>
     add_story(*layout);
   } else if (layout || layout.error().code != ErrorCode::kExpired) {
     queued_queries_.push_back(query);
+  } else if (named_stories_.contains(query.story.id)) {
+    return report_deletion(query.story);
   } else {
     now_ = std::max(now_, session_.estimate_cluster_time());
   }

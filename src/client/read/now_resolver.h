@@ -30,6 +30,7 @@ class NowResolver {
   void send_requests();
   void handle_reply(const ShardQuery& query, const ResolveNowReply& reply);
   void handle_failure(ShardQuery query, const Error& error);
+  void report_deletion(const StoryDescriptor& story);
   void retry_query(const ShardQuery& query, const Result<StoryLayout>& layout);
   void start_listing_stories();
   void advance_listing();
@@ -43,6 +44,7 @@ class NowResolver {
   Timestamp now_;
   BarrierIndexes barrier_indexes_;
   std::vector<ShardQuery> queued_queries_;
+  std::set<StoryId> named_stories_;  // As opposed to the members of a chronicle.
   std::set<ShardId> visited_shards_;
   size_t request_count_ = 0;
   std::unique_ptr<ReadContext> listing_context_;

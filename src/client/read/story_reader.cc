@@ -47,6 +47,9 @@ void StoryReader::add_shard(const ShardDescriptor& shard, Timestamp handoff_time
   ShardSource::Observer& observer = *this;
   shard_sources_.push_back(std::make_unique<ShardSource>(context_, story_, observer, shard,
                                                          std::max(position_, {trimmed_through_, {}}), handoff_time));
+  // The shard adds nothing to a trimmed or expired range, so its lag must not lower complete_through there.
+  const Timestamp skipped_through = std::min(story_.layout.expired_through, position_.timestamp);
+  shard_sources_.back()->skip_to(std::max(trimmed_through_, skipped_through));
 }
 
 OrderKey StoryReader::get_frontier() const {

@@ -38,6 +38,7 @@ void AdminWorkload::reshard_story() {
 void AdminWorkload::change_random_node() {
   const ChangeNodeRequest request{client_.random.draw_choice({"keeper-0", "keeper-1", "merger-0"}),
                                   client_.random.draw_choice({NodeChange::kDrain, NodeChange::kCancelDrain})};
+  if (client_.state.removed_nodes.contains(request.name)) return;
   STORYLOG_LOG(kInfo, "changing node={} to is_draining={}", request.name, request.change == NodeChange::kDrain);
   client_.session.call_coordinator(request, kTimeout, [](const Result<ChangeNodeReply>& reply) {
     if (reply) STORYLOG_COVER("workload.node_changed");

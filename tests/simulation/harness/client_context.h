@@ -13,7 +13,8 @@ namespace storylog::simulation {
 // What all clients of a simulation share.
 struct WorkloadState {
   History history;
-  std::vector<std::string> payloads;  // Of `history.appends`, for retries.
+  std::vector<std::string> payloads;    // Of `history.appends`, for retries.
+  std::set<std::string> removed_nodes;  // The operator has started to remove them.
   // Once set, clients start no more calls, and followers stop after they pass this cluster time.
   std::optional<Timestamp> end_timestamp;
 };

@@ -26,6 +26,7 @@ ClusterOperator::ClusterOperator(Simulator& simulator, SimulatedCluster& cluster
 void ClusterOperator::replace_node(Host& host, NodeChange change) {
   STORYLOG_LOG(kInfo, "replacing {} with is_lost={}", host.get_name(), change == NodeChange::kRemoveLost);
   is_replacing_node_ = true;
+  cluster_.get_workload().removed_nodes.insert(host.get_name());
   cluster_.start_host(host.role);
   if (change == NodeChange::kRemoveLost) {
     host.disk_damage = DiskDamage::kReplaced;

@@ -67,7 +67,7 @@ struct ReadCall {
   bool has_tier = false;
   bool skips_expired = false;
   Timestamp call_time;
-  Timestamp return_time;  // Of the last batch or error.
+  Timestamp return_time;  // Of the last batch or error; in cluster time, if that is ahead.
   std::vector<ReadEvent> events;
   Timestamp complete_through;
   std::optional<Verdict> verdict;

@@ -40,7 +40,7 @@ RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>
 
 void RecordedRead::request_batch() {
   reader_->read_batch([this](const Result<EventBatch>& batch) {
-    call_.return_time = client_.simulator.get_time();
+    call_.return_time = std::max(client_.simulator.get_time(), client_.seen_through);
     batch ? handle_batch(*batch) : handle_error(batch.error());
   });
 }

@@ -38,6 +38,7 @@ class SimulatedCluster {
   // Adding a host keeps references to the others valid.
   std::deque<Host>& get_hosts() { return hosts_; }
   Host& get_host(const std::string& name) { return *std::ranges::find(hosts_, name, &Host::get_name); }
+  WorkloadState& get_workload() { return workload_; }
   // Adds a host and starts its process at once.
   void start_host(std::optional<NodeRole> role);
   const std::vector<Address>& get_coordinators() const { return coordinators_; }

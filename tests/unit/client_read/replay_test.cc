@@ -200,6 +200,25 @@ TEST_F(ReplayTest, DoesNotAnswerFromTheCachedLayoutOfADeletedStory) {
   EXPECT_THAT(run_replay()->final_events, SizeIs(3));
 }
 
+TEST_F(ReplayTest, DoesNotResolveNowOnADeletedStory) {
+  expect_complete(*run_replay());
+  model.delete_story("c/s");
+  model.create_story("c/s");
+  simulator.run_for(1s);
+  const Timestamp start = simulator.get_time() - 100ms;
+  append_events(3);
+  EXPECT_THAT(run_replay({.start = start})->final_events, SizeIs(3));
+}
+
+TEST_F(ReplayTest, CountsASkippedExpiredRangeAsCompleteOnAStalledPartition) {
+  cluster.stall_log();
+  simulator.run_for(2s);
+  const Timestamp now = simulator.get_time();
+  model.expire_story("c/s", now - 1s);
+  const auto read = run_replay({.start = now - 1500ms, .end = now, .wait = 0s, .skip_expired = true});
+  EXPECT_EQ(read->verdict.value().complete_through, now - 1s);
+}
+
 TEST_F(ReplayTest, SpreadsOverReplicasAndAvoidsASilentOne) {
   const ReplayOptions options{.end = simulator.get_time() - 100ms};
   for (int index = 0; index < 60; ++index) run_replay(options);

@@ -300,6 +300,21 @@ TEST_F(StoryWriterTest, FailsWhileTheStoryIsDeletedAndResumesWhenItIsCreatedAgai
   EXPECT_TRUE(append_and_wait({"created again"}));
 }
 
+TEST_F(StoryWriterTest, DoesNotRetryAnUnansweredAppendInARecreatedStory) {
+  open_story();
+  loses_reply = [&](const AppendRequest&) {
+    if (std::exchange(story_id, StoryId{2}) == StoryId{2}) return false;
+    simulator.schedule_task(0ms, [&] {
+      reshard_story(0);
+      reshard_story(1);
+    });
+    return true;
+  };
+  const AppendResult result = append_and_wait({"stored before the deletion"});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(StoryWriterTest, MayBeDestroyedInsideACallback) {
   int callback_count = 0;
   for (int index = 0; index < 3; ++index) {

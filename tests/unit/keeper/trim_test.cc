@@ -97,6 +97,14 @@ TEST_F(KeeperTrimTest, DeletionFreesTheDataAndLaterTheTombstone) {
   EXPECT_THAT(call_leader(kFirstPartition, EndShardRequest{kFirstPartition, kShard.id}), IsError(ErrorCode::kExpired));
 }
 
+TEST_F(KeeperTrimTest, RejectsACreationThatOutlivedAShortTombstoneRetention) {
+  const CreateShardRequest delayed_creation{story_, kShard, simulator_.get_time() + kShardOpenTimeout};
+  const TrimStoriesRequest deletion{kFirstPartition, {{.story = story_.id, .is_deleted = true}}};
+  ASSERT_THAT(call_leader(kFirstPartition, deletion), IsAccepted());
+  simulator_.run_for(3s);
+  EXPECT_THAT(call_leader(kFirstPartition, delayed_creation), IsRejected(RejectionReason::kUnavailable));
+}
+
 TEST_F(KeeperTrimTest, RefusesNewEventsButAnswersRetriesAtTheIndexLimit) {
   const std::vector<TestEvent> events = make_events("a", 1000);
   const auto outcomes = append_events(events);

@@ -1,3 +1,5 @@
+#include "rpc/rpc_client.h"
+#include "schema/replication_messages.h"
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -126,6 +128,24 @@ TEST_F(FailoverTest, WipedKeeperStartsFromSnapshot) {
   EXPECT_LT(get_keeper(1).get_service().get_wal_bytes(), untrimmed_bytes / 4);
   EXPECT_TRUE(wait_until_stable());
   EXPECT_EQ(get_keeper(0).get_skip_count(), 1);
+}
+
+TEST_F(FailoverTest, RecoversAfterTrimmingAtTheLastCommittedEntry) {
+  ASSERT_TRUE(simulator_.run_until([&] { return applied_log_.rbegin()->second.content.is_snapshot; }));
+  get_keeper(0).trim_log();
+  simulator_.run_for(2ms);  // Syncs the trim record, but no entry that records the commit.
+  for (size_t index = 0; index < kKeeperCount; ++index) get_process(index).kill(0);
+  start_keeper(0);
+  RpcClient client(simulator_.start_process("candidate"));
+  simulator_.run_for(1s);
+  std::optional<Result<FenceReply>> reply;
+  client.call(get_endpoint(0).address, FenceRequest{{.cluster = {1}, .record = get_record()}}, 1s,
+              [&](const Result<FenceReply>& result) { reply = result; });
+  const LogIndex snapshot_index = applied_log_.rbegin()->first;
+  ASSERT_TRUE(simulator_.run_until([&] { return reply && *reply; }));
+  EXPECT_EQ(reply.value()->commit_index, snapshot_index);
+  for (size_t index = 1; index < kKeeperCount; ++index) start_keeper(index);
+  EXPECT_TRUE(wait_until_stable());
 }
 
 TEST_F(FailoverTest, FormerHomeDeletesItsReplica) {
