@@ -53,6 +53,7 @@ The first run failed 278 seeds, although 600 local seeds had shown only two fail
 | One call stored its event twice (54) | The writer retried an unanswered append in a new story with the same path | It reports `OUTCOME_UNKNOWN` |
 | Final events above the verdict's `complete_through` (3) | A lagging shard lowered it into a trimmed or expired range | Such a range counts as closed for every shard |
 | A false `DATA_LOSS` (12) | One transient read error marked the only copy of an entry as damaged | Three attempts; this has no unit test |
+| A false `DATA_LOSS` from a merger (3) | The file moved during the retry of an `UNAVAILABLE` read, and that retry counted as the confirmation | `DATA_LOSS` needs its own confirmation; this has no unit test |
 | A lost node blocked failover (1) | A concurrent cancellation of a drain overwrote its state | A cancellation changes only a draining node |
 
 Errors of the harness: the archive's check for reused keys saw injected corruption (27), the bound on clock error was too
@@ -64,6 +65,9 @@ Not fixed:
   retentions of 1-16 s). The guarantees now state this limit, and the checker accepts it.
 - With one disk wiped, a flipped bit in the last WAL record of a second keeper looks like a torn write, and a complete
   read lacks the event (1 seed). That exceeds the fault model, and still counts as a failure.
+- A follow with a timeout of 1 s fails forever if its cached layout names only removed mergers.
+- Six stalled node removals and about six other failures to recover have no confirmed cause. The fixes above were
+  checked on the failing seeds or by unit tests; no run of 100,000 seeds has passed yet.
 
 ## Freeze in simulated time
 

@@ -55,7 +55,10 @@ void ScanPool::attempt_call(CallIterator call) {
 
 void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
   // An error counts once it recurs for the same file under a catalog record that was read after the first failure.
-  if (!page && call->failed_file != call->scan->get_failed_file()) {
+  // The file can move during the retry of another error, so the first kDataLoss needs its own confirmation.
+  const bool is_first_data_loss =
+      !page && page.error().code == ErrorCode::kDataLoss && !std::exchange(call->has_seen_data_loss, true);
+  if (is_first_data_loss || (!page && call->failed_file != call->scan->get_failed_file())) {
     if (call->attempt_count < kMaxAttemptCount) {
       STORYLOG_COVER("merger.read_restarted");
       call->failed_file = call->scan->get_failed_file();

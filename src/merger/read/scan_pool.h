@@ -22,6 +22,7 @@ class ScanPool {
     Callback<TierPage> callback;
     std::unique_ptr<TierScan> scan;
     std::optional<SegmentFileId> failed_file;  // Of the previous attempt.
+    bool has_seen_data_loss = false;
     int attempt_count = 0;
   };
   using CallIterator = std::list<Call>::iterator;
