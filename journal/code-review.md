@@ -16,6 +16,13 @@ the events permanently. Test: `CoordinatorThatMissedALongerRetentionDeletesNothi
 | Stop serving statuses when the lease expires | A watch can lag while the lease is renewed |
 | Select by the cache, and read from etcd before changing a catalog record | Chosen. Three more reads per catalog write. The time is taken before the read, so a delayed reply stays valid |
 
+## A segment's last copy was never repaired
+
+A simulation left a segment in the merged tier forever. One holder had been wiped, and the other had an I/O error while it
+read the file's table at start-up, after which it ignored the file. Reads worked, but nothing copied or archived the
+segment, and a drain would have reported that merger as empty. The table is now read again every 5 s, and the file delays
+a drain. Test: `CopiesALastCopyThatWasUnreadableAtStartUp`.
+
 ## Notifications never replaced a dead connection
 
 Only a call that times out reveals a dead connection. Between failovers, the keepers' control connections carry only

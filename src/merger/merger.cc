@@ -19,7 +19,7 @@ struct Merger::Components {
         id_index(context, directory, catalog, id_sections, archive, store) {}
 
   MergerStatus get_status() const {
-    MergerStatus status{.is_drained = directory.is_draining(context.self.disk) && local_files.get_files().empty(),
+    MergerStatus status{.is_drained = directory.is_draining(context.self.disk) && local_files.is_empty(),
                         .file_count = local_files.get_files().size(),
                         .unpublished_bytes = scheduler.get_unpublished_bytes()};
     for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;

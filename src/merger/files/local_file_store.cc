@@ -7,6 +7,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kDiskThreadCount = 4;
+constexpr Duration kTableRetryDelay = 5s;
 constexpr Duration kTransferTimeout = 1min;
 constexpr uint64_t kLowSpaceReserveMultiple = 4;
 
@@ -18,12 +19,12 @@ LocalFileStore::LocalFileStore(const MergerContext& context)
       poll_timer_(context.runtime, 250ms, [this] { poll_disk(); }),
       read_pool_(context.runtime.create_worker_pool("segment-read", kDiskThreadCount)),
       write_pool_(context.runtime.create_worker_pool("segment-write", kDiskThreadCount)) {
-  Result<std::vector<SegmentFileTable>> tables = directory_.recover_files();
-  if (!tables) {
-    context.runtime.terminate_process(tables.error());
+  const Result<std::vector<SegmentFileId>> files = directory_.recover_files();
+  if (!files) {
+    context.runtime.terminate_process(files.error());
     return;
   }
-  for (SegmentFileTable& table : *tables) add_file(std::move(table));
+  for (const SegmentFileId file : *files) finish_table_load(file, directory_.load_table(file));
   register_handlers();
 }
 
@@ -55,6 +56,7 @@ void LocalFileStore::verify_file(SegmentFileId file, const Callback<SegmentFileT
 
 void LocalFileStore::remove_file(SegmentFileId file) {
   files_.erase(file);
+  unreadable_files_.erase(file);
   write_pool_->submit_job([this, file] { directory_.remove_file(file); }, [] {});
 }
 
@@ -68,6 +70,22 @@ void LocalFileStore::register_handlers() {
         std::erase_if(request.files, [this](SegmentFileId file) { return files_.contains(file); });
         responder.send_reply({std::move(request.files)});
       });
+}
+
+void LocalFileStore::finish_table_load(SegmentFileId file, Result<SegmentFileTable> table) {
+  if (table) return add_file(std::move(*table));
+  STORYLOG_LOG(kError, "cannot read the table of segment file {:016x}: {}", file, table.error());
+  if (table.error().code == ErrorCode::kDataLoss) return;
+  // The file may be the last copy, which only this merger can repair or archive.
+  unreadable_files_.insert(file);
+  context_.session.schedule_task(kTableRetryDelay, [this, file] { reload_table(file); });
+}
+
+void LocalFileStore::reload_table(SegmentFileId file) {
+  const auto on_loaded = [this, file](Result<SegmentFileTable> table) {
+    if (unreadable_files_.erase(file) > 0) finish_table_load(file, std::move(table));
+  };
+  read_pool_->compute_result([this, file] { return directory_.load_table(file); }, on_loaded);
 }
 
 void LocalFileStore::add_file(SegmentFileTable table) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "merger/files/segment_directory.h"
@@ -27,6 +28,7 @@ class LocalFileStore {
   explicit LocalFileStore(const MergerContext& context);
 
   const std::map<SegmentFileId, LocalFile>& get_files() const { return files_; }
+  bool is_empty() const { return files_.empty() && unreadable_files_.empty(); }
   // Returns null if the file is absent. The pointer is valid until control returns to the event loop.
   LocalFile* find_file(SegmentFileId file);
   // Schedules the repair of `file`, if it is present.
@@ -41,6 +43,8 @@ class LocalFileStore {
 
  private:
   void register_handlers();
+  void finish_table_load(SegmentFileId file, Result<SegmentFileTable> table);
+  void reload_table(SegmentFileId file);
   void add_file(SegmentFileTable table);
   Result<void> validate_disk(DiskId disk) const;
   void write_part(const WriteFilePartRequest& request, const SharedBytes& bytes,
@@ -52,6 +56,7 @@ class LocalFileStore {
   const MergerContext& context_;
   const SegmentDirectory directory_;
   std::map<SegmentFileId, LocalFile> files_;
+  std::set<SegmentFileId> unreadable_files_;                // An I/O error prevents loading their tables.
   std::map<SegmentFileId, MonotonicTime> last_part_times_;  // Of the files that are being received.
   uint64_t available_bytes_ = UINT64_MAX;
   bool is_polling_disk_ = false;

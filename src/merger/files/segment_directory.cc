@@ -30,24 +30,21 @@ Result<SegmentFileTable> read_verified_table(SegmentFileId file, File& handle) {
 
 }  // namespace
 
-Result<std::vector<SegmentFileTable>> SegmentDirectory::recover_files() const {
+Result<std::vector<SegmentFileId>> SegmentDirectory::recover_files() const {
   if (auto created = file_system_.create_directories(path_); !created) return created.error();
   const Result<std::vector<std::string>> names = file_system_.list_directory(path_);
   if (!names) return names.error();
-  std::vector<SegmentFileTable> tables;
+  std::vector<SegmentFileId> files;
   for (const std::string& name : *names) {
     if (name.ends_with(kTemporarySuffix)) remove_path(fmt::format("{}/{}", path_, name));
-    const SegmentFileId file = parse_segment_file_name(name);
-    if (!file) continue;
-    const Result<std::shared_ptr<File>> handle = open_file(file);
-    Result<SegmentFileTable> table = handle ? read_table(file, **handle) : handle.error();
-    if (table) {
-      tables.push_back(std::move(*table));
-    } else {
-      STORYLOG_LOG(kError, "cannot read the table of {}: {}", get_file_path(file), table.error());
-    }
+    if (const SegmentFileId file = parse_segment_file_name(name)) files.push_back(file);
   }
-  return tables;
+  return files;
+}
+
+Result<SegmentFileTable> SegmentDirectory::load_table(SegmentFileId file) const {
+  const Result<std::shared_ptr<File>> handle = open_file(file);
+  return handle ? read_table(file, **handle) : handle.error();
 }
 
 Result<void> SegmentDirectory::write_part(SegmentFileId file, uint64_t offset, std::string_view bytes) const {

@@ -14,8 +14,10 @@ class SegmentDirectory {
  public:
   SegmentDirectory(FileSystem& file_system, std::string path) : file_system_(file_system), path_(std::move(path)) {}
 
-  // Creates the directory, removes unfinished files, and returns the table of each file that has an intact one.
-  Result<std::vector<SegmentFileTable>> recover_files() const;
+  // Creates the directory, removes unfinished files, and lists the others.
+  Result<std::vector<SegmentFileId>> recover_files() const;
+  // A damaged table is kDataLoss.
+  Result<SegmentFileTable> load_table(SegmentFileId file) const;
 
   Result<void> write_part(SegmentFileId file, uint64_t offset, std::string_view bytes) const;
   // Verifies the written parts, and makes them durable under the file's name.

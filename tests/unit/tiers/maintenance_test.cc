@@ -62,6 +62,26 @@ TEST_F(Repair, SurvivesOneWipedDiskAfterAnother) {
   }
 }
 
+TEST_F(Repair, CopiesALastCopyThatWasUnreadableAtStartUp) {
+  merge_events();
+  for (size_t file_count = 1; file_count < 30; ++file_count) {
+    append_events(1);
+    wait_until_merged();
+  }
+  const std::vector<Host*> holders = list_holders();
+  const std::vector<Extent> old_extents = get_catalog_record().extents;
+  for (Host* holder : holders) holder->machine.kill_processes();
+  holders.front()->machine.get_disk().wipe();
+  holders.back()->machine.get_disk().get_faults().error_probability = 0.1;
+  simulator_.run_for(10s);
+  holders.back()->machine.get_disk().get_faults().error_probability = 0;
+  EXPECT_TRUE(simulator_.run_until([&] {
+    const std::vector<Extent> extents = get_catalog_record().extents;
+    return std::ranges::find_first_of(extents, old_extents) == extents.end();
+  }));
+  expect_all_events();
+}
+
 TEST_F(Repair, ReplacesTheCopyOfAnAbsentMerger) {
   merge_events();
   list_holders().front()->process->pause();
