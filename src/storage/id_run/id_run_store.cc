@@ -38,12 +38,11 @@ void merge_loaded_locations(std::vector<MergeInput>& inputs, Timestamp start, st
   IdLocation limit = inputs.front().locations.back();
   for (const MergeInput& input : inputs) limit = std::min(limit, input.locations.back());
   std::vector<IdLocation> merged;
-  // The newest inputs are the smallest, so starting with them moves each location least often.
-  for (auto input = inputs.rbegin(); input != inputs.rend(); ++input) {
-    const auto end = std::ranges::upper_bound(input->locations, limit);
-    const auto middle = merged.insert(merged.end(), input->locations.begin(), end);
+  for (MergeInput& input : inputs) {
+    const auto end = std::ranges::upper_bound(input.locations, limit);
+    const auto middle = merged.insert(merged.end(), input.locations.begin(), end);
     std::inplace_merge(merged.begin(), middle, merged.end());
-    input->locations.erase(input->locations.begin(), end);
+    input.locations.erase(input.locations.begin(), end);
   }
   std::erase_if(merged, [start](const IdLocation& location) { return location.timestamp < start; });
   std::unique_copy(merged.begin(), merged.end(), std::back_inserter(output));
@@ -161,6 +160,8 @@ Result<void> IdRunStore::merge_runs(std::span<const IdRun> runs, Timestamp expir
   IdRun merged_run{runs.front().story, std::max(runs.front().start, expired_through), runs.back().end};
   std::vector<MergeInput> inputs;
   for (const IdRun& run : runs) inputs.push_back({&run});
+  // The newest runs are the smallest, so merging them first moves each location least often.
+  std::ranges::reverse(inputs);
   std::vector<IdLocation> output;
   while (!inputs.empty()) {
     for (MergeInput& input : inputs) {

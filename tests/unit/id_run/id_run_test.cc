@@ -92,6 +92,7 @@ TEST_F(IdRunStoreTest, MergeKeepsEachUnexpiredIdOnce) {
 
 TEST_F(IdRunStoreTest, FindsEqualKeysAcrossBlocks) {
   std::vector<IdLocation> locations;
+  locations.reserve(3000);
   for (int time = 0; time < 3000; ++time) locations.push_back({static_cast<IdKey>(time / 1000), make_timestamp(time)});
   ASSERT_TRUE(store_.write_run(kStory, Timestamp(), make_timestamp(3000), locations));
   EXPECT_EQ(find_key(load_chain().runs[0], 1).size(), 1000);
