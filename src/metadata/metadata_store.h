@@ -31,7 +31,7 @@ struct KeyChange {
 
 // Applies all writes atomically if all conditions hold. A key may be written once.
 struct Transaction {
-  static constexpr size_t kMaxOperationCount = 128;  // Of conditions, and of writes.
+  static constexpr size_t kMaxOperationCount = 125;  // Of conditions, and of writes. A guard adds three.
   static constexpr size_t kMaxSizeBytes = kMiB;      // Of all keys and values.
 
   struct Condition {

@@ -1,5 +1,7 @@
 #include "node/data_directory.h"
 
+#include <sstream>
+
 #include "core/hash.h"
 #include "core/serialization.h"
 #include "runtime/files.h"
@@ -11,6 +13,14 @@ std::string make_identity_path(const std::string& directory) { return directory 
 
 std::string prepend_checksum(std::string_view record) {
   return std::string(view_bytes(compute_hash64(record))).append(record);
+}
+
+std::string make_revision_path(const std::string& directory) { return directory + "/etcd_revision"; }
+
+// The file is text, because operators compare it with the revision of a backup.
+std::string format_revisions(const KnownRevisions& revisions) {
+  const std::string fields = fmt::format("v1 {} {}", revisions.observed, revisions.written);
+  return fmt::format("{} {:016x}\n", fields, compute_hash64(fields));
 }
 
 }  // namespace
@@ -43,6 +53,22 @@ Result<std::optional<NodeIdentity>> read_node_identity(FileSystem& file_system, 
 Result<void> write_node_identity(FileSystem& file_system, const std::string& directory, const NodeIdentity& identity) {
   return write_file_atomically(file_system, make_identity_path(directory),
                                prepend_checksum(serialize_versioned(identity)));
+}
+
+Result<KnownRevisions> read_known_revisions(FileSystem& file_system, const std::string& directory) {
+  const std::string path = make_revision_path(directory);
+  const Result<std::string> content = read_file(file_system, path);
+  if (!content) return content.error();
+  std::string version;
+  KnownRevisions revisions;
+  std::istringstream(*content) >> version >> revisions.observed.value >> revisions.written.value;
+  if (format_revisions(revisions) != *content) return make_error(ErrorCode::kDataLoss, "{:?} fails its checksum", path);
+  return revisions;
+}
+
+Result<void> write_known_revisions(FileSystem& file_system, const std::string& directory,
+                                   const KnownRevisions& revisions) {
+  return write_file_atomically(file_system, make_revision_path(directory), format_revisions(revisions));
 }
 
 }  // namespace storylog

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "metadata/guarded_store.h"
 #include "runtime/file_system.h"
 #include "schema/topology.h"
 
@@ -27,5 +28,12 @@ Result<std::optional<NodeIdentity>> read_node_identity(FileSystem& file_system, 
 
 // The identity is durable on success.
 Result<void> write_node_identity(FileSystem& file_system, const std::string& directory, const NodeIdentity& identity);
+
+// Reads the file `etcd_revision`. Returns kNotFound if it is missing, and kDataLoss if it is damaged.
+Result<KnownRevisions> read_known_revisions(FileSystem& file_system, const std::string& directory);
+
+// The revisions are durable on success.
+Result<void> write_known_revisions(FileSystem& file_system, const std::string& directory,
+                                   const KnownRevisions& revisions);
 
 }  // namespace storylog

@@ -9,15 +9,9 @@
 namespace storylog {
 namespace {
 
-constexpr const char* kClusterKey = "cluster";
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kProbeTimeout = 500ms;
-
-struct ClusterRecord {
-  static constexpr uint8_t kFormatVersion = 1;
-
-  ClusterId id;
-};
+constexpr Duration kViolationLogInterval = 5s;
 
 }  // namespace
 
@@ -71,6 +65,7 @@ void Node::load_cluster_id() {
   update_record<ClusterRecord>(metadata_, startup_scope_, kClusterKey, create_if_new, [this](const auto& stored) {
     if (!stored) return retry_step(&Node::load_cluster_id, stored.error());
     Result<void> result = join_cluster(stored->record.value_or(ClusterRecord{}).id);
+    if (result && guarded_store_ != nullptr) start_witness();
     if (result) result = open_archive();
     if (result) result = start_listening();
     result ? check_previous_registration() : runtime_.terminate_process(result.error());
@@ -90,6 +85,11 @@ Result<void> Node::join_cluster(ClusterId cluster) {
   if (identity_.cluster) return file_system.sync_directory(options_.data_directory);
   identity_.cluster = cluster;
   return write_node_identity(file_system, options_.data_directory, identity_);
+}
+
+void Node::start_witness() {
+  witness_.emplace(runtime_, *guarded_store_, options_.data_directory, identity_,
+                   std::bind_front(&Node::handle_guard_violation, this));
 }
 
 Result<void> Node::open_archive() {
@@ -159,6 +159,13 @@ void Node::start_role() {
                                                        options_.data_directory, clock_->list_references()});
   role_ = create_role(*context_, options_, archive_);
   if (on_started_) runtime_.post_task(startup_scope_.bind(on_started_));
+}
+
+void Node::handle_guard_violation(const Error& error) {
+  if (!role_) return runtime_.terminate_process(error);
+  if (runtime_.get_monotonic_time() < next_violation_log_time_) return;
+  next_violation_log_time_ = runtime_.get_monotonic_time() + kViolationLogInterval;
+  STORYLOG_LOG(kError, "{}", error.message);
 }
 
 void Node::retry_step(void (Node::*step)(), const Error& error) {

@@ -6,6 +6,7 @@
 #include "clock/synchronized_clock.h"
 #include "metadata/node_context.h"
 #include "node/data_directory.h"
+#include "node/metadata_witness.h"
 #include "node/node_options.h"
 #include "storage/object_store.h"
 
@@ -26,6 +27,10 @@ class Node {
   Node(Runtime& runtime, MetadataStore& metadata, ArchiveFactory open_archive, NodeOptions options,
        Task on_started = {});
 
+  // Makes the node refuse metadata that is empty, rolled back or another cluster's: during start-up by ending the
+  // process, and later by treating it as unavailable. `store` is the node's store. Call it before the event loop runs.
+  void guard_metadata(GuardedStore& store) { guarded_store_ = &store; }
+
   // It does not listen before the event loop runs.
   RpcServer& get_server() { return server_; }
   // Returns null until the role exists.
@@ -39,6 +44,7 @@ class Node {
   Result<void> open_data_directory();
   void load_cluster_id();
   Result<void> join_cluster(ClusterId cluster);
+  void start_witness();
   Result<void> open_archive();
   Result<void> start_listening();
   void check_previous_registration();
@@ -46,16 +52,20 @@ class Node {
   void register_node();
   void start_role();
 
+  void handle_guard_violation(const Error& error);
   void retry_step(void (Node::*step)(), const Error& error);
 
   Runtime& runtime_;
   MetadataStore& metadata_;
+  GuardedStore* guarded_store_ = nullptr;
   ArchiveFactory open_archive_;
   ObjectStore* archive_ = nullptr;
   NodeOptions options_;
   Task on_started_;
   std::shared_ptr<File> directory_lock_;
   NodeIdentity identity_;  // The cluster id is zero while the directory is uninitialized.
+  std::optional<MetadataWitness> witness_;
+  MonotonicTime next_violation_log_time_;
   NodeRecord self_;
   std::unique_ptr<Timer> retry_timer_;
   RpcServer server_;

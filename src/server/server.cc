@@ -49,7 +49,7 @@ Result<void> run_server(const ServerOptions& options) {
 
   LinuxRuntime runtime(*add_tls);
   if (options.node.role == NodeRole::kKeeper) runtime.set_poll_interval(options.keeper_poll_interval);
-  const Result<std::unique_ptr<MetadataStore>> metadata =
+  const Result<std::unique_ptr<GuardedStore>> metadata =
       create_etcd_store(runtime, runtime.get_tcp_network(), options.etcd);
   if (!metadata) return metadata.error();
   std::unique_ptr<ObjectStore> archive;
@@ -67,6 +67,7 @@ Result<void> run_server(const ServerOptions& options) {
     if (options.node.role == NodeRole::kCoordinator)
       token_service.emplace(*node.get_context(), options.tls.is_enabled());
   });
+  node.guard_metadata(**metadata);
   std::optional<AccessControl> access_control;
   if (options.tls.is_enabled()) access_control.emplace(runtime, node.get_server(), **metadata);
   Result<std::unique_ptr<HttpService>> http_service = nullptr;

@@ -5,11 +5,12 @@
 
 #include "metadata/etcd/etcd_watch.h"
 #include "metadata/etcd/gateway_client.h"
+#include "metadata/etcd/request_guard.h"
 
 namespace storylog {
 namespace {
 
-class EtcdStore final : public MetadataStore {
+class EtcdStore final : public GuardedStore {
  public:
   EtcdStore(Runtime& runtime, Network& transport, const NetworkDecorator& add_tls,
             const std::vector<Address>& endpoints, std::string key_prefix)
@@ -32,24 +33,37 @@ class EtcdStore final : public MetadataStore {
   }
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
-    client_.send_request("/v3/kv/txn", codec_.encode_transaction_request(transaction),
-                         [callback = std::move(callback)](const Result<json::object>& reply) {
-                           callback(reply ? etcd::MessageCodec::decode_transaction_reply(*reply) : reply.error());
-                         });
+    send_request(etcd::kTransactionOperation, codec_.encode_transaction_request(transaction),
+                 [callback = std::move(callback)](const Result<json::object>& reply) {
+                   callback(reply ? etcd::MessageCodec::decode_transaction_reply(*reply) : reply.error());
+                 });
   }
 
   std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                             Callback<std::vector<KeyChange>> callback) override {
+    callback = [this, on_changes = std::move(callback)](Result<std::vector<KeyChange>> changes) {
+      if (guard_ && changes) guard_->observe_revision(changes->back().revision);
+      on_changes(std::move(changes));
+    };
     return std::make_unique<etcd::EtcdWatch>(runtime_, network_, client_.get_preferred_endpoint(), codec_, prefix,
                                              revision, std::move(callback));
   }
 
+  void set_guard(MetadataGuard guard) override { guard_.emplace(client_, codec_, std::move(guard)); }
+
+  KnownRevisions get_known_revisions() const override { return guard_->get_revisions(); }
+
  private:
-  void read_range(SharedBytes request, Callback<etcd::RangePage> callback) {
-    client_.send_request("/v3/kv/range", std::move(request),
-                         [this, callback = std::move(callback)](const Result<json::object>& reply) {
-                           callback(reply ? codec_.decode_range_reply(*reply) : reply.error());
-                         });
+  void send_request(const etcd::Operation& operation, json::object request, Callback<json::object> callback) {
+    if (guard_) return guard_->send_request(operation, std::move(request), std::move(callback));
+    client_.send_request(operation.target, etcd::serialize_request(request), std::move(callback));
+  }
+
+  void read_range(json::object request, Callback<etcd::RangePage> callback) {
+    send_request(etcd::kRangeOperation, std::move(request),
+                 [this, callback = std::move(callback)](const Result<json::object>& reply) {
+                   callback(reply ? codec_.decode_range_reply(*reply) : reply.error());
+                 });
   }
 
   // Every page is read at the revision of the first.
@@ -70,6 +84,7 @@ class EtcdStore final : public MetadataStore {
   Network& network_;
   etcd::MessageCodec codec_;
   etcd::GatewayClient client_;
+  std::optional<etcd::RequestGuard> guard_;
 };
 
 }  // namespace
@@ -84,7 +99,7 @@ std::vector<Setting> EtcdOptions::list_settings() {
   };
 }
 
-Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, Network& transport,
+Result<std::unique_ptr<GuardedStore>> create_etcd_store(Runtime& runtime, Network& transport,
                                                          const EtcdOptions& options) {
   if (options.endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "etcd.endpoints is empty");
   const Result<NetworkDecorator> add_tls = create_tls_decorator(options.tls);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "core/settings.h"
-#include "metadata/metadata_store.h"
+#include "metadata/guarded_store.h"
 #include "tls/tls_network.h"
 
 namespace storylog {
@@ -18,9 +18,9 @@ struct EtcdOptions {
   std::vector<Setting> list_settings();
 };
 
-// Returns a MetadataStore over the JSON gateway of etcd 3.4, or kInvalidArgument if `options` has no
+// Returns a store over the JSON gateway of etcd 3.4, or kInvalidArgument if `options` has no
 // endpoint or unusable TLS files. It does not wait for etcd.
-Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, Network& transport,
+Result<std::unique_ptr<GuardedStore>> create_etcd_store(Runtime& runtime, Network& transport,
                                                          const EtcdOptions& options);
 
 }  // namespace storylog

@@ -24,6 +24,7 @@ class GatewayClient {
 
   // Returns the member that answered last.
   const Address& get_preferred_endpoint() const { return members_[preferred_index_].address; }
+  void prefer_next_endpoint() { preferred_index_ = (preferred_index_ + 1) % members_.size(); }
 
  private:
   struct Member {

@@ -36,10 +36,6 @@ Revision get_header_revision(const json::object& reply) {
   return get_revision(reply.at("header").as_object(), "revision");
 }
 
-Error make_malformed_reply_error(const std::exception& exception) {
-  return make_error(ErrorCode::kUnavailable, "malformed etcd reply: {}", exception.what());
-}
-
 GatewayError decode_error(const json::object& reply) {
   // Streams nest the status; other replies have it at the top level.
   const bool is_nested = reply.at("error").is_object();
@@ -53,9 +49,13 @@ GatewayError decode_error(const json::object& reply) {
           .is_retryable = code != kGrpcInvalidArgument && code != kGrpcResourceExhausted && code != kGrpcOutOfRange};
 }
 
+}  // namespace
+
 SharedBytes serialize_request(const json::object& request) { return SharedBytes(json::serialize(request)); }
 
-}  // namespace
+Error make_malformed_reply_error(const std::exception& exception) {
+  return make_error(ErrorCode::kUnavailable, "malformed etcd reply: {}", exception.what());
+}
 
 Result<json::object, GatewayError> parse_reply(std::string_view body) try {
   json::object reply = std::move(json::parse(body).as_object());
@@ -66,19 +66,17 @@ Result<json::object, GatewayError> parse_reply(std::string_view body) try {
   return GatewayError{make_error(ErrorCode::kUnavailable, "unexpected reply: {:?}", body.substr(0, kMaxQuotedBytes))};
 }
 
-SharedBytes MessageCodec::encode_get_request(std::string_view key) const {
-  return serialize_request({{"key", encode_key(key)}});
+json::object MessageCodec::encode_get_request(std::string_view key) const { return {{"key", encode_key(key)}}; }
+
+json::object MessageCodec::encode_list_request(std::string_view prefix, std::string_view first_key,
+                                               Revision revision) const {
+  return {{"key", encode_key(first_key)},
+          {"range_end", encode_prefix_end(prefix)},
+          {"revision", revision.value},
+          {"limit", kPageKeyCount}};
 }
 
-SharedBytes MessageCodec::encode_list_request(std::string_view prefix, std::string_view first_key,
-                                              Revision revision) const {
-  return serialize_request({{"key", encode_key(first_key)},
-                            {"range_end", encode_prefix_end(prefix)},
-                            {"revision", revision.value},
-                            {"limit", kPageKeyCount}});
-}
-
-SharedBytes MessageCodec::encode_transaction_request(const Transaction& transaction) const {
+json::object MessageCodec::encode_transaction_request(const Transaction& transaction) const {
   json::array comparisons;
   for (const auto& [key, revision] : transaction.conditions) {
     comparisons.push_back(json::object{
@@ -90,7 +88,7 @@ SharedBytes MessageCodec::encode_transaction_request(const Transaction& transact
     if (value) operation["value"] = encode_base64(*value);
     operations.push_back(json::object{{value ? "request_put" : "request_delete_range", std::move(operation)}});
   }
-  return serialize_request({{"compare", std::move(comparisons)}, {"success", std::move(operations)}});
+  return {{"compare", std::move(comparisons)}, {"success", std::move(operations)}};
 }
 
 SharedBytes MessageCodec::encode_watch_request(std::string_view prefix, Revision first_revision) const {

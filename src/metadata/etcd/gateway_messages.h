@@ -16,6 +16,21 @@ struct GatewayError {
   bool is_retryable = true;
 };
 
+// The names of an operation: as a request of its own, and nested in a transaction.
+struct Operation {
+  std::string_view target;
+  std::string_view request_field;
+  std::string_view response_field;
+  bool is_write = false;
+};
+
+constexpr Operation kRangeOperation{"/v3/kv/range", "request_range", "response_range", false};
+constexpr Operation kTransactionOperation{"/v3/kv/txn", "request_txn", "response_txn", true};
+
+SharedBytes serialize_request(const json::object& request);
+
+Error make_malformed_reply_error(const std::exception& exception);
+
 // Returns the error that `body` describes, if any: etcd reports some errors with HTTP status 200.
 Result<json::object, GatewayError> parse_reply(std::string_view body);
 
@@ -30,10 +45,10 @@ class MessageCodec {
   // `key_prefix` ends with '/'.
   explicit MessageCodec(std::string key_prefix) : key_prefix_(std::move(key_prefix)) {}
 
-  SharedBytes encode_get_request(std::string_view key) const;
+  json::object encode_get_request(std::string_view key) const;
   // Requests one page of the keys with `prefix`, from `first_key` on. A zero `revision` means the current one.
-  SharedBytes encode_list_request(std::string_view prefix, std::string_view first_key, Revision revision) const;
-  SharedBytes encode_transaction_request(const Transaction& transaction) const;
+  json::object encode_list_request(std::string_view prefix, std::string_view first_key, Revision revision) const;
+  json::object encode_transaction_request(const Transaction& transaction) const;
   SharedBytes encode_watch_request(std::string_view prefix, Revision first_revision) const;
 
   Result<RangePage> decode_range_reply(const json::object& reply) const;
@@ -41,8 +56,9 @@ class MessageCodec {
   // Returns an error if the reply ends the watch.
   Result<std::vector<KeyChange>> decode_watch_reply(const json::object& reply) const;
 
- private:
   std::string encode_key(std::string_view key) const;
+
+ private:
   std::string encode_prefix_end(std::string_view prefix) const;
   KeyValue decode_entry(const json::object& entry) const;
 

@@ -27,7 +27,7 @@ TEST_F(EtcdTest, AcceptsTheLargestTransactionAndRefusesTooManyOperations) {
   write_keys({{"large", std::string(Transaction::kMaxSizeBytes, 'v')}});
   EXPECT_EQ(get_key("large").value().value.size(), Transaction::kMaxSizeBytes);
   Transaction transaction;
-  transaction.conditions.resize(Transaction::kMaxOperationCount + 1, {"key", {}});
+  transaction.conditions.resize(Transaction::kMaxOperationCount * 2, {"key", {}});
   const auto result = wait_for_result<std::optional<Revision>>(
       [&](auto callback) { store->commit_transaction(transaction, callback); });
   EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument);

@@ -1,0 +1,80 @@
+#include "metadata/etcd/request_guard.h"
+
+#include <algorithm>
+
+#include "json/base64.h"
+
+namespace storylog::etcd {
+namespace {
+
+json::object encode_put(const std::string& encoded_key, std::string_view value) {
+  return {{"request_put", json::object{{"key", encoded_key}, {"value", encode_base64(value)}}}};
+}
+
+json::object encode_revision_condition(const std::string& encoded_key, const char* relation, int64_t revision) {
+  return {{"key", encoded_key}, {"target", "MOD"}, {"result", relation}, {"mod_revision", revision}};
+}
+
+}  // namespace
+
+void RequestGuard::send_request(const Operation& operation, json::object request, Callback<json::object> callback) {
+  json::array operations;
+  operations.emplace_back(json::object{}).as_object()[operation.request_field] = std::move(request);
+  if (operation.is_write) operations.push_back(encode_put(codec_.encode_key(guard_.witness_key), ""));
+  const auto on_reply = [this, operation, callback = std::move(callback)](Result<json::object> reply) {
+    const Result<std::optional<Revision>> revision =
+        reply ? MessageCodec::decode_transaction_reply(*reply) : reply.error();
+    if (!revision) return callback(revision.error());
+    *revision ? callback(unwrap_reply(operation, *reply, **revision)) : report_violation(callback);
+  };
+  client_.send_request(kTransactionOperation.target,
+                       serialize_request({{"compare", encode_conditions(true)}, {"success", std::move(operations)}}),
+                       on_reply);
+}
+
+void RequestGuard::observe_revision(Revision revision) {
+  guard_.revisions.observed = std::max(guard_.revisions.observed, revision);
+}
+
+json::array RequestGuard::encode_conditions(bool is_witness_current) const {
+  const json::object cluster_condition{{"key", codec_.encode_key(guard_.cluster_key)},
+                                       {"target", "VALUE"},
+                                       {"result", "EQUAL"},
+                                       {"value", encode_base64(guard_.cluster_value)}};
+  const std::string witness_key = codec_.encode_key(guard_.witness_key);
+  const auto written = static_cast<int64_t>(guard_.revisions.written.value);
+  return {cluster_condition, encode_revision_condition(codec_.encode_key(guard_.rollback_key), "EQUAL", 0),
+          is_witness_current ? encode_revision_condition(witness_key, "GREATER", written - 1)
+                             : encode_revision_condition(witness_key, "LESS", written)};
+}
+
+Result<json::object> RequestGuard::unwrap_reply(const Operation& operation, json::object& reply,
+                                                Revision revision) try {
+  observe_revision(revision);
+  if (operation.is_write) guard_.revisions.written = std::max(guard_.revisions.written, revision);
+  json::value& response = reply.at("responses").as_array().at(0);
+  json::object nested_reply = std::move(response.as_object().at(operation.response_field).as_object());
+  nested_reply["header"] = reply.at("header");  // A nested transaction has an empty one.
+  return nested_reply;
+} catch (const std::exception& exception) {
+  return make_malformed_reply_error(exception);
+}
+
+// The transaction repeats the check, because it may reach a member of another, intact etcd cluster.
+void RequestGuard::report_violation(Callback<json::object> callback) {
+  json::array operations;
+  operations.push_back(encode_put(codec_.encode_key(guard_.rollback_key), guard_.witness_key));
+  const Error error = make_error(ErrorCode::kUnavailable,
+                                 "refusing etcd at {}: it is empty, rolled back or another cluster's; this node last "
+                                 "wrote revision={}; see \"Recovering etcd\" in operations.md",
+                                 client_.get_preferred_endpoint(), guard_.revisions.written);
+  client_.send_request(kTransactionOperation.target,
+                       serialize_request({{"compare", encode_conditions(false)}, {"success", std::move(operations)}}),
+                       [this, error, callback = std::move(callback)](const Result<json::object>&) {
+                         client_.prefer_next_endpoint();
+                         guard_.on_violation(error);
+                         callback(error);
+                       });
+}
+
+}  // namespace storylog::etcd

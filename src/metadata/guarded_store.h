@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "metadata/metadata_store.h"
+
+namespace storylog {
+
+// How much of the metadata's history one node depends on.
+struct KnownRevisions {
+  Revision written;   // Of the node's last confirmed transaction.
+  Revision observed;  // The highest in any reply.
+
+  bool operator==(const KnownRevisions&) const = default;
+};
+
+// The conditions under which a store holds the metadata that a node used before.
+struct MetadataGuard {
+  std::string cluster_key;  // Must have `cluster_value`.
+  std::string cluster_value;
+  // Must have been written at `revisions.written` or later. Every transaction of the node writes it, and no other
+  // node does, so the writes of others cannot conceal a rollback.
+  std::string witness_key;
+  // Must be absent. The first node that detects a rollback creates it, and so stops all other nodes too.
+  std::string rollback_key;
+  KnownRevisions revisions;
+  std::function<void(const Error&)> on_violation;  // Must not destroy the store.
+};
+
+// A store whose content can be lost, rolled back or replaced.
+class GuardedStore : public MetadataStore {
+ public:
+  // Makes every later read and transaction depend atomically on `guard`. If a condition does not hold, the request
+  // has no effect, and fails with kUnavailable after a call of `on_violation`. Call it at most once.
+  virtual void set_guard(MetadataGuard guard) = 0;
+
+  // Requires a guard.
+  virtual KnownRevisions get_known_revisions() const = 0;
+};
+
+}  // namespace storylog

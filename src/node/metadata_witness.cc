@@ -1,0 +1,57 @@
+#include "node/metadata_witness.h"
+
+#include "core/logging.h"
+#include "core/serialization.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kWriteInterval = 5s;
+constexpr Duration kSaveInterval = 1s;
+
+}  // namespace
+
+MetadataWitness::MetadataWitness(Runtime& runtime, GuardedStore& store, std::string directory,
+                                 const NodeIdentity& identity, std::function<void(const Error&)> on_violation)
+    : store_(store),
+      file_system_(runtime.get_file_system()),
+      directory_(std::move(directory)),
+      worker_(runtime.create_worker_pool("witness", 1)),
+      write_timer_(runtime, kWriteInterval, [this] { store_.commit_transaction({}, [](const auto&) {}); }),
+      save_timer_(runtime, kSaveInterval, [this] { start_saving_revisions(); }) {
+  if (const Result<KnownRevisions> stored = read_known_revisions(file_system_, directory_)) {
+    saved_revisions_ = *stored;
+  } else if (stored.error().code != ErrorCode::kNotFound) {
+    STORYLOG_LOG(kWarning, "relying on other nodes to detect an earlier rollback of etcd: {}", stored.error().message);
+  }
+  store_.set_guard({.cluster_key = kClusterKey,
+                    .cluster_value = serialize_versioned(ClusterRecord{identity.cluster}),
+                    .witness_key = fmt::format("witnesses/{}/{:016x}", identity.name, identity.disk),
+                    .rollback_key = "rolled_back",
+                    .revisions = saved_revisions_,
+                    .on_violation = std::move(on_violation)});
+}
+
+MetadataWitness::~MetadataWitness() {
+  worker_.reset();
+  save_revisions(store_.get_known_revisions());
+}
+
+void MetadataWitness::start_saving_revisions() {
+  const KnownRevisions revisions = store_.get_known_revisions();
+  if (is_saving_ || revisions == saved_revisions_) return;
+  is_saving_ = true;
+  worker_->compute_result([this, revisions] { return save_revisions(revisions); },
+                          [this, revisions](bool is_saved) {
+                            is_saving_ = false;
+                            if (is_saved) saved_revisions_ = revisions;
+                          });
+}
+
+bool MetadataWitness::save_revisions(const KnownRevisions& revisions) const {
+  const Result<void> result = write_known_revisions(file_system_, directory_, revisions);
+  if (!result) STORYLOG_LOG(kWarning, "cannot save the etcd revision: {}", result.error().message);
+  return static_cast<bool>(result);
+}
+
+}  // namespace storylog

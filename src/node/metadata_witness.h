@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "metadata/guarded_store.h"
+#include "node/data_directory.h"
+#include "runtime/periodic_timer.h"
+
+namespace storylog {
+
+constexpr const char* kClusterKey = "cluster";
+
+// The value of kClusterKey.
+struct ClusterRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  ClusterId id;
+};
+
+// Keeps a node from using metadata that lacks any of its own writes. It guards the store, writes to it every few
+// seconds so that every older copy is recognizable, and saves the known revisions in the data directory every second
+// and on destruction.
+class MetadataWitness {
+ public:
+  // The references must outlive the witness, and the caller must have locked `directory`.
+  MetadataWitness(Runtime& runtime, GuardedStore& store, std::string directory, const NodeIdentity& identity,
+                  std::function<void(const Error&)> on_violation);
+  ~MetadataWitness();
+
+ private:
+  void start_saving_revisions();
+  // Blocks. Logs a failure and returns false.
+  bool save_revisions(const KnownRevisions& revisions) const;
+
+  GuardedStore& store_;
+  FileSystem& file_system_;
+  const std::string directory_;
+  KnownRevisions saved_revisions_;
+  bool is_saving_ = false;
+  std::unique_ptr<WorkerPool> worker_;
+  PeriodicTimer write_timer_;
+  PeriodicTimer save_timer_;
+};
+
+}  // namespace storylog

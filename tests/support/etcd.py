@@ -1,0 +1,71 @@
+"""Operates on the etcd members of a LocalCluster, with the commands of docs/operations.md."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from support.waiting import wait_until
+
+
+class EtcdOperator:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.members = {member["name"]: member for member in cluster.list_nodes("etcd")}
+        self.commands = {
+            name: Path(f"/proc/{member['pid']}/cmdline").read_text().split("\0")[:-1]
+            for name, member in self.members.items()
+        }
+
+    def get_option(self, name, option):
+        return dict(argument.partition("=")[::2] for argument in self.commands[name])[option]
+
+    def get_peer_url(self, name):
+        return self.get_option(name, "--initial-advertise-peer-urls")
+
+    def run_etcdctl(self, *arguments):
+        """Repeats a command on etcd-0 until it succeeds, and returns its output."""
+        command = ["etcdctl", f"--endpoints={self.members['etcd-0']['address']}", *arguments]
+
+        def attempt_command():
+            process = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+            return process.returncode == 0 and process
+
+        return wait_until(attempt_command).stdout
+
+    def get_revision(self):
+        return json.loads(self.run_etcdctl("get", "/storylog/cluster", "--write-out=json"))["header"]["revision"]
+
+    def list_keys(self):
+        return self.run_etcdctl("get", "--prefix", "--keys-only", "/").split()
+
+    def destroy_member(self, name):
+        if self.cluster.get_node(name)["pid"]:
+            self.cluster.kill_node(name)
+        self.cluster.wipe_node(name)
+
+    def restore_snapshot(self, path):
+        """Replaces the data of every member, and leaves the members stopped."""
+        for name in self.members:
+            self.destroy_member(name)
+            options = ["--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls"]
+            self.run_etcdctl("snapshot", "restore", path, *(f"{key}={self.get_option(name, key)}" for key in options))
+
+    def initialize_member(self, name, *options):
+        """Runs a member with additional options until it is healthy, and then restarts it without them."""
+        with subprocess.Popen([*self.commands[name], *options], stderr=subprocess.DEVNULL) as process:
+            try:
+                health_command = ["etcdctl", f"--endpoints={self.members[name]['address']}", "endpoint", "health"]
+                wait_until(lambda: subprocess.run(health_command).returncode == 0)
+            finally:
+                process.terminate()
+        self.cluster.restart_node(name)
+
+    def remove_member(self, name):
+        members = json.loads(self.run_etcdctl("member", "list", "--write-out=json"))["members"]
+        (member_id,) = (member["ID"] for member in members if member["name"] == name)
+        self.run_etcdctl("member", "remove", f"{member_id:x}")
+
+    def add_member(self, name):
+        output = self.run_etcdctl("member", "add", name, f"--peer-urls={self.get_peer_url(name)}")
+        initial_cluster = output.split('ETCD_INITIAL_CLUSTER="')[1].split('"')[0]
+        self.initialize_member(name, "--initial-cluster-state=existing", f"--initial-cluster={initial_cluster}")
