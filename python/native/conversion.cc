@@ -17,13 +17,6 @@ py::object convert_optional_timestamp(const std::optional<Timestamp>& timestamp)
   return timestamp ? py::int_(get_nanoseconds(*timestamp)) : py::object(py::none());
 }
 
-py::object convert_verdict(const Verdict& verdict) {
-  return get_result_class("Verdict")(verdict.complete, get_nanoseconds(verdict.start), get_nanoseconds(verdict.end),
-                                     get_nanoseconds(verdict.complete_through),
-                                     convert_optional_timestamp(verdict.closes_at), verdict.overdue_keepers,
-                                     verdict.skipped_stories);
-}
-
 // Lets consecutive events share one str object for a value that repeats.
 class TextCache {
  public:
@@ -68,9 +61,16 @@ py::object convert_value(const Claim& claim) {
   return get_result_class("Claim")(claim.won, claim.owner, get_nanoseconds(claim.timestamp));
 }
 
+py::object convert_value(const Verdict& verdict) {
+  return get_result_class("Verdict")(verdict.complete, get_nanoseconds(verdict.start), get_nanoseconds(verdict.end),
+                                     get_nanoseconds(verdict.complete_through),
+                                     convert_optional_timestamp(verdict.closes_at), verdict.overdue_keepers,
+                                     verdict.skipped_stories);
+}
+
 py::object convert_value(const EventBatch& batch) {
   return get_result_class("EventBatch")(convert_events(batch.events), get_nanoseconds(batch.complete_through),
-                                        batch.cursor, batch.verdict ? convert_verdict(*batch.verdict) : py::none());
+                                        batch.cursor, batch.verdict ? convert_value(*batch.verdict) : py::none());
 }
 
 py::object convert_error(const Error& error) {

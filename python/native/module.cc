@@ -2,6 +2,7 @@
 #include "admin_bindings.h"
 #include "completion_queue.h"
 #include "conversion.h"
+#include "event_columns.h"
 #include "interpreter_lock.h"
 
 namespace storylog::python {
@@ -21,6 +22,12 @@ NewEvent make_event(const EventFields& fields) {
 
 std::optional<TimeBound> parse_start(OptionalText text) {
   return text ? std::optional(get_value_or_raise(parse_time_bound(*text))) : std::nullopt;
+}
+
+int64_t resolve_time(std::string_view text, int64_t now_ns) {
+  const TimeBound bound = get_value_or_raise(parse_time_bound(text));
+  const Now* now = std::get_if<Now>(&bound);
+  return now != nullptr ? now_ns + now->offset.count() : get_nanoseconds(std::get<Timestamp>(bound));
 }
 
 template <typename Function>
@@ -162,6 +169,8 @@ PYBIND11_MODULE(_native, module) {
   bind_story(module);
   bind_client(module);
   bind_admin(module);
+  bind_event_columns(module);
+  module.def("resolve_time", &resolve_time);
   module.def("parse_duration", [](std::string_view text) { return get_value_or_raise(parse_duration(text)).count(); });
   module.def(
       "format_timestamp", [](int64_t timestamp) { return format_timestamp(make_timestamp(timestamp)); },

@@ -21,7 +21,7 @@ DEFAULT_MAX_BUFFERED_BYTES = 32 << 20
 
 _MAX_DURATION_SECONDS = 100 * 365 * 86400
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-_encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
+encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
 
 
 def convert_time(parameter: str, time: Time) -> str:
@@ -69,4 +69,4 @@ def _encode_payload(payload: object) -> bytes:
         return payload.encode()
     if isinstance(payload, bytearray | memoryview):
         return bytes(payload)
-    return _encode_json(payload).encode()
+    return encode_json(payload).encode()

@@ -5,7 +5,7 @@ A start_* function returns at once, and later adds a completion with `token` to 
 
 from ._arguments import EventFields
 from .admin import ChronicleSummary, ClusterStatus, NodeDescription, StoryDescription, StorySummary
-from .results import Acknowledgement, Claim, EventBatch
+from .results import Acknowledgement, Claim, EventBatch, Verdict
 
 class Completion:
     token: int
@@ -92,6 +92,10 @@ class Admin:
 
 def connect(endpoint: bytes, timeout_ns: int, ca_file: bytes, token: bytes, token_file: bytes, /) -> Client: ...
 def start_wait(queue: CompletionQueue, token: int, future: AppendFuture, /) -> None: ...
+def read_columns(reader: Reader, /) -> tuple[int, list[list[bytes | None]], Verdict | None]:
+    """Return the next rows of a scan: their count, the Arrow buffers of each column, and at the end the verdict."""
+
+def resolve_time(text: str, now_ns: int, /) -> int: ...
 def make_cursor(timestamp: int, story: str, operation_id: str, /) -> str: ...
 def parse_duration(text: str, /) -> int: ...
 def format_timestamp(timestamp: int) -> str: ...

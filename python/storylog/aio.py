@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Awaitable, Generator, Iterable
 from typing import Any, Generic, Literal, Self, TypeVar, Unpack, overload
 
-from . import _arguments, _native
+from . import _arguments, _native, admin
 from ._arguments import (
     DEFAULT_TIMEOUT_SECONDS,
     Duration,
@@ -16,13 +16,13 @@ from ._arguments import (
     convert_event,
     convert_optional_duration,
 )
+from ._async_admin import Admin
 from ._connection import Connection, Credentials, FilePath
 from ._dispatcher import Dispatcher
 from ._reading import BufferedStream, FollowOptions, ReplayOptions, make_replay_result, start_follow, start_scan
-from .admin import Admin
 from .results import Acknowledgement, Claim, Event, EventBatch, ProgressMark, ReplayResult
 
-__all__ = ["AppendFuture", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
+__all__ = ["Admin", "AppendFuture", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
 
 _Item = TypeVar("_Item")
 # asyncio.run turns Ctrl-C into a cancellation.
@@ -218,8 +218,8 @@ class Client:
         return EventSource(self._dispatcher, self._connection.client.stories(_arguments.convert_text_list(paths)))
 
     def admin(self, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Admin:
-        """Return the administrative calls. They block, so run them with `asyncio.to_thread`."""
-        return Admin(self._connection, timeout)
+        """Return the calls that administer stories, chronicles and nodes."""
+        return Admin(admin.Admin(self._connection, timeout))
 
     async def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""

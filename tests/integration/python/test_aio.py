@@ -1,4 +1,5 @@
 import asyncio
+import signal
 
 import pytest
 
@@ -54,3 +55,13 @@ def test_cancelled_follow_steps_lose_no_event(run_with_story):
                 assert (await anext(stream)).json() == index
 
     run_with_story(run_scenario)
+
+
+def test_admin_call_does_not_block_the_event_loop(cluster):
+    async def create_story():
+        async with storylog.aio.connect(cluster.endpoint) as client:
+            cluster.signal_node("coordinator-0", signal.SIGSTOP)
+            asyncio.get_running_loop().call_soon(cluster.signal_node, "coordinator-0", signal.SIGCONT)
+            return await client.admin(timeout=60).create_story("c/s", retention="1h")
+
+    assert asyncio.run(create_story()).retention == 3600

@@ -1,0 +1,154 @@
+"""Serves a storylog cluster to an agent over the Model Context Protocol, on standard input and output."""
+
+import argparse
+import asyncio
+import contextlib
+import sys
+from collections.abc import Iterator
+from typing import Annotated, Any
+
+from mcp.server.fastmcp import FastMCP
+from mcp.server.fastmcp.exceptions import ToolError
+from mcp.types import ToolAnnotations
+from pydantic import Field
+
+from . import aio
+from ._arguments import encode_json
+from ._json_forms import encode_event, encode_verdict
+from ._native import format_timestamp
+from .errors import StorylogError
+from .results import Event
+
+_MAX_EVENTS_BYTES = 64 << 10  # Of the JSON of one reply's events.
+_PREVIEW_CHARACTER_COUNT = 4096  # A multiple of 4, so that it also cuts base64 correctly.
+_MAX_STORY_COUNT = 200
+
+
+@contextlib.contextmanager
+def _convert_errors() -> Iterator[None]:
+    try:
+        yield
+    except StorylogError as error:
+        fields = {"error": error.code, "message": str(error), "operation_id": error.operation_id}
+        raise ToolError(encode_json(fields)) from error
+
+
+class _EventPage:
+    """The events that fit in one reply."""
+
+    def __init__(self, max_event_count: int) -> None:
+        self.events: list[dict[str, Any]] = []
+        self.truncated_event: Event | None = None  # The first that was omitted or cut.
+        self._max_event_count = max_event_count
+        self._size_bytes = 0
+
+    def add_event(self, event: Event) -> None:
+        if self.truncated_event:
+            return
+        fields = encode_event(event)
+        self._size_bytes += len(encode_json(fields).encode()) + 1
+        if self._size_bytes <= _MAX_EVENTS_BYTES and len(self.events) < self._max_event_count:
+            self.events.append(fields)
+            return
+        self.truncated_event = event
+        if not self.events:
+            name = "payload" if "payload" in fields else "payload_base64"
+            self.events.append(fields | {name: fields[name][:_PREVIEW_CHARACTER_COUNT], "payload_truncated": True})
+
+    def encode_reply(self, verdict: dict[str, Any]) -> str:
+        reply = verdict | {"truncated": self.truncated_event is not None}
+        if self.truncated_event:
+            reply["verdict"] = "incomplete"
+            last = self.events[-1]
+            if "provisional" not in last:
+                reply["next_page"] = {"start": last["timestamp"], "after": [last["story"], last["operation_id"]]}
+        return encode_json(reply | {"events": self.events})
+
+
+# The docstrings are the tool descriptions. Optional text defaults to "", because the MCP library parses an argument
+# as JSON unless its type is exactly str.
+class _Tools:
+    def __init__(self, client: aio.Client) -> None:
+        self._client = client
+
+    async def list_stories(self, chronicle: str = "", after: str = "") -> str:
+        """List the paths (CHRONICLE/STORY) of the stories, optionally of one chronicle.
+
+        If `truncated` is true, call again with `after` set to the last path.
+        """
+        with _convert_errors():
+            stories = await self._client.admin().list_stories(chronicle or None)
+        paths = [story.path for story in stories if story.path > after]
+        return encode_json({"truncated": len(paths) > _MAX_STORY_COUNT, "stories": paths[:_MAX_STORY_COUNT]})
+
+    async def append(self, story: str, payload: str, kind: str = "", run_id: str = "", operation_id: str = "") -> str:
+        """Append one event durably to the story CHRONICLE/STORY, which is created if needed.
+
+        A repeated `operation_id` stores nothing new. After OUTCOME_UNKNOWN, retry with the id in the error.
+        """
+        with _convert_errors():
+            ack = await self._client.story(story).append(
+                payload, kind=kind, run_id=run_id, operation_id=operation_id or None
+            )
+        return encode_json(vars(ack) | {"timestamp": format_timestamp(ack.timestamp)})
+
+    async def replay(
+        self,
+        path: str,
+        start: str = "",
+        end: str = "now",
+        kinds: list[str] | None = None,
+        run_ids: list[str] | None = None,
+        after: Annotated[list[str], Field(min_length=2, max_length=2)] | None = None,
+        max_events: Annotated[int, Field(ge=1, le=1000)] = 100,
+    ) -> str:
+        """Read the events of CHRONICLE/STORY, or of a whole CHRONICLE, in [start, end) and in time order.
+
+        Times are RFC 3339, "now" or "now-5m"; `start` defaults to the oldest retained time.
+        Only the verdict "complete" proves that the reply has every matching event and that none will be added.
+        With "incomplete", that holds only below `complete_through`.
+        If `truncated` is true, the reply reached its size limit: repeat the call with the arguments in `next_page`,
+        or, if there are none, after `closes_at`.
+        """
+        if after and not start:
+            raise ToolError("`after` needs the `start` of the same next_page")
+        page = _EventPage(max_events)
+        with _convert_errors():
+            source = self._client.stories([path])
+            async with source.scan(start or None, end, kinds=kinds, run_ids=run_ids) as stream:
+                async for event in stream:
+                    if (
+                        after
+                        and format_timestamp(event.timestamp) == start
+                        and [event.story, event.operation_id] <= after
+                    ):
+                        continue
+                    page.add_event(event)
+                    # After a provisional event, only the scan's verdict has complete_through.
+                    if page.truncated_event and not event.provisional:
+                        return page.encode_reply({"complete_through": format_timestamp(event.timestamp)})
+                return page.encode_reply(encode_verdict(stream.verdict))
+
+
+async def _serve_tools(endpoint: str | None) -> None:
+    async with aio.connect(endpoint) as client:
+        tools = _Tools(client)
+        server = FastMCP("storylog", log_level="WARNING")
+        read_only = ToolAnnotations(readOnlyHint=True)
+        server.add_tool(tools.list_stories, annotations=read_only, structured_output=False)
+        server.add_tool(tools.append, annotations=ToolAnnotations(destructiveHint=False), structured_output=False)
+        server.add_tool(tools.replay, annotations=read_only, structured_output=False)
+        await server.run_stdio_async()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--endpoint", help="HOST:PORT[,...] of the coordinators; by default STORYLOG_ENDPOINT")
+    try:
+        asyncio.run(_serve_tools(parser.parse_args().endpoint))
+    except StorylogError as error:
+        sys.exit(f"{error.code}: {error}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,111 @@
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import storylog
+
+pyarrow = pytest.importorskip("pyarrow", reason="`make test-extras` provides pyarrow")
+export = pytest.importorskip("storylog.export")
+
+
+def export_table(source, path, **options):
+    table = export.read_table(source, **options)
+    return table, table.schema.metadata
+
+
+def export_parquet(source, path, **options):
+    export.write_parquet(source, path, **options)
+    table = pyarrow.parquet.read_table(path)
+    return table, table.schema.metadata
+
+
+def export_arrow(source, path, **options):
+    export.write_arrow(source, path, **options)
+    reader = pyarrow.ipc.open_file(path)
+    return reader.read_all(), reader.get_batch_with_custom_metadata(reader.num_record_batches - 1).custom_metadata
+
+
+@pytest.fixture(params=[export_table, export_parquet, export_arrow])
+def export_events(request, tmp_path):
+    """A function that exports a source and reads the events and the verdict back."""
+
+    def export_events(source, **options):
+        table, metadata = request.param(source, tmp_path / "events", **options)
+        assert table.schema == export.SCHEMA
+        table.validate(full=True)
+        table = table.set_column(0, "timestamp", table["timestamp"].cast(pyarrow.int64()))
+        return [storylog.Event(**row) for row in table.to_pylist()], json.loads(metadata[export.VERDICT_KEY])
+
+    return export_events
+
+
+def append_mebibytes(story, count):
+    with story.writer() as writer:
+        for _ in range(count):
+            writer.append(os.urandom(1 << 20))
+
+
+def test_exports_the_events_and_verdict_of_a_replay(shared_cluster, story, export_events):
+    for index, payload in enumerate([b"", b"\xff\x00", "größe"] * 7):
+        story.append(payload, kind="prüfung" if index % 2 else None, run_id=f"run-{index}" if index % 5 else None)
+    append_mebibytes(story, 20)
+
+    events, verdict = export_events(story, wait=60)
+
+    assert len(events) == 41
+    assert events == story.replay(end=verdict["end"]).events
+    arguments = [story.path, f"--end={verdict['end']}", "--kind=absent"]
+    assert verdict == shared_cluster.run_client_command("replay", *arguments).record
+    assert export_events(story, end=verdict["end"], kinds="absent") == ([], verdict)
+
+
+def test_marks_an_open_range_as_incomplete(client, story, export_events):
+    client.admin().create_story(story.path, acceptance_window="1h")
+    story.append("recent")
+    events, verdict = export_events(story)
+    assert [event.provisional for event in events] == [True]
+    assert verdict["verdict"] == "incomplete"
+
+
+@pytest.mark.parametrize("function_name", ["write_parquet", "write_arrow"])
+def test_failed_export_keeps_the_previous_file(client, story, tmp_path, monkeypatch, function_name):
+    append_mebibytes(story, 40)
+    path = tmp_path / "events"
+    path.write_text("previous")
+    # The first progress report follows the first batch.
+    monkeypatch.setattr(export.tqdm, "set_postfix_str", lambda *_: client.close())
+
+    with pytest.raises(storylog.UnavailableError):
+        getattr(export, function_name)(story, path)
+
+    assert list(tmp_path.iterdir()) == [path]
+    assert path.read_text() == "previous"
+
+
+def test_shows_progress_only_on_a_terminal_or_on_request(story, capsys):
+    story.append("event")
+    export.read_table(story)
+    assert capsys.readouterr().err == ""
+    export.read_table(story, progress=True)
+    assert "100%" in capsys.readouterr().err
+
+
+def test_memory_does_not_grow_with_the_range(shared_cluster, story, tmp_path):
+    program = """
+import sys, storylog, storylog.export
+storylog.export.write_parquet(storylog.connect(sys.argv[1]).story(sys.argv[2]), sys.argv[3], timeout=60)
+print(open("/proc/self/status").read().split("VmHWM:")[1].split()[0])
+"""
+    path = tmp_path / "events"
+    command = [sys.executable, "-c", program, shared_cluster.endpoint, story.path, path]
+    peaks_mib = []
+    for added_mib in [100, 400]:
+        append_mebibytes(story, added_mib)
+        peaks_mib.append(int(subprocess.check_output(command, cwd=Path(storylog.__file__).parents[1])) / 1024)
+    assert pyarrow.parquet.read_metadata(path).num_rows == 500
+    path.unlink()
+    assert peaks_mib[1] - peaks_mib[0] < 200

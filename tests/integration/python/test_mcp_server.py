@@ -1,0 +1,99 @@
+import asyncio
+import json
+import sys
+from pathlib import Path
+
+import pytest
+
+import storylog
+
+mcp = pytest.importorskip("mcp", reason="`make test-extras` provides the MCP library")
+
+
+@pytest.fixture
+def run_session(shared_cluster):
+    """A function that starts a server, and returns the result of `use_session(session)`."""
+    parameters = mcp.StdioServerParameters(
+        command=sys.executable,
+        args=["-m", "storylog.mcp_server", "--endpoint", shared_cluster.endpoint],
+        cwd=Path(storylog.__file__).parents[1],
+    )
+
+    async def run_session(use_session):
+        async with mcp.stdio_client(parameters, sys.__stderr__) as streams, mcp.ClientSession(*streams) as session:
+            await session.initialize()
+            return await use_session(session)
+
+    return lambda use_session: asyncio.run(run_session(use_session))
+
+
+async def call_tool(session, name, **arguments):
+    result = await session.call_tool(name, arguments)
+    assert not result.isError, result
+    assert len(result.content[0].text.encode()) < 70_000
+    return json.loads(result.content[0].text)
+
+
+async def read_pages(session, **arguments):
+    pages = [await call_tool(session, "replay", **arguments)]
+    while "next_page" in pages[-1]:
+        pages.append(await call_tool(session, "replay", **arguments | pages[-1]["next_page"]))
+    return pages
+
+
+def test_appends_lists_and_replays(run_session, story, chronicle_name):
+    payload = '{"score": 0.930, "seed": 12345678901234567890}'
+
+    async def use_session(session):
+        assert {tool.name for tool in (await session.list_tools()).tools} == {"list_stories", "append", "replay"}
+        for is_duplicate in [False, True]:
+            ack = await call_tool(session, "append", story=story.path, payload=payload, operation_id="null")
+            assert (ack["duplicate"], ack["operation_id"]) == (is_duplicate, "null")
+        listing = await call_tool(session, "list_stories", chronicle=chronicle_name)
+        assert listing == {"truncated": False, "stories": [story.path]}
+        reply = await call_tool(session, "replay", path=chronicle_name)
+        assert (reply["verdict"], reply["truncated"]) == ("complete", False)
+        assert [(event["timestamp"], event["payload"]) for event in reply["events"]] == [(ack["timestamp"], payload)]
+        error = await session.call_tool("replay", {"path": f"{chronicle_name}/absent"})
+        assert error.isError
+        assert "NOT_FOUND" in error.content[0].text
+
+    run_session(use_session)
+
+
+def test_pages_through_events_with_one_timestamp(run_session, client, story):
+    client.admin().create_story(story.path, acceptance_window="4s")
+    timestamp = story.append("first").timestamp + 3_000_000_000
+    for index in range(5):
+        story.append(str(index), operation_id=str(index), timestamp=timestamp)
+    assert story.replay(end=timestamp + 1, wait=60).complete
+
+    pages = run_session(lambda session: read_pages(session, path=story.path, end=str(timestamp + 1), max_events=2))
+
+    assert [event["payload"] for page in pages for event in page["events"]] == ["first", *"01234"]
+    assert [(page["verdict"], page["truncated"]) for page in pages] == [("incomplete", True)] * 2 + [
+        ("complete", False)
+    ]
+    assert pages[0]["complete_through"] == storylog.format_timestamp(timestamp)
+
+
+def test_bounds_replies_and_never_calls_a_cut_payload_complete(run_session, story):
+    for payload in ["a" * 40_000, "b" * 40_000, "\0" * 1_000_000, b"\xff" * 1_000_000]:
+        story.append(payload)
+
+    *pages, last_page = run_session(lambda session: read_pages(session, path=story.path))
+
+    assert [page["verdict"] for page in pages] == ["incomplete"] * 4
+    assert ["payload_truncated" in event for page in pages for event in page["events"]] == [False, False, True, True]
+    assert last_page["events"] == []
+
+
+def test_offers_no_page_after_a_provisional_event(run_session, client, story):
+    client.admin().create_story(story.path, acceptance_window="1h")
+    for _ in range(3):
+        story.append("recent")
+
+    (page,) = run_session(lambda session: read_pages(session, path=story.path, max_events=1))
+
+    assert (page["verdict"], page["truncated"]) == ("incomplete", True)
+    assert page["complete_through"] <= page["events"][0]["timestamp"] < page["closes_at"]
