@@ -1,7 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(storylog VERSION 0.1.0 LANGUAGES CXX)
 
-option(STORYLOG_BUILD_TESTS "Build the C++ tests" ON)
+option(STORYLOG_BUILD_TESTS "Build the C++ tests" ${PROJECT_IS_TOP_LEVEL})
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -18,7 +18,23 @@ find_package(Threads REQUIRED)
 include(cmake/modules.cmake)
 include(cmake/sanitizers.cmake)
 
-storylog_add_subdirectories(src/* python examples)
+if(NOT PROJECT_IS_TOP_LEVEL)
+  # The enclosing project builds only the targets that it links.
+  set_directory_properties(PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()
+storylog_add_subdirectories(src/*)
+
+# The C++ client with its public headers alone, as find_package(storylog) defines it.
+add_library(storylog_public_client INTERFACE)
+add_library(storylog::client ALIAS storylog_public_client)
+target_include_directories(storylog_public_client INTERFACE include)
+target_compile_features(storylog_public_client INTERFACE cxx_std_20)
+target_link_libraries(storylog_public_client INTERFACE $<LINK_ONLY:storylog_threaded_client>)
+
+if(PROJECT_IS_TOP_LEVEL)
+  storylog_add_subdirectories(python examples)
+  include(cmake/packaging.cmake)
+endif()
 if(STORYLOG_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

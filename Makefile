@@ -2,6 +2,7 @@ BUILD_DIRECTORY := build/release
 # Development tools that Debian 12 lacks. `make`, `make demo` and `make test` do not need them or micromamba.
 TOOLS_DIRECTORY := $(CURDIR)/build/tools
 TOOL_PACKAGES := python=3.11 ruff=0.16 mypy=2.3 minio-server
+TOOL_PACKAGES += mcp=1 pyarrow tqdm pytest pytest-timeout types-setuptools types-tqdm
 PEER_TOOLS_DIRECTORY := $(CURDIR)/build/peer-tools
 # Debian's interpreter, which finds the modules that apt installs.
 PYTHON := /usr/bin/python3
@@ -34,13 +35,17 @@ demo test-python: export PYTHONPATH := $(CURDIR)/$(BUILD_DIRECTORY)/python
 
 .NOTPARALLEL:
 .PHONY: build demo test test-cpp fault-tools test-python test-sanitizers build-address build-thread fuzz soak
-.PHONY: lint format tools peer-tools configure clean
+.PHONY: package test-extras lint format tools peer-tools configure clean
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python
 
 demo: build
 	$(PYTHON) examples/demo.py $(BUILD_DIRECTORY)/bin/storylog
+
+package: build
+	ninja -C $(BUILD_DIRECTORY) storylog_client_archive
+	scripts/build-packages $(BUILD_DIRECTORY) dist
 
 test: test-cpp test-python
 
@@ -52,9 +57,13 @@ fault-tools: build
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog_record storylog_check fsync_stall
 
 test-python: fault-tools
-	ninja -C $(BUILD_DIRECTORY) append_and_replay
+	ninja -C $(BUILD_DIRECTORY) append_and_replay storylog_client_archive
 	@scripts/install-packages chromium curl
 	$(PYTEST)
+
+# The Python package's optional dependencies are not in Debian 12.
+test-extras: build tools
+	"$(TOOLS_DIRECTORY)/bin/pytest" tests/integration/python/test_export.py tests/integration/python/test_mcp_server.py
 
 test-sanitizers: fault-tools build-address build-thread
 	$(CTEST) --test-dir build/address --label-exclude '^simulation$$'
@@ -75,6 +84,7 @@ fuzz: build-address
 	scripts/run-fuzzers $(JOBS) build/fuzz/quick -seed=1 -runs=30000
 
 soak: tools fault-tools build-address build-thread
+	$(PYTHON) -m pytest -m soak tests/packaging
 	$(BUILD_DIRECTORY)/test_bin/simulation_runner --seed $(SEED) --count $(SIMULATION_COUNT) --jobs $(JOBS)
 	build/address/test_bin/simulation_runner --seed $(SEED) --count $(SANITIZED_SIMULATION_COUNT) --jobs $(JOBS)
 	$(PYTHON) tests/mutation/run.py small-limits --jobs $(JOBS)

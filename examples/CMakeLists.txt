@@ -1,3 +1,3 @@
 add_executable(append_and_replay append_and_replay.cc)
-target_link_libraries(append_and_replay PRIVATE storylog_threaded_client)
+target_link_libraries(append_and_replay PRIVATE storylog::client)
 set_target_properties(append_and_replay PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -6,8 +6,8 @@ set(package_directory ${CMAKE_CURRENT_BINARY_DIR}/storylog)
 file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
 Python_add_library(storylog_python MODULE WITH_SOABI ${sources})
 target_link_libraries(storylog_python PRIVATE storylog_threaded_client)
-# The interpreter may load another version of OpenSSL.
-target_link_options(storylog_python PRIVATE LINKER:--exclude-libs,ALL)
+# The interpreter may have loaded other versions of the same libraries.
+target_link_options(storylog_python PRIVATE -static-libstdc++ LINKER:--exclude-libs,ALL)
 set_target_properties(storylog_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package_directory})
 
 file(MAKE_DIRECTORY ${package_directory})

@@ -153,6 +153,9 @@ def test_starting_nodes_refuse_an_old_snapshot_whose_revision_has_overtaken_thei
         "node.listen_address=127.0.0.1:0",
         f"node.data_directory={tmp_path / 'new'}",
         f"etcd.endpoints={etcd.members['etcd-0']['address']}",
+        f"etcd.tls.ca_file={etcd.get_option('etcd-0', '--trusted-ca-file')}",
+        f"etcd.tls.certificate_file={etcd.get_option('etcd-0', '--cert-file')}",
+        f"etcd.tls.key_file={etcd.get_option('etcd-0', '--key-file')}",
     ]
     result = run_storylog(
         "server", "--role=merger", *(f"--set={item}" for item in new_node_settings), expected_status=1

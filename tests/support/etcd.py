@@ -22,9 +22,11 @@ class EtcdOperator:
     def get_peer_url(self, name):
         return self.get_option(name, "--initial-advertise-peer-urls")
 
-    def run_etcdctl(self, *arguments):
-        """Repeats a command on etcd-0 until it succeeds, and returns its output."""
-        command = ["etcdctl", f"--endpoints={self.members['etcd-0']['address']}", *arguments]
+    def run_etcdctl(self, *arguments, name="etcd-0"):
+        """Repeats a command on one member until it succeeds, and returns its output."""
+        command = ["etcdctl", f"--endpoints={self.members[name]['address']}", *arguments]
+        for option, file_name in {"cacert": "ca.crt", "cert": "node.crt", "key": "node.key"}.items():
+            command.append(f"--{option}={self.cluster.directory}/certificates/{file_name}")
 
         def attempt_command():
             process = subprocess.run(command, stdout=subprocess.PIPE, text=True)
@@ -33,7 +35,9 @@ class EtcdOperator:
         return wait_until(attempt_command).stdout
 
     def get_revision(self):
-        return json.loads(self.run_etcdctl("get", "/storylog/cluster", "--write-out=json"))["header"]["revision"]
+        return int(
+            self.run_etcdctl("get", "/storylog/cluster", "--write-out=fields").split('"Revision" :')[1].split()[0]
+        )
 
     def list_keys(self):
         return self.run_etcdctl("get", "--prefix", "--keys-only", "/").split()
@@ -54,8 +58,7 @@ class EtcdOperator:
         """Runs a member with additional options until it is healthy, and then restarts it without them."""
         with subprocess.Popen([*self.commands[name], *options], stderr=subprocess.DEVNULL) as process:
             try:
-                health_command = ["etcdctl", f"--endpoints={self.members[name]['address']}", "endpoint", "health"]
-                wait_until(lambda: subprocess.run(health_command).returncode == 0)
+                self.run_etcdctl("endpoint", "health", name=name)
             finally:
                 process.terminate()
         self.cluster.restart_node(name)

@@ -100,7 +100,7 @@ std::vector<Setting> EtcdOptions::list_settings() {
 }
 
 Result<std::unique_ptr<GuardedStore>> create_etcd_store(Runtime& runtime, Network& transport,
-                                                         const EtcdOptions& options) {
+                                                        const EtcdOptions& options) {
   if (options.endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "etcd.endpoints is empty");
   const Result<NetworkDecorator> add_tls = create_tls_decorator(options.tls);
   if (!add_tls) return make_error(add_tls.error().code, "settings etcd.tls.*: {}", add_tls.error().message);

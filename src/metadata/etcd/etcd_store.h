@@ -21,6 +21,6 @@ struct EtcdOptions {
 // Returns a store over the JSON gateway of etcd 3.4, or kInvalidArgument if `options` has no
 // endpoint or unusable TLS files. It does not wait for etcd.
 Result<std::unique_ptr<GuardedStore>> create_etcd_store(Runtime& runtime, Network& transport,
-                                                         const EtcdOptions& options);
+                                                        const EtcdOptions& options);
 
 }  // namespace storylog
