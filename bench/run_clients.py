@@ -36,7 +36,7 @@ def measure_archive_bytes(merger_pid: int) -> int:
 
 
 def measure_tier(tier: str, pids: dict[str, int], bench_arguments: list[str]) -> int:
-    event_count = write_story(8, bench_arguments)
+    event_count = write_story(5, bench_arguments)
     exit_status = measure_replay(tier)
     if tier == "archive":
         ratio = measure_archive_bytes(pids["merger-0"]) / (event_count * PAYLOAD_BYTES)

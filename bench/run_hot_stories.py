@@ -35,7 +35,7 @@ class Scenario:
 
 
 SCENARIOS = {
-    "ramp": Scenario(12, "--rate=10000 --writers=200 --hot-rate=200000 --hot-start=1s --duration=14s --threads=10"),
+    "ramp": Scenario(12, "--rate=10000 --writers=200 --hot-rate=200000 --hot-start=1s --duration=11s --threads=10"),
     "reshard": Scenario(
         6, "--rate=5000 --writers=200 --hot-rate=30000 --hot-writers=100 --duration=15s", shard_counts=(4, 1, 6, 2, 5, 1)
     ),
@@ -45,10 +45,10 @@ SCENARIOS = {
         " --hot-followers=1 --hot-filtered-followers=0 --append-timeout=1s --duration=18s --threads=16",
     ),
     "idle-stories": Scenario(
-        6, "--rate=10000 --idle-stories=20000 --story-creation-rate=200 --duration=15s", pins_keepers=False
+        6, "--rate=10000 --idle-stories=20000 --story-creation-rate=200 --duration=10s", pins_keepers=False
     ),
     "active-stories": Scenario(
-        6, "--rate=10000 --stories=20000 --story-creation-rate=200 --duration=15s", pins_keepers=False
+        6, "--rate=10000 --stories=20000 --story-creation-rate=200 --duration=10s", pins_keepers=False
     ),
 }
 

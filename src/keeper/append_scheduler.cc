@@ -1,5 +1,7 @@
 #include "keeper/append_scheduler.h"
 
+#include <algorithm>
+
 #include "core/coverage.h"
 
 namespace storylog::keeper {
@@ -14,21 +16,30 @@ constexpr Duration kBacklogPollInterval = 500us;
 }  // namespace
 
 AppendScheduler::AppendScheduler(Runtime& runtime, const KeeperOptions& options)
-    : runtime_(runtime), options_(options), budget_(runtime, kCostPerIteration, [this] { serve_flows(); }) {}
+    : runtime_(runtime),
+      options_(options),
+      budget_(runtime, kCostPerIteration, [this] { serve_flows(); }),
+      backlog_limit_(options) {}
 
-bool AppendScheduler::has_capacity(const AppendSink& sink, size_t limit_factor) const {
-  return budget_.is_available(limit_factor) && sink.get_backlog_bytes() < limit_factor * options_.commit_backlog_bytes;
+void AppendScheduler::start_interval(MonotonicTime now) {
+  const Duration total_busy_time = runtime_.get_busy_time();
+  const Duration busy_time = total_busy_time - std::exchange(busy_time_at_interval_start_, total_busy_time);
+  const Duration elapsed_time = now - std::exchange(interval_start_, now);
+  const auto is_quiet = [](const auto& entry) { return entry.second <= kBypassCostPerInterval; };
+  const bool delays_quiet_stories = !flows_.empty() && std::ranges::any_of(interval_costs_, is_quiet);
+  backlog_limit_.adjust_limit(1.0 * busy_time / elapsed_time, delays_quiet_stories);
+  interval_costs_.clear();
+}
+
+bool AppendScheduler::has_capacity(const AppendSink& sink) const {
+  return budget_.is_available() && sink.get_backlog_bytes() < backlog_limit_.get_size_bytes();
 }
 
 bool AppendScheduler::try_bypass_queues(const AppendSink& sink, StoryId story, size_t cost) {
   if (flows_.empty() && has_capacity(sink)) return true;
+  const bool is_quiet = (interval_costs_[story] += cost) <= kBypassCostPerInterval;
   // Busy stories keep both limits exhausted, so a quiet one may exceed them.
-  if (!has_capacity(sink, 2)) return false;
-  if (const MonotonicTime now = runtime_.get_monotonic_time(); now >= bypass_interval_end_) {
-    bypass_interval_end_ = now + kBypassInterval;
-    bypass_costs_.clear();
-  }
-  return (bypass_costs_[story] += cost) <= kBypassCostPerInterval;
+  return is_quiet && budget_.is_available(2) && sink.get_backlog_bytes() < 2 * options_.commit_backlog_bytes;
 }
 
 bool AppendScheduler::has_queue_space(size_t flow_cost, size_t call_cost) const {
@@ -39,17 +50,18 @@ bool AppendScheduler::has_queue_space(size_t flow_cost, size_t call_cost) const 
 }
 
 bool AppendScheduler::try_submit_call(AppendSink& sink, StoryId story, AppendCall& call) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (now - interval_start_ >= kBypassInterval) start_interval(now);
   const size_t cost = call.get_cost();
   const FlowMap::key_type key(sink.get_partition(), story);
   auto flow = flows_.find(key);
   const bool is_new = flow == flows_.end();
-  if (is_new && try_bypass_queues(sink, story, cost)) {
+  if (try_bypass_queues(sink, story, cost) && is_new) {
     budget_.consume_cost(cost);
     sink.process_append(std::move(call));
     return true;
   }
 
-  const MonotonicTime now = runtime_.get_monotonic_time();
   const bool is_delayed = !is_new && now - flow->second.calls.front().arrival_time > options_.max_queue_delay;
   if (is_delayed || !has_queue_space(is_new ? 0 : flow->second.queued_cost, cost)) {
     STORYLOG_COVER("keeper.append_shed");

@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "keeper/backlog_limit.h"
 #include "keeper/keeper_options.h"
 #include "keeper/work_budget.h"
 #include "rpc/rpc_server.h"
@@ -62,7 +63,8 @@ class AppendScheduler {
   };
   using FlowMap = std::map<std::pair<PartitionId, StoryId>, Flow>;
 
-  bool has_capacity(const AppendSink& sink, size_t limit_factor = 1) const;
+  void start_interval(MonotonicTime now);
+  bool has_capacity(const AppendSink& sink) const;
   bool try_bypass_queues(const AppendSink& sink, StoryId story, size_t cost);
   bool has_queue_space(size_t flow_cost, size_t call_cost) const;
   void serve_flow(Flow& flow);
@@ -71,12 +73,14 @@ class AppendScheduler {
   Runtime& runtime_;
   const KeeperOptions& options_;
   WorkBudget budget_;
+  BacklogLimit backlog_limit_;
   FlowMap flows_;  // None is empty.
   std::deque<FlowMap::iterator> service_order_;
   size_t queued_cost_ = 0;
-  // What each story has appended ahead of the queues in the current interval.
-  boost::unordered_flat_map<StoryId, size_t> bypass_costs_;
-  MonotonicTime bypass_interval_end_;
+  // What each story has submitted in the current interval while the keeper was congested.
+  boost::unordered_flat_map<StoryId, size_t> interval_costs_;
+  MonotonicTime interval_start_;
+  Duration busy_time_at_interval_start_{};
 };
 
 }  // namespace storylog::keeper

@@ -17,6 +17,7 @@ struct KeeperOptions {
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t append_queue_bytes = 64 * kMiB;
   uint64_t commit_backlog_bytes = 4 * kMiB;
+  uint64_t min_commit_backlog_bytes = 512 * kKiB;
   uint64_t min_compressed_entry_bytes = 16 * kMiB;
   Duration page_interval = 10ms;
   uint64_t shard_pages_per_second = 5000;
@@ -37,6 +38,9 @@ struct KeeperOptions {
          "16MiB..1TiB"},
         {"keeper.commit_backlog_bytes", &commit_backlog_bytes,
          "Uncommitted log size of a partition above which appends are queued", "8KiB..1GiB"},
+        {"keeper.min_commit_backlog_bytes", &min_commit_backlog_bytes,
+         "Lowest value of that limit on a saturated keeper; more raises its throughput and quiet stories' latency",
+         "8KiB..1GiB"},
         {"keeper.min_compressed_entry_bytes", &min_compressed_entry_bytes,
          "Size from which a keeper compresses a page for a reader, or a log entry that clients have not compressed"},
         {"keeper.page_interval", &page_interval, "Shortest time range of a page for a reader that waits for events",

@@ -59,6 +59,21 @@ TEST_F(AppendSchedulerTest, SharesCapacityEquallyAndNeverDelaysAQuietStory) {
   EXPECT_NEAR(sink_.get_processed_bytes(2), fair_share_bytes, 0.1 * fair_share_bytes);
 }
 
+TEST_F(AppendSchedulerTest, ShortensTheBacklogOnlyForQuietStoriesOnASaturatedLoop) {
+  const auto measure_backlog_bytes = [&](double utilization, bool has_quiet_story) {
+    process_.set_utilization(utilization);
+    for (int elapsed_ms = 0; elapsed_ms < 2000; ++elapsed_ms) {
+      submit_call(1, 250'000);
+      if (has_quiet_story && elapsed_ms % 10 == 0) submit_call(2, 1000);
+      simulator_.run_for(1ms);
+    }
+    return sink_.get_backlog_bytes();
+  };
+  EXPECT_LT(measure_backlog_bytes(1, true), 2 * options_.min_commit_backlog_bytes);
+  EXPECT_GT(measure_backlog_bytes(0.5, true), options_.commit_backlog_bytes * 9 / 10);
+  EXPECT_GT(measure_backlog_bytes(1, false), options_.commit_backlog_bytes * 9 / 10);
+}
+
 TEST_F(AppendSchedulerTest, BoundsQueuedBytesAndKeepsRoomForOtherStories) {
   size_t accepted_count = 0;
   while (accepted_count < 1000 && submit_call(1, kMiB)) ++accepted_count;
