@@ -22,8 +22,16 @@ RESHARD_START_SECONDS = 6
 RESHARD_INTERVAL_SECONDS = 1.5
 EPOCH_LOG_MESSAGE = "leads epoch"
 # The timeline's counts are printed in thousands, and its latencies in milliseconds.
-TIMELINE_ROWS = ("acknowledged", "ack_p99_us", "time_to_final_p99_us", "background_ack_p99_us", "background_p99_us", "hot_p99_us",
-                 "filtered_p99_us", "hot_freeze_us")
+TIMELINE_ROWS = (
+    "acknowledged",
+    "ack_p99_us",
+    "time_to_final_p99_us",
+    "background_ack_p99_us",
+    "background_p99_us",
+    "hot_p99_us",
+    "filtered_p99_us",
+    "hot_freeze_us",
+)
 
 
 @dataclass(frozen=True)
@@ -37,7 +45,9 @@ class Scenario:
 SCENARIOS = {
     "ramp": Scenario(12, "--rate=10000 --writers=200 --hot-rate=200000 --hot-start=1s --duration=11s --threads=10"),
     "reshard": Scenario(
-        6, "--rate=5000 --writers=200 --hot-rate=30000 --hot-writers=100 --duration=15s", shard_counts=(4, 1, 6, 2, 5, 1)
+        6,
+        "--rate=5000 --writers=200 --hot-rate=30000 --hot-writers=100 --duration=15s",
+        shard_counts=(4, 1, 6, 2, 5, 1),
     ),
     "overload": Scenario(
         3,
