@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/compressed_blocks.h"
+#include "core/experiment.h"
 
 namespace storylog::client {
 namespace {
@@ -24,7 +25,8 @@ bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
 
 void seal_batch(AppendBatch& batch) {
   batch.sent_records = SharedBytes(std::exchange(batch.open_records, {}));
-  if (batch.sent_records.size() < kMinCompressedBatchBytes) return;
+  static const bool kIsPlain = get_experiment_value("STORYLOG_PLAIN_CLIENT") != 0;
+  if (kIsPlain || batch.sent_records.size() < kMinCompressedBatchBytes) return;
   std::string blocks;
   blocks.reserve(batch.sent_records.size() / 2);
   append_compressed_blocks(blocks, batch.sent_records.view());

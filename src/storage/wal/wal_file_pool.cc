@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/coverage.h"
+#include "core/experiment.h"
 #include "core/logging.h"
 
 namespace storylog {
@@ -11,7 +12,8 @@ namespace {
 
 constexpr std::string_view kFileSuffix = ".wal";
 // Longer than the interval between two trims, each of which frees several files at once.
-constexpr Duration kSpareLifetime = 15s;
+const bool kRecycles = get_experiment_value("STORYLOG_APPENDED_WAL") == 0;
+const Duration kSpareLifetime = kRecycles ? 15s : 0s;
 
 }  // namespace
 
@@ -54,7 +56,7 @@ void WalFilePool::collect_unreferenced_files() {
       spare_files_.push_back({std::exchange(file, nullptr), now + kSpareLifetime});
   }
   std::erase(files_, nullptr);
-  if (!spare_files_.empty() && !recycled_file_ && !is_renaming_) {
+  if (kRecycles && !spare_files_.empty() && !recycled_file_ && !is_renaming_) {
     recycle_file(std::move(spare_files_.back().file));
     spare_files_.pop_back();
   }
