@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kRequestTimeout = 3s;
 // etcd drops a proposal that it forwarded to a failed leader, and reports that only after several seconds.
 constexpr Duration kHedgeDelay = 100ms;  // Per outstanding attempt.
+// A hedged attempt costs etcd a TLS handshake, so unlimited hedging would keep a slow etcd overloaded indefinitely.
+// A client may start this many at once, and regains kHedgesPerCheck in every kConnectionCheckInterval.
+constexpr size_t kMaxHedgeBurst = 16;
+constexpr size_t kHedgesPerCheck = 2;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kConnectionCheckInterval = 1s;
 constexpr Duration kRejectionLogInterval = 10s;
@@ -23,7 +27,10 @@ GatewayClient::GatewayClient(Runtime& runtime, Network& network, const std::vect
     : runtime_(runtime),
       network_(network),
       preferred_index_(runtime.generate_random() % endpoints.size()),
-      connection_timer_(runtime, kConnectionCheckInterval, [this] { prepare_idle_connections(); }) {
+      connection_timer_(runtime, kConnectionCheckInterval, [this] {
+        recent_hedge_count_ -= std::min(recent_hedge_count_, kHedgesPerCheck);
+        prepare_idle_connections();
+      }) {
   for (const Address& address : endpoints) members_.push_back({.address = address});
   prepare_idle_connections();
 }
@@ -59,14 +66,18 @@ void GatewayClient::schedule_attempt(RequestIterator request, Duration delay) {
 }
 
 void GatewayClient::start_attempt(RequestIterator request) {
+  const auto outstanding_count =
+      std::ranges::count_if(request->attempts, [](const auto& attempt) { return !!attempt; });
+  if (outstanding_count > 0) {
+    if (recent_hedge_count_ == kMaxHedgeBurst) return schedule_attempt(request, kHedgeDelay);
+    ++recent_hedge_count_;
+  }
   const size_t attempt_index = request->attempts.size();
   Member& member = members_[(request->first_member_index + attempt_index) % members_.size()];
   request->attempts.push_back(acquire_connection(member));
   request->attempts.back()->post_request(
       request->target, request->body, std::bind_front(&GatewayClient::handle_response, this, request, attempt_index));
-  const auto outstanding_count =
-      std::ranges::count_if(request->attempts, [](const auto& attempt) { return !!attempt; });
-  schedule_attempt(request, outstanding_count * kHedgeDelay);
+  schedule_attempt(request, (outstanding_count + 1) * kHedgeDelay);
 }
 
 void GatewayClient::handle_response(RequestIterator request, size_t attempt_index,

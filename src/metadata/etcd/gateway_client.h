@@ -60,6 +60,7 @@ class GatewayClient {
   size_t preferred_index_;
   std::deque<Request> queued_requests_;
   std::list<Request> active_requests_;
+  size_t recent_hedge_count_ = 0;
   MonotonicTime next_log_time_;
   PeriodicTimer connection_timer_;
   CallbackScope scope_;
