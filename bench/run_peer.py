@@ -28,23 +28,26 @@ class ServerGroup(contextlib.ExitStack):
     def __init__(self) -> None:
         super().__init__()
         self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="storylog-peer-")))
-        self.pids: list[int] = []
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}  # By port.
 
     def start_server(self, program: str, config: str, port: int, probe: bytes, expected_reply: bytes) -> None:
         """Starts a server and waits until it answers `probe` with `expected_reply`."""
         directory = self.directory / str(port)
         directory.mkdir()
         (directory / "server.conf").write_text(config)
-        log_path = directory / "server.log"
-        with log_path.open("w") as log:
+        with (directory / "server.log").open("w") as log:
             process = subprocess.Popen([*program.split(), "server.conf"], cwd=directory, stdout=log, stderr=log)
         self.enter_context(process)
         self.callback(process.kill)
-        self.pids.append(process.pid)
+        self.processes[port] = process
+        self.wait_for_reply(port, probe, expected_reply)
+
+    def wait_for_reply(self, port: int, probe: bytes, expected_reply: bytes) -> None:
         deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
         while expected_reply not in send_probe(port, probe):
-            if process.poll() is not None or time.monotonic() > deadline:
-                sys.exit(f"{program} did not become ready:\n{log_path.read_text()}")
+            if self.processes[port].poll() is not None or time.monotonic() > deadline:
+                log_path = self.directory / str(port) / "server.log"
+                sys.exit(f"the server on port {port} did not become ready:\n{log_path.read_text()}")
             time.sleep(0.05)
 
 
@@ -85,7 +88,9 @@ def start_valkey(servers: ServerGroup, shard_count: int, io_thread_count: int) -
         config = make_valkey_config(primary_port, io_thread_count)
         servers.start_server("valkey-server", config, primary_port, b"PING\r\n", b"PONG")
         config = make_valkey_config(replica_port, io_thread_count) + f"replicaof {HOST} {primary_port}\n"
-        servers.start_server("valkey-server", config, replica_port, b"INFO replication\r\n", b"link_status:up")
+        servers.start_server("valkey-server", config, replica_port, b"PING\r\n", b"PONG")
+    for replica_port in ports[shard_count:]:
+        servers.wait_for_reply(replica_port, b"INFO replication\r\n", b"link_status:up")
     return primary_ports
 
 
@@ -132,7 +137,7 @@ def main() -> int:
             ports = start_nats(servers)
             bench_arguments.append(f"--streams={arguments.shards}")
         bench_arguments += [f"--address={HOST}:{port}" for port in ports]
-        bench_arguments += [f"--server-pid={pid}" for pid in servers.pids]
+        bench_arguments += [f"--server-pid={process.pid}" for process in servers.processes.values()]
         return subprocess.call([BINARY, arguments.peer, "--json", *bench_arguments])
 
 
