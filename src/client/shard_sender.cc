@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/compressed_blocks.h"
-#include "core/experiment.h"
 
 namespace storylog::client {
 namespace {
@@ -25,8 +24,7 @@ bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
 
 void seal_batch(AppendBatch& batch) {
   batch.sent_records = SharedBytes(std::exchange(batch.open_records, {}));
-  static const bool kIsPlain = get_experiment_value("STORYLOG_PLAIN_CLIENT") != 0;
-  if (kIsPlain || batch.sent_records.size() < kMinCompressedBatchBytes) return;
+  if (batch.sent_records.size() < kMinCompressedBatchBytes) return;
   std::string blocks;
   blocks.reserve(batch.sent_records.size() / 2);
   append_compressed_blocks(blocks, batch.sent_records.view());

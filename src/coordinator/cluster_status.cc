@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 #include <set>
-#include "core/experiment.h"
 
 namespace storylog {
 namespace {
@@ -44,7 +43,6 @@ void check_partition(const ClusterView& view, const PartitionRecord& partition, 
   };
   if (!view.has_live_leader(partition)) return report_problem("has no live leader");
   if (partition.homes.size() < std::min(kHomeCount, available_keeper_count)) report_problem("needs another home");
-  if (get_experiment_value("STORYLOG_TWO_COPIES") != 0) return;
   for (const NodeEndpoint& home : partition.homes) {
     if (view.is_live(home.name) && !view.is_caught_up(partition, home.name))
       report_problem("is not caught up on " + home.name);

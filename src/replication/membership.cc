@@ -1,12 +1,11 @@
 #include "replication/membership.h"
 
 #include <algorithm>
-#include "core/experiment.h"
 
 namespace storylog {
 namespace {
 
-const size_t kMaxMemberCount = get_experiment_value("STORYLOG_TWO_COPIES") != 0 ? 2 : 3;
+constexpr size_t kMaxMemberCount = 3;
 
 const NodeEndpoint* find_node(const std::vector<NodeEndpoint>& nodes, std::string_view node_name) {
   const auto iterator = std::ranges::find(nodes, node_name, &NodeEndpoint::name);
@@ -43,7 +42,7 @@ bool is_declared_lost(const PartitionRecord& record, std::string_view node_name)
 
 bool has_home_members(const PartitionRecord& record) {
   const std::vector<EpochMember>& members = get_active_epoch(record).members;
-  return members.size() == std::min(record.homes.size(), kMaxMemberCount) &&
+  return members.size() == record.homes.size() &&
          std::ranges::all_of(members, [&](const EpochMember& member) { return is_home(record, member.node.name); });
 }
 

@@ -1,1 +1,1 @@
-storylog_add_library(linux_runtime storylog_runtime liburing.a)
+storylog_add_library(linux_runtime storylog_runtime)

@@ -65,11 +65,9 @@ void EventLoop::run() {
     const MonotonicTime poll_time = wait_for_events();
     if (undelivered_events_.size() >= kMinBusyEventCount) next_poll_time_ = poll_time + poll_interval_;
     dispatch_events();
-    if (io_batch_) io_batch_->complete_operations();
     run_timers(poll_time);
     run_tasks();
     run_flush_tasks();
-    if (io_batch_) io_batch_->complete_operations();
   }
 }
 

@@ -10,9 +10,7 @@
 #include <span>
 #include <vector>
 
-#include "core/experiment.h"
 #include "runtime/linux/file_descriptor.h"
-#include "runtime/linux/io_batch.h"
 #include "runtime/runtime.h"
 
 namespace storylog::io {
@@ -70,11 +68,7 @@ class EventLoop {
   void unwatch_descriptor(const FileDescriptor& descriptor, EventHandler& handler);
 
   // See LinuxRuntime::set_poll_interval.
-  void set_poll_interval(Duration interval) {
-    poll_interval_ = interval;
-    if (get_experiment_value("STORYLOG_IO_URING") != 0) io_batch_ = std::make_unique<IoBatch>();
-  }
-  IoBatch* get_io_batch() { return io_batch_.get(); }
+  void set_poll_interval(Duration interval) { poll_interval_ = interval; }
   // Makes the next poll immediate, because a socket has more data.
   void skip_poll_delay() { next_poll_time_ = {}; }
 
@@ -96,7 +90,6 @@ class EventLoop {
   void run_flush_tasks();
   void collect_remote_tasks();
 
-  std::unique_ptr<IoBatch> io_batch_;
   FileDescriptor epoll_descriptor_;
   FileDescriptor timer_descriptor_;
   FileDescriptor wakeup_descriptor_;

@@ -10,7 +10,6 @@
 #include <climits>
 #include <filesystem>
 
-#include "core/experiment.h"
 #include "runtime/linux/file_descriptor.h"
 
 namespace storylog {
@@ -34,11 +33,7 @@ std::span<iovec> skip_bytes(std::span<iovec> buffers, size_t size_bytes) {
 
 class LinuxFile final : public File {
  public:
-  LinuxFile(FileDescriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {
-    if (path_.ends_with(".wal") && get_experiment_value("STORYLOG_DIRECT_WAL") != 0) {
-      direct_descriptor_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_DIRECT | O_DSYNC | O_CLOEXEC));
-    }
-  }
+  LinuxFile(FileDescriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
   Result<void> read(uint64_t offset, std::span<char> output) override {
     while (!output.empty()) {
@@ -52,7 +47,6 @@ class LinuxFile final : public File {
   }
 
   Result<void> write(uint64_t offset, std::span<const std::string_view> buffers) override {
-    if (direct_descriptor_) return write_direct(offset, buffers);
     std::vector<iovec> vectors;
     vectors.reserve(buffers.size());
     for (const std::string_view buffer : buffers) vectors.push_back({const_cast<char*>(buffer.data()), buffer.size()});
@@ -67,7 +61,6 @@ class LinuxFile final : public File {
   }
 
   Result<void> sync() override {
-    if (direct_descriptor_) return {};
     if (::fdatasync(descriptor_.get()) != 0) return make_errno_error("sync", path_);
     return {};
   }
@@ -85,28 +78,6 @@ class LinuxFile final : public File {
   }
 
  private:
-  struct alignas(4096) Block {
-    char bytes[4096];
-  };
-
-  // Requires sequential writes, because blocks_ starts with the last partial block of the previous write.
-  Result<void> write_direct(uint64_t offset, std::span<const std::string_view> buffers) {
-    size_t size_bytes = offset % sizeof(Block);
-    const uint64_t start_offset = offset - size_bytes;
-    for (const std::string_view buffer : buffers) {
-      blocks_.resize(std::max(blocks_.size(), (size_bytes + buffer.size()) / sizeof(Block) + 1));
-      size_bytes += buffer.copy(reinterpret_cast<char*>(blocks_.data()) + size_bytes, buffer.size());
-    }
-    const ssize_t padded_bytes = (size_bytes + sizeof(Block) - 1) / sizeof(Block) * sizeof(Block);
-    if (::pwrite(direct_descriptor_.get(), blocks_.data(), padded_bytes, start_offset) != padded_bytes) {
-      return make_errno_error("write", path_);
-    }
-    blocks_.front() = blocks_[size_bytes / sizeof(Block)];
-    return {};
-  }
-
-  FileDescriptor direct_descriptor_;
-  std::vector<Block> blocks_;
   const FileDescriptor descriptor_;
   const std::string path_;
 };

@@ -48,15 +48,6 @@ Result<void> SendQueue::send_bytes(const FileDescriptor& socket) {
   return {};
 }
 
-size_t SendQueue::list_buffers(std::span<iovec> buffers) const {
-  const size_t count = std::min(chunks_.size() + 1, buffers.size());
-  for (size_t index = 0; index < count; ++index) {
-    const std::string_view bytes = index < chunks_.size() ? chunks_[index].view() : tail_;
-    buffers[index] = {const_cast<char*>(bytes.data()), bytes.size()};
-  }
-  return count;
-}
-
 void SendQueue::seal_tail() {
   if (!tail_.empty()) chunks_.emplace_back(std::exchange(tail_, {}));
 }

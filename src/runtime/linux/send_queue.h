@@ -1,9 +1,6 @@
 #pragma once
 
-#include <sys/uio.h>
-
 #include <deque>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -22,12 +19,9 @@ class SendQueue {
 
   size_t get_size_bytes() const { return size_bytes_; }
 
-  // Returns how many of `buffers` it has filled.
-  size_t list_buffers(std::span<iovec> buffers) const;
-  void remove_prefix(size_t size_bytes);
-
  private:
   void seal_tail();
+  void remove_prefix(size_t size_bytes);
 
   std::deque<SharedBytes> chunks_;
   std::string tail_;  // Follows the chunks.

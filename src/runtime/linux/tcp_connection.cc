@@ -70,45 +70,16 @@ void TcpConnection::handle_events(uint32_t events) {
 
 // Reads once. The socket is level-triggered, so any remainder is read after the other connections had their turn.
 void TcpConnection::receive_bytes() {
-  if (IoBatch* batch = loop_.get_io_batch(); batch != nullptr && !batch->is_full()) {
-    const auto [entry, operation] = batch->add_operation();
-    char* bytes = operation->received_bytes.data();
-    ::io_uring_prep_recv(entry, socket_.get(), bytes,
-                         std::min(receive_buffer_.size(), operation->received_bytes.size()), MSG_DONTWAIT);
-    ::io_uring_sqe_set_data(entry, operation);
-    operation->on_complete = scope_.bind([this, bytes](int result) {
-      errno = -result;
-      handle_received_bytes(bytes, result);
-    });
-    return;
-  }
-  handle_received_bytes(receive_buffer_.data(),
-                        ::recv(socket_.get(), receive_buffer_.data(), receive_buffer_.size(), 0));
-}
-
-void TcpConnection::handle_received_bytes(const char* bytes, ssize_t size_bytes) {
+  const ssize_t size_bytes = ::recv(socket_.get(), receive_buffer_.data(), receive_buffer_.size(), 0);
   if (size_bytes < 0 && errno == EAGAIN) return;
   if (size_bytes <= 0) return report_closure(size_bytes == 0 ? "closed by the peer" : describe_errno());
   if (size_bytes == std::ssize(receive_buffer_)) loop_.skip_poll_delay();
   if (const auto handlers = handlers_; handlers->on_data) {
-    handlers->on_data({bytes, static_cast<size_t>(size_bytes)});
+    handlers->on_data({receive_buffer_.data(), static_cast<size_t>(size_bytes)});
   }
 }
 
 void TcpConnection::flush_queue() {
-  if (IoBatch* batch = loop_.get_io_batch(); batch != nullptr && !batch->is_full()) {
-    const auto [entry, operation] = batch->add_operation();
-    operation->message = {.msg_iov = operation->buffers.data(),
-                          .msg_iovlen = send_queue_.list_buffers(operation->buffers)};
-    ::io_uring_prep_sendmsg(entry, socket_.get(), &operation->message, MSG_DONTWAIT | MSG_NOSIGNAL);
-    ::io_uring_sqe_set_data(entry, operation);
-    operation->on_complete = scope_.bind([this](int result) {
-      if (result < 0 && result != -EAGAIN) return report_closure(describe_errno(-result));
-      send_queue_.remove_prefix(std::max(result, 0));
-      set_connected_state(send_queue_.get_size_bytes() == 0 ? State::kWritable : State::kSendBufferFull);
-    });
-    return;
-  }
   if (auto result = send_queue_.send_bytes(socket_); !result) return report_closure(result.error().message);
   set_connected_state(send_queue_.get_size_bytes() == 0 ? State::kWritable : State::kSendBufferFull);
 }
@@ -130,7 +101,6 @@ void TcpConnection::update_events() {
 }
 
 void TcpConnection::close_socket() {
-  if (IoBatch* batch = loop_.get_io_batch()) batch->submit_operations();
   if (socket_) loop_.unwatch_descriptor(socket_, event_handler_);
   socket_ = {};
   flush_task_.unlink();

@@ -35,7 +35,6 @@ class TcpConnection final : public Connection {
   void finish_connecting();
   void handle_events(uint32_t events);
   void receive_bytes();
-  void handle_received_bytes(const char* bytes, ssize_t size_bytes);
   void flush_queue();
   void set_connected_state(State state);
   void update_events();

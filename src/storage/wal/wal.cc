@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "core/coverage.h"
-#include "core/experiment.h"
 #include "core/logging.h"
 #include "runtime/files.h"
 
@@ -102,16 +101,12 @@ void Wal::wait_for_sync(Task on_synced) {
 
 void Wal::schedule_batch() {
   if (sync_start_time_ || std::exchange(is_batch_scheduled_, true)) return;
-  static const Duration kSyncInterval = get_experiment_value("STORYLOG_SYNC_INTERVAL_US") * 1us;
-  Task start_batch = scope_.bind([this] {
+  runtime_.post_task(scope_.bind([this] {
     is_batch_scheduled_ = false;
     sync_start_time_ = runtime_.get_monotonic_time();
-    next_sync_time_ = *sync_start_time_ + kSyncInterval;
     active_batch_ = std::exchange(queued_batch_, {});
     submit_active_batch();
-  });
-  const Duration delay = next_sync_time_ - runtime_.get_monotonic_time();
-  delay > 0ns ? retry_timer_->start(delay, std::move(start_batch)) : runtime_.post_task(std::move(start_batch));
+  }));
 }
 
 void Wal::submit_active_batch() {

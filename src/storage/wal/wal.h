@@ -76,7 +76,6 @@ class Wal {
   Batch active_batch_;  // Read by the writer thread while a job is submitted.
   bool is_batch_scheduled_ = false;
   std::optional<MonotonicTime> sync_start_time_;
-  MonotonicTime next_sync_time_;
   std::unique_ptr<Timer> retry_timer_;
   CallbackScope scope_;
   std::unique_ptr<WorkerPool> writer_;

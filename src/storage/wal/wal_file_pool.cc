@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "core/coverage.h"
-#include "core/experiment.h"
 #include "core/logging.h"
 
 namespace storylog {
@@ -12,8 +11,7 @@ namespace {
 
 constexpr std::string_view kFileSuffix = ".wal";
 // Longer than the interval between two trims, each of which frees several files at once.
-const bool kRecycles = get_experiment_value("STORYLOG_APPENDED_WAL") == 0;
-const Duration kSpareLifetime = kRecycles ? 15s : 0s;
+constexpr Duration kSpareLifetime = 15s;
 
 }  // namespace
 
@@ -56,7 +54,7 @@ void WalFilePool::collect_unreferenced_files() {
       spare_files_.push_back({std::exchange(file, nullptr), now + kSpareLifetime});
   }
   std::erase(files_, nullptr);
-  if (kRecycles && !spare_files_.empty() && !recycled_file_ && !is_renaming_) {
+  if (!spare_files_.empty() && !recycled_file_ && !is_renaming_) {
     recycle_file(std::move(spare_files_.back().file));
     spare_files_.pop_back();
   }
