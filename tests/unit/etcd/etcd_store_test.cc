@@ -87,6 +87,22 @@ TEST_F(EtcdTest, SuspendedMemberFailsRequestsAndWatches) {
   EXPECT_TRUE(get_key("key"));
 }
 
+TEST_F(EtcdTest, LimitsHedgedAttemptsOnAnUnresponsiveMember) {
+  constexpr size_t kRequestCount = 40;
+  std::vector<std::unique_ptr<Connection>> connections;
+  const auto listener = runtime.get_network().listen("127.0.0.1:0", [&](std::unique_ptr<Connection> connection) {
+    connection->set_handlers({});
+    connections.push_back(std::move(connection));
+  });
+  etcd::GatewayClient client(runtime, runtime.get_network(), {(*listener)->get_address()});
+  size_t failure_count = 0;
+  for (size_t index = 0; index < kRequestCount; ++index) {
+    client.send_request("/v3/kv/range", {}, [&](const Result<json::object>& reply) { failure_count += reply ? 0 : 1; });
+  }
+  ASSERT_TRUE(run_until(runtime, [&] { return failure_count == kRequestCount; }));
+  EXPECT_LT(connections.size(), 2 * kRequestCount);
+}
+
 TEST_F(EtcdTest, CommitsWhileAnyOneMemberIsSuspended) {
   start_members(3);
   for (const local::LocalNode& member : definition.nodes) {
