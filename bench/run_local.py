@@ -127,7 +127,7 @@ def main() -> int:
     parser.add_argument("--fault-target", choices=["leader", "follower"], default="leader")
     parser.add_argument("--fault-after-seconds", type=float, default=7, help="includes set-up and warm-up")
     parser.add_argument("--fault-count", type=int, default=1, help="repeats the wait and the fault")
-    parser.add_argument("--processes", type=int, default=1, help="benchmark processes; a client may hold 4 descriptors")
+    parser.add_argument("--processes", type=int, default=1, help="benchmark processes; a client may hold 7 descriptors")
     parser.add_argument("--pause-seconds", type=float, default=30)
     parser.add_argument("--replay-tier", choices=TIER_SETTINGS, help="afterwards, replay that story from this tier")
     arguments, bench_arguments = parser.parse_known_args()

@@ -13,17 +13,18 @@ from typing import Any
 
 FLEET_TRAFFIC = "--writers 6000 --readers 900 --stories 900"
 BULK_TRAFFIC = "--shape bulk --readers 16 --stories 16"
+PEAK_LOAD = "--saturate --warmup 8s --duration 20s --threads 12"
 SCENARIOS = {
     "baseline": "run_local.py --rate 50000 --writers 1000 --duration 20s",
     "fleet": f"run_local.py --keepers 12 --mergers 4 {FLEET_TRAFFIC} --rate 300000 --warmup 8s --duration 20s"
-    " --processes 2 --threads 6 --append-timeout 3s",
-    "bulk": f"run_local.py --keepers 8 --mergers 4 {BULK_TRAFFIC} --saturate --warmup 8s --duration 20s",
+    " --processes 6 --threads 2 --append-timeout 3s",
+    "bulk": f"run_local.py --keepers 8 --mergers 4 {BULK_TRAFFIC} {PEAK_LOAD}",
     "hot": "run_local.py --keepers 12 --mergers 4 --rate 10000 --hot-rate 200000 --duration 15s",
     "stories": "run_local.py --keepers 6 --rate 10000 --idle-stories 20000 --story-creation-rate 200 --duration 20s",
-    "valkey-fleet": f"run_peer.py valkey {FLEET_TRAFFIC} --saturate",
-    "valkey-bulk": f"run_peer.py valkey {BULK_TRAFFIC} --saturate",
-    "nats-fleet": f"run_peer.py nats {FLEET_TRAFFIC} --saturate",
-    "nats-bulk": f"run_peer.py nats {BULK_TRAFFIC} --saturate",
+    "valkey-fleet": f"run_peer.py valkey {FLEET_TRAFFIC} {PEAK_LOAD}",
+    "valkey-bulk": f"run_peer.py valkey {BULK_TRAFFIC} {PEAK_LOAD}",
+    "nats-fleet": f"run_peer.py nats {FLEET_TRAFFIC} {PEAK_LOAD}",
+    "nats-bulk": f"run_peer.py nats {BULK_TRAFFIC} {PEAK_LOAD}",
 }
 # The label of each figure, and its divisor.
 COLUMNS = {
