@@ -18,11 +18,11 @@ class CMakeBuild(build_ext):
         module_path = Path(build_directory, "python/storylog", output_path.name)
         subprocess.run(["strip", "-o", output_path, module_path], check=True)
 
-    def run_cmake(self) -> str:
+    def run_cmake(self) -> Path:
         options = ["-DCMAKE_BUILD_TYPE=Release", "-DSTORYLOG_BUILD_TESTS=OFF", f"-DPython_EXECUTABLE={sys.executable}"]
         subprocess.run(["cmake", "-S", ".", "-B", self.build_temp, "-G", "Ninja", *options], check=True)
         subprocess.run(["cmake", "--build", self.build_temp, "--target", "storylog_python"], check=True)
-        return self.build_temp
+        return Path(self.build_temp)
 
 
 setup(
