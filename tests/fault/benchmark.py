@@ -12,10 +12,10 @@ from pathlib import Path
 
 from fault.fault_cluster import FaultCluster
 from fault.network import PrivateNetwork
-from support.cli import REPOSITORY_ROOT
+from support.cli import STORYLOG_BINARY
 from support.cluster import run_cluster
 
-BENCH_COMMAND = [REPOSITORY_ROOT / "build/release/bin/storylog", "bench"]
+BENCH_COMMAND = [STORYLOG_BINARY, "bench"]
 PROCESS_COUNT = 6
 SETUP_SECONDS = 4
 WARMUP_SECONDS = 8
