@@ -18,6 +18,8 @@ struct KeeperOptions {
   uint64_t append_queue_bytes = 64 * kMiB;
   uint64_t commit_backlog_bytes = 4 * kMiB;
   uint64_t min_commit_backlog_bytes = 512 * kKiB;
+  // In effect off, because it costs up to 10% of a keeper's CPU time. 2 KiB halves the disk writes and replication
+  // traffic of small appends, so set that if a disk or the network is the limit. See journal/keeper-speed.md.
   uint64_t min_compressed_entry_bytes = 16 * kMiB;
   Duration page_interval = 10ms;
   uint64_t shard_pages_per_second = 5000;
