@@ -7,22 +7,33 @@ namespace {
 
 // Costs are in bytes of page content that take as long to send.
 constexpr size_t kCostPerIteration = 4 * kMiB;
+// An append takes several iterations, so a burst of merger reads must not lengthen each of them much.
+constexpr size_t kColdCostPerIteration = 256 * kKiB;
 constexpr size_t kCostPerPage = 8 * kKiB;
 constexpr size_t kCostPerScannedEvent = 8;
 
 }  // namespace
 
-ReadScheduler::ReadScheduler(Runtime& runtime) : budget_(runtime, kCostPerIteration, [this] { run_jobs(); }) {}
+ReadScheduler::ReadScheduler(Runtime& runtime)
+    : budget_(runtime, kCostPerIteration, [this] { run_jobs(); }),
+      cold_budget_(runtime, kColdCostPerIteration, [this] { run_jobs(); }) {}
 
 bool ReadScheduler::can_run_job(const JobQueue& queue) const {
-  return budget_.is_available() && in_flight_bytes_ < queue.max_in_flight_bytes;
+  return budget_.is_available() && (!queue.is_cold || cold_budget_.is_available()) &&
+         in_flight_bytes_ < queue.max_in_flight_bytes;
+}
+
+void ReadScheduler::run_job(const JobQueue& queue, const Task& job) {
+  const size_t previous_cost = total_cost_;
+  job();
+  if (queue.is_cold) cold_budget_.consume_cost(total_cost_ - previous_cost);
 }
 
 bool ReadScheduler::try_submit_job(bool is_cold, Task job) {
   JobQueue& queue = queues_[is_cold ? 1 : 0];
   if (queue.jobs.size() >= queue.max_job_count) return false;
   if (queue.jobs.empty() && can_run_job(queue)) {
-    job();
+    run_job(queue, job);
   } else {
     queue.jobs.push_back(std::move(job));
   }
@@ -30,7 +41,9 @@ bool ReadScheduler::try_submit_job(bool is_cold, Task job) {
 }
 
 std::shared_ptr<void> ReadScheduler::charge_page(size_t size_bytes, size_t scanned_count) {
-  budget_.consume_cost(kCostPerPage + size_bytes + kCostPerScannedEvent * scanned_count);
+  const size_t cost = kCostPerPage + size_bytes + kCostPerScannedEvent * scanned_count;
+  budget_.consume_cost(cost);
+  total_cost_ += cost;
   in_flight_bytes_ += size_bytes;
   return {nullptr, [this, size_bytes](void* /*pointer*/) {
             in_flight_bytes_ -= size_bytes;
@@ -50,7 +63,7 @@ void ReadScheduler::run_jobs() {
     idle_queue_count = 0;
     const Task job = std::move(queue.jobs.front());
     queue.jobs.pop_front();
-    job();
+    run_job(queue, job);
   }
 }
 

@@ -9,7 +9,7 @@
 namespace storylog::keeper {
 
 // Bounds the event loop time and the memory that all readers of a keeper use. Live and cold reads take turns, and
-// cold reads, which may need the disk, have a lower limit on the bytes in flight.
+// cold reads, which may need the disk, have lower limits on both.
 class ReadScheduler {
  public:
   explicit ReadScheduler(Runtime& runtime);
@@ -22,18 +22,22 @@ class ReadScheduler {
 
  private:
   struct JobQueue {
+    bool is_cold = false;
     size_t max_in_flight_bytes = 0;
     size_t max_job_count = 0;
     std::deque<Task> jobs;
   };
 
   bool can_run_job(const JobQueue& queue) const;
+  void run_job(const JobQueue& queue, const Task& job);
   void run_jobs();
 
   WorkBudget budget_;
-  std::array<JobQueue, 2> queues_ = {{{64 * kMiB, 65536}, {16 * kMiB, 4096}}};  // Live, then cold.
+  WorkBudget cold_budget_;
+  std::array<JobQueue, 2> queues_ = {{{false, 64 * kMiB, 65536}, {true, 16 * kMiB, 4096}}};
   size_t next_queue_index_ = 0;
   size_t in_flight_bytes_ = 0;
+  size_t total_cost_ = 0;
 };
 
 }  // namespace storylog::keeper
