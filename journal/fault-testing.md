@@ -27,3 +27,11 @@ clocks.
 
 One test was wrong. It expected a node with a damaged identity file to rejoin by itself, which nothing promises. It now
 requires that the node refuses to start with `DATA_LOSS`, changes no data file, and rejoins once it is wiped.
+
+## Writer order after a provisional read
+
+Round 15 of the first one-hour campaign (seed 114), and one fault test on a busy machine, found events stamped 3 to 86 ms
+below a stamp that their client had already seen. The client raised its lower bound only to acknowledged stamps and to
+`complete_through`, not to the events that a read returned above that, so an append to a keeper with a slower clock could
+sort before them. It took a load average near 100 to move the cluster clocks far enough apart. Reads now raise the bound
+to their last event. Test: `OrdersLaterAppendsAfterProvisionalEvents`.

@@ -19,6 +19,9 @@
 
 namespace storylog {
 
+// Keeper stamps are never this far ahead of the cluster time in a reply, but supplied timestamps may be.
+constexpr Duration kMaxStampLead = 500ms;
+
 // The state that one client's writers and readers share: connections, routes, story layouts and time.
 //
 // This is the asynchronous core of the client. It runs on the caller's event loop, so servers, the benchmark and

@@ -24,8 +24,6 @@ namespace {
 // An event reuses the previous event's deadline, and so can share its request, if that shortens its timeout by at
 // most one part in this many.
 constexpr int kDeadlineResolution = 64;
-// Keeper stamps are never this far ahead of a leader's clock, but supplied timestamps may be.
-constexpr Duration kMaxStampLead = 500ms;
 constexpr Duration kFutureTimestampRetryDelay = 100ms;
 constexpr Duration kLayoutWaitInterval = 50ms;
 constexpr Duration kLayoutRefreshTimeout = 2s;

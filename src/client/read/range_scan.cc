@@ -94,7 +94,12 @@ std::optional<EventBatch> RangeScan::take_batch(const Progress& progress) {
   batch.complete_through = complete_through_;
   batch.cursor = encode_cursor(cursor_position_);
   if (is_at_end) batch.verdict = make_verdict();
-  context_.get_session().raise_min_timestamp(complete_through_);
+  Session& session = context_.get_session();
+  session.raise_min_timestamp(complete_through_);
+  // An event may lie above complete_through, and its keeper's clock may be ahead of the next append's keeper.
+  const auto stamps_end =
+      std::ranges::upper_bound(batch.events, session.estimate_cluster_time() + kMaxStampLead, {}, &Event::timestamp);
+  if (stamps_end != batch.events.begin()) session.raise_min_timestamp(std::prev(stamps_end)->timestamp);
   return batch;
 }
 

@@ -31,6 +31,13 @@ TEST_F(ReplayTest, WithoutWaitingShowsAcknowledgedEventsEvenIfReplicasLag) {
   }
 }
 
+TEST_F(ReplayTest, OrdersLaterAppendsAfterProvisionalEvents) {
+  append_events(5);
+  const auto read = run_replay({.end = simulator.get_time() + 1h, .wait = 0s});
+  ASSERT_FALSE(read->provisional_events.empty());
+  EXPECT_THAT(model.list_events("c/s", session.get_min_timestamp() + 1ns), ElementsAre());
+}
+
 TEST_F(ReplayTest, UpToNowNeverSettlesForAReplicaThatLacksAcknowledgedEvents) {
   cluster.keepers[1].lag = cluster.keepers[2].lag = 50ms;
   cluster.keepers[0].error = Error{ErrorCode::kUnavailable, "unavailable"};
