@@ -47,7 +47,8 @@ package: build
 	ninja -C $(BUILD_DIRECTORY) storylog_client_archive
 	scripts/build-packages $(BUILD_DIRECTORY) dist
 
-test: test-cpp test-python
+# Without micromamba, the tests that need MinIO are skipped.
+test: $(if $(shell command -v micromamba),tools) test-cpp test-python
 
 test-cpp: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS)
@@ -115,7 +116,7 @@ build/tools/bin/ruff:
 
 # The servers that bench/run_peer.py measures. conda-forge has no nats-server.
 peer-tools: build/peer-tools/bin/valkey-server
-	@scripts/install-packages nats-server
+	@scripts/install-packages nats-server wrk
 
 build/peer-tools/bin/valkey-server:
 	$(CREATE_ENVIRONMENT) "$(PEER_TOOLS_DIRECTORY)" valkey-server=9
