@@ -95,13 +95,17 @@ class Worker {
 
   // Runs the event loop until the load has ended and `is_finished` holds.
   void run_until(const std::function<bool()>& is_finished) {
+    // A busy loop can run the timer again before it stops, and a second stop would end the next run.
+    bool is_stopping = false;
     const PeriodicTimer timer(runtime_, 50ms, [&] {
       const Duration now = context_.get_time();
-      if (now < context_.run.get_load_end()) return;
-      if (is_finished()) return runtime_.stop();
-      if (now < context_.run.get_last_deadline() + kDrainTimeout) return;
-      context_.measurements.add_violation(
-          fmt::format("operations are pending {} after the last deadline", kDrainTimeout));
+      if (is_stopping || now < context_.run.get_load_end()) return;
+      if (!is_finished()) {
+        if (now < context_.run.get_last_deadline() + kDrainTimeout) return;
+        context_.measurements.add_violation(
+            fmt::format("operations are pending {} after the last deadline", kDrainTimeout));
+      }
+      is_stopping = true;
       runtime_.stop();
     });
     runtime_.run();

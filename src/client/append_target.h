@@ -2,8 +2,6 @@
 
 #include <optional>
 
-#include <optional>
-
 #include "client/session.h"
 #include "runtime/callback_scope.h"
 
