@@ -29,7 +29,7 @@ All on a shared 32-core machine with a load average of 70 to 130, so they overst
 
 The check of a right takes 18 ns for a token with one chronicle and 36 ns with 100, once per request.
 
-Handshakes run on the event loop, and a writer connects to a new leader only after a failover. The first version took the
+Handshakes run on the event loop, and a writer first connected to a new leader only after a failover. The first version took the
 order of key exchange groups from the system's OpenSSL configuration, which on that machine preferred P-384; `perf` put
 36% of all samples of a short run in `bn_mul_mont`. The TLS context now prefers X25519. One run each of
 `bench/run_local.py --rate 20000 --fault kill`, with 1,000 writers, beside a simultaneous plaintext run:
@@ -39,5 +39,7 @@ order of key exchange groups from the system's OpenSSL configuration, which on t
 | P-384 | 3.5 ms | 5.4 s, with a backlog from the start | 0.66 s |
 | X25519 | 0.6 ms | 0.54 s | 0.29 s |
 
-Handshakes still lengthen a failover. Not tried: connecting to followers in advance, session resumption, and handshakes
-on worker threads.
+Handshakes still lengthened a failover, so over TLS a writer now connects to a partition's followers once it has appended
+for 1-2 s. That needs no timer or request, but up to three descriptors instead of one. One run on a dedicated machine
+then had a worst freeze of 0.25 s; the earlier version was not measured there. Not tried: session resumption, and
+handshakes on worker threads.

@@ -30,3 +30,23 @@ appends to that keeper's partitions until space is freed or the keeper is draine
 The notice has a reply although nothing reads it. A simulation showed a story that was never merged again, because one
 merger's one-way shard reports to another stopped arriving after network faults. Only a call that times out reveals a
 dead connection, so every notification is a call (see [the review](code-review.md)).
+
+## Quiet stories on a saturated keeper
+
+`bench/run_hot_stories.py overload` showed that bypassing the queues was not enough. The figures are each second's, at
+the highest offered rate, from one run each and three for the last row. The rows ran on different virtual machines,
+except the second and third.
+
+| Version | Events/s | Quiet stories' p99 time-to-final | Hot follower |
+|---|---|---|---|
+| Before (400,000 offered; later rows 600,000) | 233,000-289,000 | 373-721 ms | 6 s behind |
+| Each read remembers its own lagging replica, plus the congestion window and follows at the leader | 245,000-292,000 | 158-213 ms | 6 s behind |
+| A fixed commit backlog of 512 KiB | 213,000-233,000 | 50-53 ms | Keeps up |
+| 4 MiB, falling to 512 KiB while the loop is 85% busy and quiet stories wait | 156,000-209,000 | 51-79 ms | Keeps up |
+
+The three changes of the second row were not measured separately. In it, the quiet stories' acknowledgements alone took
+131-174 ms, which pointed to the backlog: their appends commit in log order, behind 4 MiB of compressed entries.
+
+The fixed limit was not chosen, because it caps a partition at 512 KiB per commit latency even with an idle CPU: 25 MB/s
+at 20 ms. Whether the adaptive limit's lower throughput is its own cost or a slower host is not known; the three runs got
+slower one after another, as did the Python measurements between them.

@@ -28,3 +28,19 @@ The first split was planned about 1 s into the ramp. Its handoff took 260 to 470
 ones 50 to 100 ms on a machine with idle cores. With the second rule, all offered events were acknowledged at the full
 rate from the end of the ramp, and no run had an error or a violation. The goal of 50 ms was not reached: where
 utilization was recorded, the 12 keepers were 72% to 100% busy, so the balancer had no destination left.
+
+**On a dedicated machine.** `bench/run_hot_stories.py ramp`, with one core per keeper, ends at 12 shards. The p99
+time-to-final of each second from 5 s after the ramp began, one run each:
+
+| Variant | p99 time-to-final | p99 acknowledgement |
+|---|---|---|
+| Defaults | 51-63 ms | 19-31 ms |
+| 16 keepers (the host was stealing CPU time) | 59-69 ms | 25-40 ms |
+| `keeper.min_compressed_entry_bytes=2KiB` | 52-58 ms | 22-25 ms |
+| No filtered followers | 48-56 ms | 16-26 ms |
+| Data on tmpfs | 44-47 ms | 11-13 ms |
+
+The guess that the 100 filtered followers cause the miss was wrong. Time-to-final is the commit latency's tail plus about
+33 ms, of which the window is 15, the page interval 10 and the close interval 4. Only removing the shared disk shortened
+that tail enough. With untagged ids, the rate stops near 100 events/s per writer, which fits one round trip per event
+of an ordered run; a run with unordered writers was not made.

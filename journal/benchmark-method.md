@@ -33,3 +33,14 @@ and cluster time only to agree on the start and the end.
 
 The peers implement the load generator's client interface, so they share its schedule, events and verifier. Their own
 benchmark tools would have differed in all three.
+
+## A follow that seemed to stall
+
+With 20,000 followed stories, a follow was reported as timed out 9 ms below its story's last event, while a replay was
+correct. On six cores, 13,668 violations showed the pattern: whole threads stopped at one instant, without the drain
+timeout. `Runtime::stop` takes effect in a later iteration, so on a busy thread the timer that waits for the writers
+stopped the loop twice, and the second stop ended the wait for the followers at once. The fault was the benchmark's.
+
+The p99 time-to-final of 9.4 s in such a run is saturation: 20,000 separate follows send 240,000 requests a second. Three
+keepers ran at 100% with a p99 of 0.7 s, and 11.8 s when the whole run had six cores. Six keepers at a third of the
+event rate had 39 ms. Sharing partition watches between a session's follows would remove those requests; it is not built.
