@@ -55,6 +55,8 @@ The first run failed 278 seeds, although 600 local seeds had shown only two fail
 | A false `DATA_LOSS` (12) | One transient read error marked the only copy of an entry as damaged | Three attempts; this has no unit test |
 | A false `DATA_LOSS` from a merger (3) | The file moved during the retry of an `UNAVAILABLE` read, and that retry counted as the confirmation | `DATA_LOSS` needs its own confirmation; this has no unit test |
 | A lost node blocked failover (1) | A concurrent cancellation of a drain overwrote its state | A cancellation changes only a draining node |
+| A read with a timeout of 1 s failed forever | Its cached layout named only removed mergers, and was refreshed only after 1 s | Refresh after half of the timeout |
+| Reads of 140 stories from mergers with slow disks stayed `UNAVAILABLE` (34 in a partial second run) | Mergers queued abandoned requests, and up to 32 fetches of read-ahead for each scan | Reject a call after 1 s in the queue, and stop reading ahead at 64 pending fetches. Together with the previous row's fix, 1 of 5 such seeds fails instead of 3; this has no unit test |
 
 Errors of the harness: the archive's check for reused keys saw injected corruption (27), the bound on clock error was too
 tight (3), and clients cancelled the drain of a node that was being removed.
@@ -65,7 +67,7 @@ Not fixed:
   retentions of 1-16 s). The guarantees now state this limit, and the checker accepts it.
 - With one disk wiped, a flipped bit in the last WAL record of a second keeper looks like a torn write, and a complete
   read lacks the event (1 seed). That exceeds the fault model, and still counts as a failure.
-- A follow with a timeout of 1 s fails forever if its cached layout names only removed mergers.
+- With 140 stories, a read can still fail to finish, and appends can time out while they wait for id lookups.
 - Six stalled node removals and about six other failures to recover have no confirmed cause. The fixes above were
   checked on the failing seeds or by unit tests; no run of 100,000 seeds has passed yet.
 

@@ -30,7 +30,8 @@ void HedgedCall::start_call(Duration hedge_delay, Duration timeout) {
   hedge_delay_ = hedge_delay;
   timeout_ = timeout;
   deadline_ = now + timeout;
-  next_delay_report_ = now + kDelayReportInterval;
+  // The handler refreshes a stale node list at the report, so it must precede the deadline.
+  next_delay_report_ = now + std::min(kDelayReportInterval, timeout / 2);
   attempts_.clear();
   last_failure_ = "no reply";
   data_loss_.reset();
@@ -108,6 +109,7 @@ void HedgedCall::send_next_attempts() {
     next_attempt_time = std::min(now + hedge_delay_, deadline_);
     handler_.send_attempt(node);
   }
+  if (next_delay_report_ > now) next_attempt_time = std::min(next_attempt_time, next_delay_report_);
   timer_->start(next_attempt_time - now, [this] { send_next_attempts(); });
 
   if (now >= next_delay_report_) {

@@ -24,7 +24,7 @@ class HedgedCall {
     virtual std::vector<NodeEndpoint> list_nodes() = 0;
     // Sends the request, with a callback that is bound to get_scope() and reports the attempt's result.
     virtual void send_attempt(const NodeEndpoint& node) = 0;
-    // Runs once a second while the call is unanswered.
+    // Runs once a second while the call is unanswered, and first after at most half of its timeout.
     virtual void handle_call_delay() = 0;
     // Ends the call with an error that no node can resolve, or with kUnavailable at the timeout.
     virtual void handle_call_failure(const Error& error) = 0;

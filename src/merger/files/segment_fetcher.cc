@@ -7,6 +7,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kPeerReadTimeout = 2s;
+constexpr size_t kSaturatedFetchCount = 64;
 constexpr DiskId kArchiveSource;
 
 // Divides `ranges` into consecutive groups that each fit one reply.
@@ -48,6 +49,8 @@ SegmentFetcher::SegmentFetcher(const MergerContext& context, MergerDirectory& di
       archive_(archive),
       decode_pool_(context.runtime.create_worker_pool("segment-decode", context.options.thread_count)) {}
 
+bool SegmentFetcher::is_saturated() const { return pending_fetch_count_ >= kSaturatedFetchCount; }
+
 void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode,
                                  Callback<void> callback) {
   for (ByteRange& range : ranges) range.offset += extent.bytes.offset;
@@ -55,8 +58,13 @@ void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ra
   std::ranges::sort(sources, {}, [this](DiskId disk) {
     return std::tuple(disk == context_.self.disk, directory_.is_live(disk), disk);
   });
+  ++pending_fetch_count_;
+  auto on_finished = [this, callback = std::move(callback)](const Result<void>& result) {
+    --pending_fetch_count_;
+    callback(result);
+  };
   read_next_copy(std::make_shared<Fetch>(
-      Fetch{extent.file, std::move(ranges), std::move(sources), std::move(decode), std::move(callback)}));
+      Fetch{extent.file, std::move(ranges), std::move(sources), std::move(decode), std::move(on_finished)}));
 }
 
 void SegmentFetcher::read_next_copy(const FetchPointer& fetch) {

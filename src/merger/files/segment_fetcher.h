@@ -37,6 +37,9 @@ class SegmentFetcher {
                 });
   }
 
+  // Returns whether so many fetches are pending that a read-ahead would only delay those that a reader waits for.
+  bool is_saturated() const;
+
  private:
   using Decoder = std::function<Result<void>(std::string)>;
   struct Fetch;
@@ -51,6 +54,7 @@ class SegmentFetcher {
   MergerDirectory& directory_;
   LocalFileStore& local_files_;
   Archive& archive_;
+  size_t pending_fetch_count_ = 0;
   std::unique_ptr<WorkerPool> decode_pool_;
 };
 

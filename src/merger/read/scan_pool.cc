@@ -10,6 +10,7 @@ constexpr size_t kMaxQueuedCallCount = 2048;
 constexpr size_t kMaxIdleScanCount = 512;
 constexpr size_t kMaxIdleBytes = 256 * kMiB;
 constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kMaxQueueDelay = 1s;
 constexpr int kMaxAttemptCount = 4;
 
 }  // namespace
@@ -24,11 +25,24 @@ void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback) {
   if (queued_calls_.size() >= kMaxQueuedCallCount) {
     return callback(make_error(ErrorCode::kOverloaded, "{} tier reads are queued", queued_calls_.size()));
   }
-  queued_calls_.push_back({std::move(request), std::move(callback)});
+  queued_calls_.push_back({std::move(request), std::move(callback), runtime_.get_monotonic_time()});
   start_calls();
 }
 
+// Their callers have asked another merger or timed out, and serving them would delay the remaining calls as long.
+void ScanPool::reject_overdue_calls() {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  while (!queued_calls_.empty() && now - queued_calls_.front().queued_at > kMaxQueueDelay) {
+    STORYLOG_COVER("merger.read_shed");
+    runtime_.post_task([callback = std::move(queued_calls_.front().callback)] {
+      callback(make_error(ErrorCode::kOverloaded, "the tier read was queued for more than {}", kMaxQueueDelay));
+    });
+    queued_calls_.pop_front();
+  }
+}
+
 void ScanPool::start_calls() {
+  reject_overdue_calls();
   while (!queued_calls_.empty() && running_calls_.size() < kMaxRunningCallCount) {
     const auto call = queued_calls_.begin();
     running_calls_.splice(running_calls_.end(), queued_calls_, call);

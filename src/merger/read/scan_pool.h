@@ -20,6 +20,7 @@ class ScanPool {
   struct Call {
     ReadTierRequest request;
     Callback<TierPage> callback;
+    MonotonicTime queued_at;
     std::unique_ptr<TierScan> scan;
     std::optional<SegmentFileId> failed_file;  // Of the previous attempt.
     bool has_seen_data_loss = false;
@@ -31,6 +32,7 @@ class ScanPool {
     MonotonicTime used_at;
   };
 
+  void reject_overdue_calls();
   void start_calls();
   std::unique_ptr<TierScan> acquire_scan(const ReadTierRequest& request);
   void attempt_call(CallIterator call);

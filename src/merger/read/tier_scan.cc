@@ -41,11 +41,13 @@ size_t TierScan::get_buffered_bytes() const {
   return size_bytes;
 }
 
+size_t TierScan::get_usable_window_size() const { return fetcher_.is_saturated() ? 1 : window_size_; }
+
 void TierScan::advance_pipeline() {
   while (true) {
     queue_planned_reads();
     deliver_page();
-    if (located_segments_.empty() || segments_.size() + reads_.size() >= window_size_) break;
+    if (located_segments_.empty() || segments_.size() + reads_.size() >= get_usable_window_size()) break;
     segments_.push_back(std::make_shared<PendingSegment>(std::move(located_segments_.front())));
     located_segments_.pop_front();
     load_index(segments_.back());
@@ -126,7 +128,8 @@ void TierScan::queue_planned_reads() {
 
 void TierScan::start_reads() {
   size_t size_bytes = 0;
-  for (size_t index = 0; index < std::min(window_size_, reads_.size()) && size_bytes < kMaxReadAheadBytes; ++index) {
+  for (size_t index = 0; index < std::min(get_usable_window_size(), reads_.size()) && size_bytes < kMaxReadAheadBytes;
+       ++index) {
     const std::shared_ptr<PendingRead>& read = reads_[index];
     size_bytes += read->blocks.record_bytes;
     if (read->records || std::exchange(read->is_started, true)) continue;

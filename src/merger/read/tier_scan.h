@@ -52,6 +52,7 @@ class TierScan {
     bool is_started = false;
   };
 
+  size_t get_usable_window_size() const;
   void advance_pipeline();
   void locate_segments();
   void load_index(const std::shared_ptr<PendingSegment>& segment);

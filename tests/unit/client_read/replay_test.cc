@@ -160,6 +160,17 @@ TEST_F(ReplayTest, IsUnavailableIfNoMergerServesATrimmedRange) {
   EXPECT_THAT(read->final_events, SizeIs(0));
 }
 
+TEST_F(ReplayTest, RefreshesRemovedMergersWithinAShortTimeout) {
+  append_events(50);
+  const std::array<FakeNode, 2> current_mergers = cluster.mergers;
+  cluster.mergers[0].endpoint = {"removed-0", "removed-0:7000"};
+  cluster.mergers[1].endpoint = {"removed-1", "removed-1:7000"};
+  expect_complete(*run_replay());  // Caches the layout.
+  cluster.mergers = current_mergers;
+  model.trim_story("c/s");
+  expect_complete(*run_replay({.timeout = 1s}));
+}
+
 TEST_F(ReplayTest, TimesOutOnUnreachableMergersWhileTheStoryIsResharded) {
   append_events(50);
   model.trim_story("c/s");
