@@ -67,7 +67,8 @@ Not fixed:
   retentions of 1-16 s). The guarantees now state this limit, and the checker accepts it.
 - With one disk wiped, a flipped bit in the last WAL record of a second keeper looks like a torn write, and a complete
   read lacks the event (1 seed). That exceeds the fault model, and still counts as a failure.
-- With 140 stories, a read can still fail to finish, and appends can time out while they wait for id lookups.
+- With 140 stories, a read can still fail to finish.
+- After healing, appends can keep timing out while a merger has 256 id lookups pending. The cause is not confirmed.
 - Six stalled node removals and about six other failures to recover have no confirmed cause. The fixes above were
   checked on the failing seeds or by unit tests; no run of 100,000 seeds has passed yet.
 
