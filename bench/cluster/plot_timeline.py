@@ -9,12 +9,14 @@ import sys
 from collections.abc import Callable, Iterator
 
 WIDTH, HEIGHT = 860, 420
-LEFT, RIGHT = 70, 845
+LEFT, RIGHT = 80, 845
 LATENCY_TOP, LATENCY_BOTTOM = 55, 275
 RATE_TOP, RATE_BOTTOM = 300, 390
-LATENCY_TICKS_MS = (10, 50, 100, 500, 1000, 10_000)
+LATENCY_TICKS_MS = (10, 50, 500, 5000, 200_000)
 SERIES = (
-    ("time_to_final_p99_us", "p99 time-to-final", "#0072b2"),
+    ("time_to_final_p99_us", "p99 time-to-final, all", "#0072b2"),
+    ("filtered_p99_us", "p99, filtered followers", "#56b4e9"),
+    ("ack_p99_us", "p99 acknowledgement", "#cc79a7"),
     ("worst_freeze_us", "worst story's freeze", "#d55e00"),
     ("acknowledged", "acknowledged events/s", "#009e73"),
 )
@@ -53,9 +55,9 @@ def draw_plot(rows: list[dict[str, int]], marks: list[tuple[str, str]]) -> Itera
     for index, (second, label) in enumerate(marks):
         x, y = compute_x(float(second)), 36 + index % 2 * 14
         yield draw_line([(x, y - 10), (x, RATE_BOTTOM)], "#999") + draw_text(x + 3, y, label)
-    for index, (key, label, color) in enumerate(SERIES):
+    for index, (key, label, color) in enumerate(series for series in SERIES if series[0] in rows[0]):
         compute_y: Callable[[float], float] = compute_latency_y if key.endswith("_us") else compute_rate_y
-        yield draw_text(LEFT + index * 170, 16, label, color=color)
+        yield draw_text(LEFT + index * 155, 16, label, color=color)
         yield draw_line([(compute_x(row["second"]), compute_y(row[key])) for row in rows], color)
 
 
