@@ -23,3 +23,14 @@ error object, which arrives under HTTP status 200, does not.
 
 The compaction case is real: after deleting a key at revision 23, compacting to 23 and writing the key again,
 `etcdctl watch --rev 23` printed the write, but neither the deletion nor an error.
+
+## Hedging kept a slow etcd overloaded
+
+Two benchmark runs on a starved host ended with followers that never finished. To reproduce it, twelve keepers and etcd ran on
+three cores under load, while four random keepers at a time were paused for 400 ms. A minute after the load had ended,
+partitions still had no leader, because every claim timed out. A request that took over 100 ms started up to eight attempts,
+each with a TLS handshake, and etcd logged 6,325 abandoned connections.
+
+Each client now has a budget for hedged attempts: 16 at once, and 2 more per second. With it, the cluster recovered in all
+three repetitions. In two of them some followers still failed. A fourth run showed why: a client keeps its connection to every
+keeper that it has used, so 3,450 clients in one process exhausted its 20,000 file descriptors.
