@@ -25,3 +25,10 @@ All figures below are single exploratory runs of `bench/run_scenarios.py` on a 3
 so the first run after boot had an ack p99 of 123 ms, against 22 ms once memory had been touched. Waking an idle
 virtual core is the largest single item in the keeper's profile, so six lightly loaded keepers cost more per event
 (80 µs) than three (50 µs) or than twelve at 300,000 events/s (37 µs).
+
+**Merger reads caused much of the tail.** Ack p99 stayed near 45 ms under every variant in
+[data-path-trade-offs.md](data-path-trade-offs.md) that keeps three copies. A trace of each loop iteration's CPU time showed runs
+of 7-9 ms iterations, half of it in timers, where queued reads run at up to 4 MiB per iteration. An append takes four or five
+iterations. Cold reads now stop after 256 KiB or one page per iteration. By itself, on an overloaded machine, that lowered ack
+p99 by 8-36% in four paired runs. On a quiet one, `baseline` time-to-final p99 went from 49 ms to 39-43 ms, together with
+client changes.
