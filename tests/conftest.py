@@ -1,9 +1,15 @@
 import contextlib
 import os
+import signal
 
 import pytest
 
 from support.cluster import run_cluster
+
+
+def pytest_configure():
+    # A shell's background job ignores SIGINT, and the programs that tests interrupt would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session", autouse=True)

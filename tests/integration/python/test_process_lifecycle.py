@@ -105,7 +105,9 @@ def test_interrupt_ends_a_blocked_flush_and_reports_the_events(cluster, signal_k
         with client, story.writer() as writer:
             input("connected\\n")
             writer.append("unconfirmed")
-            threading.Timer(0.1, print, ["the GIL is released"]).start()
+            # Python discards a KeyboardInterrupt that is raised while it finalizes an unreferenced thread.
+            timer = threading.Timer(0.1, print, ["the GIL is released"])
+            timer.start()
             writer.flush()
     """
     process = start_program(cluster, "chronicle/story", source)
