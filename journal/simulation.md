@@ -82,3 +82,10 @@ worst of 30 seeds.
 | Paused for 30 s, isolated, suspended with its clock, or power and disk lost | 260 ms |
 | Killed and restarted at once | 226 ms |
 | Disk hangs (the other two members commit) | 113 ms |
+
+## "Now" below the last events of a story that is being deleted
+
+Three of 100,000 seeds had a chronicle replay up to now that omitted an acknowledged event. An ended shard contributed only
+its handoff time to "now", which is one acceptance window below its last stamp. A successor makes up for that, but a
+deleted shard has none. The reply for an ended shard now carries its `min_stamp`.
+Test: `ResolvesNowAboveTheLastStampOfADeletedShard`.

@@ -49,7 +49,8 @@ Result<ResolveNowReply> ShardCommands::execute_request(const ResolveNowRequest& 
   if (record == nullptr || record->state == ShardState::kImporting) {
     return ResolveNowReply{make_not_open_rejection(request.shard)};
   }
-  if (record->has_ended()) return ResolveNowReply{make_ended_rejection(*record)};
+  // A deleted shard has no successor to answer for its last stamps, which lie above its handoff time.
+  if (record->has_ended()) return ResolveNowReply{.rejection = make_ended_rejection(*record), .now = record->min_stamp};
   return ResolveNowReply{.now = std::max(partition_.log.advance_clock() + 1ns, record->min_stamp),
                          .cluster_time = partition_.keeper.node.clock.get_time(),
                          .index = partition_.log.get_next_index()};

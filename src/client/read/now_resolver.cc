@@ -62,7 +62,7 @@ void NowResolver::handle_reply(const ShardQuery& query, const ResolveNowReply& r
   } else if (const std::optional<ShardEnd>& shard_end = reply.rejection->shard_end) {
     STORYLOG_COVER("read.now_on_ended_shard");
     if (shard_end->successors.empty() && named_stories_.contains(query.story.id)) return report_deletion(query.story);
-    now_ = std::max(now_, shard_end->handoff_time);
+    now_ = std::max({now_, reply.now, shard_end->handoff_time});
     add_shards(query.story, shard_end->successors);
   } else {
     return handle_failure(query, {ErrorCode::kUnavailable, reply.rejection->message});

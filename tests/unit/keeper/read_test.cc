@@ -120,6 +120,12 @@ TEST_F(KeeperReadTest, ResolvesNowAboveTheStampsOfALeaderWithAFasterClock) {
   EXPECT_GT(wait_for_reply(response)->now, stamp);
 }
 
+TEST_F(KeeperReadTest, ResolvesNowAboveTheLastStampOfADeletedShard) {
+  const Timestamp stamp = append_events({{.operation_id = "a", .payload = "p"}}).at(0).second;
+  ASSERT_THAT(call_leader(kFirstPartition, EndShardRequest{kFirstPartition, kShard.id}), IsAccepted());
+  EXPECT_GT(call_leader(kFirstPartition, ResolveNowRequest{kFirstPartition, kShard.id})->now, stamp);
+}
+
 TEST_F(KeeperReadTest, AnswersARouteWatchAtTheNextEpochOrAfterMaxWait) {
   const GetRouteRequest request{kFirstPartition, Epoch{1}, 1s};
   EXPECT_EQ(wait_for_reply(send_request(1, request))->epoch, Epoch{1});
