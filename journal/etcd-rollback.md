@@ -34,3 +34,17 @@ transaction.
 Not built. Segment files list their own ranges, so the catalog could be rebuilt, but epochs, handoffs and deletions
 would have to be inferred from the logs of all keepers, and one wrong inference changes a range that was read as
 complete.
+
+## Recovery from a survivor
+
+The first procedure started the survivor with `--force-new-cluster` and then added members. Its test failed once in CI:
+all partitions had leaders, but the coordinator and one keeper never saw the new epochs.
+
+The members had diverged. etcd 3.4 does not flush its log when only the commit index changes, so a killed member's log can
+show an applied entry as uncommitted. `--force-new-cluster` discards that entry, the survivor keeps its effect, and new
+members replay the log without it. Three puts on two members, a kill and that procedure reproduced it at the first
+attempt: revision 4 and three keys on the survivor, revision 3 and two keys on the new member. From then on, a
+compare-and-swap succeeds on some members and fails on others.
+
+All members are now restored from the survivor's database file, so they start from the same bytes. The test also
+compares their revisions.

@@ -188,7 +188,7 @@ def test_replaces_a_wiped_member_while_running(start_with_history):
     history.check_recovery()
 
 
-def test_rebuilds_etcd_from_a_current_survivor(start_with_history):
+def test_rebuilds_etcd_from_a_current_survivor(start_with_history, tmp_path):
     cluster, etcd, history = start_with_history(etcd_members=3)
     etcd.destroy_member("etcd-2")
     history.append_events("c/new")  # Every commit now needs etcd-0, so it is current.
@@ -196,10 +196,12 @@ def test_rebuilds_etcd_from_a_current_survivor(start_with_history):
     etcd.destroy_member("etcd-1")
     stop_servers(cluster)
     cluster.kill_node("etcd-0")
-    etcd.initialize_member("etcd-0", "--force-new-cluster")
-    assert etcd.get_revision() >= max(read_revisions(cluster, "observed"))
-    etcd.add_member("etcd-1")
-    etcd.add_member("etcd-2")
+    shutil.copy(Path(etcd.members["etcd-0"]["data_directory"], "member/snap/db"), tmp_path / "survivor.db")
+    etcd.restore_snapshot(tmp_path / "survivor.db", "--skip-hash-check")
+    for name in etcd.members:
+        cluster.restart_node(name)
+    (revision,) = {etcd.get_revision(name) for name in etcd.members}  # The members must agree.
+    assert revision >= max(read_revisions(cluster, "observed"))
     cluster.start_nodes()
     history.check_recovery()
 

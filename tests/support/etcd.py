@@ -34,10 +34,9 @@ class EtcdOperator:
 
         return wait_until(attempt_command).stdout
 
-    def get_revision(self):
-        return int(
-            self.run_etcdctl("get", "/storylog/cluster", "--write-out=fields").split('"Revision" :')[1].split()[0]
-        )
+    def get_revision(self, name="etcd-0"):
+        fields = self.run_etcdctl("get", "/storylog/cluster", "--write-out=fields", name=name)
+        return int(fields.split('"Revision" :')[1].split()[0])
 
     def list_keys(self):
         return self.run_etcdctl("get", "--prefix", "--keys-only", "/").split()
@@ -45,23 +44,17 @@ class EtcdOperator:
     def destroy_member(self, name):
         if self.cluster.get_node(name)["pid"]:
             self.cluster.kill_node(name)
-        self.cluster.wipe_node(name)
+        if Path(self.members[name]["data_directory"]).exists():
+            self.cluster.wipe_node(name)
 
-    def restore_snapshot(self, path):
+    def restore_snapshot(self, path, *options):
         """Replaces the data of every member, and leaves the members stopped."""
         for name in self.members:
             self.destroy_member(name)
-            options = ["--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls"]
-            self.run_etcdctl("snapshot", "restore", path, *(f"{key}={self.get_option(name, key)}" for key in options))
-
-    def initialize_member(self, name, *options):
-        """Runs a member with additional options until it is healthy, and then restarts it without them."""
-        with subprocess.Popen([*self.commands[name], *options], stderr=subprocess.DEVNULL) as process:
-            try:
-                self.run_etcdctl("endpoint", "health", name=name)
-            finally:
-                process.terminate()
-        self.cluster.restart_node(name)
+            keys = ["--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls"]
+            self.run_etcdctl(
+                "snapshot", "restore", path, *options, *(f"{key}={self.get_option(name, key)}" for key in keys)
+            )
 
     def remove_member(self, name):
         members = json.loads(self.run_etcdctl("member", "list", "--write-out=json"))["members"]
@@ -71,4 +64,10 @@ class EtcdOperator:
     def add_member(self, name):
         output = self.run_etcdctl("member", "add", name, f"--peer-urls={self.get_peer_url(name)}")
         initial_cluster = output.split('ETCD_INITIAL_CLUSTER="')[1].split('"')[0]
-        self.initialize_member(name, "--initial-cluster-state=existing", f"--initial-cluster={initial_cluster}")
+        command = [*self.commands[name], "--initial-cluster-state=existing", f"--initial-cluster={initial_cluster}"]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+            try:
+                self.run_etcdctl("endpoint", "health", name=name)
+            finally:
+                process.terminate()
+        self.cluster.restart_node(name)
