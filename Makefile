@@ -58,7 +58,7 @@ fault-tools: build
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog_record storylog_check fsync_stall
 
 test-python: fault-tools
-	ninja -C $(BUILD_DIRECTORY) append_and_replay storylog_client_archive
+	ninja -C $(BUILD_DIRECTORY) append_and_replay storylog_client_archive storylog-peer-bench
 	@scripts/install-packages chromium curl
 	$(PYTEST)
 
