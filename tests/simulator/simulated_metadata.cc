@@ -60,7 +60,8 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
         if (change.key.starts_with(prefix_)) changes.push_back(change);
       }
     }
-    store_.traffic_.sent_key_count += changes.size();
+    for (const KeyChange& change : changes)
+      store_.get_key_traffic(prefix_).sent_bytes += change.value.value_or("").size();
     if (!changes.empty()) callback(std::move(changes));
   }
 
@@ -80,18 +81,25 @@ class SimulatedMetadata::Client final : public MetadataStore {
       : store_(store), scheduler_(store.scheduler_), random_(scheduler_.get_random()), loop_(loop) {}
 
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
-    send_read(std::move(callback), [this, key] { return store_.get_key(key); });
+    ++store_.get_key_traffic(key).read_count;
+    send_read(std::move(callback), [this, key] {
+      std::optional<KeyValue> entry = store_.get_key(key);
+      if (entry) store_.get_key_traffic(key).sent_bytes += entry->value.size();
+      return entry;
+    });
   }
 
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
+    ++store_.get_key_traffic(prefix).read_count;
     send_read(std::move(callback), [this, prefix] {
       KeyListing listing = store_.list_keys(prefix);
-      store_.traffic_.sent_key_count += listing.entries.size();
+      for (const KeyValue& entry : listing.entries) store_.get_key_traffic(prefix).sent_bytes += entry.value.size();
       return listing;
     });
   }
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
+    count_transaction(transaction);
     send_request([this, transaction = std::move(transaction), callback = std::move(callback)](bool has_arrived) {
       send_reply(callback, execute_transaction(transaction, has_arrived));
     });
@@ -105,6 +113,14 @@ class SimulatedMetadata::Client final : public MetadataStore {
  private:
   using Request = std::function<void(bool has_arrived)>;
 
+  void count_transaction(const Transaction& transaction) {
+    if (transaction.writes.empty()) return;
+    MetadataTraffic& traffic = store_.get_key_traffic(transaction.writes.back().key);
+    ++traffic.transaction_count;
+    traffic.written_key_count += transaction.writes.size();
+    for (const Transaction::Write& write : transaction.writes) traffic.written_bytes += write.value.value_or("").size();
+  }
+
   template <typename T, typename Read>
   void send_read(Callback<T> callback, Read read) {
     send_request([this, callback = std::move(callback), read = std::move(read)](bool has_arrived) {
@@ -114,7 +130,6 @@ class SimulatedMetadata::Client final : public MetadataStore {
 
   // A request that was sent is executed even if its process pauses or ends.
   void send_request(Request request, Duration waited = {}) {
-    if (waited == Duration::zero()) ++store_.traffic_.request_count;
     const Duration delay = store_.draw_latency() + (waited > Duration::zero() ? 20ms : 0ms);
     scheduler_.schedule_task(delay, [this, request = std::move(request), waited = waited + delay]() mutable {
       if (!store_.faults_.is_stalled && store_.network_.is_reachable(loop_.machine_name, kMachineName)) {

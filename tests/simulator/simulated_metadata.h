@@ -24,8 +24,11 @@ struct MetadataFaults {
 };
 
 struct MetadataTraffic {
-  uint64_t request_count = 0;
-  uint64_t sent_key_count = 0;  // In listings and watch events.
+  uint64_t read_count = 0;
+  uint64_t transaction_count = 0;
+  uint64_t written_key_count = 0;  // Like written_bytes, it includes transactions whose conditions failed.
+  uint64_t written_bytes = 0;
+  uint64_t sent_bytes = 0;  // Of the values in replies and watch events.
 };
 
 // The cluster's etcd. Processes use it through SimulatedProcess::get_metadata; a test may also call the synchronous
@@ -38,7 +41,8 @@ class SimulatedMetadata {
   SimulatedMetadata(Scheduler& scheduler, const SimulatedNetwork& network) : scheduler_(scheduler), network_(network) {}
 
   MetadataFaults& get_faults() { return faults_; }
-  const MetadataTraffic& get_traffic() const { return traffic_; }
+  // Returns the traffic by the first component of the key.
+  const std::map<std::string, MetadataTraffic>& get_traffic() const { return traffic_; }
   // Ends every watch with an error.
   void break_watches();
   // Makes every watch fail that has not reached the current revision, or that starts before it.
@@ -56,12 +60,13 @@ class SimulatedMetadata {
   class Client;
   class Watch;
 
+  MetadataTraffic& get_key_traffic(const std::string& key) { return traffic_[key.substr(0, key.find('/'))]; }
   Duration draw_latency() { return scheduler_.get_random().draw_duration(faults_.latency); }
 
   Scheduler& scheduler_;
   const SimulatedNetwork& network_;
   MetadataFaults faults_;
-  MetadataTraffic traffic_;
+  std::map<std::string, MetadataTraffic> traffic_;
   std::map<std::string, KeyValue> entries_;
   // Element i holds the changes of revision i + 1. As in etcd, an empty store has revision 1.
   std::vector<std::vector<KeyChange>> history_{1};

@@ -1,6 +1,11 @@
 #include "simulation/harness/large_cluster.h"
 
+#include <deque>
 #include <numeric>
+
+#include "client/story_writer.h"
+#include "core/logging.h"
+#include "runtime/periodic_timer.h"
 
 namespace storylog::simulation {
 namespace {
@@ -8,14 +13,14 @@ namespace {
 constexpr size_t kCoordinatorCount = 3;
 constexpr size_t kStoriesPerChronicle = 10;
 
-Scenario make_scenario(size_t node_count) {
+Scenario make_scenario(size_t node_count, Duration archive_after) {
   const size_t merger_count = node_count / 5;
   Scenario scenario{.keeper_count = node_count - merger_count - kCoordinatorCount,
                     .coordinator_count = kCoordinatorCount,
                     .merger_count = merger_count,
                     .client_count = node_count / 20,
                     .has_archive = true,
-                    .node_options = {.data_directory = "/data", .merger = {.archive_after = 2s}},
+                    .node_options = {.data_directory = "/data", .merger = {.archive_after = archive_after}},
                     .max_append_interval = 100ms,
                     .max_read_interval = 5s,
                     .max_payload_bytes = 100};
@@ -37,10 +42,14 @@ std::string summarize_peer_counts(SimulatedNetwork& network, SimulatedCluster& c
 }
 
 std::map<std::string, uint64_t> read_counters(Simulator& simulator, SimulatedCluster& cluster) {
-  const SimulatedMetadata& metadata = simulator.get_metadata();
-  std::map<std::string, uint64_t> counters = {{"etcd_requests", metadata.get_traffic().request_count},
-                                              {"etcd_sent_keys", metadata.get_traffic().sent_key_count},
-                                              {"etcd_writes", metadata.get_revision().value}};
+  std::map<std::string, uint64_t> counters;
+  for (const auto& [prefix, traffic] : simulator.get_metadata().get_traffic()) {
+    counters.insert({{"etcd." + prefix + ".reads", traffic.read_count},
+                     {"etcd." + prefix + ".transactions", traffic.transaction_count},
+                     {"etcd." + prefix + ".written_keys", traffic.written_key_count},
+                     {"etcd." + prefix + ".written_bytes", traffic.written_bytes},
+                     {"etcd." + prefix + ".sent_bytes", traffic.sent_bytes}});
+  }
   for (const Host& host : cluster.get_hosts()) {
     if (!host.role) continue;
     counters[fmt::format("{}_requests", get_role_name(*host.role))] +=
@@ -50,11 +59,13 @@ std::map<std::string, uint64_t> read_counters(Simulator& simulator, SimulatedClu
 }
 
 void measure_phase(Simulator& simulator, SimulatedCluster& cluster, std::string_view name, Duration duration) {
-  const std::map<std::string, uint64_t> initial_counters = read_counters(simulator, cluster);
+  std::map<std::string, uint64_t> initial_counters = read_counters(simulator, cluster);
   simulator.run_for(duration);
   fmt::print("{} ({} s)\n  per second:", name, duration / 1s);
-  for (const auto& [counter, value] : read_counters(simulator, cluster))
-    fmt::print(" {}={}", counter, (value - initial_counters.at(counter)) / (duration / 1s));
+  for (const auto& [counter, value] : read_counters(simulator, cluster)) {
+    const uint64_t rate = (value - initial_counters[counter]) / (duration / 1s);
+    if (rate > 0) fmt::print(" {}={}", counter, rate);
+  }
   fmt::print("\n  peers (mean/max):");
   for (const NodeRole role : {NodeRole::kKeeper, NodeRole::kMerger}) {
     for (const std::string_view peer : {"keeper", "merger"}) {
@@ -66,14 +77,48 @@ void measure_phase(Simulator& simulator, SimulatedCluster& cluster, std::string_
   std::fflush(stdout);
 }
 
+// Appends one event to each of its stories every kAppendInterval. The history does not record them.
+class ActiveStories {
+ public:
+  ActiveStories(SimulatedProcess& process, const std::vector<Address>& coordinators, size_t story_count)
+      : session_(process, coordinators), timer_(process, kAppendInterval / story_count, [this] { append_event(); }) {
+    for (size_t index = 0; index < story_count; ++index) {
+      writers_.emplace_back(session_, fmt::format("active-{}/story-{}", index % kChronicleCount, index),
+                            StoryWriterOptions{.timeout = 1min});
+    }
+  }
+
+ private:
+  static constexpr Duration kAppendInterval = 2s;
+  static constexpr size_t kChronicleCount = 100;
+
+  void append_event() {
+    writers_[event_count_++ % writers_.size()].append_event(
+        {"event"}, [](const AppendResult& result) { STORYLOG_CHECK(result, "{}", result.error().message); });
+  }
+
+  Session session_;
+  std::deque<StoryWriter> writers_;
+  size_t event_count_ = 0;
+  PeriodicTimer timer_;
+};
+
 }  // namespace
 
-SimulationReport run_large_cluster(uint64_t seed, size_t node_count) {
+SimulationReport run_large_cluster(uint64_t seed, size_t node_count, size_t active_story_count) {
   Simulator simulator(seed);
-  Simulation simulation(simulator, make_scenario(node_count));
+  Simulation simulation(simulator,
+                        make_scenario(node_count, active_story_count > 0 ? MergerOptions().archive_after : 2s));
   SimulatedCluster& cluster = simulation.get_cluster();
   measure_phase(simulator, cluster, "start and story creation", 10s);
   measure_phase(simulator, cluster, "steady state", 5s);
+  if (active_story_count > 0) {
+    SimulatedProcess& process = simulator.start_process("active-stories");
+    process.emplace<ActiveStories>(process, cluster.get_coordinators(), active_story_count);
+    measure_phase(simulator, cluster, "creation of the active stories", 10s);
+    for (int minute = 0; minute < 3; ++minute) measure_phase(simulator, cluster, "active stories", 1min);
+    process.kill();
+  }
 
   Host& keeper = cluster.get_host("keeper-0");
   keeper.machine.cut_power();

@@ -71,6 +71,7 @@ int run_program(int argc, char** argv) {
   uint64_t seed_count = 1;
   size_t job_count = 1;
   size_t node_count = 0;
+  size_t active_story_count = 0;
   CLI::App app(
       "Simulates a storylog cluster under faults. Set STORYLOG_SIMULATOR_LOG=info or debug to print its logs.");
   app.add_option("--seed", first_seed, "First seed")->capture_default_str();
@@ -78,8 +79,10 @@ int run_program(int argc, char** argv) {
   app.add_option("--jobs", job_count, "Number of seeds simulated at once")->check(CLI::PositiveNumber);
   app.add_option("--nodes", node_count, "Instead of random faults, measure the control traffic of this many nodes")
       ->check(CLI::Range(20, 10'000));
+  app.add_option("--active-stories", active_story_count, "Further stories that receive events")->needs("--nodes");
   CLI11_PARSE(app, argc, argv);
-  if (node_count > 0) return print_violations(first_seed, run_large_cluster(first_seed, node_count).violations);
+  if (node_count > 0)
+    return print_violations(first_seed, run_large_cluster(first_seed, node_count, active_story_count).violations);
 
   const SharedCounts counts = allocate_shared_counts();
   const uint64_t failure_count = simulate_seeds(first_seed, first_seed + seed_count, job_count, counts);
