@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "cli/command.h"
 
@@ -12,9 +14,17 @@ void raise_file_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Otherwise a file or socket would get the number of a closed standard stream, and be used in its place.
+void open_closed_standard_streams() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0) ::open("/dev/null", O_RDWR);
+  }
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  open_closed_standard_streams();
   raise_file_descriptor_limit();
   return static_cast<int>(storylog::cli::Command::run_program(argument_count, arguments));
 }

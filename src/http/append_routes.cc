@@ -2,6 +2,7 @@
 #include "http/routes.h"
 #include "json/event_decoder.h"
 #include "json/line_splitter.h"
+#include "json/text_transcoder.h"
 
 namespace storylog::http {
 namespace {
@@ -35,7 +36,7 @@ class AppendHandler final : public RequestHandler {
   }
 
   void handle_body(std::string_view bytes) override {
-    if (input_.append(bytes).size() > kMaxEventJsonBytes) may_be_single_event_ = false;
+    if (input_.append(transcoder_.convert_bytes(bytes)).size() > kMaxEventJsonBytes) may_be_single_event_ = false;
     schedule_step();
   }
 
@@ -117,6 +118,7 @@ class AppendHandler final : public RequestHandler {
   Runtime& runtime_;
   std::shared_ptr<StoryWriter> writer_;
   Duration timeout_;
+  TextTranscoder transcoder_;
   std::string input_;                 // Received and not yet split into lines.
   bool may_be_single_event_ = false;  // One event may span several lines, so only the whole body decides.
   EventDecoder decoder_{call_.source};

@@ -63,7 +63,7 @@ ObjectScanner::~ObjectScanner() = default;
 Result<void> ObjectScanner::scan_object(std::string_view text, const MemberHandler& on_member) {
   text_ = remaining_ = text;
   skip_whitespace();
-  if (!consume_token('{')) return make_syntax_error("expected an object in UTF-8");
+  if (!consume_token('{')) return make_syntax_error("expected an object");
   if (!consume_token('}')) {
     do {
       if (Result<void> scanned = scan_member(on_member); !scanned) return scanned;
@@ -114,8 +114,13 @@ void ObjectScanner::skip_whitespace() {
 }
 
 Error ObjectScanner::make_syntax_error(std::string_view cause) const {
+  // Python's json module writes them by default.
+  if (remaining_.starts_with("NaN") || remaining_.starts_with("Infinity")) {
+    cause = "JSON has no NaN or Infinity; write null or a string";
+  }
+  if (!is_valid_utf8(text_) || text_.find('\0') != std::string_view::npos) cause = "the input is not UTF-8 text";
   return make_error(ErrorCode::kInvalidArgument, "invalid JSON at column {}: {}", text_.size() - remaining_.size() + 1,
-                    is_valid_utf8(text_) ? cause : "the text is not valid UTF-8");
+                    cause);
 }
 
 }  // namespace storylog

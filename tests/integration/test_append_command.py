@@ -1,10 +1,12 @@
 import json
 import signal
+import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from support.cli import STORYLOG_BINARY
 from support.streaming import read_record, stream_command
 
 
@@ -64,6 +66,13 @@ def test_bad_lines_get_their_line_numbers_and_lose_no_other_line(shared_cluster,
     assert (last["kind"], last["payload_base64"]) == ("own", "/wA=")
 
 
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be"])
+def test_utf16_input_is_stored_as_utf8(shared_cluster, story, encoding):
+    text = '\ufeff{"payload": "größe 😀"}\r\n\r\n{"payload": "\u0a0a"}'
+    shared_cluster.run_client_command("append", story, "--file=-", stdin=text.encode(encoding))
+    assert [event["payload"] for event in replay_events(shared_cluster, story)] == ["größe 😀", "\u0a0a"]
+
+
 def test_file_keeps_its_order_in_results_and_story(shared_cluster, story, tmp_path):
     identifiers = [str(index) for index in range(70_000)]
     path = tmp_path / "events.jsonl"
@@ -76,6 +85,11 @@ def test_file_keeps_its_order_in_results_and_story(shared_cluster, story, tmp_pa
 def test_missing_file_is_named(shared_cluster, story, tmp_path):
     result = shared_cluster.run_client_command("append", story, "--file", tmp_path / "absent", expected_status=1)
     assert "absent: No such file" in result.record["message"]
+
+
+def test_closed_standard_input_is_empty(shared_cluster, story):
+    command = [STORYLOG_BINARY, "append", story, "--file=-", f"--endpoint={shared_cluster.endpoint}"]
+    assert subprocess.check_output(["sh", "-c", 'exec "$@" <&-', "sh", *command], timeout=120) == b""
 
 
 def test_results_arrive_before_the_input_ends(shared_cluster, story):

@@ -13,6 +13,7 @@
 #include "core/format.h"
 #include "json/event_decoder.h"
 #include "json/line_splitter.h"
+#include "json/text_transcoder.h"
 #include "runtime/linux/file_descriptor.h"
 
 namespace storylog::cli {
@@ -30,6 +31,7 @@ Result<void> read_lines(const std::string& file_path, LineSplitter& splitter) {
   const FileDescriptor file(file_path == "-" ? ::dup(STDIN_FILENO) : ::open(file_path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return make_read_error(file_path);
   std::string buffer(kReadBufferBytes, '\0');
+  TextTranscoder transcoder;
   while (!DeferredInterrupt::is_pending()) {
     pollfd input{.fd = file.get(), .events = POLLIN};
     if (::poll(&input, 1, kInterruptCheckIntervalMs) <= 0) continue;
@@ -39,7 +41,7 @@ Result<void> read_lines(const std::string& file_path, LineSplitter& splitter) {
       splitter.finish_input();
       break;
     }
-    splitter.add_bytes({buffer.data(), static_cast<size_t>(size_bytes)});
+    splitter.add_bytes(transcoder.convert_bytes({buffer.data(), static_cast<size_t>(size_bytes)}));
   }
   return {};
 }

@@ -41,6 +41,12 @@ def test_status_reflects_the_result_of_an_append(api):
     assert replay_payloads(api, url) == ["a"]
 
 
+def test_utf16_body_is_stored_as_utf8(api):
+    url = make_story_url("http-utf16")
+    api.send_request(url, '{"payload": "é"}\r\n{"payload": 2}'.encode("utf-16"))
+    assert replay_payloads(api, url) == ["é", "2"]
+
+
 def test_invalid_line_fails_alone(api):
     url = make_story_url("http-lines")
     results = api.send_request(url, b'\xef\xbb\xbf{"payload": 1}\r\n\r\n\xff\r\n{"payload": 2}', 207).records
