@@ -11,11 +11,25 @@ namespace {
 using OptionalText = std::optional<std::string_view>;
 using TextList = std::vector<std::string>;
 // The payload, kind, run id, operation id and timestamp.
-using EventFields = std::tuple<std::string_view, OptionalText, OptionalText, OptionalText, OptionalText>;
+using EventFields = std::tuple<std::string_view, py::handle, py::handle, py::handle, OptionalText>;
+
+// The TypeError of pybind11's own conversion would name no parameter, and quote the whole payload.
+std::string_view view_text_argument(const char* parameter, py::handle value) {
+  if (!py::isinstance<py::str>(value)) {
+    throw py::type_error(std::string(parameter) + " must be str, not " + Py_TYPE(value.ptr())->tp_name);
+  }
+  Py_ssize_t size_bytes = 0;
+  const char* text = PyUnicode_AsUTF8AndSize(value.ptr(), &size_bytes);
+  if (text == nullptr) throw py::error_already_set();
+  return {text, static_cast<size_t>(size_bytes)};
+}
 
 NewEvent make_event(const EventFields& fields) {
   const auto& [payload, kind, run_id, operation_id, timestamp] = fields;
-  NewEvent event{payload, kind.value_or(""), run_id.value_or(""), operation_id};
+  NewEvent event{payload};
+  if (!kind.is_none()) event.kind = view_text_argument("kind", kind);
+  if (!run_id.is_none()) event.run_id = view_text_argument("run_id", run_id);
+  if (!operation_id.is_none()) event.operation_id = view_text_argument("operation_id", operation_id);
   if (timestamp) event.timestamp = get_value_or_raise(parse_timestamp(*timestamp));
   return event;
 }
@@ -163,6 +177,7 @@ void bind_client(py::module_& module) {
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
+  module.attr("__version__") = STORYLOG_VERSION;
   bind_completion_queue(module);
   bind_writer(module);
   bind_reader(module);

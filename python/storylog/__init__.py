@@ -9,7 +9,7 @@ True
 
 from . import admin, aio
 from ._arguments import Duration, Time
-from ._native import AppendFuture, format_timestamp
+from ._native import AppendFuture, __version__, format_timestamp
 from ._reading import FollowOptions, ReplayOptions
 from .client import Client, EventSource, EventStream, Story, Writer, connect
 from .errors import (
@@ -58,6 +58,7 @@ __all__ = [
     "UnavailableError",
     "Verdict",
     "Writer",
+    "__version__",
     "admin",
     "aio",
     "connect",

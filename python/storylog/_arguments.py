@@ -21,7 +21,16 @@ DEFAULT_MAX_BUFFERED_BYTES = 32 << 20
 
 _MAX_DURATION_SECONDS = 100 * 365 * 86400
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
+
+
+def _convert_array(value: object) -> object:
+    """Convert a scalar or an array of NumPy, PyTorch or JAX to numbers and lists."""
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    raise TypeError(f"payload contains a value of type {type(value).__name__}, which has no JSON form")
+
+
+encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"), default=_convert_array).encode
 
 
 def convert_time(parameter: str, time: Time) -> str:
@@ -41,7 +50,7 @@ def convert_duration(parameter: str, duration: Duration) -> int:
     if isinstance(duration, str):
         return _native.parse_duration(duration)
     seconds = duration.total_seconds() if isinstance(duration, timedelta) else duration
-    if not 0 <= seconds <= _MAX_DURATION_SECONDS:
+    if seconds is None or not 0 <= seconds <= _MAX_DURATION_SECONDS:
         raise InvalidArgumentError(f"{parameter}={duration!r} is not between 0 seconds and 100 years")
     return round(seconds * 1e9)
 

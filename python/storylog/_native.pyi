@@ -7,6 +7,8 @@ from ._arguments import EventFields
 from .admin import ChronicleSummary, ClusterStatus, NodeDescription, StoryDescription, StorySummary
 from .results import Acknowledgement, Claim, EventBatch, Verdict
 
+__version__: str
+
 class Completion:
     token: int
     def get_result(self) -> object: ...

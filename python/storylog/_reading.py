@@ -1,16 +1,19 @@
 """The parts of reading that the blocking and the asyncio client share."""
 
 import bisect
+from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Iterable
 from operator import attrgetter
-from typing import Any, Literal, Self, TypedDict
+from typing import Any, Generic, Literal, Self, TypedDict, TypeVar, Unpack, overload
 
 from . import _native
 from ._arguments import DEFAULT_TIMEOUT_SECONDS, Duration, Time, convert_duration, convert_text_list, convert_time
 from .errors import InvalidArgumentError
 from .results import Event, EventBatch, ProgressMark, ReplayResult, Verdict
 
+_EventStream = TypeVar("_EventStream")
+_ProgressStream = TypeVar("_ProgressStream")
 _TIER_NUMBERS = {None: None, "keeper": 1, "merged": 2, "archive": 3}
 
 
@@ -124,3 +127,33 @@ class BufferedStream:
         if self._yields_progress:
             self._items.append(ProgressMark(batch.complete_through, batch.cursor))
         self._verdict = batch.verdict
+
+
+class BaseEventSource(ABC, Generic[_EventStream, _ProgressStream]):
+    """Starts reads. The type parameters are the subclass's streams, without and with progress marks."""
+
+    def __init__(self, source: _native.EventSource) -> None:
+        self._source = source
+
+    def scan(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> _EventStream:
+        """Like `replay`, but yield the events, provisional ones last. Afterwards the stream has the `verdict`."""
+        stream: _EventStream = self._create_stream(start_scan(self._source, start, end, **options), False)
+        return stream
+
+    @overload
+    def follow(
+        self, start: Time | None = None, *, progress: Literal[False] = False, **options: Unpack[FollowOptions]
+    ) -> _EventStream: ...
+    @overload
+    def follow(
+        self, start: Time | None = None, *, progress: bool, **options: Unpack[FollowOptions]
+    ) -> _ProgressStream: ...
+    def follow(self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]) -> Any:
+        """Yield events as they become final, without end. With `progress`, also yield a ProgressMark every 100 ms.
+
+        The options are `cursor`, `kinds`, `run_ids`, `skip_expired` and `timeout`.
+        """
+        return self._create_stream(start_follow(self._source, start, **options), progress)
+
+    @abstractmethod
+    def _create_stream(self, reader: _native.Reader, yields_progress: bool) -> Any: ...

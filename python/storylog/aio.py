@@ -5,7 +5,7 @@ A client belongs to the event loop that connected it. Cancelling an append or a 
 
 import asyncio
 from collections.abc import Awaitable, Generator, Iterable
-from typing import Any, Generic, Literal, Self, TypeVar, Unpack, overload
+from typing import Any, Generic, Self, TypeVar, Unpack
 
 from . import _arguments, _native, admin
 from ._arguments import (
@@ -19,7 +19,12 @@ from ._arguments import (
 from ._async_admin import Admin
 from ._connection import Connection, Credentials, FilePath
 from ._dispatcher import Dispatcher
-from ._reading import BufferedStream, FollowOptions, ReplayOptions, make_replay_result, start_follow, start_scan
+from ._reading import (
+    BaseEventSource,
+    BufferedStream,
+    ReplayOptions,
+    make_replay_result,
+)
 from .results import Acknowledgement, Claim, Event, EventBatch, ProgressMark, ReplayResult
 
 __all__ = ["Admin", "AppendFuture", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
@@ -32,7 +37,7 @@ _INTERRUPTS = (KeyboardInterrupt, asyncio.CancelledError)
 class EventStream(BufferedStream, Generic[_Item]):
     """Iterates over a scan or a follow with `async for`. A cancelled step loses no event."""
 
-    def __init__(self, dispatcher: Dispatcher, reader: _native.Reader, yields_progress: bool = False) -> None:
+    def __init__(self, dispatcher: Dispatcher, reader: _native.Reader, yields_progress: bool) -> None:
         super().__init__(reader, yields_progress)
         self._dispatcher = dispatcher
         self._pending_batch: asyncio.Future[EventBatch] | None = None
@@ -63,12 +68,12 @@ class EventStream(BufferedStream, Generic[_Item]):
         self._pending_batch = None
 
 
-class EventSource:
+class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | ProgressMark]]):
     """One or more stories or chronicles, read in the global order with one verdict."""
 
     def __init__(self, dispatcher: Dispatcher, source: _native.EventSource) -> None:
+        super().__init__(source)
         self._dispatcher = dispatcher
-        self._source = source
 
     async def replay(
         self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]
@@ -77,25 +82,8 @@ class EventSource:
         stream = self.scan(start, end, **options)
         return make_replay_result([event async for event in stream], stream.verdict)
 
-    def scan(
-        self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]
-    ) -> EventStream[Event]:
-        """Like `replay`, but yield the events. Afterwards the stream has the `verdict`."""
-        return EventStream(self._dispatcher, start_scan(self._source, start, end, **options))
-
-    @overload
-    def follow(
-        self, start: Time | None = None, *, progress: Literal[False] = False, **options: Unpack[FollowOptions]
-    ) -> EventStream[Event]: ...
-    @overload
-    def follow(
-        self, start: Time | None = None, *, progress: bool, **options: Unpack[FollowOptions]
-    ) -> EventStream[Event | ProgressMark]: ...
-    def follow(
-        self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]
-    ) -> EventStream[Any]:
-        """Yield events as they become final, without end. With `progress`, also yield progress marks."""
-        return EventStream(self._dispatcher, start_follow(self._source, start, **options), progress)
+    def _create_stream(self, reader: _native.Reader, yields_progress: bool) -> EventStream[Any]:
+        return EventStream(self._dispatcher, reader, yields_progress)
 
 
 class AppendFuture:
@@ -161,6 +149,9 @@ class Story(EventSource):
         self.path = path
         self._story = dispatcher.connection.client.story(path)
         super().__init__(dispatcher, self._story)
+
+    def __repr__(self) -> str:
+        return f"Story({self.path!r})"
 
     async def append(
         self,

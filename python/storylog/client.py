@@ -1,7 +1,7 @@
 """The blocking client. Its calls release the GIL while they wait, and Ctrl-C interrupts them."""
 
 from collections.abc import Iterable
-from typing import Any, Generic, Literal, Self, TypeVar, Unpack, overload
+from typing import Any, Generic, Self, TypeVar, Unpack
 
 from . import _native
 from ._arguments import (
@@ -15,7 +15,12 @@ from ._arguments import (
     convert_text_list,
 )
 from ._connection import Connection, Credentials, FilePath
-from ._reading import BufferedStream, FollowOptions, ReplayOptions, make_replay_result, start_follow, start_scan
+from ._reading import (
+    BaseEventSource,
+    BufferedStream,
+    ReplayOptions,
+    make_replay_result,
+)
 from .admin import Admin
 from .results import Acknowledgement, Claim, Event, ProgressMark, ReplayResult
 
@@ -25,7 +30,7 @@ _Item = TypeVar("_Item")
 class EventStream(BufferedStream, Generic[_Item]):
     """Iterates over a scan or a follow in bounded memory. One thread at a time may iterate."""
 
-    def __init__(self, connection: Connection, reader: _native.Reader, yields_progress: bool = False) -> None:
+    def __init__(self, connection: Connection, reader: _native.Reader, yields_progress: bool) -> None:
         super().__init__(reader, yields_progress)
         self._connection = connection
         self._read_batch()  # Resolves "now" before the caller's next action.
@@ -49,12 +54,12 @@ class EventStream(BufferedStream, Generic[_Item]):
             raise
 
 
-class EventSource:
+class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | ProgressMark]]):
     """One or more stories or chronicles, read in the global order with one verdict."""
 
     def __init__(self, connection: Connection, source: _native.EventSource) -> None:
+        super().__init__(source)
         self._connection = connection
-        self._source = source
 
     def replay(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> ReplayResult:
         """Return the events in [start, end) and the verdict. `start` defaults to the oldest retained time.
@@ -64,28 +69,8 @@ class EventSource:
         stream = self.scan(start, end, **options)
         return make_replay_result(list(stream), stream.verdict)
 
-    def scan(
-        self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]
-    ) -> EventStream[Event]:
-        """Like `replay`, but yield the events, provisional ones last. Afterwards the stream has the `verdict`."""
-        return EventStream(self._connection, start_scan(self._source, start, end, **options))
-
-    @overload
-    def follow(
-        self, start: Time | None = None, *, progress: Literal[False] = False, **options: Unpack[FollowOptions]
-    ) -> EventStream[Event]: ...
-    @overload
-    def follow(
-        self, start: Time | None = None, *, progress: bool, **options: Unpack[FollowOptions]
-    ) -> EventStream[Event | ProgressMark]: ...
-    def follow(
-        self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]
-    ) -> EventStream[Any]:
-        """Yield events as they become final, without end. With `progress`, also yield a ProgressMark every 100 ms.
-
-        The options are `cursor`, `kinds`, `run_ids`, `skip_expired` and `timeout`.
-        """
-        return EventStream(self._connection, start_follow(self._source, start, **options), progress)
+    def _create_stream(self, reader: _native.Reader, yields_progress: bool) -> EventStream[Any]:
+        return EventStream(self._connection, reader, yields_progress)
 
 
 class Writer:
@@ -132,6 +117,9 @@ class Story(EventSource):
         self.path = path
         self._story = connection.client.story(path)
         super().__init__(connection, self._story)
+
+    def __repr__(self) -> str:
+        return f"Story({self.path!r})"
 
     def append(
         self,

@@ -40,7 +40,7 @@ Result<Client> connect(std::string_view endpoint, ClientOptions options) {
   const Result<Reply> reply = thread->run_operation<Reply>([timeout](Session& session, Callback<Reply> callback) {
     session.call_coordinator(ListMergersRequest{}, timeout, std::move(callback));
   });
-  if (!reply) return make_error(reply.error().code, "cannot connect to {}: {}", endpoint, reply.error().message);
+  if (!reply) return reply.error();
   return Client(std::move(thread));
 }
 

@@ -1,3 +1,4 @@
+import array
 import itertools
 import pickle
 import signal
@@ -8,6 +9,7 @@ from datetime import UTC, datetime, timedelta, timezone
 import pytest
 
 import storylog
+from support.cli import run_storylog
 
 
 def test_replay_returns_the_appended_event(story):
@@ -25,6 +27,11 @@ def test_payloads_are_returned_exactly(story):
         story.append(payload)
     expected_payloads = [b"", largest_payload, b"\xff", b"\0", "é".encode(), '["é",null]'.encode()]
     assert [event.payload for event in story.replay().events] == expected_payloads
+
+
+def test_arrays_in_a_payload_are_stored_as_lists(story):
+    story.append({"losses": array.array("f", [0.5, 0.25])})
+    assert story.replay().events[0].json() == {"losses": [0.5, 0.25]}
 
 
 def test_retry_and_conflict_report_the_original_timestamp(story):
@@ -54,6 +61,7 @@ def test_time_arguments_take_every_form(client, story):
         (lambda story: story.append(bytes(2**20 + 1)), "payload has 1048577 bytes"),
         (lambda story: story.append("", operation_id=""), "operation_id is empty"),
         (lambda story: story.append("", timeout="1h"), "timeout"),
+        (lambda story: story.append("", timeout=None), "timeout=None"),
         (lambda story: story.writer().append("", kind="k" * 300), "kind has 300 bytes"),
         (lambda story: story.replay(datetime(2027, 1, 1)), "no time zone"),
         (lambda story: story.replay(1.7e9), "integer nanoseconds"),
@@ -65,6 +73,16 @@ def test_time_arguments_take_every_form(client, story):
 def test_invalid_arguments_name_the_cause(story, call, expected_message):
     with pytest.raises(storylog.InvalidArgumentError, match=expected_message):
         call(story)
+
+
+@pytest.mark.parametrize("parameter", ["kind", "run_id", "operation_id"])
+def test_type_error_names_the_parameter(story, parameter):
+    with pytest.raises(TypeError, match=f"{parameter} must be str, not int"):
+        story.append("", **{parameter: 42})
+
+
+def test_version_is_that_of_the_program():
+    assert run_storylog("--version").stdout.decode() == f"storylog {storylog.__version__}\n"
 
 
 def test_missing_story_is_not_found(story):
