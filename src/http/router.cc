@@ -34,6 +34,11 @@ bool matches_segment(const std::string& pattern, const std::string& segment) {
   return is_placeholder(pattern) || pattern == segment;
 }
 
+// Load balancers and uptime monitors probe with HEAD.
+bool accepts_method(const Route& route, std::string_view method) {
+  return method == route.method || (method == "HEAD" && route.is_public);
+}
+
 Result<std::string> extract_source(const std::vector<std::string>& patterns, const RequestTarget& target) {
   std::string source;
   for (size_t index = 0; index < patterns.size(); ++index) {
@@ -69,7 +74,7 @@ RouteResult Router::route_request(const Request& request, ServerConnection& conn
   std::vector<std::string_view> methods;
   for (const Entry& entry : entries_) {
     if (!std::ranges::equal(entry.segments, target->segments, matches_segment)) continue;
-    if (entry.route.method == request.method) return start_call(entry, std::move(*target), request, connection);
+    if (accepts_method(entry.route, request.method)) return start_call(entry, std::move(*target), request, connection);
     methods.push_back(entry.route.method);
   }
   if (methods.empty()) {

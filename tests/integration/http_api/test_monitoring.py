@@ -112,3 +112,8 @@ def test_every_node_is_healthy_and_ready(shared_cluster):
         client = HttpClient(shared_cluster, f"{role}-0")
         assert client.send_request("/healthz").record == client.send_request("/readyz").record == {"status": "ok"}
         assert f'name="{role}-0",role="{role}"' in read_metrics(shared_cluster, f"{role}-0")
+
+
+@pytest.mark.parametrize("path", ["/healthz", "/readyz"])
+def test_health_checks_answer_head_requests(api, path):
+    assert api.send_request(path, method="HEAD").headers["Content-Type"] == "application/json"
