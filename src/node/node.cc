@@ -1,7 +1,6 @@
 #include "node/node.h"
 
 #include "core/logging.h"
-#include "core/names.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 #include "node/roles.h"
@@ -37,9 +36,7 @@ void Node::prepare_shutdown(Task on_stopped) {
 }
 
 Result<void> Node::open_data_directory() {
-  if (Result<void> valid = validate_name("node.name", options_.name); !valid) return valid;
   const std::string& directory = options_.data_directory;
-  if (directory.empty()) return Error{ErrorCode::kInvalidArgument, "node.data_directory is not set"};
   Result<std::shared_ptr<File>> lock = lock_data_directory(runtime_.get_file_system(), directory);
   if (!lock) return lock.error();
   directory_lock_ = std::move(*lock);

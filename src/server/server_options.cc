@@ -67,6 +67,7 @@ Result<void> validate_options(const ServerOptions& options) {
 
 std::vector<Setting> ServerOptions::list_settings() {
   std::vector<Setting> settings = {
+      {"node.role", &role_name, "keeper, merger or coordinator; --role overrides it"},
       {"log.level", &log_level, "debug, info, warning or error"},
       {"keeper.poll_interval", &keeper_poll_interval, "Shortest gap between two network polls of a busy keeper",
        "0s..5ms"},

@@ -19,6 +19,7 @@ struct ServerOptions {
   HttpOptions http;
   TlsOptions tls;            // Also enables access control.
   bool is_insecure = false;  // Allows plaintext beyond loopback.
+  std::string role_name;
   std::string log_level = "info";
   Duration keeper_poll_interval = 300us;
 

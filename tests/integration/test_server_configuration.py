@@ -8,6 +8,9 @@ from support.cli import run_storylog
     [
         ([], "--role is required"),
         (["--role=leader"], "not keeper, merger or coordinator"),
+        (["--set=node.role=leader"], "not keeper, merger or coordinator"),
+        (["--set=node.role=keeper"], "node.name is empty"),
+        (["--role=keeper", "--set=node.role=leader", "--set=node.name=a"], "node.data_directory is not set"),
         (["--role=keeper", "--set=log.level"], "not KEY=VALUE"),
         (["--role=keeper", "--set=log.level=verbose"], "log.level: 'verbose'"),
         (["--role=keeper", "--set=node.core_count=many"], "node.core_count: 'many'"),

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "core/names.h"
 #include "server/configuration.h"
 #include "server/server.h"
 
@@ -29,23 +30,36 @@ ExitStatus list_settings(Output& output) {
   return ExitStatus::kSuccess;
 }
 
-ExitStatus run_server_command(const ServerArguments& arguments, Output& output) {
-  if (arguments.should_list_settings) return list_settings(output);
-  if (!arguments.role) return output.report_usage_error("--role is required; see 'storylog server --help'");
-  const Result<NodeRole> role = parse_role(*arguments.role);
-  if (!role) return output.report_usage_error(role.error().message);
+Result<ServerOptions> resolve_options(const ServerArguments& arguments) {
   Result<ServerOptions> options = load_server_options(arguments.config_path, arguments.assignments);
-  if (!options) return output.report_usage_error(options.error().message);
+  if (!options) return options;
+  const std::string role_name = arguments.role.value_or(options->role_name);
+  if (role_name.empty()) return Error{ErrorCode::kInvalidArgument, "--role is required, unless node.role is set"};
+  const Result<NodeRole> role = parse_role(role_name);
+  if (!role) return role.error();
+  if (auto valid = validate_name("node.name", options->node.name); !valid) return valid.error();
+  if (options->node.data_directory.empty()) return Error{ErrorCode::kInvalidArgument, "node.data_directory is not set"};
   options->node.role = *role;
   options->is_insecure = arguments.is_insecure;
+  return options;
+}
+
+// An invalid configuration has the usage status, after which the systemd unit does not restart the node.
+ExitStatus run_server_command(const ServerArguments& arguments, Output& output) {
+  if (arguments.should_list_settings) return list_settings(output);
+  const Result<ServerOptions> options = resolve_options(arguments);
+  if (!options) return output.report_usage_error(options.error().message);
   const Result<void> result = run_server(*options);
-  return result ? ExitStatus::kSuccess : output.report_error(result.error());
+  if (result) return ExitStatus::kSuccess;
+  const Error& error = result.error();
+  return error.code == ErrorCode::kInvalidArgument ? output.report_usage_error(error.message)
+                                                   : output.report_error(error);
 }
 
 void declare_server_command(Command& root) {
   Command& command = root.add_subcommand("server", "Run one node until SIGTERM");
   auto& arguments = command.set_action(run_server_command);
-  command.add_option("--role", arguments.role, "keeper, merger or coordinator");
+  command.add_option("--role", arguments.role, "keeper, merger or coordinator (default: the setting node.role)");
   command.add_option("--config", arguments.config_path, "TOML file with settings");
   command.add_option("--set", arguments.assignments, "KEY=VALUE; overrides the file");
   command.add_flag("--insecure", arguments.is_insecure, "Allow listening beyond loopback without TLS and tokens");

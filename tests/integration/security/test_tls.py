@@ -34,8 +34,9 @@ def create_expired_certificate(files):
 
 
 def make_server_arguments(cluster, tls_files):
-    """The node has no name, so it exits once it has passed the security checks, before it listens."""
+    """The data directory is unusable, so the node exits after the security checks, before it listens."""
     options = [f"--set=tls.{name}={path}" for name, path in tls_files.items()]
+    options += ["--set=node.name=extra", "--set=node.data_directory=/dev/null/data"]
     return ["server", "--role=keeper", f"--set=etcd.endpoints={cluster.addresses['etcd-0']}", *options]
 
 
@@ -99,14 +100,14 @@ def test_node_refuses_to_start_with_an_unusable_certificate(secure_cluster, tmp_
         ({"key_file": tmp_path / "missing"}, "No such file"),
     ]:
         arguments = make_server_arguments(secure_cluster, files | replacement)
-        assert expected_message in run_storylog(*arguments, expected_status=1).record["message"]
+        assert expected_message in run_storylog(*arguments, expected_status=2).record["message"]
 
 
 @pytest.mark.parametrize("address", ["0.0.0.0:0", "[::]:0"])
 def test_listening_beyond_loopback_needs_tls_or_insecure(secure_cluster, address):
     arguments = [*make_server_arguments(secure_cluster, {}), f"--set=node.listen_address={address}"]
-    assert "--insecure" in run_storylog(*arguments, expected_status=1).record["message"]
-    assert b"node.name" in run_storylog(*arguments, "--insecure", expected_status=1).stderr
+    assert "--insecure" in run_storylog(*arguments, expected_status=2).record["message"]
+    assert b"/dev/null/data" in run_storylog(*arguments, "--insecure", expected_status=1).stderr
 
 
 def get_http_status(connection):
