@@ -56,11 +56,12 @@ class CatalogBenchmark {
       const Timestamp start = record_.merged_through;
       const ByteRange bytes{random() % (64 * kMiB), random() % (4 * kMiB)};
       append_extent(record_, {start, start + kYear / segment_count, start, SegmentFileId{random()}, bytes});
-      if (record_.extents.size() == kMaxCatalogExtentCount || index == segment_count) write_pages();
+      if (record_.extents.size() == kMaxEditedExtentCount || index == segment_count) write_pages();
     }
-    metadata_.put_key(make_catalog_key(kStory), seal_record(record_));
+    const std::string head = seal_record(CatalogHead{{}, record_.merged_through, record_.extents});
+    metadata_.put_key(make_catalog_key(kStory), head);
     fmt::print("segment_count={} record_extent_count={} record_bytes={} page_levels={}\n", segment_count,
-               record_.extents.size(), seal_record(record_).size(), record_.extents.front().level);
+               record_.extents.size(), head.size(), record_.extents.front().level);
   }
 
   void measure_lookups() {

@@ -33,7 +33,7 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
-// Immutable, and stored in the archive. Its extents are contiguous and archived.
+// Immutable, contiguous extents. A page in the archive has only archived ones; a chunk of a record may have any.
 struct ManifestPage {
   static constexpr uint8_t kFormatVersion = 1;
 
@@ -41,15 +41,28 @@ struct ManifestPage {
   std::vector<Extent> extents;
 };
 
-// One story's key in the metadata store. Changed only by compare-and-swap; neither timestamp ever decreases.
+// One story's entry in the catalog. Changed only by compare-and-swap; neither timestamp ever decreases.
 struct CatalogRecord {
-  static constexpr uint8_t kFormatVersion = 1;
-
   Timestamp expired_through;    // Files below it may have been deleted. Timestamp::max() once the story is deleted.
   Timestamp merged_through;     // The published watermark.
   std::vector<Extent> extents;  // Contiguous. They cover [expired_through, merged_through).
 
   bool is_deleted() const { return expired_through == Timestamp::max(); }
+};
+
+struct CatalogChunkReference {
+  uint64_t hash = 0;  // Of the sealed ManifestPage; it is part of the chunk's key.
+  uint64_t extent_count = 0;
+};
+
+// The stored form of a CatalogRecord.
+struct CatalogHead {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  Timestamp expired_through;
+  Timestamp merged_through;
+  std::vector<Extent> extents;  // They follow those of the chunks.
+  std::vector<CatalogChunkReference> chunks;
 };
 
 }  // namespace storylog

@@ -2,7 +2,6 @@
 
 #include "core/coverage.h"
 #include "merger/concurrent_loop.h"
-#include "storage/segment/sealed_record.h"
 
 namespace storylog {
 namespace {
@@ -12,11 +11,12 @@ constexpr size_t kRecordWeight = 4;  // The memory of a cached record without ex
 constexpr size_t kRequestConcurrency = 8;
 constexpr int kMaxAttemptCount = 8;
 
-// Returns whether several mergers take turns building, and therefore archiving, the story's segments.
+// Returns whether several mergers take turns building, and therefore archiving, the story's newest segments.
 bool is_contended(const CatalogRecord& record) {
+  constexpr size_t kExaminedCount = 32;
   int builder_change_count = 0;
   DiskId builder;
-  for (const Extent& extent : record.extents) {
+  for (const Extent& extent : std::span(record.extents).last(std::min(record.extents.size(), kExaminedCount))) {
     if (extent.is_archived() || extent.holders.front() == builder) continue;
     builder = extent.holders.front();
     ++builder_change_count;
@@ -29,13 +29,25 @@ bool is_contended(const CatalogRecord& record) {
 
 struct Catalog::Batch {
   Transaction transaction;
-  CatalogRecords records;
+  Versions versions;
   size_t size_bytes = 0;
+
+  void add_write(StoryId story, CatalogWrite write) {
+    std::ranges::move(write.transaction.conditions, std::back_inserter(transaction.conditions));
+    for (Transaction::Write& key_write : write.transaction.writes) {
+      if (key_write.value) size_bytes += key_write.value->size();
+      transaction.writes.push_back(std::move(key_write));
+    }
+    versions.emplace(story, std::move(write.version));
+  }
 };
 
-std::string make_catalog_key(StoryId story) { return fmt::format("catalog/{:016x}", story); }
-
 Catalog::Catalog(MetadataStore& metadata) : metadata_(metadata), cache_(kCachedExtentCount) {}
+
+CatalogRecordPointer Catalog::find_cached_record(StoryId story) {
+  const Version* cached = cache_.find(story);
+  return cached != nullptr ? cached->record : nullptr;
+}
 
 void Catalog::read_record(StoryId story, Freshness freshness, const Callback<CatalogRecordPointer>& callback) {
   read_version(story, freshness, [callback](const Result<Version>& version) {
@@ -57,18 +69,13 @@ void Catalog::update_records(std::set<StoryId> stories, Mutation mutation, Recor
 }
 
 void Catalog::read_version(StoryId story, Freshness freshness, const Callback<Version>& callback) {
-  if (const Version* cached = cache_.find(story); cached != nullptr && freshness == Freshness::kCached) {
-    return callback(*cached);
-  }
-  metadata_.get_key(make_catalog_key(story), [this, story, callback](const Result<std::optional<KeyValue>>& result) {
-    if (!result) return callback(result.error());
-    const std::optional<KeyValue>& entry = *result;
-    Result<CatalogRecord> record = entry ? unseal_record<CatalogRecord>(entry->value) : CatalogRecord{};
-    if (!record) return callback(record.error());
-    const Version version{std::make_shared<CatalogRecord>(std::move(*record)), entry ? entry->revision : Revision{}};
-    cache_version(story, version);
+  const Version* cached = cache_.find(story);
+  if (cached != nullptr && freshness == Freshness::kCached) return callback(*cached);
+  const auto on_read = [this, story, callback](const Result<Version>& version) {
+    if (version) cache_version(story, *version);
     callback(version);
-  });
+  };
+  read_catalog_version(metadata_, story, cached != nullptr ? *cached : Version{}, on_read);
 }
 
 void Catalog::read_versions(const std::set<StoryId>& stories, Freshness freshness,
@@ -94,7 +101,8 @@ void Catalog::read_versions(const std::set<StoryId>& stories, Freshness freshnes
 void Catalog::cache_version(StoryId story, const Version& version) {
   const Version* cached = cache_.find(story);
   if (cached == nullptr || cached->revision < version.revision) {
-    cache_.insert(story, version, kRecordWeight + version.record->extents.size());
+    // Even a record that exceeds the capacity is cached, or each use would read all of its chunks.
+    cache_.insert(story, version, std::min(kRecordWeight + version.record->extents.size(), kCachedExtentCount / 2));
   }
 }
 
@@ -116,36 +124,36 @@ std::vector<Catalog::Batch> Catalog::apply_mutation(const Versions& versions, Fr
   std::vector<Batch> batches;
   Batch shared_batch;
   for (const auto& [story, version] : versions) {
-    auto record = std::make_shared<CatalogRecord>(*version.record);
-    if (!updates_.front().mutation(story, *record)) {
+    const bool has_other_writers = is_contended(*version.record);
+    if (has_other_writers && freshness == Freshness::kCached) continue;  // The cached version is probably stale.
+    CatalogRecord record = *version.record;
+    if (!updates_.front().mutation(story, record)) {
       if (freshness == Freshness::kCurrent) complete_story(story, version.record);
       continue;
     }
-    // A conflict fails the whole transaction, so a contended record gets its own.
-    Batch& batch = is_contended(*record) ? batches.emplace_back() : shared_batch;
-    std::string value = seal_record(*record);
-    batch.size_bytes += value.size();
-    batch.transaction.conditions.push_back({make_catalog_key(story), version.revision});
-    batch.transaction.writes.push_back({make_catalog_key(story), std::move(value)});
-    batch.records.emplace(story, std::move(record));
-    if (shared_batch.records.size() == Transaction::kMaxOperationCount ||
+    CatalogWrite write = make_catalog_write(story, version, std::move(record));
+    // A conflict fails the whole transaction, and chunks can fill one.
+    const bool needs_own_batch = has_other_writers || write.transaction.writes.size() > 1;
+    (needs_own_batch ? batches.emplace_back() : shared_batch).add_write(story, std::move(write));
+    if (shared_batch.versions.size() == Transaction::kMaxOperationCount ||
         shared_batch.size_bytes >= Transaction::kMaxSizeBytes / 4) {
       batches.push_back(std::exchange(shared_batch, {}));
     }
   }
-  if (!shared_batch.records.empty()) batches.push_back(std::move(shared_batch));
+  if (!shared_batch.versions.empty()) batches.push_back(std::move(shared_batch));
   return batches;
 }
 
 void Catalog::commit_batch(Batch batch, const Task& on_done) {
-  auto on_commit = [this, records = std::move(batch.records), on_done](const Result<std::optional<Revision>>& result) {
+  auto on_commit = [this, versions = std::move(batch.versions),
+                    on_done](const Result<std::optional<Revision>>& result) {
     if (!result || !*result) {
       STORYLOG_COVER("merger.commit_unconfirmed");
       return on_done();
     }
-    for (const auto& [story, record] : records) {
-      cache_version(story, {record, **result});
-      complete_story(story, record);
+    for (const auto& [story, version] : versions) {
+      cache_version(story, {version.record, version.chunks, **result});
+      complete_story(story, version.record);
     }
     on_done();
   };

@@ -7,22 +7,17 @@
 #include <set>
 #include <string>
 
+#include "merger/catalog/catalog_storage.h"
 #include "merger/lru_cache.h"
-#include "metadata/metadata_store.h"
-#include "schema/catalog.h"
 
 namespace storylog {
 
-using CatalogRecordPointer = std::shared_ptr<const CatalogRecord>;
 using CatalogRecords = std::map<StoryId, CatalogRecordPointer>;
 
 enum class Freshness {
   kCached,   // Any earlier state of the record will do.
   kCurrent,  // The state at some time during the call.
 };
-
-// The value is a sealed CatalogRecord.
-std::string make_catalog_key(StoryId story);
 
 // Reads, caches and updates catalog records. A story without a key has a default-constructed record.
 // Callbacks may run inside the call.
@@ -36,6 +31,8 @@ class Catalog {
 
   explicit Catalog(MetadataStore& metadata);
 
+  // Returns null if the record is not cached.
+  CatalogRecordPointer find_cached_record(StoryId story);
   void read_record(StoryId story, Freshness freshness, const Callback<CatalogRecordPointer>& callback);
   void read_records(const std::set<StoryId>& stories, Freshness freshness, const RecordsCallback& callback);
 
@@ -44,10 +41,7 @@ class Catalog {
   void update_records(std::set<StoryId> stories, Mutation mutation, RecordsCallback callback);
 
  private:
-  struct Version {
-    CatalogRecordPointer record;
-    Revision revision;
-  };
+  using Version = CatalogVersion;
   using Versions = std::map<StoryId, Version>;
   struct Update {
     std::set<StoryId> remaining_stories;

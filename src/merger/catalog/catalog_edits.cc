@@ -35,6 +35,11 @@ std::span<const Extent> find_extents_from(std::span<const Extent> extents, Times
   return {extent, extents.end()};
 }
 
+Timestamp get_edit_limit(const CatalogRecord& record, Timestamp start) {
+  const std::span<const Extent> extents = find_extents_from(record.extents, start);
+  return extents.size() > kMaxEditedExtentCount ? extents[kMaxEditedExtentCount].start : Timestamp::max();
+}
+
 Timestamp get_archived_through(const CatalogRecord& record) {
   for (const Extent& extent : record.extents) {
     if (!extent.is_archived() && extent.empty_through < extent.end) return extent.empty_through;
@@ -44,7 +49,6 @@ Timestamp get_archived_through(const CatalogRecord& record) {
 
 bool append_extent(CatalogRecord& record, const Extent& extent) {
   if (extent.start != record.merged_through || extent.end <= extent.start) return false;
-  if (record.extents.size() >= kMaxCatalogExtentCount) return false;
   record.extents.push_back(extent);
   record.merged_through = extent.end;
   return true;
@@ -66,6 +70,9 @@ std::vector<ManifestPage> plan_manifest_pages(StoryId story, const CatalogRecord
   for (int level = 0; level <= max_level && pages.empty(); ++level) {
     pages = plan_pages_of_level(story, record.extents, level);
   }
+  while (pages.size() > 1 && pages.back().extents.back().end > get_edit_limit(record, pages[0].extents[0].start)) {
+    pages.pop_back();
+  }
   return pages;
 }
 
@@ -78,6 +85,7 @@ bool replace_with_page(CatalogRecord& record, const ManifestPage& page, const Ex
 }
 
 bool expire_extents(CatalogRecord& record, Timestamp timestamp) {
+  timestamp = std::min(timestamp, get_edit_limit(record, record.expired_through));
   if (timestamp != Timestamp::max()) timestamp = std::min(timestamp, record.merged_through);
   if (timestamp <= record.expired_through) return false;
   record.expired_through = timestamp;

@@ -9,13 +9,18 @@
 
 namespace storylog {
 
-// A full record accepts no further segment, so the story's events wait on the keepers.
-constexpr size_t kMaxCatalogExtentCount = 4096;
+// A stored chunk of a record has fewer than twice as many.
+constexpr size_t kMinChunkExtentCount = 128;
+// One update changes extents only within this many consecutive ones, so that their chunks fit one transaction.
+constexpr size_t kMaxEditedExtentCount = 16 * kMinChunkExtentCount;
 // This many archived extents of one level become one manifest page.
 constexpr size_t kManifestFanOut = 16;
 
 // Returns the suffix of contiguous `extents` that starts with the one containing `timestamp`; empty if none does.
 std::span<const Extent> find_extents_from(std::span<const Extent> extents, Timestamp timestamp);
+
+// Returns the highest end of an extent that may change in the same update as the one that contains `start`.
+Timestamp get_edit_limit(const CatalogRecord& record, Timestamp start);
 
 // Returns the timestamp below which all published events are in the archive.
 Timestamp get_archived_through(const CatalogRecord& record);
@@ -32,6 +37,7 @@ std::vector<ManifestPage> plan_manifest_pages(StoryId story, const CatalogRecord
 bool replace_with_page(CatalogRecord& record, const ManifestPage& page, const Extent& page_extent);
 
 // Expires published data below `timestamp`. Timestamp::max() deletes the story, which then accepts no segment.
+// A record that would lose more than kMaxEditedExtentCount extents needs several calls.
 bool expire_extents(CatalogRecord& record, Timestamp timestamp);
 
 enum class SegmentState {

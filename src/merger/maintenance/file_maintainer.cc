@@ -26,6 +26,16 @@ int get_retention_class(const Retentions& retentions, StoryId story) {
   return static_cast<int>(std::bit_width(static_cast<uint64_t>(retention / 1h)));
 }
 
+// Removes the sources that cannot be replaced in one update with the first source of their story.
+void limit_sources(std::vector<SegmentFileEntry>& sources, const CatalogRecords& records) {
+  std::map<StoryId, Timestamp> limits;
+  for (const SegmentFileEntry& source : sources) {
+    Timestamp& limit = limits.try_emplace(source.story, Timestamp::max()).first->second;
+    limit = std::min(limit, get_edit_limit(*records.at(source.story), source.extent.start));
+  }
+  std::erase_if(sources, [&](const SegmentFileEntry& source) { return source.extent.end > limits.at(source.story); });
+}
+
 }  // namespace
 
 FileMaintainer::FileMaintainer(const MergerContext& context, const MaintenancePolicy& policy,
@@ -93,8 +103,10 @@ std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batc
   }
   std::vector<SegmentMove> moves;
   moves.reserve(sources_by_retention.size());
-  for (auto& [retention_class, sources] : sources_by_retention)
+  for (auto& [retention_class, sources] : sources_by_retention) {
+    limit_sources(sources, records);
     moves.push_back({std::move(sources), *batch.target, table});
+  }
   return moves;
 }
 

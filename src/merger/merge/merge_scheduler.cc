@@ -95,12 +95,7 @@ void MergeScheduler::apply_records(const std::set<StoryId>& requested_ids, const
     const auto entry = stories_.find(id);
     if (entry == stories_.end()) continue;
     Story& story = entry->second;
-    const bool is_full = record->extents.size() >= kMaxCatalogExtentCount;
-    if (is_full && story.phase != Phase::kFailed) {
-      STORYLOG_LOG(kError, "story={} has {} segments that are not archived; its events stay on the keepers", id,
-                   record->extents.size());
-    }
-    story.phase = is_full ? Phase::kFailed : Phase::kReady;
+    story.phase = Phase::kReady;
     story.plan.advance_watermark(record->merged_through);
     changed_stories_.insert(id);
     notify_keepers(id, story.plan);

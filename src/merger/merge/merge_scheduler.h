@@ -22,7 +22,7 @@ class MergeScheduler {
   enum class Phase {
     kNew,  // Its catalog record is not known yet.
     kReady,
-    kFailed,  // Waits for a current catalog record: it may be deleted, full, or merged by another owner.
+    kFailed,  // Waits for a current catalog record: it may be deleted, or merged by another owner.
   };
   struct Story {
     StoryPlan plan;

@@ -114,7 +114,7 @@ TEST(StoredFormats, DecodesStoryRecords) {
 
 TEST(StoredFormats, DecodesCatalogRecords) {
   check_record("catalog",
-               CatalogRecord{.expired_through = kStart, .merged_through = kStart + 1s, .extents = {make_extent()}});
+               CatalogHead{.expired_through = kStart, .merged_through = kStart + 1s, .extents = {make_extent()}});
   check_record("manifest_page", ManifestPage{.story = kStory, .extents = {make_extent()}});
   check_record("file_table",
                SegmentFileTable{.file = {1},

@@ -1,5 +1,6 @@
 #include "client/admin_operations.h"
 #include "core/coverage.h"
+#include "merger/catalog/catalog_edits.h"
 #include "storage/segment/segment_file.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -80,6 +81,21 @@ TEST_F(Repair, CopiesALastCopyThatWasUnreadableAtStartUp) {
     return std::ranges::find_first_of(extents, old_extents) == extents.end();
   }));
   expect_all_events();
+}
+
+TEST_F(Repair, ReplacesCopiesInEveryChunkOfALongRecord) {
+  options_.merge_after = 10ms;
+  merge_events();
+  while (get_catalog_record().extents.size() < 3 * kMinChunkExtentCount) {
+    append_events(1);
+    simulator_.run_for(100ms);
+  }
+  for (Host* holder : list_holders()) {
+    holder->machine.kill_processes();
+    holder->machine.get_disk().wipe();
+    simulator_.run_for(30s);
+    expect_all_events();
+  }
 }
 
 TEST_F(Repair, ReplacesTheCopyOfAnAbsentMerger) {

@@ -1,10 +1,9 @@
 #include "unit/tiers/tier_cluster.h"
 
 #include "client/range_reader.h"
-#include "merger/catalog/catalog.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/catalog_storage.h"
 #include "schema/admin_messages.h"
-#include "storage/segment/sealed_record.h"
 
 namespace storylog::simulation {
 namespace {
@@ -76,8 +75,8 @@ std::optional<ErrorCode> TierCluster::get_replay_error(std::optional<Tier> tier)
 }
 
 CatalogRecord TierCluster::get_catalog_record() {
-  const std::optional<KeyValue> entry = simulator_.get_metadata().get_key(make_catalog_key(layout_.story.id));
-  return entry ? *unseal_record<CatalogRecord>(entry->value) : CatalogRecord{};
+  const StoryId story = layout_.story.id;
+  return *decode_catalog_listing(story, simulator_.get_metadata().list_keys(make_catalog_key(story)))->record;
 }
 
 void TierCluster::wait_until_merged() {
