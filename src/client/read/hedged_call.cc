@@ -118,7 +118,16 @@ void HedgedCall::send_next_attempts() {
   }
 }
 
+// A node that sends other pages is busy, not silent, and hedging each queued request would multiply the overload.
+bool HedgedCall::is_queued_at_busy_node(MonotonicTime now) const {
+  return std::ranges::any_of(attempts_, [&](const auto& entry) {
+    return entry.second.is_pending && now - entry.second.sent_at < std::min(timeout_, kAttemptTimeout) / 2 &&
+           session_.get_node_health().has_sent_page_since(entry.first, now - hedge_delay_);
+  });
+}
+
 std::vector<NodeEndpoint> HedgedCall::select_nodes(std::vector<NodeEndpoint> nodes, MonotonicTime now) {
+  if (is_queued_at_busy_node(now)) return {};
   std::erase_if(nodes, [&](const NodeEndpoint& node) {
     const NodeAttempts& attempts = attempts_[node.name];
     return attempts.is_pending || attempts.retry_at > now;

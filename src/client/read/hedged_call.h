@@ -58,6 +58,7 @@ class HedgedCall {
   };
 
   void send_next_attempts();
+  bool is_queued_at_busy_node(MonotonicTime now) const;
   std::vector<NodeEndpoint> select_nodes(std::vector<NodeEndpoint> nodes, MonotonicTime now);
   void fail_call(const Error& error);
 

@@ -30,6 +30,8 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
       call_.get_scope().bind([this, node_name = node.name](const Result<ReadTierReply>& reply, SharedBytes records) {
         const Result<void> accepted = accept_reply(reply, std::move(records));
         if (!accepted) return call_.report_failure(node_name, accepted.error());
+        Session& session = context_.get_session();
+        session.get_node_health().record_page(node_name, session.get_runtime().get_monotonic_time());
         call_.report_success(node_name);
         prefetch_next_page();
       }));

@@ -36,6 +36,7 @@ struct SegmentFetcher::Fetch {
   std::vector<ByteRange> ranges;  // Relative to the file.
   std::vector<DiskId> sources;    // Those that have not failed. The last is being read.
   Decoder decode;
+  DecodeThread thread;
   Callback<void> callback;
   std::string causes;
   bool is_any_copy_unreachable = false;
@@ -52,7 +53,7 @@ SegmentFetcher::SegmentFetcher(const MergerContext& context, MergerDirectory& di
 bool SegmentFetcher::is_saturated() const { return pending_fetch_count_ >= kSaturatedFetchCount; }
 
 void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode,
-                                 Callback<void> callback) {
+                                 DecodeThread thread, Callback<void> callback) {
   for (ByteRange& range : ranges) range.offset += extent.bytes.offset;
   std::vector<DiskId> sources = extent.is_archived() ? std::vector{kArchiveSource} : extent.holders;
   std::ranges::sort(sources, {}, [this](DiskId disk) {
@@ -64,18 +65,19 @@ void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ra
     callback(result);
   };
   read_next_copy(std::make_shared<Fetch>(
-      Fetch{extent.file, std::move(ranges), std::move(sources), std::move(decode), std::move(on_finished)}));
+      Fetch{extent.file, std::move(ranges), std::move(sources), std::move(decode), thread, std::move(on_finished)}));
 }
 
 void SegmentFetcher::read_next_copy(const FetchPointer& fetch) {
   const auto on_read = [this, fetch](Result<std::string> bytes) {
     if (!bytes) return handle_copy_failure(fetch, bytes.error());
+    const auto on_decoded = [this, fetch](const Result<void>& decoded) {
+      decoded ? fetch->callback({}) : handle_copy_failure(fetch, decoded.error());
+    };
+    if (fetch->thread == DecodeThread::kEventLoop) return on_decoded(fetch->decode(std::move(*bytes)));
     // The job copies the decoder, so that the callback's state is never released on a worker thread.
     decode_pool_->compute_result(
-        [decode = fetch->decode, bytes = std::move(*bytes)]() mutable { return decode(std::move(bytes)); },
-        [this, fetch](const Result<void>& decoded) {
-          decoded ? fetch->callback({}) : handle_copy_failure(fetch, decoded.error());
-        });
+        [decode = fetch->decode, bytes = std::move(*bytes)]() mutable { return decode(std::move(bytes)); }, on_decoded);
   };
   const DiskId source = fetch->sources.back();
   if (source == kArchiveSource) return archive_.read_ranges(fetch->file, fetch->ranges, on_read);

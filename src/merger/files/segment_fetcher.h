@@ -12,18 +12,21 @@
 
 namespace storylog {
 
+// Decoding a few kilobytes costs the event loop less than passing them to a worker.
+enum class DecodeThread { kWorker, kEventLoop };
+
 // Reads parts of a segment from whichever copy is intact: this merger's, another merger's, or the archive's.
 class SegmentFetcher {
  public:
   SegmentFetcher(const MergerContext& context, MergerDirectory& directory, LocalFileStore& local_files,
                  Archive& archive);
 
-  // Reads `ranges`, which are relative to the segment, and passes their concatenation to `decode` on a worker thread.
+  // Reads `ranges`, which are relative to the segment, and passes their concatenation to `decode` on `thread`.
   // If `decode` fails, as it must for damaged bytes, the next copy is tried. Yields kDataLoss if every copy is damaged
   // or missing, and kUnavailable if one could not be reached. `callback` never runs inside the call.
   template <typename T>
   void fetch_ranges(const Extent& extent, std::vector<ByteRange> ranges, std::function<Result<T>(std::string)> decode,
-                    Callback<T> callback) {
+                    Callback<T> callback, DecodeThread thread = DecodeThread::kWorker) {
     const auto value = std::make_shared<std::optional<T>>();
     auto store_value = [value, decode = std::move(decode)](std::string bytes) -> Result<void> {
       Result<T> decoded = decode(std::move(bytes));
@@ -31,7 +34,7 @@ class SegmentFetcher {
       *value = std::move(*decoded);
       return {};
     };
-    start_fetch(extent, std::move(ranges), std::move(store_value),
+    start_fetch(extent, std::move(ranges), std::move(store_value), thread,
                 [value, callback = std::move(callback)](const Result<void>& result) {
                   result ? callback(std::move(**value)) : callback(result.error());
                 });
@@ -45,7 +48,8 @@ class SegmentFetcher {
   struct Fetch;
   using FetchPointer = std::shared_ptr<Fetch>;
 
-  void start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode, Callback<void> callback);
+  void start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode, DecodeThread thread,
+                   Callback<void> callback);
   void read_next_copy(const FetchPointer& fetch);
   void read_from_peer(const FetchPointer& fetch, DiskId disk, const Callback<std::string>& callback);
   void handle_copy_failure(const FetchPointer& fetch, const Error& error);

@@ -26,6 +26,9 @@ void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback) {
     return callback(make_error(ErrorCode::kOverloaded, "{} tier reads are queued", queued_calls_.size()));
   }
   queued_calls_.push_back({std::move(request), std::move(callback), runtime_.get_monotonic_time()});
+  // A page that has been read ahead needs no I/O, so it does not wait for the calls that do.
+  const auto idle = find_idle_scan(queued_calls_.back().request);
+  if (idle != idle_scans_.end() && idle->scan->has_page()) start_call(std::prev(queued_calls_.end()));
   start_calls();
 }
 
@@ -43,18 +46,23 @@ void ScanPool::reject_overdue_calls() {
 
 void ScanPool::start_calls() {
   reject_overdue_calls();
-  while (!queued_calls_.empty() && running_calls_.size() < kMaxRunningCallCount) {
-    const auto call = queued_calls_.begin();
-    running_calls_.splice(running_calls_.end(), queued_calls_, call);
-    call->scan = acquire_scan(call->request);
-    attempt_call(call);
-  }
+  while (!queued_calls_.empty() && running_calls_.size() < kMaxRunningCallCount) start_call(queued_calls_.begin());
+}
+
+void ScanPool::start_call(CallIterator call) {
+  running_calls_.splice(running_calls_.end(), queued_calls_, call);
+  call->scan = acquire_scan(call->request);
+  attempt_call(call);
+}
+
+std::list<ScanPool::IdleScan>::iterator ScanPool::find_idle_scan(const ReadTierRequest& request) {
+  return std::ranges::find_if(idle_scans_, [&](const IdleScan& entry) { return entry.scan->can_serve(request); });
 }
 
 std::unique_ptr<TierScan> ScanPool::acquire_scan(const ReadTierRequest& request) {
-  const auto idle =
-      std::ranges::find_if(idle_scans_, [&](const IdleScan& entry) { return entry.scan->can_serve(request); });
-  if (idle == idle_scans_.end()) return std::make_unique<TierScan>(locator_, fetcher_, request, Freshness::kCached);
+  const auto idle = find_idle_scan(request);
+  if (idle == idle_scans_.end())
+    return std::make_unique<TierScan>(locator_, fetcher_, cache_, request, Freshness::kCached);
   std::unique_ptr<TierScan> scan = std::move(idle->scan);
   idle_scans_.erase(idle);
   return scan;
@@ -76,7 +84,7 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
     if (call->attempt_count < kMaxAttemptCount) {
       STORYLOG_COVER("merger.read_restarted");
       call->failed_file = call->scan->get_failed_file();
-      call->scan = std::make_unique<TierScan>(locator_, fetcher_, call->request, Freshness::kCurrent);
+      call->scan = std::make_unique<TierScan>(locator_, fetcher_, cache_, call->request, Freshness::kCurrent);
       return attempt_call(call);
     }
     page = Error{ErrorCode::kUnavailable, page.error().message};

@@ -34,6 +34,8 @@ class ScanPool {
 
   void reject_overdue_calls();
   void start_calls();
+  void start_call(CallIterator call);
+  std::list<IdleScan>::iterator find_idle_scan(const ReadTierRequest& request);
   std::unique_ptr<TierScan> acquire_scan(const ReadTierRequest& request);
   void attempt_call(CallIterator call);
   void handle_page(CallIterator call, Result<TierPage> page);
@@ -42,6 +44,7 @@ class ScanPool {
   Runtime& runtime_;
   SegmentLocator& locator_;
   SegmentFetcher& fetcher_;
+  SegmentCache cache_{fetcher_};
   std::list<Call> queued_calls_;
   std::list<Call> running_calls_;
   std::list<IdleScan> idle_scans_;  // The most recently used is first.

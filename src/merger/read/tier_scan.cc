@@ -4,6 +4,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxWindowSize = 32;
+constexpr size_t kMaxEventLoopDecodeBytes = 64 * kKiB;
 
 SharedBytes concatenate_parts(const std::vector<SharedBytes>& parts, size_t size_bytes) {
   if (parts.size() == 1) return parts.front();
@@ -13,11 +14,24 @@ SharedBytes concatenate_parts(const std::vector<SharedBytes>& parts, size_t size
   return SharedBytes(std::move(bytes));
 }
 
+// Returns nothing if the blocks must be fetched, which includes the case that the cached copy is damaged.
+std::optional<RecordBuffer> decode_without_io(const BlockRead& read, const CachedSegment* segment,
+                                              const SegmentQuery& query) {
+  if (read.ranges.empty()) return RecordBuffer();
+  if (segment->bytes.empty() || read.record_bytes > kMaxEventLoopDecodeBytes) return std::nullopt;
+  std::string bytes;
+  for (const ByteRange& range : read.ranges) bytes.append(get_section(segment->bytes, range));
+  Result<std::string> records = decode_block_read(read, bytes, query);
+  return records ? std::optional(RecordBuffer(std::move(*records))) : std::nullopt;
+}
+
 }  // namespace
 
-TierScan::TierScan(SegmentLocator& locator, SegmentFetcher& fetcher, ReadTierRequest request, Freshness freshness)
+TierScan::TierScan(SegmentLocator& locator, SegmentFetcher& fetcher, SegmentCache& cache, ReadTierRequest request,
+                   Freshness freshness)
     : locator_(locator),
       fetcher_(fetcher),
+      cache_(cache),
       request_(std::move(request)),
       freshness_(freshness),
       located_through_(request_.position.timestamp) {}
@@ -37,7 +51,7 @@ bool TierScan::can_serve(const ReadTierRequest& request) const {
 
 size_t TierScan::get_buffered_bytes() const {
   size_t size_bytes = 0;
-  for (const auto& read : reads_) size_bytes += read->is_started ? read->blocks.record_bytes : 0;
+  for (const auto& read : reads_) size_bytes += read->is_started || read->records ? read->blocks.record_bytes : 0;
   return size_bytes;
 }
 
@@ -98,17 +112,17 @@ void TierScan::load_index(const std::shared_ptr<PendingSegment>& segment) {
                                extent.is_archived() ? "archive" : "merged");
     return;
   }
-  auto plan_reads = [story = request_.story, extent,
-                     query = segment->query](const std::string& bytes) -> Result<std::vector<BlockRead>> {
-    const Result<SegmentIndex> index = decode_segment_index(bytes, story, extent);
-    if (!index) return index.error();
-    return plan_block_reads(*index, *query);
+  const auto plan_reads = [segment](const Result<SegmentCache::SegmentPointer>& cached) {
+    if (cached) segment->cached = *cached;
+    segment->plan =
+        cached ? Result<std::vector<BlockRead>>(plan_block_reads((*cached)->index, *segment->query)) : cached.error();
   };
-  fetcher_.fetch_ranges<std::vector<BlockRead>>(extent, {get_index_range(extent)}, std::move(plan_reads),
-                                                scope_.bind([this, segment](Result<std::vector<BlockRead>> plan) {
-                                                  segment->plan = std::move(plan);
-                                                  advance_pipeline();
-                                                }));
+  if (const SegmentCache::SegmentPointer cached = cache_.find_segment(extent)) return plan_reads(cached);
+  cache_.load_segment(request_.story, extent,
+                      scope_.bind([this, plan_reads](const Result<SegmentCache::SegmentPointer>& cached) {
+                        plan_reads(cached);
+                        advance_pipeline();
+                      }));
 }
 
 void TierScan::queue_planned_reads() {
@@ -121,7 +135,8 @@ void TierScan::queue_planned_reads() {
     }
     for (BlockRead& blocks : *plan) {
       reads_.push_back(std::make_shared<PendingRead>(PendingRead{extent, segments_.front()->query, std::move(blocks)}));
-      if (reads_.back()->blocks.ranges.empty()) reads_.back()->records = RecordBuffer();
+      PendingRead& read = *reads_.back();
+      read.records = decode_without_io(read.blocks, segments_.front()->cached.get(), *read.query);
     }
   }
 }
@@ -147,7 +162,7 @@ void TierScan::start_reads() {
 }
 
 void TierScan::deliver_page() {
-  if (!callback_ || reads_.empty() || !reads_.front()->records) return;
+  if (!callback_ || !has_page()) return;
   const Result<RecordBuffer>& records = *reads_.front()->records;
   std::exchange(callback_, {})(records ? Result<TierPage>(take_page()) : records.error());
 }

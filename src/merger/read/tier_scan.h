@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "merger/catalog/segment_locator.h"
-#include "merger/files/segment_fetcher.h"
 #include "merger/read/record_buffer.h"
+#include "merger/read/segment_cache.h"
 #include "schema/merger_messages.h"
 #include "storage/segment/segment_reader.h"
 
@@ -25,7 +25,8 @@ class TierScan {
  public:
   static constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
 
-  TierScan(SegmentLocator& locator, SegmentFetcher& fetcher, ReadTierRequest request, Freshness freshness);
+  TierScan(SegmentLocator& locator, SegmentFetcher& fetcher, SegmentCache& cache, ReadTierRequest request,
+           Freshness freshness);
 
   // A page makes no progress only if the position is not published. One call may be pending, and an error ends the
   // scan. `callback` may run inside the call, and must neither use nor destroy the scan. Requires position < end.
@@ -33,6 +34,8 @@ class TierScan {
 
   // Returns whether the next page is the one that `request` asks for.
   bool can_serve(const ReadTierRequest& request) const;
+  // Returns whether read_page would finish without I/O.
+  bool has_page() const { return !reads_.empty() && reads_.front()->records; }
   size_t get_buffered_bytes() const;
   // After an error, returns the segment file that could not be read, if that was the cause.
   SegmentFileId get_failed_file() const { return reads_.front()->extent.file; }
@@ -43,6 +46,7 @@ class TierScan {
     Extent extent;
     QueryPointer query;
     std::optional<Result<std::vector<BlockRead>>> plan;
+    SegmentCache::SegmentPointer cached;
   };
   struct PendingRead {
     Extent extent;
@@ -63,6 +67,7 @@ class TierScan {
 
   SegmentLocator& locator_;
   SegmentFetcher& fetcher_;
+  SegmentCache& cache_;
   ReadTierRequest request_;  // Its position follows the pages.
   const Freshness freshness_;
   CatalogRecordPointer record_;

@@ -29,11 +29,6 @@ void add_block(BlockRead& read, const SegmentBlock& block) {
   read.blocks.push_back(block);
 }
 
-// A range beyond the end yields fewer bytes, which then fail their checksum.
-std::string_view get_section(std::string_view bytes, ByteRange range) {
-  return bytes.substr(std::min(range.offset, bytes.size()), range.size_bytes);
-}
-
 std::string encode_in_story_order(const std::vector<EventView>& events, const SegmentQuery& query) {
   std::vector<std::pair<Timestamp, const EventView*>> order;
   order.reserve(events.size());
@@ -53,6 +48,10 @@ std::string encode_in_story_order(const std::vector<EventView>& events, const Se
 }
 
 }  // namespace
+
+std::string_view get_section(std::string_view bytes, ByteRange range) {
+  return bytes.substr(std::min(range.offset, bytes.size()), range.size_bytes);
+}
 
 ByteRange get_index_range(const Extent& extent) {
   return {extent.bytes.size_bytes - extent.index_size_bytes, extent.index_size_bytes};

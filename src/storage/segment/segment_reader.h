@@ -25,6 +25,9 @@ struct BlockRead {
   size_t record_bytes = 0;        // Bounds the size of the decoded events.
 };
 
+// A range beyond the end yields fewer bytes, which then fail their checksum.
+std::string_view get_section(std::string_view bytes, ByteRange range);
+
 // Returns the range of the index within the segment at `extent`.
 ByteRange get_index_range(const Extent& extent);
 

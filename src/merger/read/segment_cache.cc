@@ -1,0 +1,51 @@
+#include "merger/read/segment_cache.h"
+
+#include "storage/segment/segment_reader.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kCapacityBytes = 64 * kMiB;
+constexpr size_t kMaxWholeSegmentBytes = 16 * kKiB;
+
+size_t estimate_memory_bytes(const CachedSegment& segment, const Extent& extent) {
+  constexpr size_t kEntryOverheadBytes = 400;
+  size_t size_bytes = kEntryOverheadBytes + segment.bytes.size() + extent.index_size_bytes;
+  for (const SegmentChunk& chunk : segment.index.chunks) {
+    size_bytes += sizeof(chunk) + chunk.blocks.size() * sizeof(SegmentBlock);
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
+SegmentCache::SegmentCache(SegmentFetcher& fetcher) : fetcher_(fetcher), segments_(kCapacityBytes) {}
+
+SegmentCache::SegmentPointer SegmentCache::find_segment(const Extent& extent) {
+  const SegmentPointer* segment = segments_.find({extent.file, extent.bytes.offset});
+  return segment != nullptr ? *segment : nullptr;
+}
+
+void SegmentCache::load_segment(StoryId story, const Extent& extent, Callback<SegmentPointer> callback) {
+  const Key key(extent.file, extent.bytes.offset);
+  pending_loads_[key].push_back(std::move(callback));
+  if (pending_loads_[key].size() > 1) return;
+
+  const bool is_small = extent.bytes.size_bytes <= kMaxWholeSegmentBytes;
+  const auto decode = [story, extent, is_small](std::string bytes) -> Result<SegmentPointer> {
+    const size_t index_offset = bytes.size() - std::min<size_t>(bytes.size(), extent.index_size_bytes);
+    Result<SegmentIndex> index = decode_segment_index(std::string_view(bytes).substr(index_offset), story, extent);
+    if (!index) return index.error();
+    return std::make_shared<const CachedSegment>(CachedSegment{std::move(*index), is_small ? std::move(bytes) : ""});
+  };
+  const auto on_loaded = [this, key, extent](const Result<SegmentPointer>& segment) {
+    if (segment) segments_.insert(key, *segment, estimate_memory_bytes(**segment, extent));
+    const auto load = pending_loads_.extract(key);
+    for (const Callback<SegmentPointer>& waiting_callback : load.mapped()) waiting_callback(segment);
+  };
+  fetcher_.fetch_ranges<SegmentPointer>(extent,
+                                        {is_small ? ByteRange{0, extent.bytes.size_bytes} : get_index_range(extent)},
+                                        decode, on_loaded, is_small ? DecodeThread::kEventLoop : DecodeThread::kWorker);
+}
+
+}  // namespace storylog

@@ -1,0 +1,44 @@
+#include <list>
+
+#include "client/range_reader.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+class ReadLoad : public TierCluster {
+ protected:
+  // Each replay starts again after an error. Returns how many have completed within `timeout`.
+  size_t count_completed_replays(size_t replay_count, const ReplayOptions& options, Duration timeout) {
+    std::list<std::optional<RangeReader>> readers(replay_count);
+    size_t completed_count = 0;
+    const std::function<void(std::optional<RangeReader>&)> read_batch = [&](std::optional<RangeReader>& reader) {
+      if (!reader) reader.emplace(*session_, layout_.story, options);
+      reader->read_batch([&](const Result<EventBatch>& batch) {
+        if (!batch) reader.reset();
+        if (!batch || !batch->verdict) return read_batch(reader);
+        completed_count += batch->verdict->complete ? 1 : 0;
+      });
+    };
+    for (std::optional<RangeReader>& reader : readers) read_batch(reader);
+    simulator_.run_until([&] { return completed_count == replay_count; }, timeout);
+    return completed_count;
+  }
+};
+
+TEST_F(ReadLoad, ManyReplaysOfSmallSegmentsFinishOnSlowMergers) {
+  scenario_.has_archive = false;
+  options_.merge_after = 100ms;
+  start_cluster();
+  for (int round = 0; round < 40; ++round) {
+    append_events(2);
+    simulator_.run_for(500ms);
+  }
+  wait_until_merged();
+  for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().job_latency = {20ms, 40ms};
+  EXPECT_EQ(count_completed_replays(200, {.timeout = 1s}, 10s), 200);
+  expect_all_events();
+}
+
+}  // namespace
+}  // namespace storylog::simulation
