@@ -18,6 +18,7 @@ class CongestionWindow {
   size_t get_size_bytes() const { return size_bytes_; }
 
   // Doubles the window in each round trip in which it is the limit, unless the latency shows that requests queue.
+  // `latency` must exclude the commit: a slow disk needs a larger window, and the keeper bounds its own backlog.
   void handle_acknowledgement(size_t acknowledged_bytes, Duration latency, bool is_window_limited) {
     min_latency_ = std::min(min_latency_, latency);
     if (latency > min_latency_ + kMaxQueueDelay) {

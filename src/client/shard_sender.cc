@@ -171,8 +171,9 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
     --batch->delivery.unanswered_attempt_count;
     session_.observe_cluster_time(reply->cluster_time, attempt.send_time);
     window_size_ = std::min(window_size_ + 1, kMaxInFlightCount);
-    congestion_window_.handle_acknowledgement(batch->sent_records.size(), last_progress_time_ - attempt.send_time,
-                                              is_window_limited_);
+    const Duration latency = last_progress_time_ - attempt.send_time;
+    congestion_window_.handle_acknowledgement(
+        batch->sent_records.size(), latency - std::clamp(reply->commit_latency, 0ns, latency), is_window_limited_);
     backoff_ = {};
     next_layout_refresh_time_.reset();
     if (!is_recovering_) last_error_.reset();

@@ -172,7 +172,8 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
   proposer_.wait_for_commit([&clock = partition_.keeper.node.clock, responder = call.responder,
                              reply = std::move(decision.reply)](bool is_committed) mutable {
     if (!is_committed) return responder.send_error(Proposer::make_deposed_error());
-    reply.cluster_time = clock.get_time();
+    const Timestamp decision_time = std::exchange(reply.cluster_time, clock.get_time());
+    reply.commit_latency = reply.cluster_time - decision_time;
     responder.send_reply(reply);
   });
 }

@@ -106,6 +106,14 @@ bool FollowerStream::has_failed() const {
          context.get_monotonic_time() - last_acknowledgement_time_ > context.options.follower_timeout;
 }
 
+bool FollowerStream::has_much_faster_disk() const {
+  const ReplicationContext& context = state_.context;
+  // Beyond the gap between entries, the follower's silence is a sync that it has not reported yet.
+  const Duration silence = context.get_monotonic_time() - last_acknowledgement_time_ - context.options.idle_interval;
+  return context.wal.get_sync_delay() >
+         context.options.failover_timeout + kSyncsPerCommit * std::max(status_.peak_sync_duration, silence);
+}
+
 std::optional<Duration> FollowerStream::get_ready_duration() const {
   const MonotonicTime now = state_.context.get_monotonic_time();
   if (!ready_since_ || now - last_acknowledgement_time_ > state_.context.options.failover_timeout) return std::nullopt;

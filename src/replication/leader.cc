@@ -120,8 +120,7 @@ bool Leader::has_failed_follower() const { return std::ranges::any_of(followers_
 
 bool Leader::must_step_down() const {
   const ReplicationContext& context = state_.context;
-  return context.is_stopping || context.wal.get_sync_delay() > context.options.failover_timeout ||
-         !is_home(state_.key.get_record(), state_.get_node_name()) ||
+  return context.is_stopping || !is_home(state_.key.get_record(), state_.get_node_name()) ||
          std::ranges::all_of(followers_, &FollowerStream::is_clock_ahead);
 }
 
@@ -132,7 +131,8 @@ const EpochMember* Leader::select_successor() const {
     const std::optional<Duration> ready_duration = follower->get_ready_duration();
     if (!ready_duration || !is_home(record, member.node.name)) continue;
     const bool is_preferred = member.node.name == record.homes.front().name && !follower->is_clock_ahead();
-    if (must_step_down() || (is_preferred && *ready_duration >= state_.context.options.leader_return_delay))
+    if (must_step_down() || follower->has_much_faster_disk() ||
+        (is_preferred && *ready_duration >= state_.context.options.leader_return_delay))
       return &member;
   }
   return nullptr;

@@ -19,6 +19,21 @@ bool have_same_incarnations(const std::vector<EpochMember>& left, const std::vec
   return std::ranges::is_permutation(left, right, {}, &EpochMember::incarnation, &EpochMember::incarnation);
 }
 
+// Only a leader that answers gets more time, so slow disks do not delay the replacement of a paused or isolated one.
+bool confirms_leader(const ProbeReply& reply, const ReplicaState& state) {
+  if (reply.has_leader) return true;
+  const ReplicationContext& context = state.context;
+  const Duration allowance = std::max(context.get_disk_allowance(), kSyncsPerCommit * context.wal.get_sync_delay());
+  return reply.is_leader && state.last_commit_time &&
+         context.get_monotonic_time() - *state.last_commit_time < context.options.failover_timeout + allowance;
+}
+
+// A busy leader needs longer to answer, and a failover on slow disks takes far longer than this anyway.
+Duration get_probe_grace_period(const ReplicationContext& context) {
+  const Duration timeout = context.options.failover_timeout;
+  return kProbeGracePeriod + (context.get_disk_allowance() > timeout ? timeout / 4 : 0ms);
+}
+
 }  // namespace
 
 Reconfiguration::Reconfiguration(ReplicaState& state, CatchUp& catch_up, ReconfigurationCause cause)
@@ -91,7 +106,7 @@ void Reconfiguration::evaluate_probe() {
   for (const auto& [node, reply] : probe_.get_peers()) {
     if (!reply) continue;
     const ReplicaStatus& status = reply->status;
-    if (cause_ == ReconfigurationCause::kLeaderSuspected && reply->has_leader)
+    if (cause_ == ReconfigurationCause::kLeaderSuspected && confirms_leader(*reply, state_))
       return abandon_attempt("a peer has a leader");
     if (status.durable_index > state_.applied_index + kMaxCandidateLag) {
       state_.catch_up_index = std::max(state_.catch_up_index, status.durable_index);
@@ -111,7 +126,7 @@ void Reconfiguration::evaluate_probe() {
   const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached();
   const bool is_urgent = cause_ == ReconfigurationCause::kLeaderSuspected || cause_ == ReconfigurationCause::kHandover;
   if (!probe_.is_finished() &&
-      !(can_proceed && is_urgent && context.get_monotonic_time() - step_start_time_ >= kProbeGracePeriod))
+      !(can_proceed && is_urgent && context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context)))
     return;
   if (!can_proceed) return abandon_attempt("too few keepers are reachable");
   if (cause_ == ReconfigurationCause::kHomesDiffer &&

@@ -179,7 +179,7 @@ void Replica::handle_replicate(const ReplicateRequest& request, const SharedByte
 ProbeReply Replica::handle_probe(const ProbeRequest& request) {
   state_.key.adopt_version(request.version);
   const bool has_leader = failure_detector_.has_recent_commit() || (reconfiguration_ && reconfiguration_->has_claim());
-  return {state_.get_node_name(), state_.get_status(), has_leader, state_.key.get_version()};
+  return {state_.get_node_name(), state_.get_status(), has_leader, state_.key.get_version(), leader_ != nullptr};
 }
 
 Result<FenceReply> Replica::handle_fence(const FenceRequest& request) {

@@ -23,7 +23,8 @@ ReplicaStatus ReplicationContext::get_node_status() const {
           .disk = node.self.disk,
           .is_stopping = is_stopping,
           .sync_delay = wal.get_sync_delay(),
-          .cluster_time = node.clock.get_time()};
+          .cluster_time = node.clock.get_time(),
+          .peak_sync_duration = wal.get_peak_sync_duration()};
 }
 
 PartitionKey::PartitionKey(const NodeContext& node, PartitionId partition, Task on_change)

@@ -12,15 +12,21 @@
 
 namespace storylog {
 
+// An entry waits for the sync in progress and then for its own. The third allows for their variance.
+constexpr int kSyncsPerCommit = 3;
+
 // The resources of one keeper, used by all of its replicas.
 struct ReplicationContext {
   ReplicationContext(NodeContext node_context, const ReplicationOptions& replication_options);
 
   // Returns the status of a replica that has no record and no entries.
   ReplicaStatus get_node_status() const;
+  // Returns the delay of a commit or a peer's sync that this keeper's own disk could have caused too. Timeouts are
+  // extended by it, because a change of leader or members cannot help while all disks are saturated.
+  Duration get_disk_allowance() const { return kSyncsPerCommit * wal.get_peak_sync_duration(); }
   // Returns whether a keeper in this state should join an epoch or start to lead.
   bool is_available(const ReplicaStatus& status) const {
-    return !status.is_stopping && status.sync_delay < options.failover_timeout / 2;
+    return !status.is_stopping && status.sync_delay < options.failover_timeout / 2 + get_disk_allowance();
   }
   MonotonicTime get_monotonic_time() const { return node.runtime.get_monotonic_time(); }
 

@@ -65,6 +65,7 @@ struct AppendReply {
   Timestamp window_start;               // The inclusive bounds on supplied timestamps when the request was processed.
   Timestamp window_end;
   Timestamp cluster_time;
+  Duration commit_latency{};  // From the decision of the outcomes until the reply.
 };
 
 // The attachment holds event records whose routing hashes lie in the shard's range.

@@ -33,6 +33,7 @@ struct ReplicaStatus {
   Duration sync_delay{};       // For how long the keeper's current fsync has been running.
   LogIndex durable_index = 0;  // The replica has applied and synced every untrimmed entry through this index.
   Timestamp cluster_time;
+  Duration peak_sync_duration{};  // Of the keeper's recently finished fsyncs.
 };
 
 // Sends entries to a member. The reply means that the member has synced the epoch's log through the last of them.
@@ -55,6 +56,7 @@ struct ProbeReply {
   ReplicaStatus status;
   bool has_leader = false;  // The keeper saw a commit recently, or is activating an epoch that it has claimed.
   PartitionVersion version;
+  bool is_leader = false;
 };
 
 // Serves as the pre-vote, and finds the incarnations for a new epoch.

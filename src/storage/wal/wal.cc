@@ -10,6 +10,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kDiskFullRetryDelay = 100ms;
+constexpr Duration kPeakInterval = 1s;
 
 struct RecoveredFile : WalFileScan {
   uint64_t size_bytes = 0;
@@ -152,9 +153,18 @@ void Wal::finish_active_batch(const Result<WriteOutcome>& outcome) {
     return retry_timer_->start(kDiskFullRetryDelay, [this] { submit_active_batch(); });
   }
   const Batch batch = std::exchange(active_batch_, {});
+  record_sync_duration();
   sync_start_time_.reset();
   if (!queued_batch_.writes.empty() || !queued_batch_.waiters.empty()) schedule_batch();
   for (const Task& waiter : batch.waiters) waiter();
+}
+
+void Wal::record_sync_duration() {
+  if (const MonotonicTime now = runtime_.get_monotonic_time(); now >= peak_interval_end_) {
+    peak_sync_durations_ = {0ns, peak_sync_durations_[0]};
+    peak_interval_end_ = now + kPeakInterval;
+  }
+  peak_sync_durations_[0] = std::max(peak_sync_durations_[0], get_sync_delay());
 }
 
 Duration Wal::get_sync_delay() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <functional>
 #include <memory>
 #include <string>
@@ -39,6 +41,8 @@ class Wal {
 
   // Returns for how long the sync in progress has been running, or zero.
   Duration get_sync_delay() const;
+  // Returns the longest duration among the syncs that finished in the last one or two seconds of activity.
+  Duration get_peak_sync_duration() const { return std::max(peak_sync_durations_[0], peak_sync_durations_[1]); }
   uint64_t get_size_bytes() const { return files_.get_size_bytes(); }
 
   // Recycles or deletes the files that no location refers to, except the one being written.
@@ -61,6 +65,7 @@ class Wal {
   void schedule_batch();
   void submit_active_batch();
   void finish_active_batch(const Result<WriteOutcome>& outcome);
+  void record_sync_duration();
   // Runs on the writer thread.
   Result<WriteOutcome> write_and_sync(const FileWrite& write) const;
 
@@ -76,6 +81,8 @@ class Wal {
   Batch active_batch_;  // Read by the writer thread while a job is submitted.
   bool is_batch_scheduled_ = false;
   std::optional<MonotonicTime> sync_start_time_;
+  std::array<Duration, 2> peak_sync_durations_{};  // Of the current interval and the previous one.
+  MonotonicTime peak_interval_end_;
   std::unique_ptr<Timer> retry_timer_;
   CallbackScope scope_;
   std::unique_ptr<WorkerPool> writer_;
