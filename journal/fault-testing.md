@@ -35,3 +35,10 @@ below a stamp that their client had already seen. The client raised its lower bo
 `complete_through`, not to the events that a read returned above that, so an append to a keeper with a slower clock could
 sort before them. It took a load average near 100 to move the cluster clocks far enough apart. Reads now raise the bound
 to their last event. Test: `OrdersLaterAppendsAfterProvisionalEvents`.
+
+## A test that waited for a temporary leader
+
+The 8-hour clock test restarted the busiest story's leader under libfaketime, and waited for it to lead again. With a load
+average of 100 it timed out twice. A follower had won the partition's first epoch, because candidates were only 50 ms apart, so
+the restarted keeper was not the preferred leader and rightly never led again. Candidates for a first epoch are now 400 ms
+apart. The test was also wrong, since any failover has the same effect: it now restarts all keepers first and then steps the leader.

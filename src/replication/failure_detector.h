@@ -27,7 +27,9 @@ class FailureDetector {
     if (check_gap > timeout / 2 || !context.is_available(context.get_node_status())) postpone_failover(timeout / 2);
     if (state_.last_commit_time) silence_start_ = std::max(silence_start_, *state_.last_commit_time);
     const auto rank = static_cast<int64_t>(get_candidate_rank(state_.key.get_record(), state_.get_node_name()));
-    return now - silence_start_ >= timeout + rank * timeout / 4;
+    // No story waits for a partition's first epoch, and a wrong first leader would stay for seconds.
+    const Duration rank_delay = state_.key.get_record().epochs.empty() ? 2 * timeout : timeout / 4;
+    return now - silence_start_ >= timeout + rank * rank_delay;
   }
 
   // The leader is not suspected during the next `delay`.

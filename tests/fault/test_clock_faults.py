@@ -14,6 +14,11 @@ def measure_offset_seconds(timestamp_text):
     return datetime.fromisoformat(timestamp_text).timestamp() - time.time()
 
 
+def count_led_partitions(cluster):
+    nodes = cluster.run_client_command("node", "list", "--timeout=1m").records
+    return [node["led_partition_count"] for node in nodes if node["role"] == "keeper"]
+
+
 def test_fails_over_between_clocks_10_ms_apart(run_under_load):
     with run_under_load() as (cluster, load):
         keepers = cluster.list_node_names("keeper")
@@ -37,11 +42,13 @@ def test_ignores_8_hour_clock_step_while_running_and_across_restart(run_under_lo
             stamp = cluster.run_client_command("append", "clock/probe", "x", "--timeout=1m").record["timestamp"]
             assert measure_offset_seconds(stamp) == pytest.approx(0, abs=TOLERANCE_SECONDS)
 
-        name = cluster.list_members(BUSIEST_STORY)[0] if role == "keeper" else "coordinator-0"
-        cluster.set_clock_offset(name, 0)
-        cluster.wait_until_healthy()
+        # The first offset restarts a node, which moves leaders, so the leader is chosen after all restarts.
+        for name in cluster.list_node_names(role):
+            cluster.set_clock_offset(name, 0)
+            cluster.wait_until_healthy()
         if role == "keeper":
-            wait_until(lambda: cluster.list_members(BUSIEST_STORY)[0] == name)
+            wait_until(lambda: count_led_partitions(cluster) == [1, 1, 1])
+            name = cluster.list_members(BUSIEST_STORY)[0]
         cluster.set_clock_offset(name, offset_seconds)
         check_stamps()
 
