@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/compressed_blocks.h"
+#include "core/compressed_batch.h"
 
 namespace storylog::client {
 namespace {
@@ -25,10 +25,8 @@ bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
 void seal_batch(AppendBatch& batch) {
   batch.sent_records = SharedBytes(std::exchange(batch.open_records, {}));
   if (batch.sent_records.size() < kMinCompressedBatchBytes) return;
-  std::string blocks;
-  blocks.reserve(batch.sent_records.size() / 2);
-  append_compressed_blocks(blocks, batch.sent_records.view());
-  if (blocks.size() < batch.sent_records.size() / 8 * 7) batch.compressed_records = SharedBytes(std::move(blocks));
+  SharedBytes compressed(compress_batch(batch.sent_records.view()));
+  if (compressed.size() < batch.sent_records.size() / 8 * 7) batch.compressed_records = std::move(compressed);
 }
 
 bool can_add_event(const AppendBatch& batch, const EventView& event, const DeliveryState& delivery) {

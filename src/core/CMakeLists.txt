@@ -1,4 +1,4 @@
-storylog_add_library(core Threads::Threads liblz4.a)
+storylog_add_library(core Threads::Threads liblz4.a libzstd.a)
 target_include_directories(storylog_core PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)

@@ -3,10 +3,12 @@
 #include <bit>
 #include <cstring>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 namespace storylog {
 
@@ -53,6 +55,21 @@ template <typename T>
 std::string_view view_bytes(const T& value) {
   static_assert(std::has_unique_object_representations_v<T>);
   return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+// Reads the whole values in `bytes`.
+template <typename T>
+std::vector<T> load_array(std::string_view bytes) {
+  static_assert(std::is_trivially_copyable_v<T>);
+  std::vector<T> values(bytes.size() / sizeof(T));
+  bytes.copy(reinterpret_cast<char*>(values.data()), values.size() * sizeof(T));
+  return values;
+}
+
+template <typename T>
+std::string_view view_array(std::span<const T> values) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const char*>(values.data()), values.size_bytes()};
 }
 
 }  // namespace storylog

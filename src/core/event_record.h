@@ -55,6 +55,15 @@ inline EventView decode_event_record(const char* record) {
           {run_id.end(), load_value<uint32_t>(record + 8)}};
 }
 
+inline bool starts_with_event_record(std::string_view bytes) {
+  return bytes.size() >= kEventHeaderBytes && decode_event_record(bytes.data()).get_record_size() <= bytes.size();
+}
+
+// Requires that `event` is the result of decode_event_record.
+inline std::string_view get_encoded_record(const EventView& event) {
+  return {event.operation_id.data() - kEventHeaderBytes, event.get_record_size()};
+}
+
 // Iterates over records that count_event_records accepts: for (const EventView event : EventRecords(bytes)).
 class EventRecords {
  public:

@@ -2,12 +2,19 @@
 
 #include <utf8.h>
 
+#include "core/bytes.h"
 #include "core/format.h"
 #include "storylog/event.h"
 
 namespace storylog {
 
-bool is_valid_utf8(std::string_view text) { return utf8::is_valid(text.begin(), text.end()); }
+bool is_valid_utf8(std::string_view text) {
+  constexpr uint64_t kNonAsciiBits = 0x8080808080808080;
+  while (text.size() >= sizeof(uint64_t) && (load_value<uint64_t>(text.data()) & kNonAsciiBits) == 0) {
+    text.remove_prefix(sizeof(uint64_t));
+  }
+  return utf8::is_valid(text.begin(), text.end());
+}
 
 Result<void> validate_text_field(std::string_view field_name, std::string_view value) {
   if (value.size() > kMaxNameBytes) {

@@ -1,7 +1,5 @@
 #include "core/operation_id.h"
 
-#include <fmt/compile.h>
-
 #include "core/bytes.h"
 
 namespace storylog {
@@ -16,7 +14,7 @@ constexpr size_t kDigitsPerWord = sizeof(uint64_t);
 
 constexpr uint64_t repeat_byte(uint8_t byte) { return byte * uint64_t{0x0101010101010101}; }
 
-// Every replica parses every id. Random digits defeat branch prediction, so eight are handled at once instead.
+// Leaders and mergers parse every id. Random digits defeat branch prediction, so eight are handled at once instead.
 uint64_t convert_digits_to_nibbles(uint64_t digits) {
   return ((digits & repeat_byte(0x0f)) + 9 * (digits >> 6 & repeat_byte(1))) & repeat_byte(0x0f);
 }
@@ -49,6 +47,17 @@ Integer parse_field(std::string_view operation_id, size_t offset) {
   return static_cast<Integer>(value);
 }
 
+template <typename Integer>
+void format_field(std::string& operation_id, size_t offset, Integer value) {
+  for (int shift = 8 * sizeof(Integer) - 32; shift >= 0; shift -= 32, offset += kDigitsPerWord) {
+    uint64_t bits = static_cast<uint32_t>(value >> shift);
+    bits = (bits | bits << 16) & 0x0000ffff0000ffff;
+    bits = (bits | bits << 8) & 0x00ff00ff00ff00ff;
+    const uint64_t digits = convert_nibbles_to_digits(__builtin_bswap64((bits | bits << 4) & repeat_byte(0x0f)));
+    view_bytes(digits).copy(&operation_id[offset], kDigitsPerWord);
+  }
+}
+
 std::string_view get_routing_key(std::string_view operation_id) {
   if (is_generated_id(operation_id)) return operation_id.substr(kWriterOffset, kCounterOffset - kWriterOffset);
   const size_t open_index = operation_id.find('{');
@@ -60,9 +69,10 @@ std::string_view get_routing_key(std::string_view operation_id) {
 }  // namespace
 
 std::string format_generated_id(const GeneratedId& id) {
-  std::string text(kGeneratedIdBytes, '\0');
-  fmt::format_to(text.data(), FMT_COMPILE("~{:016x}{:016x}{:08x}"), static_cast<uint64_t>(get_nanoseconds(id.time)),
-                 id.writer.value, id.counter);
+  std::string text(kGeneratedIdBytes, '~');
+  format_field(text, kTimeOffset, static_cast<uint64_t>(get_nanoseconds(id.time)));
+  format_field(text, kWriterOffset, id.writer.value);
+  format_field(text, kCounterOffset, id.counter);
   return text;
 }
 

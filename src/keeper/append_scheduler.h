@@ -20,6 +20,8 @@ struct AppendCall {
   size_t event_count = 0;
   Responder<AppendReply> responder;
   SharedBytes compressed_records;  // The attachment, if the request is compressed.
+  SharedBytes record_frames;       // This and the next are those of its DecompressedBatch.
+  std::string frame_indexes;
 
   // Approximates both the processing time and the memory of the call, in bytes.
   size_t get_cost() const { return records.size() + 256 * event_count + kKiB; }

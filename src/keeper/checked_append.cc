@@ -126,6 +126,31 @@ AppendOutcome CheckedAppend::decide_outcome(const StoredShard& shard, const Chec
   return {AppendStatus::kStored, 1, stored_event.timestamp};
 }
 
+// A digest lacks the operation id, which the index needs for an event that is not later than all others.
+bool CheckedAppend::can_store_frames(const ShardRecord& proposed_record, const AppendReply& reply) const {
+  return !call_.record_frames.empty() && reply.outcomes.front().timestamp > proposed_record.highest_timestamp &&
+         std::ranges::all_of(events_, [](const CheckedEvent& event) { return event.view.timestamp == kUnstamped; });
+}
+
+SharedBytes CheckedAppend::encode_with_digests(const StoredShard& shard) const {
+  STORYLOG_COVER("keeper.frames_stored");
+  const IdTable& ids = shard.ids->get_table();
+  std::vector<EventDigest> digests;
+  digests.reserve(events_.size());
+  for (size_t index = 0; index < events_.size(); ++index) {
+    const EventView& event = events_[index].view;
+    const IdEntry reservation = ids.get_entry(ids.get_end_sequence() - events_.size() + index);
+    digests.push_back({.fingerprint = reservation.record.fingerprint,
+                       .content_checksum = reservation.record.content_checksum,
+                       .record_size = static_cast<uint32_t>(event.get_record_size()),
+                       .frame_index = static_cast<uint8_t>(call_.frame_indexes[index]),
+                       .needs_id_record = reservation.needs_id_record ? 1U : 0U,
+                       .kind_hash = compute_field_hash(event.kind),
+                       .run_id_hash = compute_field_hash(event.run_id)});
+  }
+  return SharedBytes(encode_compressed_events(digests, call_.record_frames.view()));
+}
+
 CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Timestamp partition_clock,
                                                     Proposer& proposer) const {
   Decision decision;
@@ -140,9 +165,13 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
   Timestamp future_id_time;
   const auto propose_run = [&] {
     if (run_bytes == 0) return;
-    proposer.add_events(shard.record.shard.id, call_.records.substr(run_offset, run_bytes),
-                        run_bytes == call_.records.size() ? call_.compressed_records : SharedBytes(),
-                        highest_timestamp);
+    const ShardId shard_id = shard.record.shard.id;
+    if (run_bytes == call_.records.size() && can_store_frames(*proposer.find_shard(shard_id), decision.reply)) {
+      proposer.add_events(shard_id, SectionType::kCompressedEvents, encode_with_digests(shard), highest_timestamp);
+    } else {
+      proposer.add_events(shard_id, SectionType::kEvents, call_.records.substr(run_offset, run_bytes),
+                          highest_timestamp);
+    }
     decision.stored_bytes += run_bytes;
   };
   for (const CheckedEvent& event : events_) {

@@ -52,6 +52,9 @@ class CheckedAppend {
   static const IdRecord* find_original(const StoredShard& shard, const CheckedEvent& event);
   AppendOutcome decide_outcome(const StoredShard& shard, const CheckedEvent& event, const AppendReply& bounds,
                                Proposer& proposer) const;
+  // Both require that all events were just stored.
+  bool can_store_frames(const ShardRecord& proposed_record, const AppendReply& reply) const;
+  SharedBytes encode_with_digests(const StoredShard& shard) const;
 
   AppendCall call_;
   std::vector<CheckedEvent> events_;

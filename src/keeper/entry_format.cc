@@ -46,34 +46,41 @@ EntryContent EntryBuilder::take_content(size_t min_compressed_bytes) {
   std::string payload;
   payload.reserve(sizeof kEntryFormatVersion + size_bytes_);
   payload.append(view_bytes(kEntryFormatVersion));
-  bool should_compress = size_bytes_ >= min_compressed_bytes;
+  size_t plain_bytes = size_bytes_;
   for (const Section& section : sections_) {
     payload.append(view_bytes(section.type)).append(view_bytes(section.shard.value));
     payload.append(view_bytes(static_cast<uint32_t>(section.body.size()))).append(view_bytes(section.first_stamp));
     payload.append(section.body.view());
-    should_compress = should_compress || !section.compressed_body.empty();
+    if (section.type == SectionType::kCompressedEvents) plain_bytes -= section.body.size();
   }
   EntryContent content{SharedBytes(std::move(payload))};
-  if (should_compress) content.compressed_payload = SharedBytes(compress_payload(content.payload.view()));
+  if (plain_bytes >= std::max(min_compressed_bytes, size_bytes_ / 2)) {
+    std::string blocks;
+    blocks.reserve(size_bytes_ / 2);
+    append_compressed_blocks(blocks, content.payload.view());
+    content.compressed_payload = SharedBytes(std::move(blocks));
+  }
   sections_.clear();
   size_bytes_ = 0;
   return content;
 }
 
-std::string EntryBuilder::compress_payload(std::string_view payload) const {
-  std::string blocks;
-  blocks.reserve(payload.size() / 2);
-  size_t start_offset = 0;
-  size_t end_offset = sizeof kEntryFormatVersion;
-  for (const Section& section : sections_) {
-    end_offset += kSectionHeaderBytes + section.body.size();
-    if (section.compressed_body.empty()) continue;
-    append_compressed_blocks(blocks, payload.substr(start_offset, end_offset - section.body.size() - start_offset));
-    blocks.append(section.compressed_body.view());
-    start_offset = end_offset;
+std::string encode_compressed_events(std::span<const EventDigest> digests, std::string_view record_frames) {
+  std::string body;
+  body.reserve(sizeof(uint32_t) + digests.size_bytes() + record_frames.size());
+  body.append(view_bytes(static_cast<uint32_t>(digests.size()))).append(view_array(digests)).append(record_frames);
+  return body;
+}
+
+Result<CompressedEvents> parse_compressed_events(std::string_view body) {
+  const size_t digest_bytes =
+      body.size() < sizeof(uint32_t) ? 0 : load_value<uint32_t>(body.data()) * sizeof(EventDigest);
+  if (sizeof(uint32_t) + digest_bytes > body.size()) {
+    return make_error(ErrorCode::kDataLoss, "event digests are truncated at {} bytes", body.size());
   }
-  append_compressed_blocks(blocks, payload.substr(start_offset));
-  return blocks;
+  const Result<RecordFrames> frames = split_record_frames(body.substr(sizeof(uint32_t) + digest_bytes));
+  if (!frames) return frames.error();
+  return CompressedEvents{load_array<EventDigest>(body.substr(sizeof(uint32_t), digest_bytes)), *frames};
 }
 
 void append_id_entry(std::string& output, const IdEntry& entry) {

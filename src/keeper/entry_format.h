@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/compressed_batch.h"
 #include "keeper/id_table.h"
 #include "keeper/shard_record.h"
 #include "replication/replicated_log.h"
@@ -12,10 +13,11 @@
 namespace storylog::keeper {
 
 enum class SectionType : uint8_t {
-  kEvents = 1,        // Event records.
-  kImportedIds = 2,   // Id entries.
-  kShardRecord = 3,   // A serialized ShardRecord, which replaces the shard's previous one.
-  kShardRemoval = 4,  // Empty.
+  kEvents = 1,            // Event records.
+  kImportedIds = 2,       // Id entries.
+  kShardRecord = 3,       // A serialized ShardRecord, which replaces the shard's previous one.
+  kShardRemoval = 4,      // Empty.
+  kCompressedEvents = 5,  // A digest of each event, and the client's frames of their records.
 };
 
 struct EntrySection {
@@ -36,23 +38,40 @@ class EntryBuilder {
     ShardId shard;
     SharedBytes body;
     Timestamp first_stamp;
-    SharedBytes compressed_body;  // If the client sent it in this form.
   };
 
   void add_section(Section section);
 
   size_t get_size_bytes() const { return size_bytes_; }
 
-  // Resets the builder. The payload is empty if there is no section. It is compressed if a section already is, or if
-  // it has at least `min_compressed_bytes`.
+  // Resets the builder. The payload is empty if there is no section. It is compressed if the sections that are not
+  // compressed yet have at least `min_compressed_bytes`, and are most of it.
   EntryContent take_content(size_t min_compressed_bytes);
 
  private:
-  std::string compress_payload(std::string_view payload) const;
-
   std::vector<Section> sections_;
   size_t size_bytes_ = 0;
 };
+
+// All that a replica needs to know of a keeper-stamped event in order to apply it. Stored as is.
+struct EventDigest {
+  IdFingerprint fingerprint;
+  uint64_t content_checksum;
+  uint32_t record_size : 30;
+  uint32_t frame_index : 1;
+  uint32_t needs_id_record : 1;
+  uint16_t kind_hash;
+  uint16_t run_id_hash;
+};
+
+struct CompressedEvents {
+  std::vector<EventDigest> digests;
+  RecordFrames frames;
+};
+
+// The body of a section of type kCompressedEvents. Parsing returns kDataLoss if it is truncated.
+std::string encode_compressed_events(std::span<const EventDigest> digests, std::string_view record_frames);
+Result<CompressedEvents> parse_compressed_events(std::string_view body);
 
 constexpr size_t kIdEntryBytes = sizeof(IdRecord) + 1;
 

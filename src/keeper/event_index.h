@@ -9,21 +9,29 @@
 
 #include "core/story_position.h"
 #include "replication/replicated_log.h"
+#include "schema/keeper_messages.h"
 
 namespace storylog::keeper {
 
 // Locates one event record in the log.
 struct IndexEntry {
   Timestamp timestamp;
+  // These four are the LogSlice of the record, or of the zstd frame that contains it.
   LogIndex log_index = 0;
   uint32_t offset = 0;
-  uint32_t size = 0;
+  uint32_t stored_size = 0;
   uint32_t checksum = 0;
+  uint32_t content_offset = RecordLocation::kUncompressed;
+  uint32_t size = 0;
   uint16_t kind_hash = 0;
   uint16_t run_id_hash = 0;
 };
-static_assert(sizeof(IndexEntry) == 32);
+static_assert(sizeof(IndexEntry) == 40);
 
+// Hashes a kind or run id. Stored on disk.
+uint16_t compute_field_hash(std::string_view value);
+// Returns an entry that has only the LogSlice of `stored_bytes`, which are part of `entry`'s payload.
+IndexEntry locate_stored_bytes(const LogEntry& entry, std::string_view stored_bytes);
 // `event` must be decoded from `entry`'s payload.
 IndexEntry make_index_entry(const LogEntry& entry, const EventView& event);
 
@@ -56,16 +64,18 @@ struct PageQuery {
 // read, refine_page makes it exact.
 struct PageSelection {
   std::vector<LogSlice> slices;
-  std::vector<Timestamp> timestamps;  // Of the slices, whose records may have kUnstamped.
+  std::vector<RecordLocation> locations;  // In the concatenation of the slices.
   StoryPosition next_position;
-  size_t size_bytes = 0;
+  size_t size_bytes = 0;  // Of the slices.
   size_t scanned_count = 0;
+  bool has_frame = false;
 };
 
 // The untrimmed events of one shard, in story order. Holds no payloads.
 class EventIndex {
  public:
-  // `partition_clock` is that of the event's log entry.
+  // Returns whether insert_event needs no operation id. `partition_clock` is that of the event's log entry.
+  bool is_ascending(Timestamp timestamp, Timestamp partition_clock) const;
   void insert_event(const IndexEntry& entry, std::string_view operation_id, Timestamp partition_clock);
   // Removes up to `max_count` events below `trimmed_through`, and returns their number.
   size_t release_trimmed_events(Timestamp trimmed_through, size_t max_count);

@@ -7,6 +7,8 @@
 namespace storylog::keeper {
 namespace {
 
+constexpr size_t kLinkBatchSize = 64;
+
 uint16_t get_tag(IdFingerprint fingerprint) { return 1U << (fingerprint.high & 15); }
 
 // Returns the bucket that holds the entries of `bucket_index` while that bucket does not exist.
@@ -15,6 +17,9 @@ size_t get_parent_index(size_t bucket_index) { return bucket_index - std::bit_fl
 }  // namespace
 
 const IdRecord* IdTable::find_id(IdFingerprint fingerprint) const {
+  for (uint64_t sequence = get_end_sequence(); sequence > first_unlinked_sequence_; --sequence) {
+    if (const IdRecord& record = get_slot(sequence - 1).record; record.fingerprint == fingerprint) return &record;
+  }
   const Bucket bucket = buckets_[get_bucket_index(fingerprint)];
   if ((bucket.tags & get_tag(fingerprint)) == 0) return nullptr;
   for (uint64_t sequence = bucket.newest_sequence; sequence >= first_sequence_;) {
@@ -31,17 +36,27 @@ void IdTable::prefetch_bucket(IdFingerprint fingerprint) const {
 
 void IdTable::push_back(const IdEntry& entry) {
   slots_.push_back({entry.record, 0, entry.needs_id_record ? 1U : 0U});
-  link_slot(get_end_sequence() - 1);
-  if (slots_.size() > buckets_.size()) add_bucket();
+  if (get_end_sequence() - first_unlinked_sequence_ >= kLinkBatchSize) link_pending_entries();
+}
+
+void IdTable::link_pending_entries() {
+  const uint64_t end_sequence = get_end_sequence();
+  for (uint64_t sequence = first_unlinked_sequence_ + 1; sequence < end_sequence; ++sequence) {
+    prefetch_bucket(get_slot(sequence).record.fingerprint);
+  }
+  for (; first_unlinked_sequence_ < end_sequence; ++first_unlinked_sequence_) link_slot(first_unlinked_sequence_);
+  while (slots_.size() > buckets_.size()) add_bucket();
 }
 
 void IdTable::pop_front() {
   slots_.pop_front();
-  ++first_sequence_;
+  first_unlinked_sequence_ = std::max(first_unlinked_sequence_, ++first_sequence_);
   remove_excess_buckets();
 }
 
 void IdTable::pop_back() {
+  link_pending_entries();
+  --first_unlinked_sequence_;
   buckets_[get_bucket_index(slots_.back().record.fingerprint)].newest_sequence = slots_.back().previous_sequence;
   slots_.pop_back();
   remove_excess_buckets();

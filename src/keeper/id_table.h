@@ -29,7 +29,9 @@ class IdTable {
   // Starts loading the memory that find_id reads first.
   void prefetch_bucket(IdFingerprint fingerprint) const;
 
+  // Adds entries to their buckets in batches, whose cache misses overlap. Until then, find_id compares them one by one.
   void push_back(const IdEntry& entry);
+  void link_pending_entries();
   // Both require that the table is not empty.
   void pop_front();
   void pop_back();
@@ -62,6 +64,7 @@ class IdTable {
   std::deque<Bucket> buckets_ = {Bucket{}};
   std::vector<uint64_t> detached_sequences_;
   uint64_t first_sequence_ = 1;
+  uint64_t first_unlinked_sequence_ = 1;
 };
 
 }  // namespace storylog::keeper

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/compressed_blocks.h"
+#include "core/compressed_batch.h"
 #include "core/logging.h"
 
 namespace storylog::keeper {
@@ -117,9 +117,11 @@ Rejection KeeperService::make_no_replica_rejection(PartitionId partition) const 
 
 void KeeperService::handle_append(AppendCall call) {
   if (call.request.is_compressed) {
-    auto records = decompress_blocks(call.records.view(), kMaxAppendRequestBytes);
-    if (!records) return call.responder.send_error(records.error());
-    call.compressed_records = std::exchange(call.records, SharedBytes(std::move(*records)));
+    Result<DecompressedBatch> batch = decompress_batch(call.records, kMaxAppendRequestBytes);
+    if (!batch) return call.responder.send_error(batch.error());
+    call.compressed_records = std::exchange(call.records, std::move(batch->records));
+    call.record_frames = std::move(batch->record_frames);
+    call.frame_indexes = std::move(batch->frame_indexes);
   }
   const Result<size_t> event_count = validate_append_framing(call);
   if (!event_count) return call.responder.send_error(event_count.error());

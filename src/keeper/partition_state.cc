@@ -5,12 +5,57 @@
 #include "core/serialization.h"
 
 namespace storylog::keeper {
+namespace {
+
+Result<void> index_records(StoredShard& shard, const LogEntry& entry, const EntrySection& section,
+                           std::vector<IndexEntry>& new_events) {
+  Timestamp next_stamp = section.first_stamp;
+  for (std::string_view records = section.body; !records.empty(); records.remove_prefix(new_events.back().size)) {
+    if (!starts_with_event_record(records)) {
+      return make_error(ErrorCode::kDataLoss, "event record {} is truncated", new_events.size());
+    }
+    EventView event = decode_event_record(records.data());
+    if (event.timestamp == kUnstamped) event.timestamp = std::exchange(next_stamp, next_stamp + 1ns);
+    shard.ids->commit_id([&] { return make_id_entry(event, compute_id_fingerprint(event.operation_id)); });
+    shard.index.insert_event(new_events.emplace_back(make_index_entry(entry, event)), event.operation_id, entry.clock);
+  }
+  return {};
+}
+
+Result<void> index_digests(StoredShard& shard, const LogEntry& entry, const EntrySection& section,
+                           std::vector<IndexEntry>& new_events) {
+  const Result<CompressedEvents> events = parse_compressed_events(section.body);
+  if (!events) return events.error();
+  if (!shard.index.is_ascending(section.first_stamp, entry.clock)) {
+    return make_error(ErrorCode::kDataLoss, "compressed events with first_stamp={} are out of order",
+                      section.first_stamp);
+  }
+  std::array next_entries = {locate_stored_bytes(entry, events->frames[0]),
+                             locate_stored_bytes(entry, events->frames[1])};
+  for (IndexEntry& next : next_entries) next.content_offset = 0;
+  for (const EventDigest& digest : events->digests) {
+    IndexEntry& next = next_entries[digest.frame_index];
+    next.timestamp = section.first_stamp + Duration(new_events.size());
+    next.size = digest.record_size;
+    next.kind_hash = digest.kind_hash;
+    next.run_id_hash = digest.run_id_hash;
+    shard.ids->commit_id([&] {
+      return IdEntry{{digest.fingerprint, next.timestamp, digest.content_checksum}, digest.needs_id_record != 0};
+    });
+    shard.index.insert_event(new_events.emplace_back(next), {}, entry.clock);
+    next.content_offset += next.size;
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<void> PartitionState::apply_entry(const LogEntry& entry, ShardObserver& observer) {
   // Trimmed memory is released in steps, so that a large trim does not stall the event loop. The steps grow with the
   // entries, so that the release keeps up during a replay of the log.
   constexpr size_t kMinReleaseCount = 512;
-  release_trimmed_memory(kMinReleaseCount + entry.content.payload.size() / 128);
+  constexpr size_t kReleasesPerNewId = 4;
+  release_trimmed_memory(kMinReleaseCount + kReleasesPerNewId * std::exchange(new_id_count_, 0));
 
   const bool is_consecutive = entry.index == applied_index_ + 1;
   applied_index_ = entry.index;
@@ -83,6 +128,7 @@ Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySec
   if (shard == shards_.end()) return make_error(ErrorCode::kDataLoss, "section names unknown shard={}", section.shard);
   switch (section.type) {
     case SectionType::kEvents:
+    case SectionType::kCompressedEvents:
       return apply_events(shard->second, entry, section, observer);
     case SectionType::kImportedIds:
       return apply_imported_ids(shard->second, section.body);
@@ -115,22 +161,15 @@ void PartitionState::apply_shard_record(ShardRecord record, ShardObserver& obser
 
 Result<void> PartitionState::apply_events(StoredShard& shard, const LogEntry& entry, const EntrySection& section,
                                           ShardObserver& observer) {
-  if (auto count = count_event_records(section.body); !count) return count.error();
   const bool was_unpublished = shard.record.has_unpublished_events();
   index_bytes_ -= shard.index.get_memory_bytes();
   new_events_.clear();
-  Timestamp next_stamp = section.first_stamp;
-  for (EventView event : EventRecords(section.body)) {
-    if (event.timestamp == kUnstamped) event.timestamp = std::exchange(next_stamp, next_stamp + 1ns);
-    shard.ids->commit_id([&] {
-      const IdFingerprint fingerprint = compute_id_fingerprint(event.operation_id);
-      shard.ids->get_table().prefetch_bucket(fingerprint);
-      return make_id_entry(event, fingerprint);
-    });
-    new_events_.push_back(make_index_entry(entry, event));
-    shard.index.insert_event(new_events_.back(), event.operation_id, entry.clock);
+  const auto index_section = section.type == SectionType::kEvents ? index_records : index_digests;
+  if (auto indexed = index_section(shard, entry, section, new_events_); !indexed) return indexed;
+  for (const IndexEntry& event : new_events_) {
     shard.record.highest_timestamp = std::max(shard.record.highest_timestamp, event.timestamp);
   }
+  new_id_count_ += new_events_.size();
   index_bytes_ += shard.index.get_memory_bytes() + new_events_.size() * IdTable::kBytesPerEntry;
   if (!was_unpublished && shard.record.has_unpublished_events()) unpublished_shards_.insert(shard.record.shard.id);
   observer.handle_new_events(shard.record.shard.id, new_events_);
@@ -141,6 +180,7 @@ Result<void> PartitionState::apply_imported_ids(StoredShard& shard, std::string_
   const Result<std::vector<IdEntry>> entries = parse_id_entries(ids);
   if (!entries) return entries.error();
   for (const IdEntry& entry : *entries) shard.ids->commit_id([&] { return entry; });
+  new_id_count_ += entries->size();
   index_bytes_ += entries->size() * IdTable::kBytesPerEntry;
   return {};
 }

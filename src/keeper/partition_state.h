@@ -86,6 +86,7 @@ class PartitionState {
   std::set<ShardId> releasing_shards_;  // Those that may still hold trimmed events or ids in memory.
   std::deque<UntrimmedSnapshot> snapshots_;
   std::vector<IndexEntry> new_events_;
+  size_t new_id_count_ = 0;  // Of the last entry.
   size_t index_bytes_ = 0;
 };
 

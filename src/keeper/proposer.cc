@@ -51,11 +51,10 @@ Timestamp Proposer::allocate_stamp() {
   return stamp;
 }
 
-void Proposer::add_events(ShardId shard, SharedBytes records, SharedBytes compressed_records,
-                          Timestamp highest_timestamp) {
+void Proposer::add_events(ShardId shard, SectionType type, SharedBytes body, Timestamp highest_timestamp) {
   ShardRecord& record = shards_.at(shard);
   record.highest_timestamp = std::max(record.highest_timestamp, highest_timestamp);
-  builder_.add_section({SectionType::kEvents, shard, std::move(records), first_stamp_, std::move(compressed_records)});
+  builder_.add_section({type, shard, std::move(body), first_stamp_});
   allocated_stamps_ = 0ns;
 }
 

@@ -30,7 +30,8 @@ class Proposer {
 
   // Returns the stamp for the next record with kUnstamped in the next call of add_events.
   Timestamp allocate_stamp();
-  void add_events(ShardId shard, SharedBytes records, SharedBytes compressed_records, Timestamp highest_timestamp);
+  // `type` is kEvents or kCompressedEvents.
+  void add_events(ShardId shard, SectionType type, SharedBytes body, Timestamp highest_timestamp);
   void add_imported_ids(ShardId shard, std::string id_entries);
 
   // Logs the changes so far: now if they are large, otherwise soon.

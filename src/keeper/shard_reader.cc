@@ -1,8 +1,8 @@
 #include "keeper/shard_reader.h"
 
+#include "client/read/page_refinement.h"
 #include "core/compressed_blocks.h"
 #include "core/coverage.h"
-#include "keeper/page_refinement.h"
 #include "keeper/rejections.h"
 
 namespace storylog::keeper {
@@ -225,11 +225,15 @@ void ShardReader::send_page(const std::shared_ptr<const Read>& read) {
   if (page.slices.empty()) return read->responder.send_reply(reply);
   partition_.log.read_slices(
       std::move(page.slices),
-      [read, reply = std::move(reply), timestamps = std::move(page.timestamps), charge = std::move(charge),
-       min_compressed_bytes =
-           partition_.keeper.options.min_compressed_entry_bytes](Result<std::string> records) mutable {
+      [read, reply = std::move(reply), locations = std::move(page.locations), has_frame = page.has_frame,
+       charge = std::move(charge), min_compressed_bytes = partition_.keeper.options.min_compressed_entry_bytes](
+          Result<std::string> records) mutable {
         if (!records) return read->responder.send_error(records.error());
-        SharedBytes exact_page = refine_page(std::move(*records), timestamps, read->request, reply.next_position);
+        if (has_frame) {
+          reply.record_locations = view_array<RecordLocation>(locations);
+          return read->responder.send_reply(reply, SharedBytes(std::move(*records)));
+        }
+        SharedBytes exact_page = refine_page(std::move(*records), locations, read->request, reply.next_position);
         reply.is_compressed = exact_page.size() >= min_compressed_bytes;
         read->responder.send_reply(reply, reply.is_compressed ? compress_page(exact_page) : std::move(exact_page));
       });

@@ -17,6 +17,7 @@ void StoryIds::Range::skip_through(Timestamp trim_point) {
 
 void StoryIds::reserve_id(const IdEntry& entry) {
   table_.push_back(entry);
+  table_.link_pending_entries();
   ++reservation_count_;
 }
 

@@ -87,9 +87,20 @@ struct AppendRequest {
   // this shard since the writer's previous request to it, and those that still wait to be sent.
   uint32_t offered_event_count = 0;
   uint32_t backlog_event_count = 0;
-  bool is_compressed = false;  // The attachment holds the records as compressed blocks, which must be smaller.
+  bool is_compressed = false;  // The attachment is a compressed batch, which must be smaller than its records.
   // No id of the request is stored below it, because the writer generated them and first sent them after it was closed.
   Timestamp ids_absent_through;
+};
+
+// Locates one record in the attachment of a ReadShardReply. Sent as is.
+struct RecordLocation {
+  static constexpr uint32_t kUncompressed = UINT32_MAX;
+
+  Timestamp timestamp;  // Replaces that of the record.
+  uint32_t stored_offset = 0;
+  uint32_t stored_size = 0;
+  uint32_t content_offset = kUncompressed;  // Otherwise the stored bytes are a zstd frame that contains the record.
+  uint32_t size = 0;
 };
 
 struct ReadShardReply {
@@ -108,6 +119,9 @@ struct ReadShardReply {
   LogIndex applied_index = 0;   // The page reflects the log up to this entry.
   Timestamp highest_timestamp;  // Of the committed events of the shard and its ancestors; the epoch without any.
   bool is_compressed = false;   // The attachment holds the records as compressed blocks.
+  // If not empty, an array of RecordLocation, in timestamp order. The attachment then holds unchanged parts of the log,
+  // and the client applies refine_page to the located records.
+  std::string record_locations;
 };
 
 // Reads one page of committed events from any caught-up replica. The keeper keeps no state between pages.

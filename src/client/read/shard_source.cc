@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "core/compressed_blocks.h"
+#include "client/read/page_refinement.h"
 #include "core/coverage.h"
 #include "core/names.h"
 
@@ -141,13 +141,18 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
                                  .max_wait = max_wait_};
   context_.get_session().get_rpc_client().call(
       node.address, request, max_wait_ + HedgedCall::kAttemptTimeout,
-      call_.get_scope().bind([this, node_name = node.name](const Result<ReadShardReply>& reply, SharedBytes records) {
-        if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
-          // A successor is expected to be unknown at first. Any other shard may have been forgotten.
-          if (!std::exchange(is_reported_unknown_, true) && handoff_time_ == Timestamp()) observer_.refresh_layout();
-        }
-        if (replicas_.check_reply(call_, node_name, reply)) handle_reply(node_name, *reply, std::move(records));
-      }));
+      call_.get_scope().bind(
+          [this, node_name = node.name, request](Result<ReadShardReply> reply, SharedBytes attachment) {
+            if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
+              // A successor is expected to be unknown at first. Any other shard may have been forgotten.
+              if (!std::exchange(is_reported_unknown_, true) && handoff_time_ == Timestamp())
+                observer_.refresh_layout();
+            }
+            if (!replicas_.check_reply(call_, node_name, reply)) return;
+            Result<SharedBytes> records = decode_page(request, *reply, std::move(attachment));
+            records ? handle_reply(node_name, *reply, std::move(*records))
+                    : call_.report_failure(node_name, records.error());
+          }));
 }
 
 void ShardSource::handle_reply(const std::string& node_name, const ReadShardReply& reply, SharedBytes records) {
@@ -167,11 +172,6 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
     return handle_stall(node_name);
   }
 
-  if (reply.is_compressed) {
-    Result<std::string> content = decompress_blocks(records.view(), kMaxPageBytes);
-    if (!content) return call_.report_failure(node_name, content.error());
-    records = SharedBytes(std::move(*content));
-  }
   was_last_page_empty_ = records.empty();
   const Result<void> appended = buffer_.append_page(story_.layout.story.path, std::move(records), reply.next_position);
   if (!appended) return call_.report_failure(node_name, appended.error());

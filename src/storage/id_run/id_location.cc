@@ -8,10 +8,6 @@ namespace storylog {
 
 static_assert(sizeof(IdLocation) == 16);
 
-std::string_view view_id_locations(std::span<const IdLocation> locations) {
-  return {reinterpret_cast<const char*>(locations.data()), locations.size_bytes()};
-}
-
 void decode_id_locations(std::string_view bytes, std::vector<IdLocation>& locations) {
   for (; bytes.size() >= sizeof(IdLocation); bytes.remove_prefix(sizeof(IdLocation)))
     locations.push_back(load_value<IdLocation>(bytes.data()));
@@ -28,12 +24,19 @@ void select_id_locations(std::span<const IdLocation> locations, std::span<const 
 
 std::string build_id_section(std::span<const EventView> events) {
   std::vector<IdLocation> locations;
-  for (const EventView& event : events) {
+  for (size_t index = 0; index < events.size(); ++index) {
+    // Another core received the events, so the first access to each header is a cache miss.
+    constexpr size_t kPrefetchDistance = 16;
+    const EventView& later_event = events[std::min(index + kPrefetchDistance, events.size() - 1)];
+    __builtin_prefetch(later_event.operation_id.data());
+    __builtin_prefetch(later_event.payload.data());
+
+    const EventView& event = events[index];
     if (!needs_id_record(event.operation_id, event.timestamp)) continue;
     locations.push_back({make_id_key(compute_id_fingerprint(event.operation_id)), event.timestamp});
   }
   std::ranges::sort(locations);
-  return std::string(view_id_locations(locations));
+  return std::string(view_array<IdLocation>(locations));
 }
 
 }  // namespace storylog

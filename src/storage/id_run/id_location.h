@@ -31,7 +31,6 @@ struct IdLocation {
   auto operator<=>(const IdLocation&) const = default;
 };
 
-std::string_view view_id_locations(std::span<const IdLocation> locations);
 // Appends the whole locations in `bytes`.
 void decode_id_locations(std::string_view bytes, std::vector<IdLocation>& locations);
 

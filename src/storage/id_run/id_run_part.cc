@@ -33,7 +33,7 @@ std::string encode_id_run_part(std::span<const IdLocation> locations) {
   for (size_t index = 0; index < locations.size(); index += kIdsPerBlock) {
     const auto block = locations.subspan(index, std::min(kIdsPerBlock, locations.size() - index));
     last_keys.append(view_bytes(block.back().key));
-    append_section(blocks, view_id_locations(block));
+    append_section(blocks, view_array<IdLocation>(block));
   }
   std::string object;
   append_section(object, filter.get_bytes());

@@ -1,1 +1,1 @@
-storylog_add_library(segment storylog_core libzstd.a)
+storylog_add_library(segment storylog_core)

@@ -7,7 +7,7 @@
 #include <stdexcept>
 
 #include "core/operation_id.h"
-#include "storage/segment/compression.h"
+#include "core/zstd_frame.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {

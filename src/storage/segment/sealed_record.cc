@@ -2,7 +2,7 @@
 
 #include "core/bytes.h"
 #include "core/hash.h"
-#include "storage/segment/compression.h"
+#include "core/zstd_frame.h"
 
 namespace storylog {
 

@@ -1,3 +1,3 @@
-storylog_add_library(fault_history storylog_threaded_client libzstd.a)
+storylog_add_library(fault_history storylog_threaded_client)
 target_include_directories(storylog_fault_history PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(storylog_fault_history PUBLIC FMT_HEADER_ONLY PRIVATE XXH_INLINE_ALL)

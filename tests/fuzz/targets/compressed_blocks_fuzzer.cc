@@ -1,4 +1,4 @@
-// The compressed form of append requests and log entries.
+// The compressed form of log entries and read pages.
 #include "core/compressed_blocks.h"
 #include "fuzz/targets/fuzz_target.h"
 

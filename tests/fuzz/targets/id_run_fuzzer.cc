@@ -20,7 +20,7 @@ struct PartInput {
 std::vector<IdLocation> list_locations(const PartInput& part) {
   std::vector<IdLocation> locations;
   for (int index = 0; index <= part.repeat_count; ++index)
-    decode_id_locations(view_id_locations(part.locations), locations);
+    decode_id_locations(view_array<IdLocation>(part.locations), locations);
   std::ranges::sort(locations);
   return locations;
 }

@@ -32,14 +32,16 @@ bool check_input(std::string_view input) {
   keeper::EntryBuilder builder;
   for (const keeper::EntrySection& section : *sections) {
     check_id_entries(section.body);
-    std::string compressed_body;
-    if (section.shard.value % 2 == 0) append_compressed_blocks(compressed_body, section.body);
-    builder.add_section({section.type, section.shard, SharedBytes(std::string(section.body)), section.first_stamp,
-                         SharedBytes(compressed_body)});
+    if (const auto events = keeper::parse_compressed_events(section.body)) {
+      const std::string frames = std::string(events->frames[0]).append(events->frames[1]);
+      STORYLOG_CHECK(encode_compressed_events(events->digests, frames) == section.body);
+    }
+    builder.add_section({section.type, section.shard, SharedBytes(std::string(section.body)), section.first_stamp});
   }
   const EntryContent content = builder.take_content(0);
   STORYLOG_CHECK(content.payload.view() == input);
-  STORYLOG_CHECK(*decompress_blocks(content.compressed_payload.view(), input.size()) == input);
+  STORYLOG_CHECK(!content.is_compressed() ||
+                 *decompress_blocks(content.compressed_payload.view(), input.size()) == input);
   return true;
 }
 

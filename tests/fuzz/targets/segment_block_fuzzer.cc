@@ -1,8 +1,8 @@
 // The columns of a segment's block, behind their compression and checksum.
+#include "core/zstd_frame.h"
 #include "fuzz/event_generation.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "storage/segment/block_codec.h"
-#include "storage/segment/compression.h"
 
 namespace storylog::fuzz {
 namespace {

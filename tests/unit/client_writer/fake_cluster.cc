@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "core/compressed_blocks.h"
+#include "core/compressed_batch.h"
 
 namespace storylog {
 namespace {
@@ -85,10 +85,9 @@ void FakeCluster::start_keeper(size_t keeper_index) {
   RpcServer& server = start_server(process);
   server.register_handler<AppendRequest>([this, keeper_index](const AppendRequest& request, const SharedBytes& records,
                                                               const Responder<AppendReply>& responder) {
-    handle_append(
-        keeper_index, request,
-        request.is_compressed ? SharedBytes(*decompress_blocks(records.view(), kMaxAppendRequestBytes)) : records,
-        responder);
+    handle_append(keeper_index, request,
+                  request.is_compressed ? decompress_batch(records, kMaxAppendRequestBytes)->records : records,
+                  responder);
   });
   server.register_handler<ReadShardRequest>(
       [this](const ReadShardRequest& request, const Responder<ReadShardReply>& responder) {

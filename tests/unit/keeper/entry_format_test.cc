@@ -1,6 +1,7 @@
 #include "keeper/entry_format.h"
 
 #include "core/compressed_blocks.h"
+#include "core/zstd_frame.h"
 #include "unit/keeper/keeper_fixture.h"
 
 namespace storylog::keeper {
@@ -21,17 +22,31 @@ TEST(EntryFormatTest, WritesTheDocumentedLayout) {
   EXPECT_TRUE(builder.take_content(kMiB).payload.empty());
 }
 
-TEST(EntryFormatTest, ReusesTheClientsCompressedBlocks) {
+TEST(EntryFormatTest, CompressesOnlyAnEntryThatIsMostlyUncompressed) {
   const SharedBytes body(std::string(10 * kKiB, 'x'));
-  std::string blocks;
-  append_compressed_blocks(blocks, body.view());
   EntryBuilder builder;
   builder.add_section({.body = body});
-  builder.add_section({.body = body, .compressed_body = SharedBytes(blocks)});
-  builder.add_section({.body = body});
-  const EntryContent content = builder.take_content(kMiB);
-  EXPECT_THAT(content.compressed_payload.view(), testing::HasSubstr(blocks));
+  builder.add_section({.type = SectionType::kCompressedEvents, .body = body.substr(kKiB)});
+  const EntryContent content = builder.take_content(kKiB);
   EXPECT_EQ(*decompress_blocks(content.compressed_payload.view(), kMiB), content.payload.view());
+
+  builder.add_section({.body = body.substr(kKiB)});
+  builder.add_section({.type = SectionType::kCompressedEvents, .body = body});
+  EXPECT_FALSE(builder.take_content(kKiB).is_compressed());
+}
+
+TEST(EntryFormatTest, WritesDigestsInTheDocumentedLayout) {
+  const EventDigest digest{{1, 2}, 3, 4, 0, 1, 5, 6};
+  std::string frames;
+  append_zstd_frame(frames, "common");
+  append_zstd_frame(frames, "rare");
+  const std::string body = encode_compressed_events(std::array{digest}, frames);
+  EXPECT_EQ(body, std::string("\x01\0\0\0"
+                              "\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x04\0\0\x80\x05\0\x06\0"sv) +
+                      frames);
+  EXPECT_EQ(view_bytes(parse_compressed_events(body)->digests.at(0)), view_bytes(digest));
+  EXPECT_EQ(*decompress_zstd_frame(parse_compressed_events(body)->frames[1]), "rare");
+  for (size_t size = 0; size < body.size(); ++size) EXPECT_FALSE(parse_compressed_events(body.substr(0, size)));
 }
 
 TEST(EntryFormatTest, RefusesATruncatedPayloadAndAnUnknownVersion) {

@@ -1,17 +1,20 @@
-#include "storage/segment/compression.h"
+#include "core/zstd_frame.h"
 
 #include <zstd.h>
 
 #include <memory>
+#include <utility>
 
 #include "core/logging.h"
-#include "core/units.h"
 
 namespace storylog {
 namespace {
 
 constexpr int kCompressionLevel = 1;
-constexpr size_t kMaxContentBytes = 256 * kMiB;
+
+Error make_malformed_error(size_t zstd_error) {
+  return make_error(ErrorCode::kDataLoss, "malformed zstd frame: {}", ZSTD_getErrorName(zstd_error));
+}
 
 }  // namespace
 
@@ -30,19 +33,23 @@ Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> out
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   const size_t size_bytes =
       ZSTD_decompressDCtx(context.get(), output.data(), output.size(), frame.data(), frame.size());
-  if (ZSTD_isError(size_bytes) != 0) {
-    return make_error(ErrorCode::kDataLoss, "malformed zstd frame: {}", ZSTD_getErrorName(size_bytes));
-  }
+  if (ZSTD_isError(size_bytes) != 0) return make_malformed_error(size_bytes);
   return size_bytes;
 }
 
-Result<std::string> decompress_zstd_frame(std::string_view frame) {
+Result<std::string> decompress_zstd_frame(std::string_view frame, size_t max_content_bytes) {
   // The values that report a malformed frame or an unknown size exceed the limit too.
   const uint64_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (size_bytes > kMaxContentBytes) return Error{ErrorCode::kDataLoss, "zstd frame has an invalid content size"};
+  if (size_bytes > max_content_bytes) return Error{ErrorCode::kDataLoss, "zstd frame has an invalid content size"};
   std::string content(size_bytes, '\0');
   if (auto size = decompress_zstd_frame(frame, content); !size) return size.error();
   return content;
+}
+
+Result<std::string_view> take_zstd_frame(std::string_view& frames) {
+  const size_t size_bytes = ZSTD_findFrameCompressedSize(frames.data(), frames.size());
+  if (ZSTD_isError(size_bytes) != 0) return make_malformed_error(size_bytes);
+  return std::exchange(frames, frames.substr(size_bytes)).substr(0, size_bytes);
 }
 
 }  // namespace storylog

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "core/units.h"
 #include "storylog/result.h"
 
 namespace storylog {
@@ -13,7 +14,10 @@ void append_zstd_frame(std::string& output, std::string_view content);
 
 // Returns the size of the content, or kDataLoss if `frame` is malformed or `output` is too small.
 Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> output);
-// Returns kDataLoss if `frame` is malformed or its content exceeds 256 MiB.
-Result<std::string> decompress_zstd_frame(std::string_view frame);
+// Returns kDataLoss if `frame` is malformed or its content exceeds `max_content_bytes`.
+Result<std::string> decompress_zstd_frame(std::string_view frame, size_t max_content_bytes = 256 * kMiB);
+
+// Removes the first frame from `frames` and returns it, or returns kDataLoss if it is truncated.
+Result<std::string_view> take_zstd_frame(std::string_view& frames);
 
 }  // namespace storylog

@@ -1,0 +1,34 @@
+// The compressed form of the event records of an append request: three zstd frames, whose contents are
+//
+//   for each record, one byte: 1 if its kind is rare in the batch, else 0 | the other records | the rare records
+//
+// Keepers store the last two frames unchanged and pass them to readers, so a filter on a rare kind decompresses little.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "core/bytes.h"
+#include "storylog/result.h"
+
+namespace storylog {
+
+using RecordFrames = std::array<std::string_view, 2>;
+
+struct DecompressedBatch {
+  SharedBytes records;
+  SharedBytes record_frames;
+  std::string frame_indexes;  // Of each record, in `record_frames`.
+};
+
+// Requires records that count_event_records accepts.
+std::string compress_batch(std::string_view records);
+
+// Returns kInvalidArgument if `batch` is malformed or its records exceed `max_record_bytes`. Safe on untrusted input.
+Result<DecompressedBatch> decompress_batch(const SharedBytes& batch, size_t max_record_bytes);
+
+// Returns kDataLoss unless `bytes` consists of exactly two frames.
+Result<RecordFrames> split_record_frames(std::string_view bytes);
+
+}  // namespace storylog
