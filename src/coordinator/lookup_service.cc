@@ -93,8 +93,11 @@ void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCa
     const bool is_deleted = record->story.id != story || record->state == StoryState::kDeleted;
     callback(is_deleted ? std::nullopt : std::optional(*record));
   };
-  const StoryRecord* cached = bypasses_cache ? nullptr : context_.stories.find_story(story);
-  if (cached != nullptr && cached->state != StoryState::kCreating) return report_record(*cached);
+  const StoryRecord* cached = context_.stories.find_story(story);
+  if (cached != nullptr && cached->state != StoryState::kCreating) {
+    if (!bypasses_cache) return report_record(*cached);
+    return driver_.read_story(cached->story.path, StoryDriver::Wait::kUntilCreated, report_record);
+  }
   if (pending_path_read_count_ >= kMaxPathReadCount) {
     return callback(
         make_error(ErrorCode::kOverloaded, "the coordinator has {} pending story lookups", kMaxPathReadCount));

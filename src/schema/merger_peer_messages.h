@@ -17,6 +17,7 @@ struct ReportShardsRequest {
   using Reply = EmptyReply;
 
   std::vector<ShardDescription> shards;
+  Duration merge_delay{};  // Added to tiers.merge_after for ranges that do not fill a file.
 };
 
 // The range [start, end) of a story, which becomes one segment.

@@ -6,7 +6,7 @@
 namespace storylog {
 namespace {
 
-// Each story costs the coordinator two metadata reads, of which it allows only a limited number at a time.
+// Each story costs the coordinator up to two metadata reads, of which it allows only a limited number at a time.
 constexpr size_t kMaxUncachedStoryCount = 64;
 
 using Statuses = std::map<StoryId, StoryStatus>;
@@ -43,28 +43,28 @@ Timestamp get_expiry_time(const StoryStatus& status, Duration grace_period) {
   return status.is_deleted ? Timestamp::max() : status.expired_through - grace_period;
 }
 
-// Yields the stories whose record would change. A record advances by at least `grace_period` at a time, which bounds
-// the write rate of a story with retention.
-void select_due_stories(Catalog& catalog, const Statuses& statuses, Duration grace_period,
-                        const StoriesCallback& callback) {
-  std::set<StoryId> stories;
-  for (const auto& [story, status] : statuses) {
-    if (get_expiry_time(status, grace_period) > Timestamp()) stories.insert(story);
-  }
-  const auto on_current_records = [=](const CatalogRecords& records) {
-    std::set<StoryId> due_stories;
-    for (const auto& [story, record] : records) {
-      if (statuses.at(story).is_deleted || record->expired_through < record->merged_through) due_stories.insert(story);
+// Yields the stories of the entries that are due to expire and have not. A record advances by at least `grace_period`
+// at a time, which bounds the write rate of a story with retention.
+void select_due_stories(Catalog& catalog, std::vector<SegmentFileEntry> entries, const Statuses& statuses,
+                        Duration grace_period, const StoriesCallback& callback) {
+  std::erase_if(entries, [&](const SegmentFileEntry& entry) {
+    return !statuses.contains(entry.story) ||
+           get_expiry_time(statuses.at(entry.story), grace_period) < entry.extent.end;
+  });
+  const auto list_due_stories = [=](const CatalogRecords& records) {
+    std::set<StoryId> stories;
+    for (const SegmentFileEntry& entry : entries) {
+      if (!records.contains(entry.story)) continue;
+      const Timestamp expired_through = records.at(entry.story)->expired_through;
+      const Timestamp expiry_time = get_expiry_time(statuses.at(entry.story), grace_period);
+      if (expired_through < entry.extent.end && expired_through <= expiry_time - grace_period)
+        stories.insert(entry.story);
     }
-    callback(due_stories);
+    return stories;
   };
-  catalog.read_records(stories, Freshness::kCached, [=, &catalog](const CatalogRecords& records) {
-    std::set<StoryId> candidates;
-    for (const auto& [story, record] : records) {
-      const Timestamp expiry_time = get_expiry_time(statuses.at(story), grace_period);
-      if (expiry_time - grace_period >= record->expired_through) candidates.insert(story);
-    }
-    catalog.read_records(candidates, Freshness::kCurrent, on_current_records);
+  catalog.read_records(list_stories(entries), Freshness::kCached, [=, &catalog](const CatalogRecords& cached) {
+    catalog.read_records(list_due_stories(cached), Freshness::kCurrent,
+                         [=](const CatalogRecords& current) { callback(list_due_stories(current)); });
   });
 }
 
@@ -83,17 +83,29 @@ void expire_stories(const MergerContext& context, Catalog& catalog, const std::s
 
 }  // namespace
 
-void apply_expiry(const MergerContext& context, Catalog& catalog, const std::set<StoryId>& stories,
+void apply_expiry(const MergerContext& context, Catalog& catalog, const std::vector<SegmentFileEntry>& entries,
                   const std::function<void(const Retentions&)>& callback) {
+  fetch_statuses(context.session, list_stories(entries), Freshness::kCached,
+                 [=, &context, &catalog](const Statuses& statuses) {
+                   Retentions retentions;
+                   for (const auto& [story, status] : statuses) {
+                     if (status.retention) retentions.emplace(story, *status.retention);
+                   }
+                   const auto on_selected = [=, &context, &catalog](const std::set<StoryId>& due_stories) {
+                     expire_stories(context, catalog, due_stories, [=] { callback(retentions); });
+                   };
+                   select_due_stories(catalog, entries, statuses, context.options.collect_interval, on_selected);
+                 });
+}
+
+void apply_deletions(const MergerContext& context, Catalog& catalog, const std::set<StoryId>& stories,
+                     const Task& on_done) {
   fetch_statuses(context.session, stories, Freshness::kCached, [=, &context, &catalog](const Statuses& statuses) {
-    Retentions retentions;
+    std::set<StoryId> deleted_stories;
     for (const auto& [story, status] : statuses) {
-      if (status.retention) retentions.emplace(story, *status.retention);
+      if (status.is_deleted) deleted_stories.insert(story);
     }
-    const auto on_selected = [=, &context, &catalog](const std::set<StoryId>& due_stories) {
-      expire_stories(context, catalog, due_stories, [=] { callback(retentions); });
-    };
-    select_due_stories(catalog, statuses, context.options.collect_interval, on_selected);
+    expire_stories(context, catalog, deleted_stories, on_done);
   });
 }
 

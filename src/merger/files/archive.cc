@@ -10,18 +10,13 @@ constexpr const char* kArchiveKey = "archive";
 constexpr std::string_view kMarkerContent = "storylog archive\n";
 constexpr size_t kReadThreadCount = 16;
 constexpr size_t kWriteThreadCount = 4;
+constexpr size_t kCachedEntryCount = 250'000;
 
 struct ArchiveRecord {
   static constexpr uint8_t kFormatVersion = 1;
 
   std::string marker_key;
 };
-
-std::string make_directory_prefix(size_t directory_index) { return fmt::format("segments/{:02x}/", directory_index); }
-
-std::string make_object_key(SegmentFileId file) {
-  return make_directory_prefix(file.value % Archive::kDirectoryCount) + format_segment_file_name(file);
-}
 
 }  // namespace
 
@@ -31,6 +26,7 @@ Archive::Archive(Runtime& runtime, MetadataStore& metadata, ObjectStore* store)
       store_(store),
       status_(Error{ErrorCode::kUnavailable,
                     is_configured() ? "the archive is not verified yet" : "this merger has no archive configured"}),
+      rewritten_files_(kCachedEntryCount),
       needs_check_(is_configured()),
       check_timer_(runtime, 500ms, [this] { check_access(); }),
       read_pool_(runtime.create_worker_pool("archive-read", kReadThreadCount)),
@@ -51,42 +47,49 @@ void Archive::store_file(SegmentFileDraft draft, const Callback<SegmentFileTable
   assign_location(draft.table, SegmentFileId{runtime_.generate_random()}, {});
   auto job = [this, draft = std::move(draft)]() mutable -> Result<SegmentFileTable> {
     const std::string content = std::move(draft.content) + encode_file_trailer(draft.table);
-    if (auto stored = store_->put_object(make_object_key(draft.table.file), content); !stored) return stored.error();
+    if (auto stored = store_->put_object(make_archive_key(draft.table.file), content); !stored) return stored.error();
     return std::move(draft.table);
   };
   run_job(*write_pool_, std::move(job), callback);
 }
 
 void Archive::read_ranges(SegmentFileId file, std::vector<ByteRange> ranges, const Callback<std::string>& callback) {
-  auto job = [this, file, ranges = std::move(ranges)] {
-    return read_byte_ranges(ranges, [&](ByteRange range) { return read_range(file, range); });
+  const RewrittenFilePointer* cached = rewritten_files_.find(file);
+  const auto rewritten = std::make_shared<RewrittenFilePointer>(cached != nullptr ? *cached : nullptr);
+  auto job = [this, file, rewritten, ranges = std::move(ranges)] {
+    return read_archived_ranges(*store_, file, ranges, *rewritten);
   };
-  run_job(*read_pool_, std::move(job), callback);
+  run_job<std::string>(*read_pool_, std::move(job), [this, file, rewritten, callback](Result<std::string> bytes) {
+    if (*rewritten) rewritten_files_.insert(file, *rewritten, (*rewritten)->entries.size());
+    callback(std::move(bytes));
+  });
 }
 
-void Archive::list_files(size_t directory_index, const Callback<std::vector<ArchivedFile>>& callback) {
-  const auto job = [this, directory_index]() -> Result<std::vector<ArchivedFile>> {
-    const Result<std::vector<ObjectInfo>> objects = store_->list_objects(make_directory_prefix(directory_index));
-    if (!objects) return objects.error();
-    std::vector<ArchivedFile> files;
-    for (const ObjectInfo& object : *objects) {
-      const SegmentFileId file = parse_segment_file_name(object.key.substr(object.key.rfind('/') + 1));
-      if (file) files.push_back({file, object.size_bytes});
-    }
-    return files;
-  };
+void Archive::list_directory(size_t directory_index, const Callback<std::vector<ArchiveObject>>& callback) {
+  const auto job = [this, directory_index] { return list_archive_directory(*store_, directory_index); };
   run_job(*write_pool_, job, callback);
 }
 
-void Archive::read_table(ArchivedFile file, const Callback<SegmentFileTable>& callback) {
-  const auto job = [this, file] {
-    return read_file_table(file.file, file.size_bytes, [&](ByteRange range) { return read_range(file.file, range); });
-  };
+void Archive::resolve_object(const ArchiveObject& listed, const Callback<std::vector<ArchiveObject>>& callback) {
+  const auto job = [this, listed] { return resolve_archive_object(*store_, listed); };
+  run_job(*write_pool_, job, callback);
+}
+
+void Archive::read_table(const ArchiveObject& object, const Callback<SegmentFileTable>& callback) {
+  const auto job = [this, object] { return read_object_table(*store_, object); };
   run_job(*read_pool_, job, callback);
 }
 
-void Archive::delete_file(SegmentFileId file, const Callback<void>& callback) {
-  const auto job = [this, file] { return store_->delete_object(make_object_key(file)); };
+void Archive::rewrite_object(const ArchiveObject& object, std::vector<SegmentFileEntry> kept_entries,
+                             const Callback<void>& callback) {
+  auto job = [this, object, entries = std::move(kept_entries)] {
+    return rewrite_archive_object(*store_, object, entries);
+  };
+  run_job(*write_pool_, std::move(job), callback);
+}
+
+void Archive::delete_object(const ArchiveObject& object, const Callback<void>& callback) {
+  const auto job = [this, key = object.key] { return store_->delete_object(key); };
   run_job(*write_pool_, job, callback);
 }
 
@@ -145,12 +148,6 @@ Result<void> Archive::verify_marker() const {
   return make_error(ErrorCode::kUnavailable,
                     "the cluster's marker object {} is missing; all mergers must share one directory or bucket",
                     marker_key_);
-}
-
-Result<std::string> Archive::read_range(SegmentFileId file, ByteRange range) const {
-  Result<std::string> bytes = store_->read_object(make_object_key(file), range.offset, range.size_bytes);
-  if (bytes || bytes.error().code != ErrorCode::kNotFound) return bytes;
-  return make_error(ErrorCode::kDataLoss, "archive object {} is missing", make_object_key(file));
 }
 
 }  // namespace storylog

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "merger/files/archive_objects.h"
+#include "merger/lru_cache.h"
 #include "metadata/metadata_store.h"
 #include "runtime/callback_scope.h"
 #include "runtime/periodic_timer.h"
@@ -12,19 +14,12 @@
 
 namespace storylog {
 
-struct ArchivedFile {
-  SegmentFileId file;
-  uint64_t size_bytes = 0;
-};
-
 // Asynchronous access to the segment files in the archive.
 //
 // The first merger writes a marker object and names it in the metadata store. A merger that cannot see that object
 // does not share the archive, and refuses to use it. Callbacks never run inside the call.
 class Archive {
  public:
-  static constexpr size_t kDirectoryCount = 256;
-
   // `store` is null if no archive is configured.
   Archive(Runtime& runtime, MetadataStore& metadata, ObjectStore* store);
 
@@ -37,9 +32,13 @@ class Archive {
   // Yields the concatenation of `ranges`. A missing or truncated object is kDataLoss.
   void read_ranges(SegmentFileId file, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
 
-  void list_files(size_t directory_index, const Callback<std::vector<ArchivedFile>>& callback);
-  void read_table(ArchivedFile file, const Callback<SegmentFileTable>& callback);
-  void delete_file(SegmentFileId file, const Callback<void>& callback);
+  // These run the functions of archive_objects.h.
+  void list_directory(size_t directory_index, const Callback<std::vector<ArchiveObject>>& callback);
+  void resolve_object(const ArchiveObject& listed, const Callback<std::vector<ArchiveObject>>& callback);
+  void read_table(const ArchiveObject& object, const Callback<SegmentFileTable>& callback);
+  void rewrite_object(const ArchiveObject& object, std::vector<SegmentFileEntry> kept_entries,
+                      const Callback<void>& callback);
+  void delete_object(const ArchiveObject& object, const Callback<void>& callback);
 
  private:
   template <typename T, typename Job>
@@ -50,15 +49,15 @@ class Archive {
   void verify_access(const std::string& marker_key);
   void set_status(Result<void> status);
 
-  // These run on worker threads.
+  // Runs on a worker thread.
   Result<void> verify_marker() const;
-  Result<std::string> read_range(SegmentFileId file, ByteRange range) const;
 
   Runtime& runtime_;
   MetadataStore& metadata_;
   ObjectStore* const store_;
   std::string marker_key_;  // Set once, before any job reads it.
   Result<void> status_;
+  LruCache<SegmentFileId, RewrittenFilePointer> rewritten_files_;
   bool needs_check_;
   bool is_checking_ = false;
   CallbackScope scope_;

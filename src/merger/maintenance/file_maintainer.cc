@@ -55,8 +55,7 @@ void FileMaintainer::start_batches() {
     if (batch.files.empty()) return;
     ++running_batch_count_;
     for (LocalFile* file : find_files(batch)) file->retry_at = MonotonicTime::max();
-    apply_expiry(context_, catalog_, list_stories(list_entries(batch)),
-                 std::bind_front(&FileMaintainer::review_batch, this, batch));
+    apply_expiry(context_, catalog_, list_entries(batch), std::bind_front(&FileMaintainer::review_batch, this, batch));
   }
 }
 
@@ -112,6 +111,9 @@ std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batc
 
 void FileMaintainer::remove_obsolete_segments(const MaintenanceBatch& batch, const CatalogRecords& current_records) {
   for (LocalFile* file : find_files(batch)) {
+    file->has_deleted_story |= std::ranges::any_of(file->table.entries, [&](const SegmentFileEntry& entry) {
+      return current_records.contains(entry.story) && current_records.at(entry.story)->is_deleted();
+    });
     std::erase_if(file->table.entries,
                   [&](const auto& entry) { return get_state(entry, current_records) == SegmentState::kObsolete; });
     if (!file->table.entries.empty()) continue;

@@ -88,6 +88,11 @@ MaintenancePolicy::Files MaintenancePolicy::select_for_rewrite(const Files& file
 }
 
 MaintenancePolicy::Files MaintenancePolicy::select_for_compaction(const Files& files) const {
+  // The minimum age keeps frequent deletions from rewriting a file again and again.
+  Files purged = filter_files(files, [this](const LocalFile& file) {
+    return file.has_deleted_story && context_.get_monotonic_time() - file.opened_at >= context_.options.scrub_interval;
+  });
+  if (!purged.empty()) return purged;
   // Joining only files of one generation copies each byte a logarithmic number of times.
   std::map<uint32_t, Files> generations;
   const Timestamp due_through = context_.clock.get_time() - kCompactionAge;

@@ -41,7 +41,7 @@ void MergeScheduler::handle_report(const ReportShardsRequest& report) {
   for (const ShardDescription& shard : report.shards) {
     if (!stories_.contains(shard.story.id)) new_stories_.insert(shard.story.id);
     StoryPlan& plan = stories_[shard.story.id].plan;
-    plan.update_shard(shard, context_.get_monotonic_time());
+    plan.update_shard(shard, context_.get_monotonic_time(), report.merge_delay);
     notify_keepers(shard.story.id, plan);
   }
 }
@@ -78,7 +78,7 @@ void MergeScheduler::load_new_stories() {
 void MergeScheduler::reload_failed_stories() {
   if (std::exchange(is_reloading_, true)) return;
   const std::set<StoryId> ids = list_failed_stories();
-  apply_expiry(context_, catalog_, ids, [this, ids](const Retentions& /*retentions*/) {
+  apply_deletions(context_, catalog_, ids, [this, ids] {
     catalog_.read_records(ids, Freshness::kCurrent, [this, ids](const CatalogRecords& records) {
       is_reloading_ = false;
       apply_records(ids, records);
@@ -109,13 +109,14 @@ void MergeScheduler::notify_keepers(StoryId id, StoryPlan& plan) {
 }
 
 void MergeScheduler::start_due_builds() {
-  const Timestamp due_before = context_.clock.get_time() - context_.options.merge_after;
+  const Timestamp now = context_.clock.get_time();
+  const Timestamp due_before = now - context_.options.merge_after;
   std::vector<Candidate> small_slices;
   std::multimap<Timestamp, Candidate> full_slices;
   const auto add_candidate = [&](StoryPlan& plan) {
     const std::optional<SliceProposal> slice = plan.propose_slice();
     if (slice && slice->fills_file) full_slices.emplace(slice->oldest_timestamp, Candidate{&plan, *slice});
-    if (slice && !slice->fills_file) small_slices.push_back({&plan, *slice});
+    if (slice && !slice->fills_file && slice->get_ready_time() <= now) small_slices.push_back({&plan, *slice});
   };
   for (auto& [id, story] : stories_) {
     if (story.phase == Phase::kReady && story.plan.has_shards()) add_candidate(story.plan);
@@ -133,9 +134,9 @@ void MergeScheduler::start_due_builds() {
 
 // Each file starts with a slice that is due, and is filled with the next oldest ones, whether or not they are.
 void MergeScheduler::start_shared_builds(std::vector<Candidate> candidates, Timestamp due_before) {
-  const auto is_due = [&](const Candidate& candidate) { return candidate.slice.oldest_timestamp < due_before; };
+  const auto is_due = [&](const Candidate& candidate) { return candidate.slice.get_ready_time() < due_before; };
   if (std::ranges::none_of(candidates, is_due)) return;
-  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) { return candidate.slice.oldest_timestamp; });
+  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) { return candidate.slice.get_ready_time(); });
   for (auto next = candidates.begin(); next != candidates.end() && is_due(*next);) {
     const NodeRecord* builder = dispatcher_.find_local_builder();
     if (builder == nullptr) return;
@@ -172,7 +173,7 @@ void MergeScheduler::finish_build(BuildId build, const std::vector<StorySlice>& 
 }
 
 void MergeScheduler::publish_segments() {
-  if (is_publishing_) return;
+  if (is_publishing_ || context_.get_monotonic_time() < next_publish_time_) return;
   std::set<StoryId> ids;
   std::map<StoryId, std::vector<Extent>> extents;
   for (const StoryId id : std::exchange(changed_stories_, {})) {
@@ -186,6 +187,8 @@ void MergeScheduler::publish_segments() {
   if (ids.empty()) return;
   STORYLOG_COVER("merger.publish_started");
   is_publishing_ = true;
+  // A hot story's slices finish one by one, and each write can make an archiving merger repeat its own.
+  next_publish_time_ = context_.get_monotonic_time() + std::min<Duration>(context_.options.merge_after / 10, 500ms);
   auto mutation = [extents = std::move(extents)](StoryId id, CatalogRecord& record) {
     bool is_changed = false;
     for (const Extent& extent : extents.at(id)) is_changed |= append_extent(record, extent);

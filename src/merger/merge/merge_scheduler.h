@@ -60,6 +60,7 @@ class MergeScheduler {
   bool is_loading_ = false;
   bool is_reloading_ = false;
   bool is_publishing_ = false;
+  MonotonicTime next_publish_time_;
   PeriodicTimer schedule_timer_;
   PeriodicTimer reload_timer_;
 };

@@ -1,5 +1,6 @@
 #include "merger/merge/shard_poller.h"
 
+#include "merger/merge/story_plan.h"
 #include "metadata/merger_ranking.h"
 
 namespace storylog {
@@ -13,7 +14,7 @@ ShardPoller::ShardPoller(const MergerContext& context, MergerDirectory& director
 void ShardPoller::poll_partitions() {
   const std::vector<PartitionId>& partitions = directory_.get_partitions();
   for (size_t index = 0; index < partitions.size(); ++index) {
-    if (directory_.is_assigned_to_self(index) && pending_partitions_.insert(partitions[index]).second) {
+    if (directory_.is_assigned_to_self(index) && pending_listings_.try_emplace(partitions[index]).second) {
       list_shards(partitions[index], {});
     }
   }
@@ -21,10 +22,11 @@ void ShardPoller::poll_partitions() {
 
 void ShardPoller::list_shards(PartitionId partition, ShardId start_after) {
   const auto on_reply = [this, partition](const Result<ListUnpublishedShardsReply>& reply) {
-    if (reply) report_shards(reply->shards);
-    if (reply && reply->has_more && !reply->shards.empty())
-      return list_shards(partition, reply->shards.back().shard.id);
-    pending_partitions_.erase(partition);
+    std::vector<ShardDescription>& shards = pending_listings_.at(partition);
+    if (reply) shards.insert(shards.end(), reply->shards.begin(), reply->shards.end());
+    if (reply && reply->has_more && !reply->shards.empty()) return list_shards(partition, shards.back().shard.id);
+    report_shards(shards);
+    pending_listings_.erase(partition);
   };
   context_.session.call_leader(partition, ListUnpublishedShardsRequest{partition, start_after}, 2s, on_reply);
 }
@@ -36,8 +38,13 @@ void ShardPoller::report_shards(const std::vector<ShardDescription>& shards) {
       reports[owner.address].shards.push_back(shard);
     }
   }
+  const Duration merge_delay =
+      compute_merge_delay(shards, directory_.get_partitions().size(), context_.options.merge_after);
   // The next poll repeats a lost report.
-  for (const auto& [address, report] : reports) context_.get_rpc_client().notify(address, report);
+  for (auto& [address, report] : reports) {
+    report.merge_delay = merge_delay;
+    context_.get_rpc_client().notify(address, report);
+  }
 }
 
 }  // namespace storylog

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <vector>
 
 #include "merger/merger_directory.h"
@@ -20,7 +20,7 @@ class ShardPoller {
 
   const MergerContext& context_;
   MergerDirectory& directory_;
-  std::set<PartitionId> pending_partitions_;
+  std::map<PartitionId, std::vector<ShardDescription>> pending_listings_;
   PeriodicTimer timer_;
 };
 

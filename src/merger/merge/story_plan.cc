@@ -8,11 +8,27 @@ namespace {
 constexpr Duration kReportTimeout = 4s;
 constexpr Duration kPublishTimeout = 30s;
 constexpr size_t kMaxSliceCount = 256;
+constexpr double kClusterSegmentsPerSecond = 300;
+constexpr Duration kMaxMergeDelay = 1min;
+constexpr double kMaxDelayedLogBytes = 64 * kMiB;  // One unpublished event retains all of the log after it.
 
 }  // namespace
 
-void StoryPlan::update_shard(const ShardDescription& shard, MonotonicTime now) {
-  shards_[shard.shard.id] = {shard, now};
+Duration compute_merge_delay(const std::vector<ShardDescription>& shards, size_t partition_count,
+                             Duration merge_after) {
+  using Seconds = std::chrono::duration<double>;
+  double bytes_per_second = 1;
+  for (const ShardDescription& shard : shards) {
+    const Seconds duration = std::max<Duration>(shard.closed_through - shard.oldest_timestamp, 1s);
+    bytes_per_second += static_cast<double>(shard.size_bytes) / duration.count();
+  }
+  const Seconds interval(std::min(static_cast<double>(shards.size() * partition_count) / kClusterSegmentsPerSecond,
+                                  kMaxDelayedLogBytes / bytes_per_second));
+  return std::clamp(std::chrono::round<Duration>(interval) - merge_after, 0ns, kMaxMergeDelay);
+}
+
+void StoryPlan::update_shard(const ShardDescription& shard, MonotonicTime now, Duration merge_delay) {
+  shards_[shard.shard.id] = {shard, now, merge_delay};
 }
 
 void StoryPlan::remove_stale_state(MonotonicTime now) {
@@ -33,7 +49,8 @@ std::optional<SliceProposal> StoryPlan::propose_slice() const {
   const uint64_t size_bytes = estimate_bytes(start, end);
   // Rounding down makes every slice full. The last ones are at most twice the target, which a build still accepts.
   const auto slice_count = static_cast<int64_t>(size_bytes / kTargetBuildBytes);
-  if (slice_count == 0) return SliceProposal{start, end, oldest_timestamp, size_bytes, false};
+  if (slice_count == 0)
+    return SliceProposal{start, end, oldest_timestamp, size_bytes, false, is_gap ? 0ns : get_merge_delay()};
   const Duration duration = std::max(1ns, (end - oldest_timestamp) / slice_count);
   return SliceProposal{start, oldest_timestamp + duration, oldest_timestamp, size_bytes / slice_count, true};
 }
@@ -89,6 +106,12 @@ Timestamp StoryPlan::get_mergeable_through() const {
     }
   }
   return std::min(closed_through, highest_timestamp + 1ns);
+}
+
+Duration StoryPlan::get_merge_delay() const {
+  Duration merge_delay = kMaxMergeDelay;
+  for (const auto& [id, shard] : shards_) merge_delay = std::min(merge_delay, shard.merge_delay);
+  return merge_delay;
 }
 
 Timestamp StoryPlan::estimate_oldest_timestamp(Timestamp start) const {

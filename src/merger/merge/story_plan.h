@@ -21,13 +21,22 @@ struct SliceProposal {
   Timestamp oldest_timestamp;  // Like the size, an estimate.
   uint64_t size_bytes = 0;
   bool fills_file = false;
+  Duration merge_delay{};
+
+  // A slice may share a file from this time on, and is due tiers.merge_after later.
+  Timestamp get_ready_time() const { return oldest_timestamp + merge_delay; }
 };
+
+// Each segment costs two metadata writes however small it is, so many active stories are merged less often. Returns
+// the delay that keeps one of `partition_count` partitions within its share of the cluster's segment rate, as far as
+// the size of its log permits. `shards` are its unpublished ones.
+Duration compute_merge_delay(const std::vector<ShardDescription>& shards, size_t partition_count, Duration merge_after);
 
 // Divides the unpublished range of one story into slices, which are built in parallel and published in order.
 // Performs no I/O. The keepers' reports only steer it: any division of the range is correct.
 class StoryPlan {
  public:
-  void update_shard(const ShardDescription& shard, MonotonicTime now);
+  void update_shard(const ShardDescription& shard, MonotonicTime now, Duration merge_delay = {});
   // Forgets shards that are no longer reported, and built slices that have waited too long: nothing repairs those.
   void remove_stale_state(MonotonicTime now);
   bool has_shards() const { return !shards_.empty(); }
@@ -52,6 +61,7 @@ class StoryPlan {
   struct Shard {
     ShardDescription description;
     MonotonicTime reported_at;
+    Duration merge_delay{};
   };
   struct Slice {
     Timestamp end;
@@ -61,6 +71,7 @@ class StoryPlan {
   };
 
   Timestamp get_mergeable_through() const;
+  Duration get_merge_delay() const;
   Timestamp estimate_oldest_timestamp(Timestamp start) const;
   uint64_t estimate_bytes(Timestamp start, Timestamp end) const;
 

@@ -66,5 +66,17 @@ TEST(StoryPlan, TrimsOnlyAfterPublication) {
   EXPECT_FALSE(plan.has_shards());
 }
 
+TEST(MergeDelay, GrowsWithTheStoryCountUntilTheLogIsLarge) {
+  const auto compute_delay = [](size_t shard_count, uint64_t bytes_per_second) {
+    const ShardDescription shard{.closed_through = Timestamp(1s), .size_bytes = bytes_per_second / shard_count};
+    return compute_merge_delay(std::vector(shard_count, shard), 600, 5s);
+  };
+  EXPECT_EQ(compute_delay(2, kKiB), 0s);
+  EXPECT_EQ(compute_delay(16, kKiB), 27s);
+  EXPECT_EQ(compute_delay(1000, kKiB), 1min);
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(compute_delay(16, 8 * kMiB)), 3s);
+  EXPECT_EQ(compute_delay(16, 100 * kMiB), 0s);
+}
+
 }  // namespace
 }  // namespace storylog

@@ -207,5 +207,25 @@ INSTANTIATE_TEST_SUITE_P(, HandoffStep,
                                          "file_discarded"),
                          [](const auto& info) { return std::string(info.param); });
 
+TEST_F(TierCluster, ManyActiveStoriesKeepTheCatalogWriteRateLow) {
+  constexpr size_t kStoryCount = 1500;  // Merging each after tiers.merge_after would take 1,500 writes a second.
+  options_.archive_after = 1h;
+  start_cluster();
+  std::deque<StoryWriter> writers;
+  while (writers.size() < kStoryCount) {
+    writers.emplace_back(*session_, fmt::format("project/{}", writers.size()), StoryWriterOptions{});
+  }
+  constexpr uint64_t kSecondCount = 15;
+  for (uint64_t second = 0; second < kSecondCount; ++second) {
+    for (StoryWriter& writer : writers)
+      writer.append_event({"event"}, [](const AppendResult& result) { EXPECT_TRUE(result); });
+    append_events(1);
+    simulator_.run_for(1s);
+  }
+  EXPECT_LT(simulator_.get_metadata().get_traffic().at("catalog").written_key_count / kSecondCount, 400);
+  wait_until_merged();
+  expect_all_events();
+}
+
 }  // namespace
 }  // namespace storylog::simulation

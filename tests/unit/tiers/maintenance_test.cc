@@ -194,5 +194,69 @@ TEST_F(ArchiveTier, DeletingAStoryFreesBothTiers) {
   EXPECT_EQ(count_archive_objects(), registry_object_count + 1);  // The registry has gained a tombstone.
 }
 
+// Starts with files in which the story's events lie between those of other stories.
+class SharedFiles : public TierCluster {
+ protected:
+  static constexpr int kOtherStoryCount = 10;
+  static constexpr size_t kOtherStoryBytes = 20'000;
+
+  void append_to_all_stories(const StorySettings& settings = {}) {
+    start_cluster(settings);
+    std::deque<StoryWriter> writers;
+    int acknowledged_count = 0;
+    for (int index = 0; index < kOtherStoryCount; ++index) {
+      std::string payload(kOtherStoryBytes, '\0');
+      std::ranges::generate(payload, [this] { return static_cast<char>(session_->get_runtime().generate_random()); });
+      writers.emplace_back(*session_, fmt::format("project/{}", index), StoryWriterOptions{})
+          .append_event({payload}, [&](const AppendResult& result) { acknowledged_count += result ? 1 : 0; });
+    }
+    append_events();
+    ASSERT_TRUE(simulator_.run_until([&] { return acknowledged_count == kOtherStoryCount; }));
+    simulator_.run_for(15s);
+  }
+
+  size_t measure_stored_bytes() {
+    size_t size_bytes = 0;
+    const auto add_files = [&](const std::map<std::string, std::string>& files) {
+      for (const auto& [path, content] : files) size_bytes += path.ends_with(".segments") ? content.size() : 0;
+    };
+    add_files(simulator_.get_object_store().get_objects());
+    for (Host* merger : list_mergers()) add_files(merger->machine.get_disk().take_snapshot().files);
+    return size_bytes;
+  }
+
+  void expect_each_deletion_to_free_bytes() {
+    for (int index = 0; index < kOtherStoryCount; ++index) {
+      const size_t initial_bytes = measure_stored_bytes();
+      ASSERT_TRUE(wait_for_result<void>(
+          [&](auto callback) { delete_story(*session_, fmt::format("project/{}", index), 10s, callback); }));
+      simulator_.run_for(30s);
+      EXPECT_LT(measure_stored_bytes(), initial_bytes - kOtherStoryBytes * 9 / 10) << "index=" << index;
+      expect_all_events();
+    }
+  }
+};
+
+TEST_F(SharedFiles, DeletionFreesBytesInTheArchive) {
+  append_to_all_stories();
+  expect_each_deletion_to_free_bytes();
+}
+
+TEST_F(SharedFiles, DeletionFreesBytesOnMergers) {
+  scenario_.has_archive = false;
+  options_.scrub_interval = 10s;
+  append_to_all_stories();
+  expect_each_deletion_to_free_bytes();
+}
+
+TEST_F(SharedFiles, CollectingUnexpiredObjectsReadsNoCatalogRecord) {
+  append_to_all_stories({.retention = 24h});
+  simulator_.run_for(30s);
+  const MetadataTraffic& traffic = simulator_.get_metadata().get_traffic().at("catalog");
+  const uint64_t initial_read_count = traffic.read_count;
+  simulator_.run_for(30s);
+  EXPECT_EQ(traffic.read_count, initial_read_count);
+}
+
 }  // namespace
 }  // namespace storylog::simulation

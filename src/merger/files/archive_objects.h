@@ -1,0 +1,50 @@
+// The objects that hold an archived segment file. All functions block.
+//
+// A file starts as one object. To remove expired entries, it is rewritten under another key, with the remaining entries
+// packed in their order. Their extents keep the original offsets, so neither the catalog nor a manifest page changes.
+// Mergers that race or crash may leave several objects of one file; each of them has every entry that has not expired.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/object_store.h"
+#include "storage/segment/segment_file.h"
+
+namespace storylog {
+
+constexpr size_t kArchiveDirectoryCount = 256;
+
+struct ArchiveObject {
+  SegmentFileId file;
+  std::string key;
+  uint64_t size_bytes = 0;
+};
+
+struct RewrittenFile {
+  std::string key;
+  std::vector<SegmentFileEntry> entries;
+};
+using RewrittenFilePointer = std::shared_ptr<const RewrittenFile>;
+
+// Returns the key of the original object.
+std::string make_archive_key(SegmentFileId file);
+
+// Returns the concatenation of `ranges`, or kDataLoss if no object holds them. `rewritten` is the file's last known
+// location, or null for the original object; the call updates it.
+Result<std::string> read_archived_ranges(ObjectStore& store, SegmentFileId file, const std::vector<ByteRange>& ranges,
+                                         RewrittenFilePointer& rewritten);
+
+// Returns one object for each file: the original, or else its redirect.
+Result<std::vector<ArchiveObject>> list_archive_directory(ObjectStore& store, size_t directory_index);
+// Returns the objects with content that an element of such a listing stands for. Deletes a redirect that has none.
+Result<std::vector<ArchiveObject>> resolve_archive_object(ObjectStore& store, const ArchiveObject& listed);
+
+Result<SegmentFileTable> read_object_table(ObjectStore& store, const ArchiveObject& object);
+
+// Replaces `object` by one with only `kept_entries`, which must be some but not all of its entries, in their order.
+Result<void> rewrite_archive_object(ObjectStore& store, const ArchiveObject& object,
+                                    const std::vector<SegmentFileEntry>& kept_entries);
+
+}  // namespace storylog

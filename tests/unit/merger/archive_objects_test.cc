@@ -1,0 +1,73 @@
+#include "merger/files/archive_objects.h"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulator.h"
+
+namespace storylog {
+namespace {
+
+// Starts with an original object whose entries are "aaaa", "bbbb" and "cccc".
+class ArchiveObjects : public testing::Test {
+ protected:
+  static constexpr SegmentFileId kFile{7};
+
+  ArchiveObjects() {
+    SegmentFileDraft draft;
+    for (const char* bytes : {"aaaa", "bbbb", "cccc"}) draft.add_segment({.bytes = bytes});
+    draft.finish_content();
+    assign_location(draft.table, kFile, {});
+    entries_ = draft.table.entries;
+    store_.get_objects()[make_archive_key(kFile)] = draft.content + encode_file_trailer(draft.table);
+  }
+
+  std::vector<ArchiveObject> list_objects() {
+    const std::vector<ArchiveObject> listed = *list_archive_directory(store_, kFile.value);
+    EXPECT_EQ(listed.size(), 1);
+    return *resolve_archive_object(store_, listed.at(0));
+  }
+
+  Result<std::string> read_ranges(const std::vector<ByteRange>& ranges) {
+    return read_archived_ranges(store_, kFile, ranges, location_);
+  }
+
+  Simulator simulator_;
+  SimulatedObjectStore& store_ = simulator_.get_object_store();
+  std::vector<SegmentFileEntry> entries_;
+  RewrittenFilePointer location_;
+};
+
+TEST_F(ArchiveObjects, OriginalOffsetsSurviveRepeatedRewrites) {
+  ASSERT_TRUE(rewrite_archive_object(store_, list_objects().at(0), {entries_[1], entries_[2]}));
+  EXPECT_EQ(*read_ranges({{6, 2}, {8, 1}}), "bbc");
+  ASSERT_TRUE(rewrite_archive_object(store_, list_objects().at(0), {entries_[2]}));
+  EXPECT_EQ(*read_ranges({{8, 4}}), "cccc");
+  EXPECT_EQ(read_ranges({{4, 4}}).error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(ArchiveObjects, RepeatingAnInterruptedRewriteLeavesOneObject) {
+  auto original_objects = store_.get_objects();
+  ASSERT_TRUE(rewrite_archive_object(store_, list_objects().at(0), {entries_[1]}));
+  store_.get_objects().merge(original_objects);
+  ASSERT_EQ(list_objects().at(0).key, make_archive_key(kFile));
+  ASSERT_TRUE(rewrite_archive_object(store_, list_objects().at(0), {entries_[1]}));
+  EXPECT_EQ(list_objects().size(), 1);
+  EXPECT_EQ(*read_ranges({{4, 4}}), "bbbb");
+}
+
+TEST_F(ArchiveObjects, DeletingTheLastObjectRemovesItsRedirect) {
+  ASSERT_TRUE(rewrite_archive_object(store_, list_objects().at(0), {entries_[1]}));
+  ASSERT_TRUE(store_.delete_object(list_objects().at(0).key));
+  EXPECT_TRUE(list_objects().empty());
+  EXPECT_TRUE(store_.get_objects().empty());
+  EXPECT_EQ(read_ranges({{4, 4}}).error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(ArchiveObjects, KeepsADamagedObject) {
+  store_.get_objects().begin()->second.front() ^= 1;
+  EXPECT_EQ(rewrite_archive_object(store_, list_objects().at(0), {entries_[1]}).error().code, ErrorCode::kDataLoss);
+  EXPECT_EQ(*read_ranges({{4, 4}}), "bbbb");
+}
+
+}  // namespace
+}  // namespace storylog
