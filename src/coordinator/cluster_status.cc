@@ -35,6 +35,21 @@ void check_node(const NodeView& node, ClusterStatus& status) {
   }
 }
 
+// Uses the coordinator's own list of disks, since a merger learns later that another one was wiped or removed.
+void check_merged_files(const ClusterView& view, ClusterStatus& status) {
+  std::set<DiskId> disks;
+  for (const auto& [name, node] : view.nodes) disks.insert(node.status.node.disk);
+  for (const auto& [name, node] : view.nodes) {
+    uint64_t file_count = node.merger_status.degraded_file_count;
+    for (const auto& [holder, count] : node.merger_status.file_counts_by_holder) {
+      if (!disks.contains(holder)) file_count += count;
+    }
+    if (file_count > 0) {
+      status.problems.push_back(fmt::format("node {} has {} files that lack a second copy", name, file_count));
+    }
+  }
+}
+
 void check_partition(const ClusterView& view, const PartitionRecord& partition, size_t available_keeper_count,
                      ClusterStatus& status) {
   const auto report_problem = [&](const std::string& problem) {
@@ -73,6 +88,7 @@ ClusterStatus compute_cluster_status(const ClusterView& view) {
     status.is_ready = view.partitions.size() >= available_keeper_count;
   }
   for (const auto& [id, partition] : view.partitions) check_partition(view, partition, available_keeper_count, status);
+  check_merged_files(view, status);
   return status;
 }
 

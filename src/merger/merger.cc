@@ -22,7 +22,14 @@ struct Merger::Components {
     MergerStatus status{.is_drained = directory.is_draining(context.self.disk) && local_files.is_empty(),
                         .file_count = local_files.get_files().size(),
                         .unpublished_bytes = scheduler.get_unpublished_bytes()};
-    for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;
+    for (const auto& [id, file] : local_files.get_files()) {
+      status.stored_bytes += file.table.content_size_bytes;
+      if (file.is_degraded) {
+        ++status.degraded_file_count;
+      } else {
+        for (const DiskId holder : file.table.holders) ++status.file_counts_by_holder[holder];
+      }
+    }
     if (archive.is_configured() && !archive.get_status()) status.archive_error = archive.get_status().error();
     return status;
   }

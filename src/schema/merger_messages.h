@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "core/story_position.h"
@@ -51,8 +52,10 @@ struct MergerStatus {
   bool is_drained = false;  // It knows that it is draining, and holds no file.
   uint64_t file_count = 0;
   uint64_t stored_bytes = 0;
-  uint64_t unpublished_bytes = 0;      // On keepers, of the stories that this merger owns.
-  std::optional<Error> archive_error;  // Why the configured archive is not in use.
+  uint64_t unpublished_bytes = 0;                    // On keepers, of the stories that this merger owns.
+  std::optional<Error> archive_error;                // Why the configured archive is not in use.
+  uint64_t degraded_file_count = 0;                  // Files of which it knows that a copy is damaged or missing.
+  std::map<DiskId, uint64_t> file_counts_by_holder;  // Of all other files.
 };
 
 struct GetMergerStatusRequest {

@@ -95,6 +95,25 @@ def test_merged_tier_repairs_a_wiped_disk_and_then_survives_flipped_bits(start_c
     assert replay_events(cluster) == events
 
 
+def test_status_is_unhealthy_until_the_files_of_a_lost_merger_have_two_copies(start_cluster):
+    cluster = start_cluster(settings=MERGED_TIER_ONLY | {"archive.directory": ""})
+    events = append_events(cluster)
+    wait_for_watermark(cluster, "merged_through", events)
+
+    def get_status():
+        return cluster.run_client_command("status").record
+
+    cluster.kill_node("merger-0")
+    cluster.wipe_node("merger-0")
+    wait_until(lambda: get_status()["mergers"]["live"] == 1)
+    cluster.run_client_command("node", "remove", "merger-0", "--lost")
+    wait_until(lambda: any("lack a second copy" in problem for problem in get_status()["problems"]))
+    cluster.restart_node("merger-0")
+    wait_until(lambda: get_status()["healthy"])
+    cluster.kill_node("merger-1")
+    assert replay_events(cluster) == events
+
+
 def test_replays_agree_while_mergers_are_killed_and_paused(start_cluster):
     cluster = start_cluster(mergers=3, settings=FAST_TIERS)
     events = []
