@@ -1,5 +1,7 @@
 #include "runtime/linux/tcp_network.h"
 
+#include <unistd.h>
+
 #include <limits>
 
 #include "core/logging.h"
@@ -35,20 +37,28 @@ class TcpListener final : public Listener {
     for (size_t count = 0; count < kMaxAcceptsPerIteration && !on_socket.expired(); ++count) {
       FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket) {
-        if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) pause_accepting();
+        if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+          pause_accepting(describe_errno());
+        }
         return;
+      }
+      if (socket.get() >= first_reserved_descriptor_) {
+        return pause_accepting("three quarters of the limit on open files are in use");
       }
       (*on_socket.lock())(std::move(socket));
     }
   }
 
   // The socket stays readable while resources are exhausted, so the loop would spin without the pause.
-  void pause_accepting() {
-    STORYLOG_LOG(kWarning, "cannot accept a connection: {}", describe_errno());
+  void pause_accepting(std::string_view cause) {
+    STORYLOG_LOG(kWarning, "cannot accept a connection: {}", cause);
     loop_.change_events(socket_, 0, event_handler_);
     retry_timer_.start(kAcceptRetryDelay, [this] { loop_.change_events(socket_, EPOLLIN, event_handler_); });
   }
 
+  // The kernel assigns the lowest free descriptor, so the remaining ones stay available for files and outgoing
+  // connections. A keeper that cannot open its next WAL file would have to exit.
+  const int first_reserved_descriptor_ = ::getdtablesize() / 4 * 3;
   EventLoop& loop_;
   FileDescriptor socket_;
   std::shared_ptr<SocketHandler> on_socket_;
