@@ -1,5 +1,5 @@
 // The certificate and the admin token of a local cluster. Even a cluster that is not secure has a certificate, which
-// its etcd requires: etcd speaks HTTP, so otherwise any web page could send it requests.
+// its etcd requires: etcd serves HTTP, so otherwise any web page could send it requests.
 #pragma once
 
 #include <filesystem>

@@ -43,6 +43,16 @@ std::optional<std::string> get_process_identity(pid_t pid) {
   return fmt::format("{} {} {}", pid, fields[kStartTimeIndex], read_first_line("/proc/sys/kernel/random/boot_id"));
 }
 
+// etcd takes each ETCD_* variable as an option, and exits if one repeats an argument.
+std::vector<char*> list_inherited_variables() {
+  std::vector<char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!std::string_view(*variable).starts_with("ETCD_")) variables.push_back(*variable);
+  }
+  variables.push_back(nullptr);
+  return variables;
+}
+
 Result<pid_t> spawn_process(std::vector<std::string>& command, const std::string& log_path) {
   constexpr mode_t kLogPermissions = 0600;
   const FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kLogPermissions));
@@ -61,7 +71,8 @@ Result<pid_t> spawn_process(std::vector<std::string>& command, const std::string
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
 
   pid_t pid = 0;
-  const int error_number = ::posix_spawnp(&pid, arguments.front(), &actions, &attributes, arguments.data(), environ);
+  const int error_number = ::posix_spawnp(&pid, arguments.front(), &actions, &attributes, arguments.data(),
+                                          list_inherited_variables().data());
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   if (error_number == 0) return pid;

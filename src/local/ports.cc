@@ -20,7 +20,7 @@ FileDescriptor bind_loopback_socket(int type, uint16_t port) {
   return socket;
 }
 
-// The UDP port with the block's first number is the lock: unlike a TCP socket, it does not obstruct the nodes.
+// The UDP port with the block's first number is the lock: unlike a TCP socket, it does not conflict with the nodes.
 FileDescriptor lock_available_block(uint16_t first_port) {
   FileDescriptor lock = bind_loopback_socket(SOCK_DGRAM, first_port);
   for (uint16_t offset = 0; lock && offset < kBlockPortCount; ++offset) {

@@ -25,6 +25,11 @@ def replay_payloads(cluster, story):
     return [event["payload"] for event in cluster.replay_events(story)]
 
 
+def test_start_ignores_the_variables_of_another_etcd(unstarted_cluster):
+    unstarted_cluster.run_local_command("start", environment={"ETCD_NAME": "other"})
+    assert all(list_pids(unstarted_cluster))
+
+
 def test_start_reuses_processes_ports_and_data(cluster):
     nodes = cluster.list_nodes()
     assert [node["role"] for node in nodes] == ["coordinator", *["keeper"] * 3, *["merger"] * 2, "etcd"]
