@@ -6,7 +6,7 @@
 
 namespace storylog::client {
 
-// Maps routing hashes to the shards that a writer believes to be open.
+// Maps routing hashes to the shards that were open in a writer's latest information.
 class ShardMap {
  public:
   // Requires that `shards` cover the hash space.

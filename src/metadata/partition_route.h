@@ -6,6 +6,7 @@
 
 namespace storylog {
 
+// Lists the members of the newest epoch, with the leader first, and then the other homes.
 inline PartitionRoute make_partition_route(const PartitionRecord& record) {
   PartitionRoute route{.partition = record.id};
   if (!record.epochs.empty()) {

@@ -1,4 +1,4 @@
-// An idle story publishes nothing, so the keepers vouch for the range that follows its last segment.
+// An idle story publishes nothing, so the keepers confirm that the range after its last segment is empty.
 #pragma once
 
 #include <list>

@@ -12,6 +12,7 @@
 
 namespace storylog::io {
 
+// Runs jobs on its own threads, and their completions on `loop`. Destruction waits for the running jobs only.
 class ThreadPool final : public WorkerPool {
  public:
   ThreadPool(EventLoop& loop, std::string_view name, size_t thread_count);

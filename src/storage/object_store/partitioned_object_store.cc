@@ -98,7 +98,7 @@ class PartitionedObjectStore final : public ObjectStore {
                       members_[index].location, get_marker_key(index));
   }
 
-  // The second check detects a member that vanished during `operation`.
+  // The second check detects a member that became unavailable during `operation`.
   template <typename Operation>
   std::invoke_result_t<Operation, ObjectStore&> call_between_marker_checks(size_t index, const Operation& operation) {
     if (const Result<void> check = check_marker(index); !check) return check.error();
