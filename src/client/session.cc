@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/read/shared_read_state.h"
+
 namespace storylog {
 namespace {
 
@@ -14,7 +16,10 @@ Session::Session(Runtime& runtime, std::vector<Address> coordinators)
       rpc_client_(runtime),
       scheduler_(runtime),
       coordinators_(std::move(coordinators), runtime.generate_random()),
-      routes_(*this) {}
+      routes_(*this),
+      read_state_(std::make_unique<SharedReadState>()) {}
+
+Session::~Session() = default;
 
 void Session::resolve_story(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback) {
   const auto cached = layouts_.find(request.path);

@@ -22,6 +22,8 @@ namespace storylog {
 // Keeper stamps are never this far ahead of the cluster time in a reply, but supplied timestamps may be.
 constexpr Duration kMaxStampLead = 500ms;
 
+struct SharedReadState;
+
 // The state that one client's writers and readers share: connections, routes, story layouts and time.
 //
 // This is the asynchronous core of the client. It runs on the caller's event loop, so servers, the benchmark and
@@ -34,10 +36,12 @@ class Session {
   Session(Runtime& runtime, std::vector<Address> coordinators);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
+  ~Session();
 
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
   NodeHealth& get_node_health() { return node_health_; }
+  SharedReadState& get_read_state() { return *read_state_; }
 
   client::TaskId schedule_task(Duration delay, Task task) { return scheduler_.schedule_task(delay, std::move(task)); }
   void cancel_task(client::TaskId task) { scheduler_.cancel_task(task); }
@@ -110,6 +114,7 @@ class Session {
   client::CoordinatorList coordinators_;
   client::RouteTable routes_;
   NodeHealth node_health_;
+  std::unique_ptr<SharedReadState> read_state_;
   std::map<std::string, StoryLayout> layouts_;
   std::map<ResolutionKey, Resolution> resolutions_;
   uint64_t resolution_count_ = 0;

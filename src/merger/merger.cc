@@ -51,7 +51,7 @@ struct Merger::Components {
   MergeScheduler scheduler{context, directory, catalog, manifests};
 
   ScanPool scans{context.runtime, locator, fetcher};
-  TierReadService read_service{context, catalog, archive, scans};
+  TierReadService read_service{context, directory, catalog, archive, scans};
 
   SegmentMover mover{context.runtime, catalog, fetcher, replicator, archive};
   MaintenancePolicy policy{context, directory, local_files, replicator, archive};

@@ -4,12 +4,21 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "core/story_position.h"
 #include "rpc/message.h"
+#include "schema/segment_block.h"
 #include "schema/story.h"
 
 namespace storylog {
+
+// The range from the previous slice's end, or from the end of the page, up to `end`.
+struct TierSlice {
+  Timestamp end;
+  uint64_t estimated_bytes = 0;       // Of its event records.
+  std::vector<NodeEndpoint> mergers;  // Those that serve it at the lowest cost. May be empty.
+};
 
 struct ReadTierReply {
   // The attachment holds, in order, every matching event of the story in [request position, next_position).
@@ -17,6 +26,9 @@ struct ReadTierReply {
   StoryPosition next_position;
   Timestamp merged_through;  // The lower tiers hold everything below it, as far as this merger knows.
   Timestamp archived_through;
+  // If the request asked for blocks, the attachment consists of these instead. They may hold events outside the page.
+  std::vector<SegmentBlock> blocks;
+  std::vector<TierSlice> slices;  // Some of what follows. If there are any, the merger does not read ahead.
 };
 
 // Reads one page of a whole story (all shards) from the merged or archive tier. The merger reads ahead for a
@@ -32,7 +44,10 @@ struct ReadTierRequest {
   Timestamp end;
   EventFilter filter;
   uint32_t max_bytes = kMiB;
-  std::optional<Tier> tier;  // Reads from that tier alone. Every tier holds a closed range without events.
+  std::optional<Tier> tier;     // Reads from that tier alone. Every tier holds a closed range without events.
+  bool accepts_slices = false;  // The caller would read a large remainder in concurrent slices.
+  // Asks for the stored blocks of whole chunks, of which the first may exceed `max_bytes`. Requires an empty filter.
+  bool requests_blocks = false;
 };
 
 struct TierWatermarks {

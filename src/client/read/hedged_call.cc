@@ -58,6 +58,11 @@ void HedgedCall::report_success(const std::string& node_name) {
   cancel_call();
 }
 
+void HedgedCall::report_merger_page(const std::string& node_name) {
+  session_.get_node_health().record_page(node_name, session_.get_runtime().get_monotonic_time());
+  report_success(node_name);
+}
+
 void HedgedCall::report_stall(const std::string& node_name) {
   attempts_[node_name].is_pending = false;
   asks_all_nodes_ = true;

@@ -42,6 +42,8 @@ class HedgedCall {
 
   // Ends the call and discards the other attempts.
   void report_success(const std::string& node_name);
+  // Like report_success, and delays the hedging of the session's other requests to that merger.
+  void report_merger_page(const std::string& node_name);
   // The node is responsive but has no new data. Restarts the timeout and asks all nodes.
   void report_stall(const std::string& node_name);
   // Makes all reads of the session prefer other nodes for a few seconds.

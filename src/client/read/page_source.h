@@ -14,6 +14,7 @@ struct StorySelection {
   StoryLayout layout;
   const EventFilter& filter;
   std::optional<Tier> tier;
+  Task refresh_layout;
   PartitionWatches* watches = nullptr;  // If null, idle shards are polled individually.
 };
 

@@ -146,7 +146,7 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
             if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
               // A successor is expected to be unknown at first. Any other shard may have been forgotten.
               if (!std::exchange(is_reported_unknown_, true) && handoff_time_ == Timestamp())
-                observer_.refresh_layout();
+                story_.refresh_layout();
             }
             if (!replicas_.check_reply(call_, node_name, reply)) return;
             Result<SharedBytes> records = decode_page(request, *reply, std::move(attachment));
@@ -233,7 +233,7 @@ void ShardSource::freeze_read(Duration close_delay, bool is_leader_overdue) {
 
 void ShardSource::handle_call_delay() {
   replicas_.refresh_route();
-  if (is_reported_unknown_) observer_.refresh_layout();
+  if (is_reported_unknown_) story_.refresh_layout();
 }
 
 void ShardSource::handle_call_failure(const Error& error) {

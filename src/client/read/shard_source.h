@@ -16,7 +16,6 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
    public:
     virtual ~Observer() = default;
 
-    virtual void refresh_layout() = 0;
     virtual void handle_predecessor(const ShardDescriptor& predecessor) = 0;
     virtual void handle_shard_end(const ShardEnd& shard_end) = 0;
     // The lower tiers hold the story below `trimmed_through`, and this shard no longer does.

@@ -18,6 +18,7 @@ StorySelection select_story(const ReadParameters& parameters, StoryLayout layout
 StoryReader::StoryReader(ReadContext& context, StoryLayout layout, StoryRole role, const StoryPosition& start,
                          PartitionWatches* watches)
     : context_(context), story_(select_story(context.get_parameters(), std::move(layout), role)), role_(role) {
+  story_.refresh_layout = [this] { refresh_layout(); };
   story_.watches = watches;
   position_ = std::min(std::max(start, {story_.layout.story.created_at, {}}), {context.get_parameters().end, {}});
   open_sources();

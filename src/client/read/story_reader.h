@@ -40,7 +40,6 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   void request_pages();
 
  private:
-  void refresh_layout() override;
   void handle_predecessor(const ShardDescriptor& predecessor) override;
   void handle_shard_end(const ShardEnd& shard_end) override;
   void handle_trim(Timestamp trimmed_through) override;
@@ -51,6 +50,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   void add_shard(const ShardDescriptor& shard, Timestamp handoff_time);
   void advance_position();
   void fetch_layout(Callback<StoryLayout> callback);
+  void refresh_layout();
   bool can_replace_forgotten_shard(const StoryLayout& layout) const;
   void replace_layout(StoryLayout layout);
   void handle_deletion();

@@ -3,8 +3,8 @@
 namespace storylog {
 namespace {
 
-// Longer than for a keeper, because a merger may have to fetch from the archive.
-constexpr Duration kHedgeDelay = 250ms;
+// A caller that sets a smaller page_bytes needs few events, or has little memory.
+constexpr size_t kMinReadAheadPageBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -13,9 +13,31 @@ TierSource::TierSource(ReadContext& context, const StorySelection& story, Observ
     : PageSource(context, story, std::move(position)), observer_(observer), end_(end) {}
 
 void TierSource::request_page() {
-  if (buffer_.evict_if_over_budget()) end_request();
-  if (has_failed_ || call_.is_active() || has_fetched_all() || !buffer_.should_fetch()) return;
-  if (acquire_request_slot()) call_.start_call(kHedgeDelay, context_.get_parameters().timeout);
+  if (buffer_.evict_if_over_budget()) {
+    read_ahead_.reset();
+    end_request();
+  }
+  if (read_ahead_) advance_read_ahead();
+  if (has_failed_ || read_ahead_ || call_.is_active() || has_fetched_all() || !buffer_.should_fetch()) return;
+  if (acquire_request_slot()) call_.start_call(kMergerHedgeDelay, context_.get_parameters().timeout);
+}
+
+bool TierSource::can_read_ahead() const {
+  return story_.filter.kinds.empty() && story_.filter.run_ids.empty() &&
+         context_.get_parameters().page_bytes >= kMinReadAheadPageBytes &&
+         SliceReadAhead::has_capacity(context_.get_session());
+}
+
+void TierSource::advance_read_ahead() {
+  while (buffer_.should_fetch()) {
+    const std::optional<Result<SliceReadAhead::Page>> page = read_ahead_->take_page(buffer_.get_page_size_bytes());
+    if (!page) break;
+    context_.schedule_update();
+    const Result<void> appended = *page ? append_page((*page)->records, (*page)->next_position) : page->error();
+    if (!appended) handle_call_failure(appended.error());
+    if (!appended || read_ahead_->is_exhausted()) return read_ahead_.reset();
+  }
+  read_ahead_->start_fetches();
 }
 
 void TierSource::send_attempt(const NodeEndpoint& node) {
@@ -24,26 +46,29 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
                                 .end = end_,
                                 .filter = story_.filter,
                                 .max_bytes = buffer_.get_page_size_bytes(),
-                                .tier = story_.tier};
+                                .tier = story_.tier,
+                                .accepts_slices = can_read_ahead()};
   context_.get_session().get_rpc_client().call(
       node.address, request, HedgedCall::kAttemptTimeout,
       call_.get_scope().bind([this, node_name = node.name](const Result<ReadTierReply>& reply, SharedBytes records) {
         const Result<void> accepted = accept_reply(reply, std::move(records));
         if (!accepted) return call_.report_failure(node_name, accepted.error());
-        Session& session = context_.get_session();
-        session.get_node_health().record_page(node_name, session.get_runtime().get_monotonic_time());
-        call_.report_success(node_name);
+        call_.report_merger_page(node_name);
+        if (!reply->slices.empty() && can_read_ahead()) {
+          read_ahead_.emplace(context_, story_, reply->next_position, reply->slices);
+        }
         prefetch_next_page();
       }));
 }
 
 Result<void> TierSource::accept_reply(const Result<ReadTierReply>& reply, SharedBytes records) {
-  if (!reply) return reply.error();
-  if (reply->next_position <= buffer_.get_fetch_position()) {
-    return make_error(ErrorCode::kUnavailable, "timestamp={} is not published", buffer_.get_fetch_position().timestamp);
-  }
-  closed_through_ = std::max(closed_through_, reply->next_position.timestamp);
-  return buffer_.append_page(story_.layout.story.path, std::move(records), reply->next_position);
+  if (Result<void> valid = check_progress(reply, buffer_.get_fetch_position()); !valid) return valid;
+  return append_page(std::move(records), reply->next_position);
+}
+
+Result<void> TierSource::append_page(SharedBytes records, const StoryPosition& next_position) {
+  closed_through_ = std::max(closed_through_, next_position.timestamp);
+  return buffer_.append_page(story_.layout.story.path, std::move(records), next_position);
 }
 
 void TierSource::handle_call_failure(const Error& error) {

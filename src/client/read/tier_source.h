@@ -1,18 +1,17 @@
 #pragma once
 
-#include "client/read/page_source.h"
-#include "schema/merger_messages.h"
+#include "client/read/slice_read_ahead.h"
 
 namespace storylog {
 
-// Reads a range of a whole story from the mergers, which serve the merged and archive tiers.
+// Reads a range of a whole story from the mergers, which serve the merged and archive tiers. It requests
+// one decoded page at a time, except for the slices that a reply lists.
 class TierSource final : public PageSource {
  public:
   class Observer {
    public:
     virtual ~Observer() = default;
 
-    virtual void refresh_layout() = 0;
     // The source sends no further request.
     virtual void handle_expiration(const Error& error) = 0;
   };
@@ -27,12 +26,16 @@ class TierSource final : public PageSource {
  private:
   std::vector<NodeEndpoint> list_nodes() override { return story_.layout.mergers; }
   void send_attempt(const NodeEndpoint& node) override;
-  void handle_call_delay() override { observer_.refresh_layout(); }
+  void handle_call_delay() override { story_.refresh_layout(); }
   void handle_call_failure(const Error& error) override;
   Result<void> accept_reply(const Result<ReadTierReply>& reply, SharedBytes records);
+  Result<void> append_page(SharedBytes records, const StoryPosition& next_position);
+  bool can_read_ahead() const;
+  void advance_read_ahead();
 
   Observer& observer_;
   Timestamp end_;
+  std::optional<SliceReadAhead> read_ahead_;  // Continues at the fetch position.
   bool has_failed_ = false;
 };
 

@@ -12,7 +12,7 @@
 
 namespace storylog {
 
-// Decoding a few kilobytes costs the event loop less than passing them to a worker.
+// Decoding a few kilobytes, or only verifying checksums, is not worth a job for a worker.
 enum class DecodeThread { kWorker, kEventLoop };
 
 // Reads parts of a segment from whichever copy is intact: this merger's, another merger's, or the archive's.

@@ -89,7 +89,7 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
     }
     page = Error{ErrorCode::kUnavailable, page.error().message};
   }
-  if (page && page->next_position.timestamp < call->request.end) {
+  if (page && page->next_position.timestamp < call->request.end && !page->slices.is_worth_splitting()) {
     idle_scans_.push_front({std::move(call->scan), runtime_.get_monotonic_time()});
     evict_idle_scans();
   }

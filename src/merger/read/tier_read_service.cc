@@ -15,14 +15,22 @@ Result<void> validate_request(const ReadTierRequest& request) {
   if (request.max_bytes > kMaxPageBytes) {
     return make_error(ErrorCode::kInvalidArgument, "max_bytes={} exceeds {}", request.max_bytes, kMaxPageBytes);
   }
+  if (request.requests_blocks && !(request.filter.kinds.empty() && request.filter.run_ids.empty())) {
+    return Error{ErrorCode::kInvalidArgument, "requests_blocks requires an empty filter"};
+  }
   return validate_filter(request.filter);
 }
 
 }  // namespace
 
-TierReadService::TierReadService(const MergerContext& context, Catalog& catalog, const Archive& archive,
-                                 ScanPool& scans)
-    : context_(context), catalog_(catalog), archive_(archive), scans_(scans), tail_probe_(context) {
+TierReadService::TierReadService(const MergerContext& context, const MergerDirectory& directory, Catalog& catalog,
+                                 const Archive& archive, ScanPool& scans)
+    : context_(context),
+      directory_(directory),
+      catalog_(catalog),
+      archive_(archive),
+      scans_(scans),
+      tail_probe_(context) {
   context.server.register_handler<ReadTierRequest>(std::bind_front(&TierReadService::read_tier, this));
   context.server.register_handler<GetWatermarksRequest>(std::bind_front(&TierReadService::report_watermarks, this));
 }
@@ -33,7 +41,8 @@ void TierReadService::read_tier(const ReadTierRequest& request, const Responder<
   scans_.read_page(request, [this, request, responder](const Result<TierPage>& page) {
     if (!page) return responder.send_error(page.error());
     const TierWatermarks watermarks = get_watermarks(*page->record);
-    const ReadTierReply reply{page->next_position, watermarks.merged_through, watermarks.archived_through};
+    const ReadTierReply reply{page->next_position, watermarks.merged_through, watermarks.archived_through, page->blocks,
+                              page->slices.assign_mergers(directory_)};
     if (request.tier && reply.next_position == request.position) return read_empty_tail(request, reply, responder);
     responder.send_reply(reply, page->records);
   });

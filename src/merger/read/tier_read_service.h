@@ -8,7 +8,8 @@ namespace storylog {
 // Serves ReadTierRequest and GetWatermarksRequest.
 class TierReadService {
  public:
-  TierReadService(const MergerContext& context, Catalog& catalog, const Archive& archive, ScanPool& scans);
+  TierReadService(const MergerContext& context, const MergerDirectory& directory, Catalog& catalog,
+                  const Archive& archive, ScanPool& scans);
 
  private:
   void read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder);
@@ -18,6 +19,7 @@ class TierReadService {
   TierWatermarks get_watermarks(const CatalogRecord& record) const;
 
   const MergerContext& context_;
+  const MergerDirectory& directory_;
   Catalog& catalog_;
   const Archive& archive_;
   ScanPool& scans_;

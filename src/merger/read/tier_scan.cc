@@ -4,25 +4,37 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxWindowSize = 32;
-constexpr size_t kMaxEventLoopDecodeBytes = 64 * kKiB;
 
-SharedBytes concatenate_parts(const std::vector<SharedBytes>& parts, size_t size_bytes) {
+SharedBytes concatenate_parts(const std::vector<SharedBytes>& parts) {
   if (parts.size() == 1) return parts.front();
+  size_t size_bytes = 0;
+  for (const SharedBytes& part : parts) size_bytes += part.size();
   std::string bytes;
   bytes.reserve(size_bytes);
   for (const SharedBytes& part : parts) bytes.append(part.view());
   return SharedBytes(std::move(bytes));
 }
 
+Result<ReadContent> make_content(const BlockRead& read, std::string bytes, const SegmentQuery& query,
+                                 bool keeps_blocks) {
+  if (keeps_blocks) {
+    if (auto valid = verify_block_read(read, bytes); !valid) return valid.error();
+    return ReadContent{.block_bytes = SharedBytes(std::move(bytes))};
+  }
+  Result<RecordBuffer> records = decode_to_buffer(read, bytes, query);
+  if (!records) return records.error();
+  return ReadContent{.records = std::move(*records)};
+}
+
 // Returns nothing if the blocks must be fetched, which includes the case that the cached copy is damaged.
-std::optional<RecordBuffer> decode_without_io(const BlockRead& read, const CachedSegment* segment,
-                                              const SegmentQuery& query) {
-  if (read.ranges.empty()) return RecordBuffer();
+std::optional<ReadContent> read_without_io(const BlockRead& read, const CachedSegment* segment,
+                                           const SegmentQuery& query, bool keeps_blocks) {
+  if (read.ranges.empty()) return ReadContent();
   if (segment->bytes.empty() || read.record_bytes > kMaxEventLoopDecodeBytes) return std::nullopt;
   std::string bytes;
   for (const ByteRange& range : read.ranges) bytes.append(get_section(segment->bytes, range));
-  Result<std::string> records = decode_block_read(read, bytes, query);
-  return records ? std::optional(RecordBuffer(std::move(*records))) : std::nullopt;
+  Result<ReadContent> content = make_content(read, std::move(bytes), query, keeps_blocks);
+  return content ? std::optional(std::move(*content)) : std::nullopt;
 }
 
 }  // namespace
@@ -51,7 +63,7 @@ bool TierScan::can_serve(const ReadTierRequest& request) const {
 
 size_t TierScan::get_buffered_bytes() const {
   size_t size_bytes = 0;
-  for (const auto& read : reads_) size_bytes += read->is_started || read->records ? read->blocks.record_bytes : 0;
+  for (const auto& read : reads_) size_bytes += read->is_started || read->content ? read->blocks.record_bytes : 0;
   return size_bytes;
 }
 
@@ -130,13 +142,14 @@ void TierScan::queue_planned_reads() {
     const Extent& extent = segments_.front()->extent;
     Result<std::vector<BlockRead>>& plan = *segments_.front()->plan;
     if (!plan) {
-      reads_.push_back(std::make_shared<PendingRead>(PendingRead{.extent = extent, .records = plan.error()}));
+      reads_.push_back(std::make_shared<PendingRead>(PendingRead{.extent = extent, .content = plan.error()}));
       continue;
     }
     for (BlockRead& blocks : *plan) {
       reads_.push_back(std::make_shared<PendingRead>(PendingRead{extent, segments_.front()->query, std::move(blocks)}));
       PendingRead& read = *reads_.back();
-      read.records = decode_without_io(read.blocks, segments_.front()->cached.get(), *read.query);
+      read.content =
+          read_without_io(read.blocks, segments_.front()->cached.get(), *read.query, request_.requests_blocks);
     }
   }
 }
@@ -147,46 +160,74 @@ void TierScan::start_reads() {
        ++index) {
     const std::shared_ptr<PendingRead>& read = reads_[index];
     size_bytes += read->blocks.record_bytes;
-    if (read->records || std::exchange(read->is_started, true)) continue;
-    auto decode = [blocks = read->blocks, query = read->query](const std::string& bytes) -> Result<RecordBuffer> {
-      Result<std::string> records = decode_block_read(blocks, bytes, *query);
-      if (!records) return records.error();
-      return RecordBuffer(std::move(*records));
+    if (read->content || std::exchange(read->is_started, true)) continue;
+    const bool keeps_blocks = request_.requests_blocks;
+    auto decode = [blocks = read->blocks, query = read->query, keeps_blocks](std::string bytes) {
+      return make_content(blocks, std::move(bytes), *query, keeps_blocks);
     };
-    fetcher_.fetch_ranges<RecordBuffer>(read->extent, read->blocks.ranges, std::move(decode),
-                                        scope_.bind([this, read](Result<RecordBuffer> records) {
-                                          read->records = std::move(records);
-                                          advance_pipeline();
-                                        }));
+    const auto on_fetched = [this, read](Result<ReadContent> content) {
+      read->content = std::move(content);
+      advance_pipeline();
+    };
+    fetcher_.fetch_ranges<ReadContent>(read->extent, read->blocks.ranges, std::move(decode), scope_.bind(on_fetched),
+                                       keeps_blocks ? DecodeThread::kEventLoop : DecodeThread::kWorker);
   }
 }
 
 void TierScan::deliver_page() {
   if (!callback_ || !has_page()) return;
-  const Result<RecordBuffer>& records = *reads_.front()->records;
-  std::exchange(callback_, {})(records ? Result<TierPage>(take_page()) : records.error());
+  const Result<ReadContent>& content = *reads_.front()->content;
+  Result<TierPage> page = content ? Result<TierPage>(take_page()) : content.error();
+  if (page && request_.accepts_slices) page->slices = split_remainder();
+  std::exchange(callback_, {})(std::move(page));
 }
 
 TierPage TierScan::take_page() {
   std::vector<SharedBytes> parts;
-  size_t page_bytes = 0;
-  while (!reads_.empty() && reads_.front()->records && *reads_.front()->records) {
-    RecordBuffer& records = **reads_.front()->records;
+  std::vector<SegmentBlock> blocks;
+  size_t record_bytes = 0;
+  while (has_page() && *reads_.front()->content) {
+    const BlockRead& read = reads_.front()->blocks;
+    auto& [records, block_bytes] = **reads_.front()->content;
+    record_bytes += block_bytes.empty() ? records.get_size_bytes() : read.record_bytes;
     // Only the first part of a page may be partial, so that large reads are sent without a copy.
-    if (!parts.empty() && page_bytes + records.get_size_bytes() > max_page_bytes_) break;
-    if (records.get_size_bytes() > 0) {
-      parts.push_back(records.take_records(max_page_bytes_));
-      page_bytes += parts.back().size();
+    if (!parts.empty() && record_bytes > max_page_bytes_) break;
+    if (!block_bytes.empty()) {
+      parts.push_back(block_bytes);
+      blocks.insert(blocks.end(), read.blocks.begin(), read.blocks.end());
     }
+    if (records.get_size_bytes() > 0) parts.push_back(records.take_records(max_page_bytes_));
     if (records.get_size_bytes() > 0) {
       request_.position = get_position_before(records.get_first_event());
       break;
     }
-    request_.position = {reads_.front()->blocks.end};
+    request_.position = {read.end};
     reads_.pop_front();
     window_size_ = std::min(2 * window_size_, kMaxWindowSize);
   }
-  return {concatenate_parts(parts, page_bytes), request_.position, record_};
+  return {concatenate_parts(parts), request_.position, record_, std::move(blocks)};
+}
+
+SliceList TierScan::split_remainder() {
+  SliceList slices;
+  // A part that has failed may have no range, and the scan reports its error when it reaches it.
+  for (const auto& read : reads_) {
+    if (read->content && !*read->content) return {};
+    slices.add_part(read->extent, read->blocks.end, read->blocks.record_bytes);
+  }
+  for (const auto& segment : segments_) {
+    if (segment->plan && !*segment->plan) return {};
+    slices.add_segment(segment->extent, request_.end);
+  }
+  for (const PendingSegment& segment : located_segments_) slices.add_segment(segment.extent, request_.end);
+  if (!slices.is_worth_splitting()) return {};
+
+  scope_.cancel_callbacks();
+  reads_.clear();
+  segments_.clear();
+  located_segments_.clear();
+  located_through_ = request_.end;
+  return slices;
 }
 
 }  // namespace storylog

@@ -6,17 +6,25 @@
 #include <vector>
 
 #include "merger/catalog/segment_locator.h"
-#include "merger/read/record_buffer.h"
 #include "merger/read/segment_cache.h"
+#include "merger/read/slice_list.h"
 #include "schema/merger_messages.h"
-#include "storage/segment/segment_reader.h"
+#include "storage/segment/record_buffer.h"
 
 namespace storylog {
 
 struct TierPage {
-  SharedBytes records;
+  SharedBytes records;  // Or the bytes of `blocks`, if the request asked for them.
   StoryPosition next_position;
   CatalogRecordPointer record;
+  std::vector<SegmentBlock> blocks;
+  SliceList slices;  // Empty unless they are worth splitting, which ends the scan.
+};
+
+// The result of a BlockRead: the records that no page has taken yet, or the verified blocks.
+struct ReadContent {
+  RecordBuffer records;
+  SharedBytes block_bytes;
 };
 
 // Reads one story's published range page by page. It is a pipeline that locates segments, loads their indexes, and
@@ -35,7 +43,7 @@ class TierScan {
   // Returns whether the next page is the one that `request` asks for.
   bool can_serve(const ReadTierRequest& request) const;
   // Returns whether read_page would finish without I/O.
-  bool has_page() const { return !reads_.empty() && reads_.front()->records; }
+  bool has_page() const { return !reads_.empty() && reads_.front()->content; }
   size_t get_buffered_bytes() const;
   // After an error, returns the segment file that could not be read, if that was the cause.
   SegmentFileId get_failed_file() const { return reads_.front()->extent.file; }
@@ -52,7 +60,7 @@ class TierScan {
     Extent extent;
     QueryPointer query;
     BlockRead blocks;
-    std::optional<Result<RecordBuffer>> records;  // Those that no page has taken yet.
+    std::optional<Result<ReadContent>> content;
     bool is_started = false;
   };
 
@@ -64,6 +72,7 @@ class TierScan {
   void start_reads();
   void deliver_page();
   TierPage take_page();
+  SliceList split_remainder();
 
   SegmentLocator& locator_;
   SegmentFetcher& fetcher_;

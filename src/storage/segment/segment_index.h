@@ -6,25 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "schema/catalog.h"
+#include "schema/segment_block.h"
 
 namespace storylog {
-
-// The smallest and largest value of a field.
-struct ValueBounds {
-  std::string min;
-  std::string max;
-};
-
-struct SegmentBlock {
-  ByteRange bytes;
-  uint64_t checksum = 0;
-  uint32_t header_size_bytes = 0;  // Of the header frame, which precedes the payload frame.
-  uint32_t event_count = 0;
-  uint32_t record_bytes = 0;  // The size of the events as event records.
-  ValueBounds kinds;
-  ValueBounds run_ids;
-};
 
 // The events from the previous chunk's end up to `end`, sorted by kind and run id and cut into blocks.
 struct SegmentChunk {

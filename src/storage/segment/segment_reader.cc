@@ -101,6 +101,15 @@ std::vector<BlockRead> plan_block_reads(const SegmentIndex& index, const Segment
   return reads;
 }
 
+Result<void> verify_block_read(const BlockRead& read, std::string_view bytes) {
+  for (const SegmentBlock& block : read.blocks) {
+    const std::string_view block_bytes = bytes.substr(0, block.bytes.size_bytes);
+    if (auto valid = verify_checksum("block", block_bytes, block.checksum); !valid) return valid;
+    bytes.remove_prefix(block_bytes.size());
+  }
+  return {};
+}
+
 Result<std::string> decode_block_read(const BlockRead& read, std::string_view bytes, const SegmentQuery& query) {
   // Unlike a string or vector, this leaves the buffer uninitialized.
   const auto buffer = std::make_unique_for_overwrite<char[]>(read.record_bytes);  // NOLINT(*-avoid-c-arrays)

@@ -40,6 +40,9 @@ Result<EncodedSegment> verify_segment(std::string bytes, StoryId story, const Ex
 // Returns at least one read, each of a few MiB of events at most. The last ends at min(index.end, query.end).
 std::vector<BlockRead> plan_block_reads(const SegmentIndex& index, const SegmentQuery& query);
 
+// Verifies the checksums of the blocks. `bytes` is the concatenation of read.ranges.
+Result<void> verify_block_read(const BlockRead& read, std::string_view bytes);
+
 // Returns the selected events as event records in story order. `bytes` is the concatenation of read.ranges.
 Result<std::string> decode_block_read(const BlockRead& read, std::string_view bytes, const SegmentQuery& query);
 

@@ -40,5 +40,31 @@ TEST_F(ReadLoad, ManyReplaysOfSmallSegmentsFinishOnSlowMergers) {
   expect_all_events();
 }
 
+TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesEveryMergerAndSurvivesTheFailureOfOne) {
+  options_.merge_after = 3s;
+  options_.archive_after = 1h;
+  start_cluster();
+  for (int burst = 0; burst < 16; ++burst) append_events(64, 64 * kKiB);
+  wait_until_merged();
+  const MonotonicTime start_time = session_->get_runtime().get_monotonic_time();
+  const auto has_all_events = [&](const Result<std::string>& records) {
+    return records && *records == expected_records_;
+  };
+  EXPECT_TRUE(has_all_events(replay_story()));
+  for (Host* merger : list_mergers()) {
+    EXPECT_TRUE(session_->get_node_health().has_sent_page_since(merger->get_name(), start_time));
+  }
+  for (Host* merger : list_mergers()) {
+    merger->process->pause();
+    EXPECT_TRUE(has_all_events(replay_story()));
+    merger->process->resume();
+    simulator_.run_for(10s);
+  }
+
+  damage_files(*list_holders().front(), [](std::string& file) { file[file.size() / 4] ^= 1; });
+  simulator_.run_for(10s);
+  EXPECT_TRUE(has_all_events(replay_story()));
+}
+
 }  // namespace
 }  // namespace storylog::simulation

@@ -5,7 +5,8 @@
 #include <utility>
 #include <vector>
 
-#include "core/event_record.h"
+#include "core/units.h"
+#include "storage/segment/segment_reader.h"
 
 namespace storylog {
 
@@ -36,5 +37,14 @@ class RecordBuffer {
   std::vector<size_t> record_ends_;
   size_t offset_ = 0;
 };
+
+// Up to this record_bytes, decoding costs an event loop about as much as passing the job to a worker.
+constexpr size_t kMaxEventLoopDecodeBytes = 64 * kKiB;
+
+inline Result<RecordBuffer> decode_to_buffer(const BlockRead& read, std::string_view bytes, const SegmentQuery& query) {
+  Result<std::string> records = decode_block_read(read, bytes, query);
+  if (!records) return records.error();
+  return RecordBuffer(std::move(*records));
+}
 
 }  // namespace storylog

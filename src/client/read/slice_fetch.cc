@@ -1,0 +1,80 @@
+#include "client/read/slice_fetch.h"
+
+#include <algorithm>
+
+#include "client/read/shared_read_state.h"
+#include "storage/segment/segment_reader.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kDecodeThreadCount = 4;
+
+}  // namespace
+
+SliceFetch::SliceFetch(ReadContext& context, const StorySelection& story, StoryPosition start, const TierSlice& slice,
+                       std::function<void(const ReadTierReply&, const NodeEndpoint&)> on_reply)
+    : context_(context),
+      story_(story),
+      request_{.story = story.layout.story.id,
+               .position = std::move(start),
+               .end = slice.end,
+               .max_bytes = kPageBytes,
+               .tier = story.tier,
+               .accepts_slices = true,
+               .requests_blocks = true},
+      preferred_mergers_(slice.mergers),
+      on_reply_(std::move(on_reply)),
+      call_(context.get_session(), *this) {
+  call_.start_call(kMergerHedgeDelay, context_.get_parameters().timeout);
+}
+
+std::vector<NodeEndpoint> SliceFetch::list_nodes() {
+  std::vector<NodeEndpoint> mergers = preferred_mergers_;
+  for (const NodeEndpoint& merger : story_.layout.mergers) {
+    if (std::ranges::count(preferred_mergers_, merger.name, &NodeEndpoint::name) == 0) mergers.push_back(merger);
+  }
+  return mergers;
+}
+
+void SliceFetch::send_attempt(const NodeEndpoint& node) {
+  context_.get_session().get_rpc_client().call(
+      node.address, request_, HedgedCall::kAttemptTimeout,
+      call_.get_scope().bind([this, node](const Result<ReadTierReply>& reply, SharedBytes bytes) {
+        if (const Result<void> valid = check_progress(reply, request_.position); !valid) {
+          return call_.report_failure(node.name, valid.error());
+        }
+        call_.report_merger_page(node.name);
+        on_reply_(*reply, node);
+        decode_page(*reply, std::move(bytes));
+        context_.schedule_update();
+      }));
+}
+
+void SliceFetch::decode_page(const ReadTierReply& reply, SharedBytes bytes) {
+  BlockRead read{.blocks = reply.blocks};
+  for (const SegmentBlock& block : read.blocks) read.record_bytes += block.record_bytes;
+  size_bytes_ = read.record_bytes;
+  auto decode = [read = std::move(read), bytes = std::move(bytes),
+                 query = SegmentQuery{request_.position, reply.next_position.timestamp}] {
+    return decode_to_buffer(read, bytes.view(), query);
+  };
+  if (size_bytes_ <= kMaxEventLoopDecodeBytes) return finish_fetch(decode());
+  Session& session = context_.get_session();
+  std::unique_ptr<WorkerPool>& pool = session.get_read_state().decode_pool;
+  if (!pool) pool = session.get_runtime().create_worker_pool("segment-decode", kDecodeThreadCount);
+  pool->compute_result(std::move(decode), scope_.bind(std::bind_front(&SliceFetch::finish_fetch, this)));
+}
+
+void SliceFetch::finish_fetch(Result<RecordBuffer> result) {
+  result_ = std::move(result);
+  context_.schedule_update();
+}
+
+Result<void> check_progress(const Result<ReadTierReply>& reply, const StoryPosition& position) {
+  if (!reply) return reply.error();
+  if (reply->next_position > position) return {};
+  return make_error(ErrorCode::kUnavailable, "timestamp={} is not published", position.timestamp);
+}
+
+}  // namespace storylog
