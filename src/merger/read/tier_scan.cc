@@ -67,7 +67,11 @@ size_t TierScan::get_buffered_bytes() const {
   return size_bytes;
 }
 
-size_t TierScan::get_usable_window_size() const { return fetcher_.is_saturated() ? 1 : window_size_; }
+// The read-ahead of hundreds of idle scans would also delay repairs, which share the fetcher.
+size_t TierScan::get_usable_window_size() const {
+  if (!fetcher_.is_saturated()) return window_size_;
+  return callback_ ? 1 : 0;
+}
 
 void TierScan::advance_pipeline() {
   while (true) {

@@ -28,13 +28,19 @@ class RecordBuffer {
   // Removes as many whole records as fit `max_bytes`, and at least one.
   SharedBytes take_records(size_t max_bytes) {
     const size_t max_end = offset_ + std::max(max_bytes, get_first_event().get_record_size());
-    const size_t start = std::exchange(offset_, *std::prev(std::ranges::upper_bound(record_ends_, max_end)));
+    const size_t start = offset_;
+    for (; taken_count_ < record_ends_.size() && record_ends_[taken_count_] <= max_end; ++taken_count_) {
+      // A walk over the records would otherwise wait for one cache miss at a time.
+      __builtin_prefetch(records_.data() + offset_);
+      offset_ = record_ends_[taken_count_];
+    }
     return records_.substr(start, offset_ - start);
   }
 
  private:
   SharedBytes records_;
   std::vector<size_t> record_ends_;
+  size_t taken_count_ = 0;
   size_t offset_ = 0;
 };
 
