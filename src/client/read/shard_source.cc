@@ -145,8 +145,7 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
           [this, node_name = node.name, request](Result<ReadShardReply> reply, SharedBytes attachment) {
             if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
               // A successor is expected to be unknown at first. Any other shard may have been forgotten.
-              if (!std::exchange(is_reported_unknown_, true) && handoff_time_ == Timestamp())
-                story_.refresh_layout();
+              if (!std::exchange(is_reported_unknown_, true) && handoff_time_ == Timestamp()) story_.refresh_layout();
             }
             if (!replicas_.check_reply(call_, node_name, reply)) return;
             Result<SharedBytes> records = decode_page(request, *reply, std::move(attachment));
