@@ -1,6 +1,5 @@
 """Starts and stops a host's servers. They are unauthenticated, so the network must be private."""
 
-import random
 import shutil
 import signal
 import time
@@ -29,6 +28,7 @@ def make_etcd_command(host: Host) -> list[str]:
         "--pre-vote",
         "--auto-compaction-mode=periodic",
         "--auto-compaction-retention=1m",
+        "--snapshot-count=5000",
         f"--quota-backend-bytes={8 << 30}",
     ]
 
@@ -41,15 +41,13 @@ def make_archive_command(host: Host) -> list[str]:
 
 
 def make_node_command(host: Host, role: str, extra_settings: list[str]) -> list[str]:
-    etcd_endpoints = host.get_endpoints("etcd").split(",")
-    random.shuffle(etcd_endpoints)  # A node uses the first one while it answers.
     settings = [
         f"node.name={role}-{host.name}",
         f"node.machine={host.name}",
         f"node.data_directory={host.data_directory / role}",
         f"node.listen_address=0.0.0.0:{PORTS[role]}",
         f"node.advertise_address={host.name}:{PORTS[role]}",
-        f"etcd.endpoints={','.join(etcd_endpoints)}",
+        f"etcd.endpoints={host.get_endpoints('etcd')}",
     ]
     if host.hosts["archive"]:
         secret_path = host.data_directory / "archive-secret"

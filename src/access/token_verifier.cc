@@ -6,7 +6,7 @@
 namespace storylog {
 namespace {
 
-constexpr Duration kPollInterval = 1s;
+constexpr Duration kRefreshInterval = 1s;
 // Leaves most of the node's etcd connections to failovers, however many unknown tokens arrive.
 constexpr size_t kMaxActiveLookupCount = 16;
 constexpr size_t kMaxLookupCount = 4096;
@@ -14,7 +14,7 @@ constexpr size_t kMaxLookupCount = 4096;
 }  // namespace
 
 TokenVerifier::TokenVerifier(Runtime& runtime, MetadataStore& metadata)
-    : metadata_(metadata), poll_timer_(runtime, kPollInterval, [this] { poll_revocations(); }) {}
+    : runtime_(runtime), metadata_(metadata), refresh_timer_(runtime, kRefreshInterval, [this] { refresh_cache(); }) {}
 
 void TokenVerifier::verify_token(std::string_view token, RightsCallback callback) {
   if (!is_token(token)) return callback(Error{ErrorCode::kUnauthenticated, "the token is malformed"});
@@ -56,6 +56,7 @@ Result<std::shared_ptr<const TokenRights>> TokenVerifier::update_cache(
     if (const auto cached = cache_.extract(digest)) cached.mapped().rights->mark_revoked();
     return make_error(ErrorCode::kUnauthenticated, "this cluster has no token with id {}", get_token_id(digest));
   }
+  if (!revocation_watcher_) watch_revocations();
   CachedToken& cached = cache_[digest];
   if (!cached.rights) cached.rights = std::make_shared<TokenRights>(record->description);
   if (record->description.revoked_at) cached.rights->mark_revoked();
@@ -63,13 +64,15 @@ Result<std::shared_ptr<const TokenRights>> TokenVerifier::update_cache(
   return cached.rights;
 }
 
-void TokenVerifier::poll_revocations() {
-  if (cache_.empty()) return;
-  metadata_.get_key(std::string(kLastRevocationKey), scope_.bind([this](const Result<std::optional<KeyValue>>& entry) {
-    if (!entry) return;
-    revocation_revision_ = entry->value_or(KeyValue{}).revision;
-    refresh_cache();
-  }));
+void TokenVerifier::watch_revocations() {
+  const auto on_listing = [this](const KeyListing& listing) {
+    if (!listing.entries.empty()) revocation_revision_ = listing.entries.front().revision;
+  };
+  const auto on_changes = [this](const std::vector<KeyChange>& changes) {
+    revocation_revision_ = changes.back().revision;
+  };
+  revocation_watcher_.emplace(runtime_, metadata_, std::string(kLastRevocationKey),
+                              PrefixWatcher::Handlers{on_listing, on_changes});
 }
 
 void TokenVerifier::refresh_cache() {

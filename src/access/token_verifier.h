@@ -3,9 +3,11 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "metadata/prefix_watcher.h"
 #include "metadata/records.h"
 #include "rpc/token_rights.h"
 #include "runtime/periodic_timer.h"
@@ -13,7 +15,7 @@
 
 namespace storylog {
 
-// Finds the rights of tokens in the metadata store, and caches them. Each second it reads the one key that every
+// Finds the rights of tokens in the metadata store, and caches them. It watches the one key that every
 // revocation writes, and after a change it reads the cached tokens again. While the store is unreachable, cached
 // tokens stay valid.
 class TokenVerifier {
@@ -37,15 +39,17 @@ class TokenVerifier {
   void start_lookups();
   Result<std::shared_ptr<const TokenRights>> update_cache(const std::string& digest, Revision revocation_revision,
                                                           const Result<StoredRecord<TokenRecord>>& stored);
-  void poll_revocations();
+  void watch_revocations();
   void refresh_cache();
 
+  Runtime& runtime_;
   MetadataStore& metadata_;
   std::map<std::string, CachedToken> cache_;                    // By digest. Holds only tokens that exist.
   std::map<std::string, std::vector<RightsCallback>> lookups_;  // By digest; queued and active ones.
   std::deque<std::string> queued_digests_;
   Revision revocation_revision_;
-  PeriodicTimer poll_timer_;
+  std::optional<PrefixWatcher> revocation_watcher_;  // Starts with the first cached token.
+  PeriodicTimer refresh_timer_;
   CallbackScope scope_;
 };
 

@@ -37,6 +37,7 @@ std::vector<std::string> make_etcd_command(const std::filesystem::path& cluster_
           "--pre-vote",
           "--auto-compaction-mode=periodic",
           "--auto-compaction-retention=1m",
+          "--snapshot-count=5000",
           "--quota-backend-bytes=8589934592",
           "--logger=zap"};
 }

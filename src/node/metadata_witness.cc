@@ -8,16 +8,20 @@ namespace {
 
 constexpr Duration kWriteInterval = 5s;
 constexpr Duration kSaveInterval = 1s;
+constexpr double kBusyRevisionsPerSecond = 50;
+constexpr uint64_t kIntervalsPerBusyWrite = 12;
 
 }  // namespace
 
 MetadataWitness::MetadataWitness(Runtime& runtime, GuardedStore& store, std::string directory,
                                  const NodeIdentity& identity, std::function<void(const Error&)> on_violation)
-    : store_(store),
+    : runtime_(runtime),
+      store_(store),
       file_system_(runtime.get_file_system()),
       directory_(std::move(directory)),
+      role_(identity.role),
       worker_(runtime.create_worker_pool("witness", 1)),
-      write_timer_(runtime, kWriteInterval, [this] { store_.commit_transaction({}, [](const auto&) {}); }),
+      write_timer_(runtime, kWriteInterval, [this] { write_witness(); }),
       save_timer_(runtime, kSaveInterval, [this] { start_saving_revisions(); }) {
   if (const Result<KnownRevisions> stored = read_known_revisions(file_system_, directory_)) {
     saved_revisions_ = *stored;
@@ -35,6 +39,20 @@ MetadataWitness::MetadataWitness(Runtime& runtime, GuardedStore& store, std::str
 MetadataWitness::~MetadataWitness() {
   worker_.reset();
   save_revisions(store_.get_known_revisions());
+}
+
+// Every write is a Raft commit. The other roles keep their interval, so they still detect any older copy, and a keeper
+// cannot start before one node of the cluster runs.
+void MetadataWitness::write_witness() {
+  if (role_ == NodeRole::kKeeper && is_store_busy_ && runtime_.generate_random() % kIntervalsPerBusyWrite != 0) return;
+  store_.commit_transaction({}, [this](const Result<std::optional<Revision>>& revision) {
+    if (!revision || !*revision) return;
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    const std::chrono::duration<double> elapsed = now - std::exchange(last_write_time_, now);
+    const Revision previous = std::exchange(last_write_revision_, **revision);
+    is_store_busy_ = previous && static_cast<double>(last_write_revision_.value - previous.value) >
+                                     kBusyRevisionsPerSecond * elapsed.count();
+  });
 }
 
 void MetadataWitness::start_saving_revisions() {

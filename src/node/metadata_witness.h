@@ -21,7 +21,7 @@ struct ClusterRecord {
 
 // Keeps a node from using metadata that lacks any of its own writes. It guards the store, writes to it every few
 // seconds so that every older copy is recognizable, and saves the known revisions in the data directory every second
-// and on destruction.
+// and on destruction. A keeper writes less often while the store is busy.
 class MetadataWitness {
  public:
   // The references must outlive the witness, and the caller must have locked `directory`.
@@ -30,14 +30,20 @@ class MetadataWitness {
   ~MetadataWitness();
 
  private:
+  void write_witness();
   void start_saving_revisions();
   // Blocks. Logs a failure and returns false.
   bool save_revisions(const KnownRevisions& revisions) const;
 
+  Runtime& runtime_;
   GuardedStore& store_;
   FileSystem& file_system_;
   const std::string directory_;
+  const NodeRole role_;
   KnownRevisions saved_revisions_;
+  Revision last_write_revision_;
+  MonotonicTime last_write_time_;
+  bool is_store_busy_ = false;
   bool is_saving_ = false;
   std::unique_ptr<WorkerPool> worker_;
   PeriodicTimer write_timer_;

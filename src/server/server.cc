@@ -14,6 +14,13 @@
 namespace storylog {
 namespace {
 
+// Keepers and mergers are many, and neither appends nor failovers depend on their watches.
+EtcdOptions make_etcd_options(const ServerOptions& options) {
+  EtcdOptions etcd_options = options.etcd;
+  if (options.node.role != NodeRole::kCoordinator) etcd_options.watch_probe_interval = 10s;
+  return etcd_options;
+}
+
 constexpr Duration kShutdownTimeout = 8s;
 
 void register_process_handlers(const NodeContext& context) {
@@ -50,7 +57,7 @@ Result<void> run_server(const ServerOptions& options) {
   LinuxRuntime runtime(*add_tls);
   if (options.node.role == NodeRole::kKeeper) runtime.set_poll_interval(options.keeper_poll_interval);
   const Result<std::unique_ptr<GuardedStore>> metadata =
-      create_etcd_store(runtime, runtime.get_tcp_network(), options.etcd);
+      create_etcd_store(runtime, runtime.get_tcp_network(), make_etcd_options(options));
   if (!metadata) return metadata.error();
   std::unique_ptr<ObjectStore> archive;
   const auto open_archive = [&](ClusterId cluster) -> Result<ObjectStore*> {

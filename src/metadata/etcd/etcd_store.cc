@@ -13,11 +13,12 @@ namespace {
 class EtcdStore final : public GuardedStore {
  public:
   EtcdStore(Runtime& runtime, Network& transport, const NetworkDecorator& add_tls,
-            const std::vector<Address>& endpoints, std::string key_prefix)
+            const std::vector<Address>& endpoints, std::string key_prefix, Duration watch_probe_interval)
       : runtime_(runtime),
         tls_network_(add_tls ? add_tls(transport) : nullptr),
         network_(tls_network_ ? *tls_network_ : transport),
         codec_(std::move(key_prefix)),
+        watch_probe_interval_(watch_probe_interval),
         client_(runtime, network_, endpoints) {}
 
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
@@ -45,8 +46,8 @@ class EtcdStore final : public GuardedStore {
       if (guard_ && changes) guard_->observe_revision(changes->back().revision);
       on_changes(std::move(changes));
     };
-    return std::make_unique<etcd::EtcdWatch>(runtime_, network_, client_.get_preferred_endpoint(), codec_, prefix,
-                                             revision, std::move(callback));
+    return std::make_unique<etcd::EtcdWatch>(runtime_, network_, client_.get_last_endpoint(), codec_, prefix,
+                                             revision, watch_probe_interval_, std::move(callback));
   }
 
   void set_guard(MetadataGuard guard) override { guard_.emplace(client_, codec_, std::move(guard)); }
@@ -83,6 +84,7 @@ class EtcdStore final : public GuardedStore {
   const std::unique_ptr<Network> tls_network_;
   Network& network_;
   etcd::MessageCodec codec_;
+  const Duration watch_probe_interval_;
   etcd::GatewayClient client_;
   std::optional<etcd::RequestGuard> guard_;
 };
@@ -106,7 +108,7 @@ Result<std::unique_ptr<GuardedStore>> create_etcd_store(Runtime& runtime, Networ
   if (!add_tls) return make_error(add_tls.error().code, "settings etcd.tls.*: {}", add_tls.error().message);
   const std::string& prefix = options.key_prefix;
   return std::make_unique<EtcdStore>(runtime, transport, *add_tls, options.endpoints,
-                                     prefix.ends_with('/') ? prefix : prefix + '/');
+                                     prefix.ends_with('/') ? prefix : prefix + '/', options.watch_probe_interval);
 }
 
 }  // namespace storylog

@@ -14,6 +14,7 @@ struct EtcdOptions {
   std::vector<Address> endpoints = {"127.0.0.1:2379"};
   std::string key_prefix = "/storylog";
   TlsOptions tls;
+  Duration watch_probe_interval = 2s;  // Between checks that the member of a watch still responds.
 
   std::vector<Setting> list_settings();
 };

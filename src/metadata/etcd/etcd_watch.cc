@@ -5,7 +5,6 @@
 namespace storylog::etcd {
 namespace {
 
-constexpr Duration kProbeInterval = 2s;
 constexpr Duration kProbeTimeout = 2s;
 
 // The gateway ends a stream with an error object that has no final newline.
@@ -18,10 +17,12 @@ std::string describe_stream_end(const Result<std::string>& remainder) {
 }  // namespace
 
 EtcdWatch::EtcdWatch(Runtime& runtime, Network& network, const Address& endpoint, MessageCodec codec,
-                     std::string_view prefix, Revision revision, Callback<std::vector<KeyChange>> callback)
+                     std::string_view prefix, Revision revision, Duration probe_interval,
+                     Callback<std::vector<KeyChange>> callback)
     : endpoint_(endpoint),
       codec_(std::move(codec)),
       start_revision_(revision),
+      probe_interval_(probe_interval),
       callback_(std::move(callback)),
       stream_connection_(std::in_place, network, endpoint),
       probe_connection_(std::in_place, network, endpoint),
@@ -48,17 +49,16 @@ void EtcdWatch::handle_line(std::string_view line) {
 }
 
 void EtcdWatch::schedule_probe() {
-  probe_timer_->start(kProbeInterval, [this] { send_probe(); });
+  probe_timer_->start(probe_interval_, [this] { send_probe(); });
 }
 
 // Any response counts, even an error: a member that stays without a leader ends the stream by itself.
 void EtcdWatch::send_probe() {
   if (!probe_connection_->is_open()) return end_watch("the connection was closed");
   probe_timer_->start(kProbeTimeout, [this] { end_watch(fmt::format("no response within {}", kProbeTimeout)); });
-  probe_connection_->post_request("/v3/maintenance/status", SharedBytes("{}"),
-                                  [this](const Result<std::string>& response) {
-                                    response ? schedule_probe() : end_watch(response.error().message);
-                                  });
+  probe_connection_->post_request(kStatusTarget, SharedBytes("{}"), [this](const Result<std::string>& response) {
+    response ? schedule_probe() : end_watch(response.error().message);
+  });
 }
 
 void EtcdWatch::end_watch(std::string_view reason) {

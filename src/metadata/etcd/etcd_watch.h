@@ -10,7 +10,7 @@ namespace storylog::etcd {
 class EtcdWatch final : public MetadataWatch {
  public:
   EtcdWatch(Runtime& runtime, Network& network, const Address& endpoint, MessageCodec codec, std::string_view prefix,
-            Revision revision, Callback<std::vector<KeyChange>> callback);
+            Revision revision, Duration probe_interval, Callback<std::vector<KeyChange>> callback);
 
  private:
   void handle_line(std::string_view line);
@@ -21,6 +21,7 @@ class EtcdWatch final : public MetadataWatch {
   const Address endpoint_;
   const MessageCodec codec_;
   const Revision start_revision_;
+  const Duration probe_interval_;
   Callback<std::vector<KeyChange>> callback_;
   std::optional<HttpConnection> stream_connection_;
   std::optional<HttpConnection> probe_connection_;

@@ -17,6 +17,7 @@ constexpr size_t kMaxHedgeBurst = 16;
 constexpr size_t kHedgesPerCheck = 2;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kConnectionCheckInterval = 1s;
+constexpr Duration kMemberProbeInterval = 15s;
 constexpr Duration kRejectionLogInterval = 10s;
 constexpr size_t kMaxActiveRequestCount = 64;
 constexpr size_t kMaxQueuedRequestCount = 32768;
@@ -26,11 +27,14 @@ constexpr size_t kMaxQueuedRequestCount = 32768;
 GatewayClient::GatewayClient(Runtime& runtime, Network& network, const std::vector<Address>& endpoints)
     : runtime_(runtime),
       network_(network),
-      preferred_index_(runtime.generate_random() % endpoints.size()),
-      connection_timer_(runtime, kConnectionCheckInterval, [this] {
-        recent_hedge_count_ -= std::min(recent_hedge_count_, kHedgesPerCheck);
-        prepare_idle_connections();
-      }) {
+      assigned_index_(runtime.generate_random() % endpoints.size()),
+      preferred_index_(assigned_index_), last_index_(assigned_index_),
+      connection_timer_(runtime, kConnectionCheckInterval,
+                        [this] {
+                          recent_hedge_count_ -= std::min(recent_hedge_count_, kHedgesPerCheck);
+                          prepare_idle_connections();
+                        }),
+      probe_timer_(runtime, kMemberProbeInterval, [this] { probe_assigned_member(); }) {
   for (const Address& address : endpoints) members_.push_back({.address = address});
   prepare_idle_connections();
 }
@@ -40,11 +44,22 @@ void GatewayClient::send_request(std::string_view target, SharedBytes body, Call
     const Error error = make_error(ErrorCode::kUnavailable, "{} etcd requests are queued", queued_requests_.size());
     return runtime_.post_task(scope_.bind(std::bind_front(std::move(callback), error)));
   }
-  queued_requests_.push_back({.target = target,
-                              .body = std::move(body),
-                              .callback = std::move(callback),
-                              .deadline = runtime_.get_monotonic_time() + kRequestTimeout,
-                              .timer = runtime_.create_timer()});
+  enqueue_request({.target = target, .body = std::move(body), .callback = std::move(callback)});
+}
+
+// A reply makes the member the preferred one. A member without a leader gives none.
+void GatewayClient::probe_assigned_member() {
+  if (preferred_index_ == assigned_index_) return;
+  enqueue_request({.target = kStatusTarget,
+                   .body = SharedBytes("{}"),
+                   .callback = [](const Result<json::object>& /*reply*/) {},
+                   .first_member_index = assigned_index_});
+}
+
+void GatewayClient::enqueue_request(Request request) {
+  request.deadline = runtime_.get_monotonic_time() + kRequestTimeout;
+  request.timer = runtime_.create_timer();
+  queued_requests_.push_back(std::move(request));
   start_queued_requests();
 }
 
@@ -52,7 +67,7 @@ void GatewayClient::start_queued_requests() {
   while (!queued_requests_.empty() && active_requests_.size() < kMaxActiveRequestCount) {
     const auto request = active_requests_.insert(active_requests_.end(), std::move(queued_requests_.front()));
     queued_requests_.pop_front();
-    request->first_member_index = preferred_index_;
+    if (!request->first_member_index) request->first_member_index = preferred_index_;
     schedule_attempt(request, 0ms);
   }
 }
@@ -73,7 +88,7 @@ void GatewayClient::start_attempt(RequestIterator request) {
     ++recent_hedge_count_;
   }
   const size_t attempt_index = request->attempts.size();
-  Member& member = members_[(request->first_member_index + attempt_index) % members_.size()];
+  Member& member = members_[(*request->first_member_index + attempt_index) % members_.size()];
   request->attempts.push_back(acquire_connection(member));
   request->attempts.back()->post_request(
       request->target, request->body, std::bind_front(&GatewayClient::handle_response, this, request, attempt_index));
@@ -82,7 +97,7 @@ void GatewayClient::start_attempt(RequestIterator request) {
 
 void GatewayClient::handle_response(RequestIterator request, size_t attempt_index,
                                     const Result<std::string>& response) {
-  const size_t member_index = (request->first_member_index + attempt_index) % members_.size();
+  const size_t member_index = (*request->first_member_index + attempt_index) % members_.size();
   Member& member = members_[member_index];
   std::unique_ptr<HttpConnection> connection = std::move(request->attempts[attempt_index]);
   if (connection->is_open() && member.idle_connections.size() < kMaxActiveRequestCount) {
@@ -91,7 +106,8 @@ void GatewayClient::handle_response(RequestIterator request, size_t attempt_inde
 
   Result<json::object, GatewayError> reply = response ? parse_reply(*response) : GatewayError{response.error()};
   if (reply) {
-    preferred_index_ = member_index;
+    last_index_ = member_index;
+    if (attempt_index > 0 || member_index == assigned_index_) preferred_index_ = member_index;
     return finish_request(request, std::move(*reply));
   }
   if (!reply.error().is_retryable) {

@@ -14,6 +14,7 @@ namespace storylog::etcd {
 
 // Sends requests to the JSON gateways of an etcd cluster. A request that fails or is slow is repeated on the next
 // member, without cancelling earlier attempts, and the first reply wins. So a request may execute more than once.
+// Each client starts with a random member and returns to it once it answers again, which spreads the load.
 // Destruction discards pending callbacks, and is allowed inside one.
 class GatewayClient {
  public:
@@ -23,8 +24,8 @@ class GatewayClient {
   void send_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
 
   // Returns the member that answered last.
-  const Address& get_preferred_endpoint() const { return members_[preferred_index_].address; }
-  void prefer_next_endpoint() { preferred_index_ = (preferred_index_ + 1) % members_.size(); }
+  const Address& get_last_endpoint() const { return members_[last_index_].address; }
+  void prefer_next_endpoint() { assigned_index_ = preferred_index_ = (preferred_index_ + 1) % members_.size(); }
 
  private:
   struct Member {
@@ -37,13 +38,14 @@ class GatewayClient {
     SharedBytes body;
     Callback<json::object> callback;
     MonotonicTime deadline;
-    size_t first_member_index = 0;
+    std::optional<size_t> first_member_index;               // Defaults to the preferred member when the request starts.
     std::vector<std::unique_ptr<HttpConnection>> attempts;  // An attempt that has ended is null.
     std::unique_ptr<Timer> timer;
     std::string last_failure = "no reply";
   };
   using RequestIterator = std::list<Request>::iterator;
 
+  void enqueue_request(Request request);
   void start_queued_requests();
   void schedule_attempt(RequestIterator request, Duration delay);
   void start_attempt(RequestIterator request);
@@ -53,16 +55,20 @@ class GatewayClient {
 
   std::unique_ptr<HttpConnection> acquire_connection(Member& member);
   void prepare_idle_connections();
+  void probe_assigned_member();
 
   Runtime& runtime_;
   Network& network_;
   std::vector<Member> members_;
+  size_t assigned_index_;
   size_t preferred_index_;
+  size_t last_index_;
   std::deque<Request> queued_requests_;
   std::list<Request> active_requests_;
   size_t recent_hedge_count_ = 0;
   MonotonicTime next_log_time_;
   PeriodicTimer connection_timer_;
+  PeriodicTimer probe_timer_;
   CallbackScope scope_;
 };
 

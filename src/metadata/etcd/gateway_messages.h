@@ -11,6 +11,8 @@
 
 namespace storylog::etcd {
 
+constexpr std::string_view kStatusTarget = "/v3/maintenance/status";
+
 struct GatewayError {
   Error error;
   bool is_retryable = true;

@@ -67,7 +67,7 @@ void RequestGuard::report_violation(Callback<json::object> callback) {
   const Error error = make_error(ErrorCode::kUnavailable,
                                  "refusing etcd at {}: it is empty, rolled back or another cluster's; this node last "
                                  "wrote revision={}; see \"Recovering etcd\" in operations.md",
-                                 client_.get_preferred_endpoint(), guard_.revisions.written);
+                                 client_.get_last_endpoint(), guard_.revisions.written);
   client_.send_request(kTransactionOperation.target,
                        serialize_request({{"compare", encode_conditions(false)}, {"success", std::move(operations)}}),
                        [this, error, callback = std::move(callback)](const Result<json::object>&) {

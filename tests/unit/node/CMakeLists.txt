@@ -1,1 +1,1 @@
-storylog_add_test(node storylog_node storylog_simulator)
+storylog_add_test(node storylog_access storylog_etcd storylog_node storylog_simulator)
