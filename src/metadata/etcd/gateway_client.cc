@@ -28,7 +28,8 @@ GatewayClient::GatewayClient(Runtime& runtime, Network& network, const std::vect
     : runtime_(runtime),
       network_(network),
       assigned_index_(runtime.generate_random() % endpoints.size()),
-      preferred_index_(assigned_index_), last_index_(assigned_index_),
+      preferred_index_(assigned_index_),
+      last_index_(assigned_index_),
       connection_timer_(runtime, kConnectionCheckInterval,
                         [this] {
                           recent_hedge_count_ -= std::min(recent_hedge_count_, kHedgesPerCheck);
