@@ -22,6 +22,7 @@ struct NullPublishedIds final : PublishedIds {
   void add_trimmed_id(IdFingerprint /*fingerprint*/, Timestamp /*timestamp*/) override {}
   void advance_trim_point(Timestamp /*published_through*/) override {}
   void skip_trim_point(Timestamp /*published_through*/) override {}
+  Timestamp get_expired_through() const override { return {}; }
   bool may_contain(std::string_view /*operation_id*/, IdFingerprint /*fingerprint*/) override { return true; }
   void find_ids(std::vector<std::string> /*operation_ids*/,
                 Callback<std::vector<std::optional<IdRecord>>> /*callback*/) override {}

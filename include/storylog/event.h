@@ -36,7 +36,7 @@ struct Acknowledgement {
 // Every code except kOutcomeUnknown guarantees that the call added no event and never will.
 struct AppendError : Error {
   std::string operation_id;
-  std::optional<Timestamp> timestamp;  // With kOperationIdConflict, the timestamp of the original event.
+  std::optional<Timestamp> timestamp;  // Of the original event, if one with different content has the id.
 };
 
 using AppendResult = Result<Acknowledgement, AppendError>;

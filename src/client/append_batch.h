@@ -28,6 +28,7 @@ struct DeliveryState {
   AppendDeadline deadline;
   uint32_t unanswered_attempt_count = 0;  // Attempts that may have stored the event, or may still do so.
   StoryId story;                          // To which the attempts go.
+  Timestamp id_horizon;                   // See AppendRequest. Fixed while an attempt is unanswered.
 
   bool has_expired(MonotonicTime now) const {
     return now >= deadline.local_time + (unanswered_attempt_count > 0 ? kOutcomeGracePeriod : 0ms);

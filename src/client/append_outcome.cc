@@ -28,6 +28,14 @@ AppendError make_append_error(const Error& cause, const DeliveryState& delivery,
           operation_id};
 }
 
+AppendError make_unsettled_conflict_error(Timestamp timestamp, const std::string& operation_id) {
+  return {make_error(ErrorCode::kOutcomeUnknown,
+                     "operation_id {:?} belongs to an event with different content, stored at {}, but an unanswered "
+                     "attempt may store this event if that one expires first",
+                     operation_id, timestamp),
+          operation_id, timestamp};
+}
+
 Result<void> validate_append(const NewEvent& event, Duration timeout) {
   if (timeout <= 0ms || timeout > kMaxAppendTimeout) {
     return make_error(ErrorCode::kInvalidArgument, "timeout is {}; it must be positive and at most {}", timeout,

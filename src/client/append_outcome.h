@@ -13,6 +13,10 @@ AppendResult make_append_result(AppendStatus status, Timestamp timestamp, std::s
 // Returns `cause`, or kOutcomeUnknown if an attempt is unanswered.
 AppendError make_append_error(const Error& cause, const DeliveryState& delivery, std::string operation_id);
 
+// Returns kOutcomeUnknown for a conflict whose original, at `timestamp`, may expire before an unanswered attempt
+// arrives.
+AppendError make_unsettled_conflict_error(Timestamp timestamp, const std::string& operation_id);
+
 // Checks `event` and `timeout` against the limits of an append.
 Result<void> validate_append(const NewEvent& event, Duration timeout);
 

@@ -64,7 +64,7 @@ void ClaimOperation::cancel_claim() {
 
 void ClaimOperation::handle_append_result(const AppendResult& result) {
   if (result) return finish_claim(Claim{true, request_.owner, result->timestamp});
-  if (result.error().code != ErrorCode::kOperationIdConflict) return finish_claim(result.error());
+  if (!result.error().timestamp) return finish_claim(result.error());
   original_timestamp_ = result.error().timestamp;
   read_deadline_ = session_.get_runtime().get_monotonic_time() + request_.timeout;
   start_read();

@@ -126,6 +126,9 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
     batch.ids_absent_through = closed_through_;
   }
   request.ids_absent_through = batch.ids_absent_through;
+  if (batch.delivery.unanswered_attempt_count == 0)
+    batch.delivery.id_horizon = session_.convert_to_cluster_time(now - id_lookback_);
+  request.id_horizon = batch.delivery.id_horizon;
 
   if (batch.sent_records.empty()) seal_batch(batch);
   request.is_compressed = !batch.compressed_records.empty();
@@ -158,16 +161,17 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
   if (reply) {
     target_.report_reply();
     closed_through_ = std::max(closed_through_, reply->window_start);
+    if (reply->id_lookback != 0ns) id_lookback_ = reply->id_lookback;
+    session_.observe_cluster_time(reply->cluster_time, attempt.send_time);
   }
   if (!reply) {
     handle_error(batch, reply.error());
   } else if (reply->rejection) {
-    handle_rejection(*reply->rejection);
+    handle_rejection(batch, *reply->rejection);
   } else if (!has_valid_outcomes(*reply, batch->appends.size())) {
     start_recovery({ErrorCode::kUnavailable, "the outcomes in the keeper's reply do not match the request"}, 0ms);
   } else {
     --batch->delivery.unanswered_attempt_count;
-    session_.observe_cluster_time(reply->cluster_time, attempt.send_time);
     window_size_ = std::min(window_size_ + 1, kMaxInFlightCount);
     const Duration latency = last_progress_time_ - attempt.send_time;
     congestion_window_.handle_acknowledgement(
@@ -190,7 +194,9 @@ void ShardSender::handle_error(BatchIterator batch, const Error& error) {
   start_recovery({ErrorCode::kUnavailable, error.message}, 0ms);
 }
 
-void ShardSender::handle_rejection(const Rejection& rejection) {
+void ShardSender::handle_rejection(BatchIterator batch, const Rejection& rejection) {
+  if (rejection.reason == RejectionReason::kInvalidIdHorizon && batch->delivery.unanswered_attempt_count > 0)
+    owner_.handle_failure(remove_batch(batch), convert_rejection(rejection));
   if (rejection.route) session_.update_route(*rejection.route);
   if (rejection.shard_end) reported_shard_end_ = rejection.shard_end;
   // This rejection is the consequence of an earlier failure, whose error and delay are the ones that matter.

@@ -59,7 +59,7 @@ class ShardSender {
   void send_batch(AppendBatch& batch, MonotonicTime now);
   void handle_reply(const Attempt& attempt, const Result<AppendReply>& reply);
   void handle_error(BatchIterator batch, const Error& error);
-  void handle_rejection(const Rejection& rejection);
+  void handle_rejection(BatchIterator batch, const Rejection& rejection);
   void start_recovery(Error error, Duration min_delay);
   void finish_recovery();
   void resend_batches();
@@ -86,6 +86,7 @@ class ShardSender {
   uint64_t last_sequence_ = 0;
   MonotonicTime last_progress_time_;
   Timestamp closed_through_;  // Of the shard, according to its replies.
+  Duration id_lookback_ = kDefaultIdLookback;
 
   // An attempt failed. Nothing is sent until the others are answered and `retry_timer_` has expired.
   bool is_recovering_ = false;

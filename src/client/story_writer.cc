@@ -255,10 +255,14 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     auto record = EventRecords(batch.get_records()).begin();
     for (const AppendOutcome& outcome : reply.outcomes) {
       for (uint32_t index = 0; index < outcome.count; ++index, ++append) {
+        const Timestamp timestamp = outcome.timestamp + Duration(index);
         if (outcome.status == AppendStatus::kTimestampTooLate && has_unanswered_attempt) {
           retry_future_event(make_held_event(*record, std::move(*append), batch.delivery));
+        } else if (outcome.status == AppendStatus::kConflict && has_unanswered_attempt &&
+                   timestamp < batch.delivery.id_horizon) {
+          finish_append(*append, client::make_unsettled_conflict_error(timestamp, append->operation_id));
         } else {
-          apply_outcome(*append, outcome.status, outcome.timestamp + Duration(index), reply);
+          apply_outcome(*append, outcome.status, timestamp, reply);
         }
         if (has_unanswered_attempt) ++record;  // Otherwise no record is needed, which saves a cache miss per event.
       }

@@ -12,6 +12,17 @@ constexpr Duration kLookupPollInterval = 10ms;
 constexpr Duration kMinHoldDuration = 50us;
 constexpr Duration kBackPressureRetryDelay = 200ms;
 
+Timestamp get_expired_through(const StoredShard& shard) {
+  return shard.ids->get_published_ids(shard.record.shard.id).get_expired_through();
+}
+
+// With a short retention, the horizon lies midway between its limits, so that it remains valid for a while.
+Duration compute_id_lookback(const StoredShard& shard, Timestamp partition_clock) {
+  const Timestamp closed_through = shard.record.get_closed_through(partition_clock);
+  return partition_clock - closed_through +
+         std::min(kDefaultIdLookback, (closed_through - get_expired_through(shard)) / 2);
+}
+
 }  // namespace
 
 Appender::Appender(PartitionContext& partition, Proposer& proposer, LoadMeter& load_meter)
@@ -62,6 +73,18 @@ bool Appender::require_sequence(const AppendCall& call, uint64_t last_sequence) 
   send_rejection(call.responder, {RejectionReason::kOutOfSequence,
                                   fmt::format("sequence={} with previous_sequence={} does not follow sequence={}",
                                               request.sequence, request.previous_sequence, last_sequence)});
+  return false;
+}
+
+bool Appender::require_id_horizon(const CheckedAppend& append, const StoredShard& shard,
+                                  Timestamp partition_clock) const {
+  const Result<void> valid =
+      append.validate_id_horizon(shard, get_expired_through(shard), shard.record.get_closed_through(partition_clock));
+  if (valid) return true;
+  append.get_call().responder.send_reply(
+      {.rejection = Rejection{RejectionReason::kInvalidIdHorizon, valid.error().message},
+       .cluster_time = partition_.keeper.node.clock.get_time(),
+       .id_lookback = compute_id_lookback(shard, partition_clock)});
   return false;
 }
 
@@ -144,6 +167,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   const AppendCall& call = append.get_call();
   ClusterClock& cluster_clock = partition_.keeper.node.clock;
   const Timestamp partition_clock = partition_.log.advance_clock();
+  if (!require_id_horizon(append, shard, partition_clock)) return 0ns;
   const Timestamp required_clock = std::max(call.request.min_timestamp, shard.record.min_stamp - 1ns);
   const bool may_store = partition_clock <= call.request.deadline;
 
@@ -167,6 +191,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
 void Appender::store_events(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) {
   const AppendCall& call = append.get_call();
   CheckedAppend::Decision decision = append.store_events(shard, partition_clock, proposer_);
+  decision.reply.id_lookback = compute_id_lookback(shard, partition_clock);
   load_meter_.count_stored_events(call.request.shard, decision.stored_count, decision.stored_bytes);
   recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
   proposer_.wait_for_commit([&clock = partition_.keeper.node.clock, responder = call.responder,

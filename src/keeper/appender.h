@@ -41,6 +41,7 @@ class Appender final : public AppendSink {
   // These two reject the call if they return null or false.
   const StoredShard* require_open_shard(const AppendCall& call);
   static bool require_sequence(const AppendCall& call, uint64_t last_sequence);
+  bool require_id_horizon(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) const;
 
   uint64_t get_last_sequence(const StreamKey& key) const;
   void hold_append(CheckedAppend append, const StoredShard& shard, std::vector<std::string> lookup_ids);

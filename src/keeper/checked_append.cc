@@ -93,6 +93,21 @@ Result<void> CheckedAppend::confirm_duplicate_check(const StoredShard& shard) co
   return Error{ErrorCode::kUnavailable, "the story was trimmed past the start of the request's duplicate check"};
 }
 
+Result<void> CheckedAppend::validate_id_horizon(const StoredShard& shard, Timestamp expired_through,
+                                                Timestamp closed_through) const {
+  const Timestamp horizon = call_.request.id_horizon;
+  if (horizon > closed_through)
+    return make_error(ErrorCode::kUnavailable, "id_horizon={} is above closed_through={}", horizon, closed_through);
+  const auto may_have_expired = [&](const CheckedEvent& event) {
+    if (is_newer_than_published_ids(shard, event.id_time)) return false;
+    const IdRecord* original = find_original(shard, event);
+    return original == nullptr || original->content_checksum != compute_content_checksum(event.view);
+  };
+  if (horizon >= expired_through || std::ranges::none_of(events_, may_have_expired)) return {};
+  STORYLOG_COVER("keeper.id_horizon_expired");
+  return make_error(ErrorCode::kUnavailable, "the operation ids of the events before {} have expired", expired_through);
+}
+
 const IdRecord* CheckedAppend::find_original(const StoredShard& shard, const CheckedEvent& event) {
   return event.original ? &*event.original : shard.ids->get_table().find_id(event.fingerprint);
 }

@@ -75,6 +75,8 @@ class ShardPublishedIds final : public PublishedIds {
     advance_trim_point(published_through);
   }
 
+  Timestamp get_expired_through() const override { return std::min(expired_through_, trim_point_); }
+
   bool may_contain(std::string_view operation_id, IdFingerprint fingerprint) override {
     if (trim_point_ == Timestamp()) return false;
     std::vector<const RunFilters::Part*> spilled_parts;
@@ -143,7 +145,8 @@ class ShardPublishedIds final : public PublishedIds {
     STORYLOG_COVER("ids.merger_lookup");
     shared_.mergers.call_merger(
         story_, std::move(request), kLookupTimeout,
-        scope_.bind([lookup](const Result<FindIdsReply>& reply, const SharedBytes& /*attachment*/) {
+        scope_.bind([this, lookup](const Result<FindIdsReply>& reply, const SharedBytes& /*attachment*/) {
+          if (reply) expired_through_ = std::max(expired_through_, reply->expired_through);
           if (reply) return report_originals(*lookup, reply->records);
           lookup->callback(
               make_error(ErrorCode::kUnavailable, "cannot check the id against published events: {}", reply.error()));
@@ -176,6 +179,7 @@ class ShardPublishedIds final : public PublishedIds {
     shared_.mergers.call_merger(story_, GetIdRunsRequest{story_, trim_point_}, kRefreshTimeout,
                                 scope_.bind([this](const Result<IdRunChain>& chain, const SharedBytes& /*attachment*/) {
                                   if (!chain) return finish_refresh();
+                                  expired_through_ = std::max(expired_through_, chain->expired_through);
                                   for (const IdRun& run : chain->runs) select_parts(run);
                                   load_next_filter(chain->end);
                                 }));
@@ -236,6 +240,7 @@ class ShardPublishedIds final : public PublishedIds {
   IdFilterSet filters_;
   Timestamp first_trim_point_;
   Timestamp trim_point_;
+  Timestamp expired_through_;
   RefreshState state_ = RefreshState::kIdle;
   std::vector<RunFilters> loading_runs_;
   std::vector<std::shared_ptr<Lookup>> waiting_lookups_;

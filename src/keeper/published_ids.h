@@ -28,6 +28,9 @@ class PublishedIds {
   // predecessor had trimmed. Starts loading their filters, and is correct before they arrive.
   virtual void skip_trim_point(Timestamp published_through) = 0;
 
+  // Returns the time, at most the trim point, below which the answers so far may have omitted expired events.
+  virtual Timestamp get_expired_through() const = 0;
+
   // Returns false only if no event below the trim point has this id, given that the id is not in memory.
   virtual bool may_contain(std::string_view operation_id, IdFingerprint fingerprint) = 0;
 

@@ -42,6 +42,7 @@ struct IdRunPartReference {
 struct IdRunChain {
   std::vector<IdRun> runs;
   Timestamp end;
+  Timestamp expired_through;  // The runs may lack the ids below it.
 };
 
 // Indexes a bounded amount of the story's published events, if its chain ends below `through`, and returns the chain.
@@ -63,6 +64,7 @@ struct GetIdFilterRequest {
 
 struct FindIdsReply {
   std::vector<IdRecord> records;  // Of the ids that were found.
+  Timestamp expired_through;      // Events below it may have been ignored.
 };
 
 // Finds the unexpired events below the published watermark `through` that have one of the ids.

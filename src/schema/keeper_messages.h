@@ -20,6 +20,7 @@ constexpr size_t kMaxAppendRequestBytes = 2 * kMiB;
 constexpr size_t kMaxAppendEventCount = 16384;
 constexpr size_t kMaxPageBytes = 4 * kMiB;
 constexpr Duration kMaxAppendTimeout = 5min;
+constexpr Duration kDefaultIdLookback = 2 * kMaxAppendTimeout;  // See AppendReply.
 constexpr Duration kMaxReadWait = 10s;
 
 enum class RejectionReason : uint8_t {
@@ -28,7 +29,8 @@ enum class RejectionReason : uint8_t {
   kShardEnded = 3,     // Not used for reads, which an ended shard still serves.
   kOutOfSequence = 4,  // The request named by `previous_sequence` was not processed by this leader.
   kOverloaded = 5,
-  kUnavailable = 6,  // A dependency of the request, such as an id run or the clock, is not ready.
+  kUnavailable = 6,       // A dependency of the request, such as an id run or the clock, is not ready.
+  kInvalidIdHorizon = 7,  // See AppendRequest.
 };
 
 // The request had no effect and will have none.
@@ -66,6 +68,8 @@ struct AppendReply {
   Timestamp window_end;
   Timestamp cluster_time;
   Duration commit_latency{};  // From the decision of the outcomes until the reply.
+  // If not zero, how far the `id_horizon` of the writer's next events should lie behind cluster time.
+  Duration id_lookback{};
 };
 
 // The attachment holds event records whose routing hashes lie in the shard's range.
@@ -90,6 +94,9 @@ struct AppendRequest {
   bool is_compressed = false;  // The attachment is a compressed batch, which must be smaller than its records.
   // No id of the request is stored below it, because the writer generated them and first sent them after it was closed.
   Timestamp ids_absent_through;
+  // The same in all attempts to store an event. The request is rejected unless the shard is closed through it, and no
+  // id at or above it has expired that could decide an outcome. So each attempt finds what another one stored.
+  Timestamp id_horizon;
 };
 
 // Locates one record in the attachment of a ReadShardReply. Sent as is.

@@ -81,6 +81,7 @@ void IdService::load_chain(const Lookup& lookup, ChainHandler on_loaded) {
 }
 
 void IdService::search_runs(const LookupPointer& lookup, Timestamp start, IdRunChain chain) {
+  lookup->expired_through = std::max(lookup->expired_through, chain.expired_through);
   std::erase_if(chain.runs,
                 [&](const IdRun& run) { return run.end <= start || run.start >= lookup->request.indexed_end; });
   index_.find_keys(
@@ -129,7 +130,7 @@ void IdService::search_events(const LookupPointer& lookup) {
   scanner_.find_ids(request.story, std::move(candidates), [this, lookup](Result<std::vector<IdRecord>> records) {
     if (!records) return handle_error(lookup, records.error());
     if (!records->empty()) STORYLOG_COVER("ids.published_original_found");
-    finish_lookup(*lookup, FindIdsReply{std::move(*records)});
+    finish_lookup(*lookup, FindIdsReply{std::move(*records), lookup->expired_through});
   });
 }
 

@@ -116,7 +116,7 @@ Result<IdRun> IdRunStore::read_descriptor(const StoredObject& object) const {
 Result<IdRunChain> IdRunStore::load_chain(StoryId story, Timestamp expired_through) const {
   const auto objects = list_objects(story);
   if (!objects) return objects.error();
-  IdRunChain chain{.end = expired_through};
+  IdRunChain chain{.end = expired_through, .expired_through = expired_through};
   while (true) {
     const StoredObject* longest = nullptr;
     for (const StoredObject& object : *objects) {

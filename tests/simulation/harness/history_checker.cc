@@ -119,12 +119,12 @@ class HistoryChecker {
       for (const StoredEvent* earlier : {std::exchange(events_by_id_[{event.story, event.operation_id}], &event),
                                          std::exchange(events_by_payload[event.content.payload_hash], &event)}) {
         if (earlier == nullptr) continue;
-        reused_ids_.emplace(event.story, event.operation_id);
-        if (may_have_expired(event.story, earlier->timestamp, event.timestamp)) continue;
-        // Two calls may reach two stories that had the same path.
+        reusing_events_.insert(&event);
+        const bool may_be_removed = history_.recreated_stories.contains(event.story) ||
+                                    may_have_expired(event.story, earlier->timestamp, event.timestamp);
         const bool has_two_calls =
             earlier->content != event.content || attempts_[event.content.payload_hash].size() > 1;
-        if (has_two_calls && history_.recreated_stories.contains(event.story)) continue;
+        if (has_two_calls && may_be_removed) continue;
         report_violation("exactly once: {} repeats {}", describe_event(event), describe_event(*earlier));
       }
     }
@@ -179,17 +179,9 @@ class HistoryChecker {
     }
   }
 
-  // Whether an event with the id, its own or the one that it conflicted with, can have expired between two attempts.
-  bool may_have_outlived_id(const AppendCall& call, const StoredEvent& event) const {
-    const bool is_conflict = call.error && call.error->code == ErrorCode::kOperationIdConflict;
-    return may_have_expired(call.story, event.timestamp, call.return_time) ||
-           (is_conflict && may_have_expired(call.story, call.timestamp, event.timestamp));
-  }
-
   void check_origin(const StoredEvent& event) {
     const auto may_have_stored = [&](const AppendCall* call) {
-      return (!is_refusal(call->error) || may_have_outlived_id(*call, event)) && call->story == event.story &&
-             call->content == event.content &&
+      return !is_refusal(call->error) && call->story == event.story && call->content == event.content &&
              (call->operation_id.empty() || call->operation_id == event.operation_id) &&
              call->supplied_timestamp.value_or(event.timestamp) == event.timestamp;
     };
@@ -202,8 +194,9 @@ class HistoryChecker {
   void check_writer_order() {
     std::map<std::pair<uint64_t, std::string>, Timestamp> last_stamps;
     for (const AppendCall& call : history_.appends) {
-      // The first attempt with a reused id may have been a duplicate, which keeps no position in the call order.
-      if (!has_own_stamp(call) || reused_ids_.contains({call.story, call.operation_id})) continue;
+      // A call that repeats the id of another call's event has no position in the call order.
+      if (!has_own_stamp(call) || reusing_events_.contains(find_event({call.story, call.operation_id}, call.timestamp)))
+        continue;
       if (call.timestamp < call.seen_through) {
         report_violation("writer order: {} is below seen_through={}", describe_event(make_event(call)),
                          call.seen_through);
@@ -311,7 +304,7 @@ class HistoryChecker {
   std::set<StoredEvent> final_events_;
   std::map<OperationKey, const StoredEvent*> events_by_id_;
   std::map<uint64_t, std::vector<const AppendCall*>> attempts_;  // By payload hash.
-  std::set<OperationKey> reused_ids_;                            // Stored again after their event was removed.
+  std::set<const StoredEvent*> reusing_events_;                  // They have the id of an earlier, removed event.
   std::set<const StoredEvent*> first_acknowledgements_;
   std::map<OperationKey, std::set<std::string>> possible_winners_;
   std::vector<std::string> violations_;

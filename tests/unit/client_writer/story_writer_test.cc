@@ -137,6 +137,14 @@ TEST_F(StoryWriterTest, ReportsDuplicatesAndConflictsWithTheOriginalTimestamp) {
   EXPECT_EQ(conflict.timestamp, original);
 }
 
+TEST_F(StoryWriterTest, DoesNotRefuseAConflictWhoseOriginalMayExpireBeforeAnUnansweredAttempt) {
+  ASSERT_TRUE(append_and_wait({.payload = "a", .operation_id = "id"}));
+  loses_reply = [](const AppendRequest& request) { return request.sequence % 2 == 0; };
+  EXPECT_EQ(append_and_wait({.payload = "b", .operation_id = "id"}).error().code, ErrorCode::kOperationIdConflict);
+  simulator.run_for(kDefaultIdLookback + 1s);
+  EXPECT_EQ(append_and_wait({.payload = "b", .operation_id = "id"}).error().code, ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(StoryWriterTest, RefusesInvalidInputWithoutSendingIt) {
   EXPECT_EQ(append_and_wait({std::string(kMaxPayloadBytes + 1, 'x')}).error().code, ErrorCode::kInvalidArgument);
   EXPECT_EQ(append_and_wait({.operation_id = ""}).error().code, ErrorCode::kInvalidArgument);

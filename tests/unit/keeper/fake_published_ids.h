@@ -27,6 +27,8 @@ class FakePublishedIds final : public PublishedIds {
     advance_trim_point(time);
   }
 
+  Timestamp get_expired_through() const override { return {}; }
+
   bool may_contain(std::string_view /*operation_id*/, IdFingerprint fingerprint) override {
     return runs_.has_false_positives || trimmed_ids_.contains(fingerprint) || find_id(fingerprint, skipped_through_);
   }

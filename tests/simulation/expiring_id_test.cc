@@ -1,0 +1,78 @@
+// Calls whose attempts are further apart than the story's retention.
+#include <gtest/gtest.h>
+
+#include "simulation/harness/simulated_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+constexpr const char* kStory = "chronicle/story";
+
+Scenario make_scenario() {
+  Scenario scenario{
+      .keeper_count = 3, .coordinator_count = 1, .merger_count = 2, .node_options = {.data_directory = "/data"}};
+  scenario.node_options.coordinator.retention = 1s;
+  scenario.node_options.merger.merge_after = 100ms;
+  scenario.node_options.merger.collect_interval = 1s;
+  return scenario;
+}
+
+struct ExpiringIdTest : testing::Test {
+  ExpiringIdTest() { EXPECT_TRUE(append_event({.operation_id = "first"})); }
+
+  // Keepers receive the first attempt, but the writer receives no reply and retries after `retry_delay`.
+  AppendResult append_event(const NewEvent& event, Duration retry_delay = 0s) {
+    std::optional<AppendResult> result;
+    writer.append_event(event, [&](AppendResult appended) { result = std::move(appended); });
+    SimulatedNetwork& network = simulator.get_network();
+    for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) network.cut_link(keeper, "writer");
+    simulator.run_for(10ms);
+    network.isolate_machine("writer");
+    network.reset_connections("writer");
+    simulator.run_for(retry_delay);
+    network.heal_all();
+    simulator.run_until([&] { return result.has_value(); });
+    return result.value();
+  }
+
+  void expect_unknown_outcome(const NewEvent& event) {
+    const AppendResult result = append_event(event, 20s);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kOutcomeUnknown) << result.error().message;
+    EXPECT_TRUE(append_event({.operation_id = "next"}));
+  }
+
+  Simulator simulator;
+  const Scenario scenario = make_scenario();
+  WorkloadState workload;
+  SimulatedCluster cluster{simulator, scenario, workload};
+  Session session{simulator.start_process("writer"), cluster.get_coordinators()};
+  StoryWriter writer{session, kStory, {.timeout = 1min}};
+};
+
+TEST_F(ExpiringIdTest, GeneratedIdIsNotStampedAgain) { expect_unknown_outcome({}); }
+
+TEST_F(ExpiringIdTest, ChosenIdIsNotStampedAgain) { expect_unknown_outcome({.operation_id = "chosen"}); }
+
+TEST_F(ExpiringIdTest, StoredTimestampIsNotRefused) {
+  expect_unknown_outcome({.timestamp = session.estimate_cluster_time()});
+}
+
+TEST_F(ExpiringIdTest, RetryWithinTheRetentionIsADuplicate) {
+  const AppendResult result = append_event({.operation_id = "chosen"}, 800ms);
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_TRUE(result->duplicate);
+}
+
+TEST_F(ExpiringIdTest, NewWriterStoresAnExpiredIdAgain) {
+  simulator.run_for(20s);
+  StoryWriter new_writer(session, kStory, {});
+  std::optional<AppendResult> result;
+  new_writer.append_event({.operation_id = "first"}, [&](AppendResult appended) { result = std::move(appended); });
+  simulator.run_for(1s);
+  ASSERT_TRUE(result && *result);
+  EXPECT_FALSE(result.value()->duplicate);
+}
+
+}  // namespace
+}  // namespace storylog::simulation
