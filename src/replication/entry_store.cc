@@ -177,6 +177,13 @@ const WalRecord* EntryStore::find_last_uncommitted(Epoch epoch, LogIndex index) 
   return last_record;
 }
 
+bool EntryStore::may_have_lost_entries(Epoch epoch, LogIndex log_end, IncarnationId writer) const {
+  const EntryPointer last_entry = find_entry(epoch, log_end);
+  const bool is_original_copy = last_entry && last_entry->record.epoch == epoch;
+  return epoch == damaged_epoch_ ||
+         wal_.has_corruption_after(writer, is_original_copy ? last_entry->location : WalLocation());
+}
+
 LogIndex EntryStore::find_first_missing() {
   first_absent_index_ = std::max(first_absent_index_, first_needed_index_);
   while (committed_.contains(first_absent_index_)) ++first_absent_index_;
@@ -268,6 +275,7 @@ void EntryStore::mark_damaged(Epoch epoch, LogIndex index) {
   // Only recovered uncommitted entries are read from disk, so this never shortens a continuous member's log.
   if (const auto iterator = uncommitted_.find({epoch, index}); iterator != uncommitted_.end()) {
     erase_uncommitted(iterator);
+    damaged_epoch_ = epoch;
   } else if (committed_.contains(index) && damaged_indexes_.insert(index).second) {
     STORYLOG_LOG(kError, "partition={} index={} is unreadable or fails its checksum", partition_, index);
   }

@@ -40,13 +40,13 @@ Result<CarryOverPlan> FenceQuorum::plan_carry_over() const {
     plan.log_end = reply.log_end;
     plan.source_name = node_name;
   }
-  const auto lost_disk_count = std::ranges::count_if(epoch.members, [this](const EpochMember& member) {
+  const auto lost_log_count = std::ranges::count_if(epoch.members, [this](const EpochMember& member) {
     const FenceReply* reply = find_reply(member);
-    return reply == nullptr || reply->disk != member.disk;
+    return reply == nullptr || reply->disk != member.disk || reply->is_log_end_damaged;
   });
-  if (!has_continuous_quorum() && lost_disk_count > 1) {
-    return make_error(ErrorCode::kDataLoss, "{} members of epoch {} of partition {} lost their disks", lost_disk_count,
-                      epoch.number, record_.id);
+  if (!has_continuous_quorum() && lost_log_count > 1) {
+    return make_error(ErrorCode::kDataLoss, "{} members of epoch {} of partition {} have a lost or corrupted log",
+                      lost_log_count, epoch.number, record_.id);
   }
   if (plan.log_end < epoch.checkpoint_index) {
     return make_error(ErrorCode::kDataLoss,

@@ -73,8 +73,9 @@ struct FenceReply {
   IncarnationId incarnation;
   DiskId disk;
   LogIndex commit_index = 0;
-  LogIndex log_end = 0;  // The keeper has every entry in (commit_index, log_end].
-  Timestamp last_clock;  // Of the last of those entries, if any.
+  LogIndex log_end = 0;             // The keeper has every entry in (commit_index, log_end].
+  Timestamp last_clock;             // Of the last of those entries, if any.
+  bool is_log_end_damaged = false;  // The keeper may have acknowledged later entries, which are now corrupted.
 };
 
 // Stops the active epoch of `version` on a member, permanently.

@@ -27,6 +27,7 @@ void SimulatedInode::truncate() {
 void SimulatedInode::sync() {
   for (const Change& change : std::exchange(unsynced_changes_, {})) {
     change.bytes ? overwrite_bytes(durable_content_, change.offset, *change.bytes) : durable_content_.clear();
+    last_synced_offset_ = change.offset;
   }
 }
 
@@ -83,14 +84,16 @@ void SimulatedDisk::restore_snapshot(const DiskImage& image) {
   unsynced_changes_.clear();
 }
 
-bool SimulatedDisk::flip_random_bit(std::string_view path_prefix) {
-  std::vector<SimulatedInode*> candidates;
+bool SimulatedDisk::flip_random_bit(std::string_view path_prefix, std::optional<std::string_view> log_prefix) {
+  std::vector<std::pair<SimulatedInode*, uint64_t>> candidates;
   for (const auto& [path, inode] : files_) {
-    if (path.starts_with(path_prefix) && !inode->get_content().empty()) candidates.push_back(inode.get());
+    const bool is_log = log_prefix && path.starts_with(*log_prefix);
+    const uint64_t end_offset = is_log ? inode->get_last_synced_offset() : inode->get_content().size();
+    if (path.starts_with(path_prefix) && end_offset > 0) candidates.emplace_back(inode.get(), end_offset);
   }
   if (candidates.empty()) return false;
-  SimulatedInode* inode = random_.draw_element(candidates);
-  inode->flip_bit(random_.draw_integer(0, inode->get_content().size() * 8 - 1));
+  const auto [inode, end_offset] = random_.draw_element(candidates);
+  inode->flip_bit(random_.draw_integer(0, end_offset * 8 - 1));
   return true;
 }
 

@@ -16,6 +16,8 @@ namespace storylog {
 class SimulatedInode {
  public:
   const std::string& get_content() const { return content_; }
+  // Returns the offset of the last write that a sync made durable.
+  uint64_t get_last_synced_offset() const { return last_synced_offset_; }
   void write(uint64_t offset, std::string bytes);
   void truncate();
   void sync();
@@ -32,6 +34,7 @@ class SimulatedInode {
   std::string content_;
   std::string durable_content_;
   std::vector<Change> unsynced_changes_;
+  uint64_t last_synced_offset_ = 0;
 };
 
 struct DiskImage {
@@ -61,7 +64,8 @@ class SimulatedDisk {
   void restore_snapshot(const DiskImage& image);
   void wipe() { restore_snapshot({}); }
   // Inverts one bit of a non-empty file whose path starts with `path_prefix`. Returns false if there is none.
-  bool flip_random_bit(std::string_view path_prefix = "/");
+  // In a file whose path starts with `log_prefix`, the bit precedes the last synced write.
+  bool flip_random_bit(std::string_view path_prefix = "/", std::optional<std::string_view> log_prefix = std::nullopt);
   // Keeps a random subset of the unsynced bytes and directory entries. Tests call SimulatedMachine::cut_power.
   void lose_power();
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/coverage.h"
+#include "core/hash.h"
 #include "core/logging.h"
 #include "runtime/files.h"
 
@@ -32,11 +33,13 @@ Result<RecoveredFile> open_and_scan(FileSystem& file_system, WalFile& wal_file, 
 
 }  // namespace
 
-Wal::Wal(Runtime& runtime, std::string directory, ClusterId cluster, uint64_t file_size_bytes)
+Wal::Wal(Runtime& runtime, std::string directory, ClusterId cluster, IncarnationId incarnation,
+         uint64_t file_size_bytes)
     : runtime_(runtime),
       file_system_(runtime.get_file_system()),
       directory_(std::move(directory)),
       cluster_(cluster),
+      incarnation_(incarnation),
       file_size_bytes_(file_size_bytes),
       files_(runtime, directory_),
       retry_timer_(runtime.create_timer()),
@@ -68,31 +71,57 @@ void Wal::recover_file(size_t file_index, RecordHandler on_record, Task on_recov
           STORYLOG_COVER("wal.invalid_bytes");
           STORYLOG_LOG(kWarning, "ignored {} torn or corrupted bytes in {}", scan->invalid_bytes, file->path);
         }
+        if (const auto& corruption = scan->last_corruption) {
+          STORYLOG_LOG(kError, "{} has corrupted records before offset={}", file->path, corruption->end_offset);
+          corruption_ends_[corruption->writer] = {file->number, corruption->end_offset};
+        }
         for (const ScannedWalRecord& scanned : scan->records) on_record(scanned.record, {file, scanned.payload_offset});
         recover_file(file_index + 1, on_record, on_recovered);
       });
 }
 
+bool Wal::has_corruption_after(IncarnationId writer, const WalLocation& location) const {
+  const auto end = corruption_ends_.find(writer);
+  return end != corruption_ends_.end() &&
+         (!location.file || end->second > std::pair(location.file->number, location.payload_offset));
+}
+
 WalLocation Wal::append_record(const WalRecord& record, SharedBytes payload) {
   STORYLOG_CHECK(record.payload_size == payload.size());
-  if (current_file_->size_bytes >= file_size_bytes_) {
-    if (auto next_file = files_.take_next_file()) current_file_ = std::move(next_file);
-  }
-  if (current_file_->size_bytes == 0) append_bytes(SharedBytes(encode_wal_file_header()));
-  const uint64_t salt = compute_wal_file_salt(cluster_, current_file_->number);
-  append_bytes(SharedBytes(encode_wal_record_header(record, salt, current_file_->size_bytes)));
+  if (current_file_->size_bytes >= file_size_bytes_) start_next_file();
+  if (queued_batch_.writes.empty()) start_file_write();
+  append_header(record);
   WalLocation location{current_file_, current_file_->size_bytes};
   if (!payload.empty()) append_bytes(std::move(payload));
   schedule_batch();
   return location;
 }
 
+void Wal::start_next_file() {
+  std::shared_ptr<WalFile> next_file = files_.take_next_file();
+  if (!next_file) return;
+  start_file_write();
+  queued_batch_.writes.back().needs_sync = false;  // No commit depends on the final sync mark.
+  current_file_ = std::move(next_file);
+  start_file_write();
+}
+
+// Each write starts only after the file's previous one is synced.
+void Wal::start_file_write() {
+  queued_batch_.writes.push_back({current_file_, current_file_->size_bytes});
+  if (current_file_->size_bytes == 0) return append_bytes(SharedBytes(encode_wal_file_header()));
+  append_header(
+      {.index = incarnation_.value, .payload_checksum = compute_hash64(""), .type = WalRecordType::kSyncMark});
+}
+
+void Wal::append_header(const WalRecord& record) {
+  const uint64_t salt = compute_wal_file_salt(cluster_, current_file_->number);
+  append_bytes(SharedBytes(encode_wal_record_header(record, salt, current_file_->size_bytes)));
+}
+
 void Wal::append_bytes(SharedBytes bytes) {
-  std::vector<FileWrite>& writes = queued_batch_.writes;
-  if (writes.empty() || writes.back().file != current_file_)
-    writes.push_back({current_file_, current_file_->size_bytes});
   current_file_->size_bytes += bytes.size();
-  writes.back().buffers.push_back(std::move(bytes));
+  queued_batch_.writes.back().buffers.push_back(std::move(bytes));
 }
 
 void Wal::wait_for_sync(Task on_synced) {
@@ -136,6 +165,7 @@ Result<Wal::WriteOutcome> Wal::write_and_sync(const FileWrite& write) const {
   buffers.reserve(write.buffers.size());
   for (const SharedBytes& buffer : write.buffers) buffers.push_back(buffer.view());
   if (auto written = file->write(write.offset, buffers); !written) return classify_write_error(written.error());
+  if (!write.needs_sync) return WriteOutcome::kSynced;
   // A failed sync is never repeated: the kernel may have dropped the dirty pages.
   if (auto synced = file->sync(); !synced) return synced.error();
   if (write.offset == 0 && !write.file->is_recycled) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -27,11 +28,15 @@ class Wal {
  public:
   using RecordHandler = std::function<void(const WalRecord&, WalLocation)>;
 
-  Wal(Runtime& runtime, std::string directory, ClusterId cluster, uint64_t file_size_bytes);
+  Wal(Runtime& runtime, std::string directory, ClusterId cluster, IncarnationId incarnation, uint64_t file_size_bytes);
 
   // Syncs the existing files and reports their intact records in order, then calls `on_recovered`. No other method
   // may be called before that.
   void recover_records(RecordHandler on_record, Task on_recovered);
+
+  // Returns whether recovery found a corrupted record that `writer` had synced after the one at `location`, which may
+  // be empty to mean any record. Corruption of a process's last write looks like a torn write, and is not found.
+  bool has_corruption_after(IncarnationId writer, const WalLocation& location) const;
 
   // Requires that the payload fields of `record` describe `payload`.
   WalLocation append_record(const WalRecord& record, SharedBytes payload);
@@ -53,6 +58,7 @@ class Wal {
     std::shared_ptr<WalFile> file;
     uint64_t offset = 0;
     std::vector<SharedBytes> buffers;
+    bool needs_sync = true;
   };
   struct Batch {
     std::vector<FileWrite> writes;
@@ -61,6 +67,9 @@ class Wal {
   enum class WriteOutcome { kSynced, kDiskFull };
 
   void recover_file(size_t file_index, RecordHandler on_record, Task on_recovered);
+  void start_next_file();
+  void start_file_write();
+  void append_header(const WalRecord& record);
   void append_bytes(SharedBytes bytes);
   void schedule_batch();
   void submit_active_batch();
@@ -73,9 +82,11 @@ class Wal {
   FileSystem& file_system_;
   const std::string directory_;
   const ClusterId cluster_;
+  const IncarnationId incarnation_;
   const uint64_t file_size_bytes_;
   WalFilePool files_;
   std::vector<std::shared_ptr<WalFile>> recovering_files_;
+  std::map<IncarnationId, std::pair<uint64_t, uint64_t>> corruption_ends_;  // File number and offset, by writer.
   std::shared_ptr<WalFile> current_file_;
   Batch queued_batch_;
   Batch active_batch_;  // Read by the writer thread while a job is submitted.

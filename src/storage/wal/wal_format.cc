@@ -61,6 +61,7 @@ Result<WalFileScan> scan_wal_file(std::string_view content, uint64_t salt) {
   }
   WalFileScan scan;
   size_t valid_end = kWalFileHeaderBytes;
+  size_t invalid_end = 0;
   for (size_t offset = content.find(kRecordMagic); offset != std::string_view::npos;
        offset = content.find(kRecordMagic, offset)) {
     const std::optional<WalRecord> record = decode_record(content, salt, offset);
@@ -68,7 +69,12 @@ Result<WalFileScan> scan_wal_file(std::string_view content, uint64_t salt) {
       ++offset;
       continue;
     }
-    scan.records.push_back({*record, offset + kWalRecordHeaderBytes});
+    if (offset > valid_end) invalid_end = offset;
+    if (record->type != WalRecordType::kSyncMark) {
+      scan.records.push_back({*record, offset + kWalRecordHeaderBytes});
+    } else if (invalid_end > 0) {
+      scan.last_corruption = {IncarnationId{record->index}, invalid_end};
+    }
     scan.invalid_bytes += offset - std::min(offset, valid_end);
     offset = valid_end = offset + kWalRecordHeaderBytes + record->payload_size;
   }

@@ -17,7 +17,8 @@ constexpr size_t kWalRecordHeaderBytes = 72;
 enum class WalRecordType : uint16_t {
   kEntry = 1,
   kSnapshotEntry = 2,
-  kTrim = 3,  // The partition's entries below `index` are deleted.
+  kTrim = 3,      // The partition's entries below `index` are deleted.
+  kSyncMark = 4,  // The file's earlier bytes were durable when it was written. `index` is the writer's incarnation.
 };
 
 enum class WalEncoding : uint16_t { kPlain = 0, kCompressedBlocks = 1 };
@@ -40,8 +41,15 @@ struct ScannedWalRecord {
   uint64_t payload_offset = 0;
 };
 
+// Invalid bytes that precede a sync mark, and so are no torn write.
+struct WalCorruption {
+  IncarnationId writer;
+  uint64_t end_offset = 0;
+};
+
 struct WalFileScan {
-  std::vector<ScannedWalRecord> records;
+  std::vector<ScannedWalRecord> records;  // Without the sync marks.
+  std::optional<WalCorruption> last_corruption;
   uint64_t invalid_bytes = 0;  // Before the last intact record. What follows it may be from the file's previous use.
 };
 

@@ -33,7 +33,7 @@ bool check_input(std::string_view input) {
     record.payload_checksum = compute_hash64(payload) + (is_intact ? 0 : 1);
     content += damaged_bytes;
     content += encode_wal_record_header(record, kSalt, content.size());
-    if (is_intact) expected.push_back({record, content.size()});
+    if (is_intact && record.type != WalRecordType::kSyncMark) expected.push_back({record, content.size()});
     content += payload;
   }
   const Result<WalFileScan> scan = scan_wal_file(content, kSalt);

@@ -164,6 +164,8 @@ void FaultInjector::damage_disk(Host& host, Duration duration) {
   }
   cut_power(host, duration);
   host.disk_damage = std::max(host.disk_damage, DiskDamage::kReplaced);
+  // Corruption of a WAL's last write looks like a torn write, and so is a rollback too.
+  const auto log_prefix = scenario_.exceeds_fault_model ? std::optional<std::string_view>("/data/wal/") : std::nullopt;
   if (const auto old_disk = old_disks_.extract(host.get_name())) {
     STORYLOG_COVER("fault.old_disk");
     STORYLOG_LOG(kInfo, "rolling back the disk of {}", host.get_name());
@@ -172,7 +174,7 @@ void FaultInjector::damage_disk(Host& host, Duration duration) {
     STORYLOG_COVER("fault.empty_disk");
     STORYLOG_LOG(kInfo, "wiping the disk of {}", host.get_name());
     disk.wipe();
-  } else if (disk.flip_random_bit()) {
+  } else if (disk.flip_random_bit("/", log_prefix)) {
     STORYLOG_COVER("fault.corrupt_disk");
     host.disk_damage = DiskDamage::kCorrupted;
     STORYLOG_LOG(kInfo, "flipped a bit on the disk of {}", host.get_name());

@@ -1,5 +1,6 @@
 #include "rpc/rpc_client.h"
 #include "schema/replication_messages.h"
+#include "storage/wal/wal_format.h"
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -115,6 +116,26 @@ TEST_F(FailoverTest, ReportsDataLossAfterTwoDisksAreLost) {
   for (const size_t index : {0, 1}) wipe_keeper(index);
   for (const size_t index : {0, 1}) start_keeper(index);
   EXPECT_GT(measure_freeze(30s), 29s);
+  EXPECT_EQ(get_keeper(2).get_log()->check_readable().error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(FailoverTest, ReportsDataLossAfterOneDiskIsLostAndAnotherLogEndIsCorrupted) {
+  get_machine(2).cut_power();
+  SimulatedDisk& leader_disk = get_machine(0).get_disk();
+  DiskImage intact_image = leader_disk.take_snapshot();
+  ASSERT_LT(measure_freeze(300ms), 200ms);
+  wipe_keeper(1);
+  get_machine(0).cut_power();
+  for (const auto& [path, content] : leader_disk.take_snapshot().files) {
+    const uint64_t file_number = std::stoull(path.substr(path.rfind('/') + 1));
+    const auto scan = scan_wal_file(content, compute_wal_file_salt(ClusterId{1}, file_number));
+    for (const ScannedWalRecord& record : scan->records) {
+      if (record.payload_offset > intact_image.files[path].size())
+        leader_disk.find_file(path)->flip_bit(8 * record.payload_offset - 1);
+    }
+  }
+  for (const size_t index : {0, 1, 2}) start_keeper(index);
+  EXPECT_EQ(measure_freeze(30s), 30s);
   EXPECT_EQ(get_keeper(2).get_log()->check_readable().error().code, ErrorCode::kDataLoss);
 }
 

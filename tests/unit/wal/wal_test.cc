@@ -67,7 +67,7 @@ class WalTest : public testing::Test {
 
   void start_process() {
     process_ = &machine_.start_process();
-    wal_ = &process_->emplace<Wal>(*process_, "/data/wal", kCluster, kFileBytes);
+    wal_ = &process_->emplace<Wal>(*process_, "/data/wal", kCluster, IncarnationId{++start_count_}, kFileBytes);
     locations_.clear();
     bool is_recovered = false;
     wal_->recover_records(
@@ -87,6 +87,7 @@ class WalTest : public testing::Test {
   SimulatedMachine& machine_ = simulator_.get_machine("keeper");
   SimulatedProcess* process_ = nullptr;
   Wal* wal_ = nullptr;
+  uint64_t start_count_ = 0;
   LogIndex last_index_ = 0;
   std::map<LogIndex, WalLocation> locations_;
   std::vector<LogIndex> synced_indexes_;
@@ -96,6 +97,7 @@ TEST_F(WalTest, KeepsSyncedRecordsThroughPowerLoss) {
   for (int round = 0; round < 40; ++round) {
     start_process();
     for (const LogIndex index : synced_indexes_) ASSERT_TRUE(locations_.contains(index)) << index;
+    ASSERT_FALSE(wal_->has_corruption_after({start_count_ - 1}, {}));
     for (int count = 0; count < 8; ++count) {
       append_record();
       simulator_.run_for(300us);
@@ -134,6 +136,19 @@ TEST_F(WalTest, RecyclesOnlyUnreferencedFiles) {
   start_process();
   using testing::Key;
   EXPECT_THAT(locations_, ElementsAre(Key(1), Key(2), Key(3), Key(4), Key(9), Key(10), Key(11), Key(12), Key(13)));
+}
+
+TEST_F(WalTest, LocatesCorruptionAtTheEndOfAFullFile) {
+  start_process();
+  for (int count = 0; count < 5; ++count) append_record();
+  simulator_.run_for(1s);
+  ASSERT_NE(locations_.at(4).file, locations_.at(5).file);
+  machine_.kill_processes();
+  machine_.get_disk().find_file(locations_.at(4).file->path)->flip_bit(8 * locations_.at(4).payload_offset);
+  start_process();
+  EXPECT_TRUE(wal_->has_corruption_after({1}, locations_.at(3)));
+  EXPECT_FALSE(wal_->has_corruption_after({1}, locations_.at(5)));
+  EXPECT_FALSE(wal_->has_corruption_after({2}, {}));
 }
 
 TEST_F(WalTest, WaitsForSpaceOnFullDisk) {
