@@ -115,7 +115,7 @@ void SynchronizedClock::save_time() {
                                [](const auto& /*revision*/) {});
 }
 
-// Once synchronized, only coordinators keep listing the nodes. The others learn of new sources from time requests.
+// Once synchronized, only coordinators keep listing the nodes. The others learn of new sources from time messages.
 void SynchronizedClock::discover_sources() {
   if (is_synchronized_ && !is_reference()) return;
   metadata_.list_keys(std::string(kNodePrefix), scope_.bind([this](const Result<KeyListing>& listing) {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr ptrdiff_t kMaxReferenceCount = 5;
 constexpr ptrdiff_t kMaxPeerCount = 4;
+constexpr ptrdiff_t kMinSourceCount = 2;  // To outvote the local clock.
 constexpr uint64_t kReplacementFailureCount = 3;
 constexpr Duration kSampleTimeout = 500ms;
 
@@ -80,6 +81,18 @@ void TimeSampler::offer_source(const TimeSourceAddress& candidate) {
   sources_[candidate.address].is_reference = candidate.is_reference;
 }
 
+// A node that no other samples learns of sources only from replies. It takes as few of their peers as possible, because
+// all such nodes receive the same reply.
+void TimeSampler::add_missing_sources(const std::vector<TimeSourceAddress>& candidates) {
+  for (const TimeSourceAddress& candidate : candidates) {
+    if (candidate.is_reference) offer_source(candidate);
+  }
+  const auto is_usable = [](const auto& entry) { return entry.second.failure_count < kReplacementFailureCount; };
+  for (const TimeSourceAddress& candidate : candidates) {
+    if (std::ranges::count_if(sources_, is_usable) < kMinSourceCount) offer_source(candidate);
+  }
+}
+
 void TimeSampler::record_reply(Source& source, MonotonicTime send_time, Result<GetTimeReply> reply) {
   const MonotonicTime now = runtime_.get_monotonic_time();
   const Duration round_trip = now - send_time;
@@ -97,6 +110,7 @@ void TimeSampler::record_reply(Source& source, MonotonicTime send_time, Result<G
   source.is_reference = reply->is_reference;
   source.failure_count = 0;
   source.last_reply = std::move(*reply);
+  add_missing_sources(source.last_reply->known_sources);
 }
 
 }  // namespace storylog

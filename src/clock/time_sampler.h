@@ -51,6 +51,7 @@ class TimeSampler {
   };
 
   void offer_source(const TimeSourceAddress& candidate);
+  void add_missing_sources(const std::vector<TimeSourceAddress>& candidates);
   void record_reply(Source& source, MonotonicTime send_time, Result<GetTimeReply> reply);
 
   Runtime& runtime_;

@@ -171,5 +171,22 @@ TEST_P(WallStepTest, IsOutvotedAcrossClusterRestart) {
 INSTANTIATE_TEST_SUITE_P(EightHours, WallStepTest,
                          testing::Combine(testing::Values("coordinator-0", "keeper-2"), testing::Values(-8, 8)));
 
+TEST_F(SynchronizedClockTest, EveryNodeOfASimultaneousStartRecoversFromAFrozenClock) {
+  for (const std::string name : {"keeper-0", "keeper-1", "keeper-2"}) {
+    stop_node(name);
+    ASSERT_TRUE(simulator.get_metadata().commit_transaction({.writes = {{make_node_key(name)}}}));
+  }
+  // Each node finds only the coordinator registered, and there are more of them than the coordinator samples.
+  const std::vector<std::string> names = {"keeper-a", "keeper-b", "keeper-c", "keeper-d", "keeper-e", "keeper-f"};
+  start_nodes(names);
+  for (const std::string& name : names) {
+    get_host_clock(name).set_rate(0);
+    simulator.run_for(1s);
+    get_host_clock(name).set_rate(1);
+    simulator.run_for(5s);
+    EXPECT_LT(measure_error_ms(), 10) << name;
+  }
+}
+
 }  // namespace
 }  // namespace storylog
