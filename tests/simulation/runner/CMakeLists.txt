@@ -1,3 +1,7 @@
 add_executable(simulation_runner main.cc)
 target_link_libraries(simulation_runner PRIVATE storylog_simulation_harness)
 set_target_properties(simulation_runner PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test_bin)
+if(NOT STORYLOG_SANITIZER)
+  target_link_options(simulation_runner PRIVATE -static-libgcc -static-libstdc++)
+  target_link_libraries(simulation_runner PRIVATE libtcmalloc_minimal.a)
+endif()

@@ -1,5 +1,6 @@
 // Simulates a range of seeds, each in a child process, so that a failed check or a hang affects one seed only.
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,7 +16,7 @@
 namespace storylog::simulation {
 namespace {
 
-constexpr unsigned kSeedTimeoutSeconds = 120;
+constexpr rlimit kSeedCpuSeconds = {120, RLIM_INFINITY};
 constexpr size_t kMaxPrintedViolationCount = 3;
 
 // One element per coverage point, in the order of their names.
@@ -37,7 +38,7 @@ int print_violations(uint64_t seed, std::vector<std::string> violations) {
 }
 
 int simulate_seed(uint64_t seed, SharedCounts counts) {
-  alarm(kSeedTimeoutSeconds);
+  setrlimit(RLIMIT_CPU, &kSeedCpuSeconds);
   const SimulationReport report = run_simulation(seed);
   size_t point_index = 0;
   for (const auto& [name, count] : get_coverage_counts()) counts[point_index++] += count;
