@@ -10,6 +10,15 @@ namespace {
 
 constexpr size_t kDecodeThreadCount = 4;
 
+Result<void> check_block_page(const Result<ReadTierReply>& reply, const StoryPosition& position, size_t size_bytes) {
+  if (Result<void> valid = check_progress(reply, position); !valid) return valid;
+  size_t expected_bytes = 0;
+  for (const SegmentBlock& block : reply->blocks) expected_bytes += block.bytes.size_bytes;
+  if (size_bytes == expected_bytes) return {};
+  return make_error(ErrorCode::kUnavailable, "the page has {} bytes, but its blocks have {}", size_bytes,
+                    expected_bytes);
+}
+
 }  // namespace
 
 SliceFetch::SliceFetch(ReadContext& context, const StorySelection& story, StoryPosition start, const TierSlice& slice,
@@ -41,7 +50,7 @@ void SliceFetch::send_attempt(const NodeEndpoint& node) {
   context_.get_session().get_rpc_client().call(
       node.address, request_, HedgedCall::kAttemptTimeout,
       call_.get_scope().bind([this, node](const Result<ReadTierReply>& reply, SharedBytes bytes) {
-        if (const Result<void> valid = check_progress(reply, request_.position); !valid) {
+        if (const Result<void> valid = check_block_page(reply, request_.position, bytes.size()); !valid) {
           return call_.report_failure(node.name, valid.error());
         }
         call_.report_merger_page(node.name);

@@ -56,7 +56,8 @@ void TierScan::read_page(size_t max_bytes, Callback<TierPage> callback) {
 
 bool TierScan::can_serve(const ReadTierRequest& request) const {
   const auto get_fields = [](const ReadTierRequest& source) {
-    return std::tie(source.story, source.position, source.end, source.tier, source.filter.kinds, source.filter.run_ids);
+    return std::tie(source.story, source.position, source.end, source.tier, source.filter.kinds, source.filter.run_ids,
+                    source.accepts_slices, source.requests_blocks);
   };
   return get_fields(request) == get_fields(request_);
 }

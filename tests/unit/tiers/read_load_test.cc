@@ -1,6 +1,7 @@
 #include <list>
 
 #include "client/range_reader.h"
+#include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {
@@ -64,6 +65,24 @@ TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesEveryMergerAndSurvivesTheFailureOfOne
   damage_files(*list_holders().front(), [](std::string& file) { file[file.size() / 4] ^= 1; });
   simulator_.run_for(10s);
   EXPECT_TRUE(has_all_events(replay_story()));
+}
+
+TEST_F(ReadLoad, ARequestForBlocksDoesNotContinueAScanThatDecodes) {
+  start_cluster();
+  append_events();
+  wait_until_merged();
+  const auto read_page = [&](const StoryPosition& position, bool requests_blocks) {
+    const ReadTierRequest request{.story = layout_.story.id,
+                                  .position = position,
+                                  .end = end_,
+                                  .max_bytes = 1,
+                                  .requests_blocks = requests_blocks};
+    return *wait_for_result<ReadTierReply>([&](auto callback) {
+      session_->get_rpc_client().call(layout_.mergers.front().address, request, 10s, callback);
+    });
+  };
+  const ReadTierReply decoded_page = read_page({decode_event_record(expected_records_.data()).timestamp}, false);
+  EXPECT_FALSE(read_page(decoded_page.next_position, true).blocks.empty());
 }
 
 }  // namespace
