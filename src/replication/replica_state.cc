@@ -4,6 +4,7 @@
 
 #include "core/logging.h"
 #include "metadata/keys.h"
+#include "metadata/records.h"
 #include "replication/membership.h"
 
 namespace storylog {
@@ -47,19 +48,17 @@ void PartitionKey::refresh_version() {
 }
 
 void PartitionKey::read_key(Task on_done) {
-  metadata_.get_key(key_,
-                    scope_.bind([this, on_done = std::move(on_done)](const Result<std::optional<KeyValue>>& entry) {
-                      if (!entry) is_stale_ = true;
-                      if (entry && *entry) {
-                        const auto record = deserialize_versioned<PartitionRecord>((*entry)->value);
-                        if (record) {
-                          adopt_version({version_.cluster, (*entry)->revision, *record});
-                        } else {
-                          STORYLOG_LOG(kError, "cannot decode metadata key {}: {}", key_, record.error());
-                        }
-                      }
-                      on_done();
-                    }));
+  const auto on_read = [this, on_done = std::move(on_done)](const Result<StoredRecord<PartitionRecord>>& stored) {
+    if (stored) {
+      if (stored->record) adopt_version({version_.cluster, stored->revision, *stored->record});
+    } else if (stored.error().code == ErrorCode::kDataLoss) {
+      STORYLOG_LOG(kError, "{}", stored.error());
+    } else {
+      is_stale_ = true;
+    }
+    on_done();
+  };
+  read_record<PartitionRecord>(metadata_, key_, scope_.bind(on_read));
 }
 
 void PartitionKey::compare_and_swap(const PartitionRecord& record, Task on_done) {
