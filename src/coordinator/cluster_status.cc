@@ -35,6 +35,16 @@ void check_node(const NodeView& node, ClusterStatus& status) {
   }
 }
 
+void check_merged_tier(const ClusterView& view, ClusterStatus& status) {
+  if (status.mergers.registered_count == 0) return;  // A cluster may keep all events on its keepers.
+  const auto can_archive = [](const auto& entry) {
+    return entry.second.status.is_live && entry.second.merger_status.has_archive;
+  };
+  if (status.mergers.live_count >= 2 || std::ranges::any_of(view.nodes, can_archive)) return;
+  status.problems.emplace_back(
+      "events accumulate on the keepers: merging needs two live mergers, or one with an archive");
+}
+
 // Uses the coordinator's own list of disks, since a merger learns later that another one was wiped or removed.
 void check_merged_files(const ClusterView& view, ClusterStatus& status) {
   std::set<DiskId> disks;
@@ -88,6 +98,7 @@ ClusterStatus compute_cluster_status(const ClusterView& view) {
     status.is_ready = view.partitions.size() >= available_keeper_count;
   }
   for (const auto& [id, partition] : view.partitions) check_partition(view, partition, available_keeper_count, status);
+  check_merged_tier(view, status);
   check_merged_files(view, status);
   return status;
 }

@@ -21,7 +21,8 @@ struct Merger::Components {
   MergerStatus get_status() const {
     MergerStatus status{.is_drained = directory.is_draining(context.self.disk) && local_files.is_empty(),
                         .file_count = local_files.get_files().size(),
-                        .unpublished_bytes = scheduler.get_unpublished_bytes()};
+                        .unpublished_bytes = scheduler.get_unpublished_bytes(),
+                        .has_archive = archive.is_configured()};
     for (const auto& [id, file] : local_files.get_files()) {
       status.stored_bytes += file.table.content_size_bytes;
       if (file.is_degraded) {

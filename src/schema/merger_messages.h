@@ -71,6 +71,7 @@ struct MergerStatus {
   std::optional<Error> archive_error;                // Why the configured archive is not in use.
   uint64_t degraded_file_count = 0;                  // Files of which it knows that a copy is damaged or missing.
   std::map<DiskId, uint64_t> file_counts_by_holder;  // Of all other files.
+  bool has_archive = false;
 };
 
 struct GetMergerStatusRequest {
