@@ -10,7 +10,8 @@ constexpr Duration kReportTimeout = 4s;
 
 }  // namespace
 
-MetricsService::MetricsService(const NodeContext& node) : node_(node), client_(node.runtime) {
+MetricsService::MetricsService(const NodeContext& node, MetricSet constant_metrics)
+    : node_(node), constant_metrics_(std::move(constant_metrics)), client_(node.runtime) {
   node.server.register_handler<GetMetricsRequest>(
       [this](GetMetricsRequest, const Responder<GetMetricsReply>& responder) { collect_metrics(responder); });
 }
@@ -26,7 +27,7 @@ void MetricsService::add_report(MetricSet metrics, const Responder<GetMetricsRep
 }
 
 void MetricsService::collect_metrics(const Responder<GetMetricsReply>& responder) {
-  MetricSet node_metrics;
+  MetricSet node_metrics = constant_metrics_;
   add_node_metrics(node_metrics, node_.self, node_.clock.get_error_bound(), node_.runtime.get_busy_time());
   add_report<GetProcessStatisticsRequest>(node_metrics, responder, [this, responder](const MetricSet& metrics) {
     const auto send_metrics = [responder](const MetricSet& all_metrics) {

@@ -11,8 +11,8 @@ namespace storylog {
 // state for metrics.
 class MetricsService {
  public:
-  // Registers the handler. `node` must outlive the service.
-  explicit MetricsService(const NodeContext& node);
+  // Registers the handler. `node` must outlive the service. Every reply includes `constant_metrics`.
+  MetricsService(const NodeContext& node, MetricSet constant_metrics);
 
  private:
   void collect_metrics(const Responder<GetMetricsReply>& responder);
@@ -21,6 +21,7 @@ class MetricsService {
   void add_report(MetricSet metrics, const Responder<GetMetricsReply>& responder, Continuation on_added);
 
   const NodeContext& node_;
+  const MetricSet constant_metrics_;
   RpcClient client_;
 };
 

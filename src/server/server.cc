@@ -1,6 +1,7 @@
 #include "server/server.h"
 
 #include <csignal>
+#include <set>
 
 #include "access/access_control.h"
 #include "access/token_service.h"
@@ -10,6 +11,7 @@
 #include "runtime/linux/linux_runtime.h"
 #include "schema/readiness_messages.h"
 #include "server/http_setup.h"
+#include "tls/certificate_directory.h"
 
 namespace storylog {
 namespace {
@@ -27,6 +29,18 @@ void register_process_handlers(const NodeContext& context) {
   register_process_statistics_handler(context.server, context.runtime);
   context.server.register_handler<CheckReadinessRequest>(
       [](CheckReadinessRequest, const Responder<EmptyReply>& responder) { responder.send_reply({}); });
+}
+
+// A node uses the certificates that it loaded at start-up, even after their files are renewed.
+MetricSet collect_certificate_metrics(const ServerOptions& options) {
+  MetricSet metrics;
+  for (const std::string& path : std::set{options.tls.certificate_file, options.etcd.tls.certificate_file}) {
+    const Result<std::chrono::sys_seconds> expiry = read_certificate_expiry(path);
+    if (!expiry) continue;  // The node has no such certificate.
+    metrics.add_sample("storylog_certificate_expiry_timestamp_seconds", "Unix time at which the certificate expires.",
+                       expiry->time_since_epoch().count(), {{"file", path}});
+  }
+  return metrics;
 }
 
 void start_shutdown(LinuxRuntime& runtime, Node& node, Timer& shutdown_timer) {
@@ -70,7 +84,7 @@ Result<void> run_server(const ServerOptions& options) {
   std::optional<MetricsService> metrics_service;
   Node node(runtime, **metadata, open_archive, options.node, [&] {
     register_process_handlers(*node.get_context());
-    metrics_service.emplace(*node.get_context());
+    metrics_service.emplace(*node.get_context(), collect_certificate_metrics(options));
     if (options.node.role == NodeRole::kCoordinator)
       token_service.emplace(*node.get_context(), options.tls.is_enabled());
   });

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "core/logging.h"
 #include "runtime/linux/file_descriptor.h"
@@ -156,6 +157,14 @@ Result<void> CertificateDirectory::issue_certificate(const std::string& name, co
                                  {NID_authority_key_identifier, "keyid"},
                                  {NID_subject_alt_name, fmt::to_string(fmt::join(alternative_names, ","))}};
   return write_identity(create_identity(name, validity, extensions, &*authority), get_files(name));
+}
+
+Result<std::chrono::sys_seconds> read_certificate_expiry(const std::string& path) {
+  const Result<Owned<X509>> certificate = read_pem_file(path, PEM_read_bio_X509);
+  if (!certificate) return certificate.error();
+  std::tm expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate->get()), &expiry);
+  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&expiry)));
 }
 
 }  // namespace storylog

@@ -31,4 +31,7 @@ class CertificateDirectory {
   std::filesystem::path directory_;
 };
 
+// Returns the time at which the first certificate in a PEM file expires.
+Result<std::chrono::sys_seconds> read_certificate_expiry(const std::string& path);
+
 }  // namespace storylog

@@ -1,6 +1,7 @@
 import html
 import re
 import signal
+import ssl
 import subprocess
 from urllib.parse import quote
 
@@ -75,6 +76,13 @@ def test_status_and_metrics_name_the_keeper_that_holds_a_story_back(stuck_cluste
     samples = dict(line.rsplit(" ", 1) for line in read_metrics(cluster, "coordinator-0").splitlines())
     assert float(samples[f'storylog_story_lag_seconds{{story="{label}",keeper="{leader}"}}']) >= 1
     wait_until(lambda: "storylog_cluster_has_balancer 0" in read_metrics(cluster, "coordinator-0"))
+
+
+def test_metrics_have_the_expiry_time_of_the_certificate(shared_cluster):
+    pattern = r'storylog_certificate_expiry_timestamp_seconds\{file="(.+)"\} (.+)'
+    ((path, expiry_seconds),) = re.findall(pattern, read_metrics(shared_cluster, "merger-0"))
+    end_date = subprocess.check_output(["openssl", "x509", "-noout", "-enddate", "-in", path], text=True)
+    assert float(expiry_seconds) == ssl.cert_time_to_seconds(end_date.strip().removeprefix("notAfter="))
 
 
 def test_alerts_and_documentation_name_existing_metrics(stuck_cluster):
