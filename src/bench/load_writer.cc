@@ -53,12 +53,14 @@ uint32_t LoadWriter::get_story_index(double fraction) const {
 
 std::optional<std::string_view> LoadWriter::make_operation_id(std::string_view run_id, uint64_t sequence) {
   IdKind kind = context_.workload.id_kind;
-  if (kind == IdKind::kMixed) kind = static_cast<IdKind>(writer_index_ % static_cast<uint32_t>(IdKind::kMixed));
+  if (kind == IdKind::kMixed) kind = static_cast<IdKind>(writer_index_ % static_cast<uint32_t>(IdKind::kRandom));
   if (kind == IdKind::kGenerated) return std::nullopt;
   operation_id_ = run_id;
   if (kind == IdKind::kTagged) operation_id_.insert(0, "{").append("}");
   // The seed keeps ids distinct when runs share a chronicle.
   fmt::format_to(std::back_inserter(operation_id_), "/{:x}/{}", context_.workload.seed, sequence);
+  if (kind == IdKind::kRandom)
+    fmt::format_to(std::back_inserter(operation_id_), "/{:x}", context_.random.generate_bits());
   return operation_id_;
 }
 

@@ -10,7 +10,7 @@
 
 namespace storylog::bench {
 
-enum class IdKind : uint8_t { kGenerated, kTagged, kUntagged, kMixed };
+enum class IdKind : uint8_t { kGenerated, kTagged, kUntagged, kRandom, kMixed };
 
 // A linear change to `rate` events per second. `start` and `stop` count from the end of the warm-up.
 struct RateRamp {

@@ -1,5 +1,7 @@
 #include "core/operation_id.h"
 
+#include <algorithm>
+
 #include "core/bytes.h"
 
 namespace storylog {
@@ -58,11 +60,22 @@ void format_field(std::string& operation_id, size_t offset, Integer value) {
   }
 }
 
+std::string_view remove_low_counter_digits(std::string_view operation_id) {
+  constexpr size_t kMaxDigitCount = 3;
+  const size_t min_size = operation_id.size() - std::min(operation_id.size(), kMaxDigitCount);
+  while (operation_id.size() > min_size && operation_id.back() >= '0' && operation_id.back() <= '9') {
+    operation_id.remove_suffix(1);
+  }
+  return operation_id;
+}
+
 std::string_view get_routing_key(std::string_view operation_id) {
   if (is_generated_id(operation_id)) return operation_id.substr(kWriterOffset, kCounterOffset - kWriterOffset);
   const size_t open_index = operation_id.find('{');
   const size_t close_index = operation_id.find('}', open_index);
-  if (close_index == std::string_view::npos || close_index == open_index + 1) return operation_id;
+  if (close_index == std::string_view::npos || close_index == open_index + 1) {
+    return remove_low_counter_digits(operation_id);
+  }
   return operation_id.substr(open_index + 1, close_index - open_index - 1);
 }
 

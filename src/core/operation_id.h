@@ -26,7 +26,8 @@ std::optional<GeneratedId> parse_generated_id(std::string_view operation_id);
 using RoutingHash = uint32_t;
 
 // Hashes the writer id of a generated id; otherwise the text between the first '{' and the next '}' if that is
-// not empty; otherwise the whole id.
+// not empty; otherwise the id without up to three trailing decimal digits. Ids that end in a counter therefore change
+// their shard, which costs an ordered writer a round trip, only once in 1,000 events.
 RoutingHash compute_routing_hash(std::string_view operation_id);
 
 // Identifies an id within its story: 32 bits of routing hash, then 96 bits of a hash of the whole id.

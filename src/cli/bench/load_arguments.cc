@@ -36,6 +36,7 @@ Result<Workload> make_workload(const LoadArguments& arguments) {
                                                       {{"generated", IdKind::kGenerated},
                                                        {"tagged", IdKind::kTagged},
                                                        {"untagged", IdKind::kUntagged},
+                                                       {"random", IdKind::kRandom},
                                                        {"mixed", IdKind::kMixed}});
   if (!id_kind) return id_kind.error();
 

@@ -22,9 +22,9 @@ AppendRecord make_append(Workload& workload, AppendType type, std::string story,
       .supplied_timestamp = supplied_timestamp,
   };
   if (type == AppendType::kGeneratedId || (type != AppendType::kChosenId && draw_one_in(2))) return append;
-  // The ids of run 0 have no tag, so its consecutive events belong to different shards.
+  // The ids of run 0 have neither a tag nor a trailing counter, so its consecutive events belong to different shards.
   append.operation_id = run_index == 0
-                            ? fmt::format("é/{:x}", append.content_id)
+                            ? fmt::format("{:x}/é", append.content_id)
                             : fmt::format("{{{:x}}}/{:x}", get_run_key(append.content_id), append.content_id);
   return append;
 }
@@ -91,7 +91,7 @@ void contend_for_claim(Workload& workload) {
   const int64_t claim_index = get_interval_index(workload, 100ms) - (draw_one_in(4) ? draw_below(1000) : 0);
   for (RecordingClient& client : workload.clients) {
     AppendRecord claim = make_append(workload, AppendType::kClaim, workload.stories[claim_index % kSharedStoryCount]);
-    claim.operation_id = fmt::format("launch/{}", claim_index);
+    claim.operation_id = fmt::format("{}/launch", claim_index);
     client.start_claim(std::move(claim), draw_one_in(4) ? draw_duration(100us, 300ms) : kAppendTimeout);
   }
 }

@@ -63,7 +63,8 @@ void AppendWorkload::append_burst(const std::string& story, size_t event_count) 
 void AppendWorkload::append_new_event(const std::string& story) {
   AppendCall request{.story = story, .content = {.kind = client_.draw_kind(), .run_id = client_.draw_run_id()}};
   if (random_.draw_bool()) {
-    request.operation_id = fmt::format("{}id-{}", random_.draw_choice({"", "", "{a}", "{b}"}), history_.appends.size());
+    // Without a trailing counter, consecutive untagged ids belong to different shards.
+    request.operation_id = fmt::format("{}{}-id", random_.draw_choice({"", "", "{a}", "{b}"}), history_.appends.size());
   }
   send_append(std::move(request), draw_payload());
 }
@@ -85,7 +86,7 @@ void AppendWorkload::start_claim() {
   if (scenario.retention || scenario.has_recreation) std::erase(stories, scenario.temporary_story);
   const size_t id_index = history_.claims.size() / kClaimsPerId;
   ClaimCall& call = history_.claims.emplace_back(ClaimCall{.story = stories[id_index % stories.size()],
-                                                           .operation_id = fmt::format("claim-{}", id_index),
+                                                           .operation_id = fmt::format("{}-claim", id_index),
                                                            .owner = fmt::format("owner-{}", history_.claims.size())});
   claims_.try_emplace(call.owner, client_.session, ClaimRequest{call.story, call.operation_id, call.owner},
                       [this, &call](const ClaimResult& result) {

@@ -21,11 +21,12 @@ struct WriterHarness : FakeCluster {
     });
   }
 
-  // The payload and the id are the event's index.
+  // The payload is the event's index, and the id is that followed by `id_suffix`.
   void append_numbered_events(size_t count, size_t run_count = 1) {
     for (size_t index = 0; index < count; ++index) {
       const std::string number = std::to_string(results.size());
-      append_event({.payload = number, .run_id = std::to_string(index % run_count), .operation_id = number});
+      append_event(
+          {.payload = number, .run_id = std::to_string(index % run_count), .operation_id = number + id_suffix});
     }
   }
 
@@ -33,7 +34,7 @@ struct WriterHarness : FakeCluster {
     for (size_t index = 0; index < count; ++index) {
       const std::string number = std::to_string(results.size());
       // Events with different deadlines do not share a request.
-      append_event({.payload = number, .run_id = "0", .operation_id = number}, 10s - results.size() * 1ms);
+      append_event({.payload = number, .run_id = "0", .operation_id = number + id_suffix}, 10s - results.size() * 1ms);
       simulator.run_for(10us);
     }
   }
@@ -68,6 +69,7 @@ struct WriterHarness : FakeCluster {
     }
   }
 
+  std::string id_suffix = "/";  // Gives every id its own routing hash.
   Session& session = start_session();
   std::optional<StoryWriter> writer{std::in_place, session, "chronicle/story", StoryWriterOptions{}};
   std::deque<std::optional<AppendResult>> results;
@@ -97,6 +99,16 @@ TEST_F(StoryWriterTest, BatchesSmallEventsWhileARequestIsInFlight) {
   expect_stored_once_in_run_order();
   ASSERT_EQ(requests.size(), 3);
   EXPECT_EQ(requests[2].offered_event_count, 9);
+}
+
+TEST_F(StoryWriterTest, PipelinesARunWithCounterIdsOnASplitStory) {
+  id_suffix.clear();
+  reshard_story(8);
+  append_numbered_events(10'000);
+  EXPECT_LT(wait_for_results(), 100ms);
+  expect_stored_once_in_run_order();
+  EXPECT_LE(requests.size(), 10);
+  EXPECT_LT(std::ranges::count(events, events.front().shard, &StoredEvent::shard), 5000);
 }
 
 TEST_F(StoryWriterTest, ShrinksRequestsUnderOverloadAndGrowsThemAfterwards) {

@@ -31,6 +31,16 @@ TEST(OperationIdTest, CallerChosenIdsRouteByTheirFirstNonEmptyTag) {
   }
 }
 
+TEST(OperationIdTest, UntaggedIdsRouteWithoutTheLowDigitsOfTheirCounter) {
+  for (const char* text : {"run-7/0", "run-7/42", "run-7/999"}) {
+    EXPECT_EQ(compute_routing_hash(text), compute_hash32("run-7/")) << text;
+  }
+  EXPECT_EQ(compute_routing_hash("run-7/12345"), compute_hash32("run-7/12"));
+  EXPECT_EQ(compute_routing_hash("12"), compute_hash32(""));
+  EXPECT_EQ(compute_routing_hash("12/run"), compute_hash32("12/run"));
+  EXPECT_NE(compute_routing_hash("{run-7}"), compute_routing_hash("{run-8}"));
+}
+
 TEST(OperationIdTest, FingerprintKeepsTheRoutingHashAndDistinguishesIds) {
   EXPECT_EQ(get_routing_hash(compute_id_fingerprint("{run}/1")), compute_routing_hash("{run}/1"));
   EXPECT_NE(compute_id_fingerprint("{run}/1"), compute_id_fingerprint("{run}/2"));
