@@ -34,6 +34,23 @@ bool can_add_event(const AppendBatch& batch, const EventView& event, const Deliv
          batch.open_records.size() + event.get_record_size() <= kMaxBatchBytes;
 }
 
+// Returns whether the run of the first event has ids that a split would scatter, at a higher rate than one round trip
+// per event allows. `batch` serves as a sample of the `offered_count` events of the last `interval`.
+bool is_unsplittable(const AppendBatch& batch, uint32_t offered_count, Duration interval) {
+  constexpr Duration kMinRoundTrip = 1ms;
+  const PendingAppend& first = batch.appends.front();
+  if (first.has_own_id || !first.run) return false;
+  const auto is_same_run = [&](const PendingAppend& append) { return append.run == first.run; };
+  const auto second = std::find_if(batch.appends.begin() + 1, batch.appends.end(), is_same_run);
+  if (second == batch.appends.end() ||
+      compute_routing_hash(second->operation_id) == compute_routing_hash(first.operation_id)) {
+    return false;
+  }
+  const int64_t round_trip_count =
+      std::count_if(second, batch.appends.end(), is_same_run) * offered_count / std::ssize(batch.appends);
+  return round_trip_count * kMinRoundTrip > interval;
+}
+
 }  // namespace
 
 ShardSender::ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard)
@@ -121,6 +138,8 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   backlog_event_count_ -= batch.appends.size();
   request.backlog_event_count = backlog_event_count_;
   request.offered_event_count = std::exchange(offered_event_count_, 0);
+  request.is_unsplittable =
+      is_unsplittable(batch, request.offered_event_count, now - std::exchange(last_request_time_, now));
 
   if (batch.delivery.unanswered_attempt_count == 0 && std::ranges::all_of(batch.appends, &PendingAppend::has_own_id)) {
     batch.ids_absent_through = closed_through_;

@@ -84,6 +84,7 @@ class ShardSender {
   CongestionWindow congestion_window_;
   bool is_window_limited_ = false;  // The congestion window delayed or split the last batch that was due.
   uint64_t last_sequence_ = 0;
+  MonotonicTime last_request_time_;
   MonotonicTime last_progress_time_;
   Timestamp closed_through_;  // Of the shard, according to its replies.
   Duration id_lookback_ = kDefaultIdLookback;

@@ -49,7 +49,8 @@ std::vector<OverloadPlanner::ShardEstimate> OverloadPlanner::estimate_shards(con
                                    std::max(static_cast<double>(load.events_per_second), 1.0);
       const double cost = model_.estimate_cost(partition.partition, load);
       estimates.push_back({shard.story, shard.shard, compute_work_rate(load), cost,
-                           cost * std::clamp(demand_factor, 1.0, kMaxDemandFactor)});
+                           cost * std::clamp(demand_factor, 1.0, kMaxDemandFactor),
+                           2 * load.unsplittable_events_per_second <= load.offered_events_per_second});
     }
   }
   return estimates;
@@ -87,7 +88,7 @@ size_t OverloadPlanner::choose_successor_count(const ShardEstimate& source, cons
   for (const auto& [partition, count] : other_shards) shard_count += count;
   const size_t max_shard_count =
       std::min(max_shard_count_, count_required_shards(kMaxShardSurplusFactor * get_story_demand(source.story)));
-  if (source.demand <= kTargetShardCost || shard_count >= max_shard_count) return 1;
+  if (!source.is_splittable || source.demand <= kTargetShardCost || shard_count >= max_shard_count) return 1;
   const size_t destination_count = model_.count_partitions_below(
       model_.get_leader_utilization(source.shard.partition) - kMinUtilizationGap, other_shards);
   return std::min({count_required_shards(source.demand * (shard_count == 1 ? kFirstSplitFactor : 1)),

@@ -38,6 +38,7 @@ class OverloadPlanner {
     double work_rate = 0;
     double cost = 0;    // Of the stored events.
     double demand = 0;  // Of the offered events.
+    bool is_splittable = true;
   };
 
   std::vector<ShardEstimate> estimate_shards(const NodeView& keeper) const;

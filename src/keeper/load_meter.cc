@@ -14,6 +14,7 @@ void LoadMeter::count_request(const AppendRequest& request) {
   ShardMeter& meter = shards_[request.shard];
   ++meter.counts[kRequests];
   meter.counts[kOfferedEvents] += request.offered_event_count;
+  if (request.is_unsplittable) meter.counts[kUnsplittableEvents] += request.offered_event_count;
   if (request.backlog_event_count > 0) {
     meter.writer_backlogs[request.writer] = request.backlog_event_count;
   } else {
@@ -49,7 +50,8 @@ AppendLoad LoadMeter::make_append_load(const Quantities& rates, uint64_t backlog
           .requests_per_second = get_rate(kRequests),
           .offered_events_per_second = std::max(get_rate(kOfferedEvents), get_rate(kEvents)),
           .backlog_event_count = backlog_event_count,
-          .shed_requests_per_second = get_rate(kShedRequests)};
+          .shed_requests_per_second = get_rate(kShedRequests),
+          .unsplittable_events_per_second = get_rate(kUnsplittableEvents)};
 }
 
 void LoadMeter::fill_report(const PartitionState& state, uint64_t max_shard_events_per_second,

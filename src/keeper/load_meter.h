@@ -22,7 +22,7 @@ class LoadMeter {
   void fill_report(const PartitionState& state, uint64_t max_shard_events_per_second, PartitionLoad& report) const;
 
  private:
-  enum Quantity { kEvents, kBytes, kRequests, kOfferedEvents, kShedRequests, kQuantityCount };
+  enum Quantity { kEvents, kBytes, kRequests, kOfferedEvents, kShedRequests, kUnsplittableEvents, kQuantityCount };
   using Quantities = std::array<double, kQuantityCount>;
 
   struct ShardMeter {

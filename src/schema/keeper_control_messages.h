@@ -139,9 +139,10 @@ struct AppendLoad {
   uint64_t events_per_second = 0;  // Stored.
   uint64_t bytes_per_second = 0;
   uint64_t requests_per_second = 0;
-  uint64_t offered_events_per_second = 0;  // Reported by writers; at least events_per_second.
-  uint64_t backlog_event_count = 0;        // Reported by writers as not sent yet.
-  uint64_t shed_requests_per_second = 0;   // Rejected by admission control.
+  uint64_t offered_events_per_second = 0;       // Reported by writers; at least events_per_second.
+  uint64_t backlog_event_count = 0;             // Reported by writers as not sent yet.
+  uint64_t shed_requests_per_second = 0;        // Rejected by admission control.
+  uint64_t unsplittable_events_per_second = 0;  // Of the offered ones. See AppendRequest.
 };
 
 struct ShardLoad {

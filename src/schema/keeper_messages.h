@@ -97,6 +97,8 @@ struct AppendRequest {
   // The same in all attempts to store an event. The request is rejected unless the shard is closed through it, and no
   // id at or above it has expired that could decide an outcome. So each attempt finds what another one stored.
   Timestamp id_horizon;
+  // For the balancer: on several shards, keeping the order of the offered events would lower their rate.
+  bool is_unsplittable = false;
 };
 
 // Locates one record in the attachment of a ReadShardReply. Sent as is.

@@ -111,6 +111,22 @@ TEST_F(StoryWriterTest, PipelinesARunWithCounterIdsOnASplitStory) {
   EXPECT_LT(std::ranges::count(events, events.front().shard, &StoredEvent::shard), 5000);
 }
 
+TEST_F(StoryWriterTest, ReportsOnlyAFastRunWithScatteredIdsAsUnsplittable) {
+  const auto is_unsplittable = [&](Duration idle_time, size_t run_count) {
+    simulator.run_for(idle_time);
+    append_numbered_events(200, run_count);
+    wait_for_results();
+    return requests.back().is_unsplittable;
+  };
+  open_story();
+  EXPECT_TRUE(is_unsplittable(10ms, 1));
+  EXPECT_TRUE(is_unsplittable(10ms, 4));
+  EXPECT_FALSE(is_unsplittable(10ms, 50));
+  EXPECT_FALSE(is_unsplittable(1s, 1));
+  id_suffix.clear();
+  EXPECT_FALSE(is_unsplittable(10ms, 1));
+}
+
 TEST_F(StoryWriterTest, ShrinksRequestsUnderOverloadAndGrowsThemAfterwards) {
   reject_request = reject_as_overloaded;
   append_numbered_events(50'000);

@@ -15,12 +15,15 @@ class OverloadPlannerTest : public testing::Test, public ClusterViewBuilder {
  protected:
   OverloadPlannerTest() { start_keepers(100); }
 
-  StoryRecord& add_story(uint64_t stored_rate, uint64_t offered_rate) {
+  StoryRecord& add_story(uint64_t stored_rate, uint64_t offered_rate, uint64_t unsplittable_rate = 0) {
     PartitionLoad& partition = *std::ranges::find(get_keeper(0).load.partitions, true, &PartitionLoad::is_leader);
     const StoryId story{stories_.size() + 1};
     const ShardDescriptor shard{{story.value}, partition.partition};
-    partition.busiest_shards.push_back(
-        {story, shard, {.events_per_second = stored_rate, .offered_events_per_second = offered_rate}});
+    partition.busiest_shards.push_back({story,
+                                        shard,
+                                        {.events_per_second = stored_rate,
+                                         .offered_events_per_second = offered_rate,
+                                         .unsplittable_events_per_second = unsplittable_rate}});
     partition.load.events_per_second += stored_rate;
     return stories_[story] = {.story = {story}, .state = StoryState::kActive, .shards = {shard}};
   }
@@ -84,6 +87,11 @@ TEST_F(OverloadPlannerTest, KeepsQuietShardOfKeeperThatIsBusyForAnotherReason) {
 
 TEST_F(OverloadPlannerTest, DoesNotSplitPinnedStoryOrMoveItWithoutGain) {
   add_story(50'000, 50'000).is_shard_count_pinned = true;
+  EXPECT_THAT(plan_handoffs(1), IsEmpty());
+}
+
+TEST_F(OverloadPlannerTest, DoesNotSplitShardWhoseWritersWouldSlowDown) {
+  add_story(50'000, 200'000, 150'000);
   EXPECT_THAT(plan_handoffs(1), IsEmpty());
 }
 
