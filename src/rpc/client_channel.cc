@@ -26,10 +26,7 @@ ClientChannel::ClientChannel(Runtime& runtime, Address address)
 void ClientChannel::start_call(MethodId method, std::string_view body, SharedBytes attachment, Duration timeout,
                                Callback<EncodedMessage> callback) {
   if (auto capacity = check_capacity(body.size() + attachment.size()); !capacity) {
-    runtime_.post_task(
-        [lifetime = std::weak_ptr(lifetime_token_), callback = std::move(callback), error = capacity.error()] {
-          if (!lifetime.expired()) callback(error);
-        });
+    runtime_.post_task(scope_.bind([callback = std::move(callback), error = capacity.error()] { callback(error); }));
     return;
   }
   const uint64_t call_id = ++last_call_id_;
@@ -76,6 +73,7 @@ void ClientChannel::open_connection() {
       .on_connected = [this] { send_unsent_requests(); },
       .on_data = [this](std::string_view bytes) { handle_data(bytes); },
       .on_closed = [this](const Error& error) { close_connection(error); },
+      .receiver_state = get_memory_range(*this),
   });
 }
 
@@ -107,18 +105,18 @@ void ClientChannel::close_connection(const Error& cause) {
   unsent_size_bytes_ = 0;
   deadlines_.clear();
 
-  const std::weak_ptr lifetime = lifetime_token_;
+  Lifetime::Observer lifetime(lifetime_);
   for (const auto& [call_id, call] : std::exchange(calls_, {})) {
     call.callback(error);
-    if (lifetime.expired()) return;
+    if (lifetime.has_ended()) return;
   }
 }
 
 void ClientChannel::handle_data(std::string_view bytes) {
   last_receive_time_ = runtime_.get_monotonic_time();
   silence_start_time_.reset();
-  const std::weak_ptr lifetime = lifetime_token_;
-  while (!bytes.empty() && !lifetime.expired()) {
+  Lifetime::Observer lifetime(lifetime_);
+  while (!bytes.empty() && !lifetime.has_ended()) {
     Result<std::optional<Frame>> frame = decoder_.decode_frame(bytes);
     if (!frame) return close_connection(frame.error());
     if (!*frame) return;
@@ -161,7 +159,7 @@ void ClientChannel::arm_deadline_timer() {
 
 void ClientChannel::expire_calls() {
   const MonotonicTime now = runtime_.get_monotonic_time();
-  const std::weak_ptr lifetime = lifetime_token_;
+  Lifetime::Observer lifetime(lifetime_);
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     const PendingCall call = remove_call(calls_.find(deadlines_.begin()->second));
     if (state_ == State::kConnected) {
@@ -170,7 +168,7 @@ void ClientChannel::expire_calls() {
     } else {
       call.callback(make_error(ErrorCode::kUnavailable, "cannot connect to {} within {}", address_, call.timeout));
     }
-    if (lifetime.expired()) return;
+    if (lifetime.has_ended()) return;
   }
   deadline_timer_expiry_ = MonotonicTime::max();
   arm_deadline_timer();

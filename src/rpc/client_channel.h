@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "rpc/frame.h"
+#include "runtime/callback_scope.h"
+#include "runtime/lifetime.h"
 #include "runtime/runtime.h"
 
 namespace storylog::rpc {
@@ -20,6 +22,8 @@ class ClientChannel {
   ClientChannel(Runtime& runtime, Address address);
   ClientChannel(const ClientChannel&) = delete;
   ClientChannel& operator=(const ClientChannel&) = delete;
+
+  const Address& get_address() const { return address_; }
 
   void start_call(MethodId method, std::string_view body, SharedBytes attachment, Duration timeout,
                   Callback<EncodedMessage> callback);
@@ -78,8 +82,8 @@ class ClientChannel {
   std::unique_ptr<Timer> deadline_timer_;
   MonotonicTime deadline_timer_expiry_ = MonotonicTime::max();
 
-  // Observed through weak pointers, to detect that a callback destroyed the channel.
-  std::shared_ptr<char> lifetime_token_ = std::make_shared<char>();
+  Lifetime lifetime_;
+  CallbackScope scope_;
 };
 
 }  // namespace storylog::rpc

@@ -16,8 +16,13 @@ void RpcClient::call_encoded(const Address& address, MethodId method, std::strin
 void RpcClient::open_connection(const Address& address) { get_channel(address).schedule_connection(); }
 
 rpc::ClientChannel& RpcClient::get_channel(const Address& address) {
+  if (last_channel_ != nullptr) {
+    prefetch_object(*last_channel_);
+    if (last_channel_->get_address() == address) return *last_channel_;
+  }
   std::unique_ptr<rpc::ClientChannel>& channel = channels_[address];
   if (!channel) channel = std::make_unique<rpc::ClientChannel>(runtime_, address);
+  last_channel_ = channel.get();
   return *channel;
 }
 

@@ -71,6 +71,7 @@ class RpcClient {
 
   Runtime& runtime_;
   std::unordered_map<Address, std::unique_ptr<rpc::ClientChannel>> channels_;
+  rpc::ClientChannel* last_channel_ = nullptr;
 };
 
 }  // namespace storylog

@@ -50,13 +50,8 @@ void RpcServer::register_encoded_handler(MethodId method, EncodedHandler handler
 void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
   const uint64_t connection_id = ++last_connection_id_;
   ServerConnection::Handlers handlers{
-      .on_request =
-          [this, guard = create_guard_ ? create_guard_() : nullptr](ServerConnection& source, rpc::Frame&& frame) {
-            IncomingRequest request{frame.header.method, std::move(frame.message),
-                                    ReplyChannel(source.weak_from_this(), frame.header.call_id)};
-            if (guard && !source.has_trusted_certificate()) return guard(std::move(request));
-            dispatch_request(std::move(request));
-          },
+      .on_request = [this](IncomingRequest&& request) { dispatch_request(std::move(request)); },
+      .on_untrusted_request = create_guard_ ? create_guard_() : nullptr,
       .on_closed = [this, connection_id] { connections_.erase(connection_id); },
   };
   connections_[connection_id] =

@@ -19,6 +19,7 @@ ServerConnection::ServerConnection(Runtime& runtime, std::unique_ptr<Connection>
   connection_->set_handlers({
       .on_data = [this](std::string_view bytes) { handle_data(bytes); },
       .on_closed = [this](const Error&) { close_connection(); },
+      .receiver_state = get_memory_range(*this),
   });
 }
 
@@ -35,8 +36,8 @@ void ServerConnection::send_error(uint64_t call_id, const Error& error) {
 }
 
 void ServerConnection::handle_data(std::string_view bytes) {
-  const std::weak_ptr lifetime = weak_from_this();
-  while (!bytes.empty() && !lifetime.expired() && is_open()) {
+  Lifetime::Observer lifetime(lifetime_);
+  while (!bytes.empty() && !lifetime.has_ended() && is_open()) {
     Result<std::optional<rpc::Frame>> frame = decoder_.decode_frame(bytes);
     if (!frame) return reject_stream(frame.error());
     if (!*frame) return;
@@ -48,7 +49,10 @@ void ServerConnection::handle_data(std::string_view bytes) {
       // A rejection proves that a call had no effect only if the call is executed at most once.
       if (call_id == std::exchange(last_call_id_, call_id)) continue;
     }
-    handlers_.on_request(*this, std::move(**frame));
+    const bool is_guarded = handlers_.on_untrusted_request && !connection_->has_trusted_certificate();
+    const auto& handler = is_guarded ? handlers_.on_untrusted_request : handlers_.on_request;
+    handler({(*frame)->header.method, std::move((*frame)->message),
+             ReplyChannel(weak_from_this(), (*frame)->header.call_id)});
   }
 }
 

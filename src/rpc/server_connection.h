@@ -5,6 +5,8 @@
 #include <string_view>
 
 #include "rpc/frame.h"
+#include "rpc/rpc_server.h"
+#include "runtime/lifetime.h"
 #include "runtime/runtime.h"
 
 namespace storylog {
@@ -13,8 +15,10 @@ namespace storylog {
 class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
  public:
   struct Handlers {
-    std::function<void(ServerConnection&, rpc::Frame&&)> on_request;
-    Task on_closed;  // The last call. It may release the owner's reference.
+    RpcServer::RequestHandler on_request;
+    RpcServer::RequestHandler
+        on_untrusted_request;  // If set, replaces on_request for a peer without a trusted certificate.
+    Task on_closed;            // The last call. It may release the owner's reference.
   };
 
   ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, Handlers handlers);
@@ -26,7 +30,6 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   void send_error(uint64_t call_id, const Error& error);
 
   bool is_open() const { return connection_ && !close_timer_; }
-  bool has_trusted_certificate() const { return connection_ && connection_->has_trusted_certificate(); }
   size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
 
  private:
@@ -41,6 +44,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   rpc::FrameDecoder decoder_;
   uint64_t last_call_id_ = rpc::kNoCallId;
   std::unique_ptr<Timer> close_timer_;  // Exists after a malformed frame.
+  Lifetime lifetime_;
 };
 
 }  // namespace storylog

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "core/bytes.h"
+#include "runtime/prefetch.h"
 #include "storylog/result.h"
 
 namespace storylog {
@@ -20,6 +21,7 @@ class Connection {
     std::function<void()> on_connected;             // Outgoing connections only. No byte is sent before it.
     std::function<void(std::string_view)> on_data;  // The bytes are valid during the call only.
     std::function<void(const Error&)> on_closed;    // The last call; also reports a failure to connect.
+    MemoryRange receiver_state;                     // A hint: memory that on_data accesses, which is prefetched.
   };
 
   virtual ~Connection() = default;

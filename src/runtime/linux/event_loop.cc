@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "core/logging.h"
+#include "runtime/prefetch.h"
 
 namespace storylog::io {
 namespace {
@@ -19,6 +20,10 @@ constexpr size_t kMinBusyEventCount = 3;
 FileDescriptor require_descriptor(int value) {
   if (value < 0) throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
   return FileDescriptor(value);
+}
+
+void prefetch_handler(const epoll_event& event) {
+  if (event.data.ptr != nullptr) prefetch_memory({static_cast<std::byte*>(event.data.ptr), kPrefetchedHandlerBytes});
 }
 
 }  // namespace
@@ -152,6 +157,7 @@ void EventLoop::dispatch_events() {
   while (!undelivered_events_.empty()) {
     const epoll_event event = undelivered_events_.front();
     undelivered_events_ = undelivered_events_.subspan(1);
+    if (!undelivered_events_.empty()) prefetch_handler(undelivered_events_.front());
     if (event.data.ptr != nullptr) (*static_cast<EventHandler*>(event.data.ptr))(event.events);
   }
 }

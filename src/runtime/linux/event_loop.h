@@ -22,6 +22,9 @@ MonotonicTime read_monotonic_clock();
 // Receives the epoll events of one file descriptor.
 using EventHandler = std::function<void(uint32_t events)>;
 
+// The loop prefetches this much from a handler's address, so the handler's state should follow it in memory.
+constexpr size_t kPrefetchedHandlerBytes = 128;
+
 // A task that runs at most once per loop iteration, after everything else. Destruction cancels it.
 struct FlushTask : boost::intrusive::list_base_hook<AutoUnlink> {
   Task task;

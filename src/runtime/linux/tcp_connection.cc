@@ -5,7 +5,7 @@
 namespace storylog::io {
 
 TcpConnection::TcpConnection(EventLoop& loop, std::span<char> receive_buffer)
-    : loop_(loop), receive_buffer_(receive_buffer), event_handler_([this](uint32_t events) { handle_events(events); }) {
+    : event_handler_([this](uint32_t events) { handle_events(events); }), loop_(loop), receive_buffer_(receive_buffer) {
   flush_task_.task = [this] { flush_queue(); };
 }
 
@@ -28,7 +28,10 @@ Callback<std::vector<SocketAddress>> TcpConnection::make_resolution_callback() {
   });
 }
 
-void TcpConnection::set_handlers(Handlers handlers) { handlers_ = std::make_shared<Handlers>(std::move(handlers)); }
+void TcpConnection::set_handlers(Handlers handlers) {
+  receiver_state_ = handlers.receiver_state;
+  handlers_ = std::make_shared<Handlers>(std::move(handlers));
+}
 
 void TcpConnection::write(std::string_view header, SharedBytes body) {
   if (state_ == State::kClosed) return;
@@ -70,6 +73,8 @@ void TcpConnection::handle_events(uint32_t events) {
 
 // Reads once. The socket is level-triggered, so any remainder is read after the other connections had their turn.
 void TcpConnection::receive_bytes() {
+  prefetch_object(*handlers_);
+  prefetch_memory(receiver_state_);
   const ssize_t size_bytes = ::recv(socket_.get(), receive_buffer_.data(), receive_buffer_.size(), 0);
   if (size_bytes < 0 && errno == EAGAIN) return;
   if (size_bytes <= 0) return report_closure(size_bytes == 0 ? "closed by the peer" : describe_errno());

@@ -41,17 +41,18 @@ class TcpConnection final : public Connection {
   void close_socket();
   void report_closure(std::string reason);
 
+  EventHandler event_handler_;  // Followed by the members that receiving needs; see kPrefetchedHandlerBytes.
   EventLoop& loop_;
   std::span<char> receive_buffer_;
   State state_ = State::kConnecting;
-  bool is_reading_enabled_ = true;
   FileDescriptor socket_;
-  std::vector<SocketAddress> untried_addresses_;
-  SendQueue send_queue_;
   // Shared, so that a running handler outlives a connection that it destroys.
   std::shared_ptr<const Handlers> handlers_;
-  EventHandler event_handler_;
+  MemoryRange receiver_state_;
   FlushTask flush_task_;
+  SendQueue send_queue_;
+  bool is_reading_enabled_ = true;
+  std::vector<SocketAddress> untried_addresses_;
   CallbackScope scope_;
 };
 
