@@ -19,7 +19,7 @@ MergeScheduler::MergeScheduler(const MergerContext& context, MergerDirectory& di
       manifests_(manifests),
       dispatcher_(context, directory, std::bind_front(&MergeScheduler::finish_build, this)),
       trim_notifier_(context),
-      schedule_timer_(context.runtime, 50ms, [this] { run_scheduler(); }),
+      schedule_timer_(context.runtime, BuildPacer::kInterval, [this] { run_scheduler(); }),
       reload_timer_(context.runtime, 1s, [this] {
         remove_stale_stories();
         reload_failed_stories();
@@ -109,6 +109,8 @@ void MergeScheduler::notify_keepers(StoryId id, StoryPlan& plan) {
 }
 
 void MergeScheduler::start_due_builds() {
+  pacer_.start_interval(get_unpublished_bytes(), context_.options.merge_after);
+  if (!pacer_.can_start_build()) return;
   const Timestamp now = context_.clock.get_time();
   const Timestamp due_before = now - context_.options.merge_after;
   std::vector<Candidate> small_slices;
@@ -125,7 +127,7 @@ void MergeScheduler::start_due_builds() {
   start_shared_builds(std::exchange(small_slices, {}), due_before);
   while (!full_slices.empty() && full_slices.begin()->first < due_before) {
     const NodeRecord* builder = dispatcher_.find_least_loaded_builder();
-    if (builder == nullptr) break;
+    if (builder == nullptr || !pacer_.can_start_build()) break;
     const Candidate candidate = full_slices.extract(full_slices.begin()).mapped();
     start_build(*builder, {candidate});
     add_candidate(*candidate.plan);
@@ -139,7 +141,7 @@ void MergeScheduler::start_shared_builds(std::vector<Candidate> candidates, Time
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) { return candidate.slice.get_ready_time(); });
   for (auto next = candidates.begin(); next != candidates.end() && is_due(*next);) {
     const NodeRecord* builder = dispatcher_.find_local_builder();
-    if (builder == nullptr) return;
+    if (builder == nullptr || !pacer_.can_start_build()) return;
     std::vector<Candidate> batch;
     for (uint64_t size_bytes = 0;
          next != candidates.end() && size_bytes < kTargetBuildBytes && batch.size() < kMaxSlicesPerBuild; ++next) {
@@ -155,7 +157,10 @@ void MergeScheduler::start_build(const NodeRecord& builder, const std::vector<Ca
   slices.reserve(candidates.size());
   for (const auto& [plan, slice] : candidates) slices.push_back({plan->get_story(), slice.start, slice.end});
   const BuildId build = dispatcher_.start_build(builder, std::move(slices));
-  for (const auto& [plan, slice] : candidates) plan->start_slice(slice, build);
+  for (const auto& [plan, slice] : candidates) {
+    plan->start_slice(slice, build);
+    pacer_.consume_bytes(slice.size_bytes);
+  }
 }
 
 void MergeScheduler::finish_build(BuildId build, const std::vector<StorySlice>& slices,

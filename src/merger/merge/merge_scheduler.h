@@ -6,6 +6,7 @@
 
 #include "merger/catalog/manifest_writer.h"
 #include "merger/merge/build_dispatcher.h"
+#include "merger/merge/build_pacer.h"
 #include "merger/merge/trim_notifier.h"
 
 namespace storylog {
@@ -52,6 +53,7 @@ class MergeScheduler {
   Catalog& catalog_;
   ManifestWriter& manifests_;
   BuildDispatcher dispatcher_;
+  BuildPacer pacer_;
   TrimNotifier trim_notifier_;
   std::map<StoryId, Story> stories_;
   // These two spare the scheduler a scan of all stories.
