@@ -16,7 +16,7 @@ ReplicationContext::ReplicationContext(NodeContext node_context, const Replicati
       cache(options.cache_bytes),
       readers(node.runtime.create_worker_pool("wal-read", 2)),
       control_rpc(node.runtime),
-      replicate_rpc(node.runtime),
+      replicate_rpc(node.runtime, /*has_priority=*/true),
       fetch_rpc(node.runtime) {}
 
 ReplicaStatus ReplicationContext::get_node_status() const {

@@ -52,6 +52,7 @@ class ReplicationService::Implementation {
         return responder.send_error(make_error(ErrorCode::kNotFound, "{} has restarted since epoch {} began",
                                                context_.node.self.name, request.epoch));
       }
+      responder.raise_connection_priority();
       get_replica(request.partition).handle_replicate(request, payloads, responder);
     });
     server.register_handler<ProbeRequest>([this](const ProbeRequest& request, const Responder<ProbeReply>& responder) {

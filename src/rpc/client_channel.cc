@@ -16,9 +16,10 @@ constexpr Duration kMaxSilenceDuration = 2s;
 
 }  // namespace
 
-ClientChannel::ClientChannel(Runtime& runtime, Address address)
+ClientChannel::ClientChannel(Runtime& runtime, Address address, bool has_priority)
     : runtime_(runtime),
       address_(std::move(address)),
+      has_priority_(has_priority),
       connection_timer_(runtime.create_timer()),
       reconnect_interval_(kMinReconnectInterval),
       deadline_timer_(runtime.create_timer()) {}
@@ -79,6 +80,7 @@ void ClientChannel::open_connection() {
 
 void ClientChannel::send_unsent_requests() {
   state_ = State::kConnected;
+  if (has_priority_) connection_->raise_priority();
   last_receive_time_ = runtime_.get_monotonic_time();
   connection_timer_->cancel();
   unsent_size_bytes_ = 0;

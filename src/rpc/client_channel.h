@@ -19,7 +19,7 @@ namespace storylog::rpc {
 // RpcClient, including destruction inside a callback.
 class ClientChannel {
  public:
-  ClientChannel(Runtime& runtime, Address address);
+  ClientChannel(Runtime& runtime, Address address, bool has_priority);
   ClientChannel(const ClientChannel&) = delete;
   ClientChannel& operator=(const ClientChannel&) = delete;
 
@@ -62,6 +62,7 @@ class ClientChannel {
 
   Runtime& runtime_;
   const Address address_;
+  const bool has_priority_;
 
   State state_ = State::kIdle;
   std::unique_ptr<Connection> connection_;

@@ -4,7 +4,7 @@
 
 namespace storylog {
 
-RpcClient::RpcClient(Runtime& runtime) : runtime_(runtime) {}
+RpcClient::RpcClient(Runtime& runtime, bool has_priority) : runtime_(runtime), has_priority_(has_priority) {}
 
 RpcClient::~RpcClient() = default;
 
@@ -21,7 +21,7 @@ rpc::ClientChannel& RpcClient::get_channel(const Address& address) {
     if (last_channel_->get_address() == address) return *last_channel_;
   }
   std::unique_ptr<rpc::ClientChannel>& channel = channels_[address];
-  if (!channel) channel = std::make_unique<rpc::ClientChannel>(runtime_, address);
+  if (!channel) channel = std::make_unique<rpc::ClientChannel>(runtime_, address, has_priority_);
   last_channel_ = channel.get();
   return *channel;
 }

@@ -19,7 +19,8 @@ class ClientChannel;
 // most once; nothing is retried. Destruction discards pending callbacks, and is allowed inside one.
 class RpcClient {
  public:
-  explicit RpcClient(Runtime& runtime);
+  // For `has_priority`, see Connection::raise_priority.
+  explicit RpcClient(Runtime& runtime, bool has_priority = false);
   ~RpcClient();
 
   // Calls `callback(Result<Request::Reply>)` or `callback(Result<Request::Reply>, SharedBytes attachment)` once,
@@ -70,6 +71,7 @@ class RpcClient {
   rpc::ClientChannel& get_channel(const Address& address);
 
   Runtime& runtime_;
+  const bool has_priority_;
   std::unordered_map<Address, std::unique_ptr<rpc::ClientChannel>> channels_;
   rpc::ClientChannel* last_channel_ = nullptr;
 };

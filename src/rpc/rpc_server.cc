@@ -25,6 +25,10 @@ size_t ReplyChannel::get_queued_bytes() const {
   return connection ? connection->get_queued_bytes() : 0;
 }
 
+void ReplyChannel::raise_connection_priority() const {
+  if (const auto connection = connection_.lock()) connection->raise_priority();
+}
+
 bool ReplyChannel::has_right(Right right, std::string_view path) const {
   return !rights_ || rights_->has_right(right, get_chronicle_name(path));
 }

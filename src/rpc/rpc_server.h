@@ -27,6 +27,8 @@ class ReplyChannel {
   bool is_connected() const;
   // Returns the reply bytes that wait for this client to read them.
   size_t get_queued_bytes() const;
+  // See Connection::raise_priority.
+  void raise_connection_priority() const;
 
   // Returns null if the caller may do anything: it is a node, or the server has no access control.
   const TokenRights* get_rights() const { return rights_.get(); }

@@ -29,6 +29,10 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   void send_reply(uint64_t call_id, std::string_view body, SharedBytes attachment);
   void send_error(uint64_t call_id, const Error& error);
 
+  void raise_priority() {
+    if (connection_) connection_->raise_priority();
+  }
+
   bool is_open() const { return connection_ && !close_timer_; }
   size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
 

@@ -39,6 +39,9 @@ class Connection {
   // arrive, and the peer's closure may go unnoticed. The simulator ignores it.
   virtual void set_reading_enabled(bool /*is_enabled*/) {}
 
+  // A hint to deliver this connection's data ahead of a backlog on other connections. The simulator ignores it.
+  virtual void raise_priority() {}
+
   // Returns whether the peer presented a certificate of the cluster's CA. It is known once data has arrived.
   virtual bool has_trusted_certificate() const { return false; }
 };

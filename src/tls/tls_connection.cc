@@ -60,6 +60,10 @@ void TlsConnection::set_reading_enabled(bool is_enabled) {
   if (transport_) transport_->set_reading_enabled(is_enabled);
 }
 
+void TlsConnection::raise_priority() {
+  if (transport_) transport_->raise_priority();
+}
+
 // A certificate that does not verify fails the handshake.
 bool TlsConnection::has_trusted_certificate() const {
   return is_established_ && SSL_get0_peer_certificate(session_.get()) != nullptr;

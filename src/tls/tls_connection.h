@@ -28,6 +28,7 @@ class TlsConnection final : public Connection {
   void write(std::string_view header, SharedBytes body) override;
   size_t get_queued_bytes() const override;
   void set_reading_enabled(bool is_enabled) override;
+  void raise_priority() override;
   bool has_trusted_certificate() const override;
 
  private:

@@ -22,6 +22,13 @@ FileDescriptor require_descriptor(int value) {
   return FileDescriptor(value);
 }
 
+void control_epoll(const FileDescriptor& epoll, int operation, const FileDescriptor& descriptor, uint32_t events,
+                   EventHandler* handler) {
+  epoll_event event{.events = events, .data = {.ptr = handler}};
+  const int status = ::epoll_ctl(epoll.get(), operation, descriptor.get(), &event);
+  STORYLOG_CHECK(status == 0, "epoll_ctl operation={}: {}", operation, describe_errno());
+}
+
 void prefetch_handler(const epoll_event& event) {
   if (event.data.ptr != nullptr) prefetch_memory({static_cast<std::byte*>(event.data.ptr), kPrefetchedHandlerBytes});
 }
@@ -49,11 +56,12 @@ void LoopTimer::cancel() {
 
 EventLoop::EventLoop()
     : epoll_descriptor_(require_descriptor(::epoll_create1(EPOLL_CLOEXEC))),
+      priority_epoll_descriptor_(require_descriptor(::epoll_create1(EPOLL_CLOEXEC))),
       timer_descriptor_(require_descriptor(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC))),
       wakeup_descriptor_(require_descriptor(::eventfd(0, EFD_CLOEXEC))),
       wakeup_handler_([this](uint32_t) { collect_remote_tasks(); }) {
   // Edge-triggered, so that neither descriptor has to be read.
-  control_epoll(EPOLL_CTL_ADD, timer_descriptor_, EPOLLIN | EPOLLET, nullptr);
+  control_epoll(epoll_descriptor_, EPOLL_CTL_ADD, timer_descriptor_, EPOLLIN | EPOLLET, nullptr);
   watch_descriptor(wakeup_descriptor_, EPOLLIN | EPOLLET, wakeup_handler_);
 }
 
@@ -68,8 +76,10 @@ void EventLoop::run() {
     // Only timers that expired before the poll run, so a timeout does not overtake a reply that arrived in time.
     delay_poll();
     const MonotonicTime poll_time = wait_for_events();
-    if (undelivered_events_.size() >= kMinBusyEventCount) next_poll_time_ = poll_time + poll_interval_;
+    const bool has_backlog = undelivered_events_.size() == kMaxEventCount;
+    if (undelivered_events_.size() >= kMinBusyEventCount && !has_backlog) next_poll_time_ = poll_time + poll_interval_;
     dispatch_events();
+    if (has_backlog) dispatch_priority_events();
     run_timers(poll_time);
     run_tasks();
     run_flush_tasks();
@@ -92,24 +102,26 @@ void EventLoop::schedule_flush(FlushTask& flush_task) {
 }
 
 void EventLoop::watch_descriptor(const FileDescriptor& descriptor, uint32_t events, EventHandler& handler) {
-  control_epoll(EPOLL_CTL_ADD, descriptor, events, &handler);
+  control_epoll(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, events, &handler);
 }
 
 void EventLoop::change_events(const FileDescriptor& descriptor, uint32_t events, EventHandler& handler) {
-  control_epoll(EPOLL_CTL_MOD, descriptor, events, &handler);
+  control_epoll(epoll_descriptor_, EPOLL_CTL_MOD, descriptor, events, &handler);
 }
 
 void EventLoop::unwatch_descriptor(const FileDescriptor& descriptor, EventHandler& handler) {
-  control_epoll(EPOLL_CTL_DEL, descriptor, 0, nullptr);
+  control_epoll(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, 0, nullptr);
   for (epoll_event& event : undelivered_events_) {
     if (event.data.ptr == &handler) event.data.ptr = nullptr;
   }
 }
 
-void EventLoop::control_epoll(int operation, const FileDescriptor& descriptor, uint32_t events, EventHandler* handler) {
-  epoll_event event{.events = events, .data = {.ptr = handler}};
-  const int status = ::epoll_ctl(epoll_descriptor_.get(), operation, descriptor.get(), &event);
-  STORYLOG_CHECK(status == 0, "epoll_ctl operation={}: {}", operation, describe_errno());
+void EventLoop::add_priority(const FileDescriptor& descriptor, EventHandler& handler) {
+  control_epoll(priority_epoll_descriptor_, EPOLL_CTL_ADD, descriptor, EPOLLIN, &handler);
+}
+
+void EventLoop::remove_priority(const FileDescriptor& descriptor) {
+  control_epoll(priority_epoll_descriptor_, EPOLL_CTL_DEL, descriptor, 0, nullptr);
 }
 
 void EventLoop::delay_poll() {
@@ -160,6 +172,13 @@ void EventLoop::dispatch_events() {
     if (!undelivered_events_.empty()) prefetch_handler(undelivered_events_.front());
     if (event.data.ptr != nullptr) (*static_cast<EventHandler*>(event.data.ptr))(event.events);
   }
+}
+
+void EventLoop::dispatch_priority_events() {
+  const int event_count = ::epoll_wait(priority_epoll_descriptor_.get(), event_buffer_.data(), kMaxEventCount, 0);
+  undelivered_events_ = std::span(event_buffer_).first(std::max(event_count, 0));
+  dispatch_events();
+  collect_remote_tasks();
 }
 
 void EventLoop::run_timers(MonotonicTime now) {

@@ -70,6 +70,11 @@ class EventLoop {
   void change_events(const FileDescriptor& descriptor, uint32_t events, EventHandler& handler);
   void unwatch_descriptor(const FileDescriptor& descriptor, EventHandler& handler);
 
+  // An iteration handles a limited number of descriptors, and also every readable one that has priority.
+  // The descriptor must be watched from before add_priority until after remove_priority.
+  void add_priority(const FileDescriptor& descriptor, EventHandler& handler);
+  void remove_priority(const FileDescriptor& descriptor);
+
   // See LinuxRuntime::set_poll_interval.
   void set_poll_interval(Duration interval) { poll_interval_ = interval; }
   // Makes the next poll immediate, because a socket has more data.
@@ -81,19 +86,20 @@ class EventLoop {
   friend class LoopTimer;
   using NoSizeTracking = boost::intrusive::constant_time_size<false>;
 
-  static constexpr size_t kMaxEventCount = 256;
+  static constexpr size_t kMaxEventCount = 64;
 
-  void control_epoll(int operation, const FileDescriptor& descriptor, uint32_t events, EventHandler* handler);
   void delay_poll();
   bool prepare_sleep(MonotonicTime now);
   MonotonicTime wait_for_events();
   void dispatch_events();
+  void dispatch_priority_events();
   void run_timers(MonotonicTime now);
   void run_tasks();
   void run_flush_tasks();
   void collect_remote_tasks();
 
   FileDescriptor epoll_descriptor_;
+  FileDescriptor priority_epoll_descriptor_;
   FileDescriptor timer_descriptor_;
   FileDescriptor wakeup_descriptor_;
   EventHandler wakeup_handler_;

@@ -98,6 +98,10 @@ void TcpConnection::set_reading_enabled(bool is_enabled) {
   if (std::exchange(is_reading_enabled_, is_enabled) != is_enabled && is_connected) update_events();
 }
 
+void TcpConnection::raise_priority() {
+  if (socket_ && !std::exchange(has_priority_, true)) loop_.add_priority(socket_, event_handler_);
+}
+
 void TcpConnection::update_events() {
   uint32_t events = 0;
   if (is_reading_enabled_) events |= EPOLLIN;
@@ -106,6 +110,7 @@ void TcpConnection::update_events() {
 }
 
 void TcpConnection::close_socket() {
+  if (std::exchange(has_priority_, false)) loop_.remove_priority(socket_);
   if (socket_) loop_.unwatch_descriptor(socket_, event_handler_);
   socket_ = {};
   flush_task_.unlink();

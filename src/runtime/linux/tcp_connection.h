@@ -27,6 +27,7 @@ class TcpConnection final : public Connection {
   void write(std::string_view header, SharedBytes body) override;
   size_t get_queued_bytes() const override { return send_queue_.get_size_bytes(); }
   void set_reading_enabled(bool is_enabled) override;
+  void raise_priority() override;
 
  private:
   enum class State { kConnecting, kWritable, kSendBufferFull, kClosed };
@@ -52,6 +53,7 @@ class TcpConnection final : public Connection {
   FlushTask flush_task_;
   SendQueue send_queue_;
   bool is_reading_enabled_ = true;
+  bool has_priority_ = false;
   std::vector<SocketAddress> untried_addresses_;
   CallbackScope scope_;
 };
