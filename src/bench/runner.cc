@@ -14,12 +14,15 @@ namespace {
 
 // How long followers may take to catch up after the deadline of the last append.
 constexpr Duration kDrainTimeout = 60s;
+// Saves wakeups on cores that the servers may share. The delay counts towards the measured latencies.
+constexpr Duration kPollInterval = 300us;
 
 // An event loop with its activities.
 class Worker {
  public:
-  Worker(RunState& run, const BenchTarget& target)
-      : runtime_(target.get_network_decorator()), context_(runtime_, run) {}
+  Worker(RunState& run, const BenchTarget& target) : runtime_(target.get_network_decorator()), context_(runtime_, run) {
+    runtime_.set_poll_interval(kPollInterval);
+  }
 
   ThreadContext& get_context() { return context_; }
   const Result<void>& get_preparation_result() const { return preparation_result_; }

@@ -127,10 +127,8 @@ void EventLoop::remove_priority(const FileDescriptor& descriptor) {
 void EventLoop::delay_poll() {
   if (poll_interval_ == 0ns || !tasks_.empty()) return;
   const MonotonicTime start_time = read_monotonic_clock();
-  const MonotonicTime end_time =
-      timers_.empty() ? next_poll_time_ : std::min(next_poll_time_, timers_.begin()->expiry_);
-  if (end_time <= start_time) return;
-  std::this_thread::sleep_for(end_time - start_time);
+  if (next_poll_time_ <= start_time) return;
+  std::this_thread::sleep_for(next_poll_time_ - start_time);
   sleep_time_ += read_monotonic_clock() - start_time;
 }
 
