@@ -33,6 +33,7 @@ void TlsConnection::set_handlers(Handlers handlers) {
       .on_connected = [this] { handle_data({}); },
       .on_data = [this](std::string_view bytes) { handle_data(bytes); },
       .on_closed = [this](const Error& error) { report_closure(error); },
+      .receiver_state = get_memory_range(*this),
   });
 }
 
@@ -102,13 +103,13 @@ int TlsConnection::write_ciphertext(BIO* stream, const char* data, size_t size_b
 
 void TlsConnection::handle_data(std::string_view bytes) {
   received_bytes_ = bytes;
-  const std::weak_ptr lifetime = lifetime_token_;
+  Lifetime::Observer lifetime(lifetime_);
   const std::shared_ptr handlers = handlers_;  // A running handler must outlive the connection.
   bool can_continue = true;
   while (can_continue) {
-    ERR_clear_error();
+    if (ERR_peek_error() != 0) ERR_clear_error();  // Clearing is slow even if the queue is empty.
     can_continue = is_established_ ? deliver_record() : continue_handshake();
-    can_continue = can_continue && !lifetime.expired() && !received_bytes_.empty();
+    can_continue = can_continue && !lifetime.has_ended() && !received_bytes_.empty();
   }
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "runtime/lifetime.h"
 #include "runtime/network.h"
 #include "tls/openssl.h"
 
@@ -53,7 +54,7 @@ class TlsConnection final : public Connection {
   bool is_established_ = false;
   std::string early_writes_;         // The plaintext that waits for the handshake.
   std::string_view received_bytes_;  // Valid during handle_data.
-  const std::shared_ptr<char> lifetime_token_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace storylog::tls

@@ -82,6 +82,8 @@ Result<NetworkDecorator> create_tls_decorator(const TlsOptions& options, std::st
   SSL_CTX_set1_groups_list(context.get(), "X25519:P-256:P-384");
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);  // The peer has the CA certificate; parsing it is slow.
+  // Connections then share record buffers that are in the CPU's cache, instead of owning 34 KiB each.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   if (auto loaded = load_files(context.get(), options); !loaded) return loaded.error();
   return NetworkDecorator([context, preamble = std::move(preamble)](Network& transport) {
