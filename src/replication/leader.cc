@@ -9,6 +9,8 @@ namespace storylog {
 namespace {
 
 constexpr LogIndex kMaxUncommittedEntries = 16;
+// From this size, the messages and syncs of an entry cost little beside its requests.
+constexpr size_t kLargeBatchRequestCount = 24;
 constexpr Duration kFrequentClosesDuration = 300ms;
 
 }  // namespace
@@ -69,7 +71,8 @@ Timestamp Leader::advance_clock() {
 }
 
 void Leader::request_entry() {
-  if (++request_count_ == 1) schedule_entry();
+  last_request_time_ = state_.context.get_monotonic_time();
+  if (++request_count_ == 1 || request_count_ == kLargeBatchRequestCount) schedule_entry();
 }
 
 void Leader::request_frequent_closes() {
@@ -84,13 +87,21 @@ void Leader::flush_entry() {
   schedule_entry();
 }
 
+// A small batch waits longer while requests keep arriving. Writers that all wait for their replies send none.
+MonotonicTime Leader::get_batch_end_time() const {
+  const Duration interval = state_.context.options.batch_interval;
+  if (request_count_ >= kLargeBatchRequestCount) return last_entry_time_ + interval;
+  return std::clamp(last_request_time_ + interval * 3 / 4, last_entry_time_ + interval,
+                    last_entry_time_ + std::max(interval, state_.context.options.max_batch_interval));
+}
+
 std::optional<MonotonicTime> Leader::get_next_entry_time() const {
   const ReplicationOptions& options = state_.context.options;
   const LogIndex uncommitted_count = log_end_ - get_quorum_index();
   if (!is_serving() || uncommitted_count >= kMaxUncommittedEntries) return std::nullopt;
   // Waiting gathers more requests only if they arrive concurrently, so a single sequential writer never waits.
   const bool is_busy = uncommitted_count > 0 || previous_request_count_ > 1;
-  if (request_count_ > 0) return last_entry_time_ + (is_busy ? options.batch_interval : 0ns);
+  if (request_count_ > 0) return is_busy ? get_batch_end_time() : last_entry_time_;
   return last_entry_time_ + (last_entry_time_ < frequent_closes_end_ ? options.close_interval : options.idle_interval);
 }
 

@@ -38,6 +38,7 @@ class Leader {
 
  private:
   void append_entry(const LogEntry& entry);
+  MonotonicTime get_batch_end_time() const;
   // Returns when the next entry is due, or nullopt while too many are uncommitted.
   std::optional<MonotonicTime> get_next_entry_time() const;
   void schedule_entry();
@@ -54,6 +55,7 @@ class Leader {
   size_t request_count_ = 0;  // Since the last entry.
   size_t previous_request_count_ = 0;
   bool is_check_posted_ = false;
+  MonotonicTime last_request_time_;
   MonotonicTime last_entry_time_;
   MonotonicTime frequent_closes_end_;
   MonotonicTime timer_deadline_;

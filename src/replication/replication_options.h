@@ -10,6 +10,7 @@ namespace storylog {
 
 struct ReplicationOptions {
   Duration batch_interval = 2ms;
+  Duration max_batch_interval = 6ms;
   Duration close_interval = 4ms;
   Duration idle_interval = 40ms;
   Duration failover_timeout = 200ms;
@@ -23,6 +24,8 @@ struct ReplicationOptions {
     return {
         {"replication.batch_interval", &batch_interval,
          "Shortest gap between log entries while appends arrive concurrently", "0s..1s"},
+        {"replication.max_batch_interval", &max_batch_interval,
+         "Gap up to which an entry with few appends waits while more keep arriving", "0s..1s"},
         {"replication.close_interval", &close_interval, "Longest gap between log entries while a reader waits",
          "100us..1s"},
         {"replication.idle_interval", &idle_interval, "Longest gap between log entries otherwise", "1ms..1s"},

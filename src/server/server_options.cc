@@ -41,7 +41,8 @@ Result<void> validate_address(std::string_view key, const Address& address) {
 
 // Otherwise followers would replace a healthy leader between two of its entries.
 Result<void> validate_failover_timeout(const ReplicationOptions& options) {
-  const Duration entry_interval = std::max({options.batch_interval, options.close_interval, options.idle_interval});
+  const Duration entry_interval =
+      std::max({options.batch_interval, options.max_batch_interval, options.close_interval, options.idle_interval});
   if (options.failover_timeout >= 2 * entry_interval) return {};
   return make_error(
       ErrorCode::kInvalidArgument,
