@@ -75,12 +75,12 @@ void EventLoop::run() {
   while (is_running_) {
     // Only timers that expired before the poll run, so a timeout does not overtake a reply that arrived in time.
     delay_poll();
-    const MonotonicTime poll_time = wait_for_events();
+    poll_time_ = wait_for_events();
     const bool has_backlog = undelivered_events_.size() == kMaxEventCount;
-    if (undelivered_events_.size() >= kMinBusyEventCount && !has_backlog) next_poll_time_ = poll_time + poll_interval_;
+    if (undelivered_events_.size() >= kMinBusyEventCount && !has_backlog) next_poll_time_ = poll_time_ + poll_interval_;
     dispatch_events();
     if (has_backlog) dispatch_priority_events();
-    run_timers(poll_time);
+    run_timers(poll_time_);
     run_tasks();
     run_flush_tasks();
   }

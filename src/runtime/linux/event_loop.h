@@ -80,6 +80,8 @@ class EventLoop {
   // Makes the next poll immediate, because a socket has more data.
   void skip_poll_delay() { next_poll_time_ = {}; }
 
+  // Returns the time at which the current iteration polled.
+  MonotonicTime get_poll_time() const { return poll_time_; }
   Duration get_busy_time() const { return read_monotonic_clock() - start_time_ - sleep_time_; }
 
  private:
@@ -118,6 +120,7 @@ class EventLoop {
   const MonotonicTime start_time_ = read_monotonic_clock();
   Duration sleep_time_{};
   Duration poll_interval_{};
+  MonotonicTime poll_time_;
   MonotonicTime next_poll_time_;
   bool is_running_ = false;
 };

@@ -69,6 +69,8 @@ FileDescriptor open_tcp_socket(const SocketAddress& address) {
   return socket;
 }
 
+void enable_delayed_acks(const FileDescriptor& socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0); }
+
 Address get_local_address(const FileDescriptor& socket) {
   SocketAddress address;
   ::getsockname(socket.get(), address.get(), &address.size_bytes);

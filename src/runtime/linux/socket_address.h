@@ -37,6 +37,8 @@ Result<std::vector<SocketAddress>> resolve_address(const Address& address, Resol
 // Opens a non-blocking socket with TCP_NODELAY and keepalive, which accepted sockets inherit. Sets errno on failure.
 FileDescriptor open_tcp_socket(const SocketAddress& address);
 
+void enable_delayed_acks(const FileDescriptor& socket);
+
 Address get_local_address(const FileDescriptor& socket);
 
 }  // namespace storylog::io

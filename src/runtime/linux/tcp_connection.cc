@@ -73,6 +73,8 @@ void TcpConnection::handle_events(uint32_t events) {
 
 // Reads once. The socket is level-triggered, so any remainder is read after the other connections had their turn.
 void TcpConnection::receive_bytes() {
+  last_receive_time_ = loop_.get_poll_time();
+  prefetch_object(send_queue_);
   prefetch_object(*handlers_);
   prefetch_memory(receiver_state_);
   const ssize_t size_bytes = ::recv(socket_.get(), receive_buffer_.data(), receive_buffer_.size(), 0);
@@ -86,6 +88,9 @@ void TcpConnection::receive_bytes() {
 
 void TcpConnection::flush_queue() {
   if (auto result = send_queue_.send_bytes(socket_); !result) return report_closure(result.error().message);
+  // After this long without data to carry an ACK, Linux stops delaying ACKs, which costs a packet per exchange.
+  constexpr Duration kDelayedAckTimeout = 40ms;
+  if (loop_.get_poll_time() - last_receive_time_ >= kDelayedAckTimeout) enable_delayed_acks(socket_);
   set_connected_state(send_queue_.get_size_bytes() == 0 ? State::kWritable : State::kSendBufferFull);
 }
 
