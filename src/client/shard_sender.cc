@@ -264,6 +264,7 @@ AppendBatch ShardSender::remove_batch(BatchIterator batch) {
   backlog_event_count_ -= batch->appends.size();
   AppendBatch removed_batch = std::move(*batch);
   batches_.erase(batch);
+  if (batches_.empty()) progress_timer_->cancel();
   return removed_batch;
 }
 
