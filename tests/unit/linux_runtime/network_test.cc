@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <deque>
 
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -48,6 +49,26 @@ TEST_F(NetworkTest, PreservesMixedMessageSizesAcrossPartialWrites) {
   }
   ASSERT_TRUE(wait_for_results(messages.size()));
   for (size_t index = 0; index < messages.size(); ++index) ASSERT_TRUE(results[index]->view() == messages[index]);
+}
+
+TEST_F(NetworkTest, ConnectionWithPriorityOvertakesABacklog) {
+  constexpr size_t kClientCount = 200;
+  std::deque<RpcClient> clients;
+  while (clients.size() < kClientCount) clients.emplace_back(runtime);
+  std::vector<std::string> received;
+  server.register_handler<EchoRequest>(
+      [&](EchoRequest, const SharedBytes& name, const Responder<EmptyReply>& responder) {
+        if (received.emplace_back(name.view()) == "priority") responder.raise_connection_priority();
+      });
+  for (int round = 0; round < 2; ++round) {
+    received.clear();
+    for (RpcClient& other_client : clients) {
+      other_client.call(address, EchoRequest{}, 1min, [](const Result<EmptyReply>&) {});
+    }
+    start_call(address, "priority");
+    ASSERT_TRUE(run_until(runtime, [&] { return received.size() == kClientCount + 1; }));
+  }
+  EXPECT_NE(received.back(), "priority");
 }
 
 TEST_F(NetworkTest, ResolvesHostNames) {

@@ -1,4 +1,4 @@
-#include "partition_fixture.h"
+#include "unit/replication/partition_fixture.h"
 
 namespace storylog {
 namespace {
