@@ -18,9 +18,10 @@ struct KeeperOptions {
   uint64_t append_queue_bytes = 64 * kMiB;
   uint64_t commit_backlog_bytes = 4 * kMiB;
   uint64_t min_commit_backlog_bytes = 512 * kKiB;
-  // In effect off, because it costs up to 10% of a keeper's CPU time. 2 KiB halves the disk writes and replication
-  // traffic of small appends, so set that if a disk or the network is the limit. See journal/keeper-speed.md.
-  uint64_t min_compressed_entry_bytes = 16 * kMiB;
+  uint64_t min_compressed_entry_bytes = 4 * kKiB;
+  // In effect off, because it costs 2 us per KiB for every reader. 2 KiB halves the read traffic of small appends, so
+  // set that if the network limits readers. See journal/scaling.md.
+  uint64_t min_compressed_page_bytes = 16 * kMiB;
   Duration page_interval = 10ms;
   uint64_t shard_pages_per_second = 5000;
   Duration max_queue_delay = 100ms;
@@ -44,7 +45,9 @@ struct KeeperOptions {
          "Lowest value of that limit on a saturated keeper; more raises its throughput and quiet stories' latency",
          "8KiB..1GiB"},
         {"keeper.min_compressed_entry_bytes", &min_compressed_entry_bytes,
-         "Size from which a keeper compresses a page for a reader, or a log entry that clients have not compressed"},
+         "Size from which a keeper compresses a log entry that clients have not compressed"},
+        {"keeper.min_compressed_page_bytes", &min_compressed_page_bytes,
+         "Size from which a keeper compresses a page for a reader"},
         {"keeper.page_interval", &page_interval, "Shortest time range of a page for a reader that waits for events",
          "0s..1s"},
         {"keeper.shard_pages_per_second", &shard_pages_per_second,

@@ -226,7 +226,7 @@ void ShardReader::send_page(const std::shared_ptr<const Read>& read) {
   partition_.log.read_slices(
       std::move(page.slices),
       [read, reply = std::move(reply), locations = std::move(page.locations), has_frame = page.has_frame,
-       charge = std::move(charge), min_compressed_bytes = partition_.keeper.options.min_compressed_entry_bytes](
+       charge = std::move(charge), min_compressed_bytes = partition_.keeper.options.min_compressed_page_bytes](
           Result<std::string> records) mutable {
         if (!records) return read->responder.send_error(records.error());
         if (has_frame) {
