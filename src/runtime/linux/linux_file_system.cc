@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -29,6 +30,22 @@ std::span<iovec> skip_bytes(std::span<iovec> buffers, size_t size_bytes) {
     buffer = {static_cast<char*>(buffer.iov_base) + size_bytes, buffer.iov_len - size_bytes};
   }
   return buffers;
+}
+
+// A thread that waits for the disk needs little CPU time, but needs it at once. With a short time slice, it preempts
+// an event loop on the same core when it wakes up. Linux ignores the request before version 6.12.
+bool request_short_time_slice() {
+  // The kernel's sched_attr, which glibc does not declare.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return false;
+  attributes.runtime_ns = 100'000;
+  return ::syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
 }
 
 class LinuxFile final : public File {
@@ -61,6 +78,7 @@ class LinuxFile final : public File {
   }
 
   Result<void> sync() override {
+    [[maybe_unused]] thread_local const bool has_short_time_slice = request_short_time_slice();
     if (::fdatasync(descriptor_.get()) != 0) return make_errno_error("sync", path_);
     return {};
   }
