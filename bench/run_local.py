@@ -17,6 +17,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from cpu_affinity import assign_cores
+
 BINARY = Path(__file__).resolve().parents[1] / "build/release/bin/storylog"
 CHRONICLE = "bench"
 BUSIEST_STORY = f"{CHRONICLE}/story-0"
@@ -97,6 +99,9 @@ def run_load(arguments: argparse.Namespace, bench_arguments: list[str], pids: di
         for process_arguments in list_process_arguments(arguments.processes, result_directory):
             processes.append(stack.enter_context(subprocess.Popen(command + process_arguments)))
             stack.callback(processes[-1].kill)
+        if arguments.pin:
+            keeper_pids = [pid for name, pid in pids.items() if name.startswith("keeper")]
+            assign_cores(dict.fromkeys(keeper_pids + [process.pid for process in processes], 1), pids.values())
         for _ in range(arguments.fault_count if arguments.fault else 0):
             inject_fault(arguments, pids, processes[0])
         exit_status = max(abs(process.wait()) for process in processes)
@@ -128,6 +133,7 @@ def main() -> int:
     parser.add_argument("--fault-after-seconds", type=float, default=7, help="includes set-up and warm-up")
     parser.add_argument("--fault-count", type=int, default=1, help="repeats the wait and the fault")
     parser.add_argument("--processes", type=int, default=1, help="benchmark processes; a client may hold 7 descriptors")
+    parser.add_argument("--pin", action="store_true", help="reserve one core for each keeper and benchmark process")
     parser.add_argument("--pause-seconds", type=float, default=30)
     parser.add_argument("--replay-tier", choices=TIER_SETTINGS, help="afterwards, replay that story from this tier")
     arguments, bench_arguments = parser.parse_known_args()

@@ -17,6 +17,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from cpu_affinity import assign_cores
+
 BINARY = Path(__file__).resolve().parents[1] / "build/release/bin/storylog-peer-bench"
 HOST = "127.0.0.1"
 STARTUP_TIMEOUT_SECONDS = 30
@@ -126,6 +128,7 @@ def main() -> int:
     parser.add_argument("peer", choices=["valkey", "nats"])
     parser.add_argument("--shards", type=int, default=8, help="Valkey primaries or NATS streams")
     parser.add_argument("--io-threads", type=int, default=1, help="I/O threads of each Valkey server")
+    parser.add_argument("--pin", type=int, metavar="CORES", help="reserve this many cores for the benchmark")
     arguments, bench_arguments = parser.parse_known_args()
     if not shutil.which(f"{arguments.peer}-server"):
         parser.error(f"{arguments.peer}-server is not on PATH")
@@ -138,7 +141,11 @@ def main() -> int:
             bench_arguments.append(f"--streams={arguments.shards}")
         bench_arguments += [f"--address={HOST}:{port}" for port in ports]
         bench_arguments += [f"--server-pid={process.pid}" for process in servers.processes.values()]
-        return subprocess.call([BINARY, arguments.peer, "--json", *bench_arguments])
+        bench = servers.enter_context(subprocess.Popen([BINARY, arguments.peer, "--json", *bench_arguments]))
+        servers.callback(bench.kill)
+        if arguments.pin:
+            assign_cores({bench.pid: arguments.pin}, [process.pid for process in servers.processes.values()])
+        return bench.wait()
 
 
 if __name__ == "__main__":
