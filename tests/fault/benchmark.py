@@ -1,4 +1,7 @@
-"""Measures `storylog bench` while keepers fail or their clocks differ. Unrecognized arguments go to it. Needs root."""
+"""Measures `storylog bench` while keepers fail or their clocks differ. Unrecognized arguments go to it.
+
+Needs root, and `bench` and `tests` in PYTHONPATH. Each keeper and each benchmark process gets its own core.
+"""
 
 import argparse
 import contextlib
@@ -10,13 +13,14 @@ import tempfile
 import time
 from pathlib import Path
 
+from cpu_affinity import assign_cores
+
 from fault.fault_cluster import FaultCluster
 from fault.network import PrivateNetwork
 from support.cli import STORYLOG_BINARY
 from support.cluster import run_cluster
 
 BENCH_COMMAND = [STORYLOG_BINARY, "bench"]
-PROCESS_COUNT = 6
 SETUP_SECONDS = 4
 WARMUP_SECONDS = 8
 FAULT_SECONDS = 2
@@ -27,7 +31,13 @@ def count_epochs(cluster):
     return sum(cluster.read_log(name).count(" leads epoch=") for name in cluster.list_node_names("keeper"))
 
 
-def inject_faults(cluster, network, start_seconds, duration_seconds):
+def pin_processes(cluster, bench_pids):
+    nodes = cluster.list_nodes()
+    keeper_pids = [node["pid"] for node in nodes if node["role"] == "keeper"]
+    assign_cores(dict.fromkeys(keeper_pids + bench_pids, 1), [node["pid"] for node in nodes])
+
+
+def inject_faults(cluster, network, bench_pids, start_seconds, duration_seconds):
     """Applies one fault at a time to a leader. Returns the fault of each trial by the second in which it began."""
     faults = {
         "pause": cluster.keep_paused,
@@ -38,6 +48,7 @@ def inject_faults(cluster, network, start_seconds, duration_seconds):
     trials = {}
     for fault, keep_fault in itertools.cycle(faults.items()):
         cluster.wait_until_healthy()
+        pin_processes(cluster, bench_pids)  # A restarted keeper is a new process.
         leader = cluster.list_members(f"bench/story-{len(trials)}")[0]
         second = int(time.time() - start_seconds)
         if second + TRIAL_SECONDS > duration_seconds:
@@ -51,17 +62,20 @@ def inject_faults(cluster, network, start_seconds, duration_seconds):
 
 def run_load(cluster, network, arguments, bench_arguments):
     start_seconds = int(time.time()) + SETUP_SECONDS
-    command = [*BENCH_COMMAND, f"--endpoint={cluster.endpoint}", "--chronicle=bench", "--threads=2", *bench_arguments]
+    command = [*BENCH_COMMAND, f"--endpoint={cluster.endpoint}", "--chronicle=bench", "--threads=1", *bench_arguments]
     command += [f"--warmup={WARMUP_SECONDS}s", f"--duration={arguments.duration_seconds}s"]
-    command += [f"--process-count={PROCESS_COUNT}", f"--start-time={start_seconds * 10**9}"]
-    result_paths = [cluster.fault_directory / f"{index}.result" for index in range(PROCESS_COUNT)]
+    command += [f"--process-count={arguments.processes}", f"--start-time={start_seconds * 10**9}"]
+    result_paths = [cluster.fault_directory / f"{index}.result" for index in range(arguments.processes)]
     with contextlib.ExitStack() as stack:
-        for index, path in enumerate(result_paths):
-            stack.enter_context(subprocess.Popen([*command, f"--process-index={index}", f"--result-file={path}"]))
+        bench_pids = [
+            stack.enter_context(subprocess.Popen([*command, f"--process-index={index}", f"--result-file={path}"])).pid
+            for index, path in enumerate(result_paths)
+        ]
+        pin_processes(cluster, bench_pids)
         time.sleep(start_seconds + WARMUP_SECONDS - time.time())
         initial_epoch_count = count_epochs(cluster)
         fault_seconds = arguments.duration_seconds if arguments.faults else 0
-        trials = inject_faults(cluster, network, start_seconds + WARMUP_SECONDS, fault_seconds)
+        trials = inject_faults(cluster, network, bench_pids, start_seconds + WARMUP_SECONDS, fault_seconds)
     print(json.dumps({"new_epoch_count": count_epochs(cluster) - initial_epoch_count}))
     return report_results(result_paths, trials)
 
@@ -80,7 +94,8 @@ def report_results(result_paths, trials):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--keepers", type=int, default=12)
+    parser.add_argument("--keepers", type=int, default=16)
+    parser.add_argument("--processes", type=int, default=13, help="benchmark processes")
     parser.add_argument("--duration-seconds", type=int, default=20)
     parser.add_argument("--faults", action="store_true", help="pause, kill and isolate leaders, and stall their fsync")
     parser.add_argument("--clock-spread-ms", type=float, default=0, help="difference between the keepers' wall clocks")
