@@ -50,7 +50,8 @@ class FaultCluster(LocalCluster):
         name = arguments[0] if verb == "restart" else None
         environment = {
             **(environment or {}),
-            "LD_PRELOAD": str(TEST_BINARY_DIRECTORY / "libfsync_stall.so"),
+            "LD_PRELOAD": "libfsync_stall.so",  # The loader would split a path at its spaces.
+            "LD_LIBRARY_PATH": str(TEST_BINARY_DIRECTORY),
             "STORYLOG_FSYNC_STALL_DIRECTORY": str(self.fault_directory),
         }
         if (clock_file := self.fault_directory / f"{name}.clock").exists():
