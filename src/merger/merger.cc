@@ -25,6 +25,7 @@ struct Merger::Components {
                         .has_archive = archive.is_configured()};
     for (const auto& [id, file] : local_files.get_files()) {
       status.stored_bytes += file.table.content_size_bytes;
+      if (file.is_unpublished) continue;
       if (file.is_degraded) {
         ++status.degraded_file_count;
       } else {

@@ -70,7 +70,7 @@ struct MergerStatus {
   uint64_t unpublished_bytes = 0;                    // On keepers, of the stories that this merger owns.
   std::optional<Error> archive_error;                // Why the configured archive is not in use.
   uint64_t degraded_file_count = 0;                  // Files of which it knows that a copy is damaged or missing.
-  std::map<DiskId, uint64_t> file_counts_by_holder;  // Of all other files.
+  std::map<DiskId, uint64_t> file_counts_by_holder;  // Of the other files that may be published.
   bool has_archive = false;
 };
 

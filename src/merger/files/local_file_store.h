@@ -16,6 +16,7 @@ struct LocalFile {
   SegmentFileTable table;          // Without the entries that are known to be obsolete.
   bool is_degraded = false;        // This copy or the other one is damaged or missing.
   bool has_deleted_story = false;  // Its bytes stay in the content until the file is rewritten.
+  bool is_unpublished = false;     // At its last review, the catalog named none of its segments.
   MonotonicTime opened_at;
   MonotonicTime scrubbed_at;
   MonotonicTime reviewed_at;  // When the entries were last compared with the catalog.
