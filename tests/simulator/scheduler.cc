@@ -5,14 +5,21 @@
 namespace storylog {
 namespace {
 
-constexpr auto kIsLater = [](const auto& left, const auto& right) {
-  return left.time_and_sequence > right.time_and_sequence;
-};
+constexpr Duration kMaxNearDelay = 5ms;
 
 }  // namespace
 
 void Scheduler::schedule_task(Duration delay, Task task, const SimulatedLoop* loop) {
-  push_task({{elapsed_time_ + std::max(delay, Duration::zero()), next_sequence_++}, loop, std::move(task)});
+  if (free_task_indexes_.empty()) {
+    free_task_indexes_.push_back(tasks_.size());
+    tasks_.emplace_back();
+  }
+  const size_t task_index = free_task_indexes_.back();
+  free_task_indexes_.pop_back();
+  tasks_[task_index].loop = loop;
+  tasks_[task_index].task.swap(task);
+  Queue& queue = delay <= kMaxNearDelay ? near_queue_ : far_queue_;
+  queue.push({elapsed_time_ + std::max(delay, Duration::zero()), next_sequence_++, task_index});
 }
 
 void Scheduler::run_for(Duration duration) {
@@ -31,33 +38,36 @@ bool Scheduler::run_until(const std::function<bool()>& predicate, Duration timeo
 }
 
 void Scheduler::requeue_deferred_tasks() {
-  for (ScheduledTask& task : std::exchange(deferred_tasks_, {})) push_task(std::move(task));
+  for (const QueueEntry& entry : std::exchange(deferred_entries_, {})) near_queue_.push(entry);
 }
 
 void Scheduler::discard_tasks() {
-  requeue_deferred_tasks();
   // The destructors of captured objects may schedule further tasks.
-  while (!heap_.empty()) std::exchange(heap_, {}).clear();
-}
-
-void Scheduler::push_task(ScheduledTask task) {
-  heap_.push_back(std::move(task));
-  std::push_heap(heap_.begin(), heap_.end(), kIsLater);
+  while (!tasks_.empty()) {
+    near_queue_ = far_queue_ = {};
+    deferred_entries_.clear();
+    free_task_indexes_.clear();
+    std::exchange(tasks_, {}).clear();
+  }
 }
 
 bool Scheduler::run_next_task(Duration end_time) {
-  if (heap_.empty() || heap_.front().time_and_sequence.first > end_time) return false;
-  std::pop_heap(heap_.begin(), heap_.end(), kIsLater);
-  ScheduledTask next = std::move(heap_.back());
-  heap_.pop_back();
-  elapsed_time_ = std::max(elapsed_time_, next.time_and_sequence.first);
-  if (next.loop != nullptr && !next.loop->is_alive) return true;
-  if (next.loop != nullptr && next.loop->is_paused) {
-    deferred_tasks_.push_back(std::move(next));
+  const bool is_far = near_queue_.empty() || (!far_queue_.empty() && near_queue_.top() > far_queue_.top());
+  Queue& queue = is_far ? far_queue_ : near_queue_;
+  if (queue.empty() || queue.top().time > end_time) return false;
+  const QueueEntry entry = queue.top();
+  queue.pop();
+  elapsed_time_ = std::max(elapsed_time_, entry.time);
+  const SimulatedLoop* loop = tasks_[entry.task_index].loop;
+  if (loop != nullptr && loop->is_alive && loop->is_paused) {
+    deferred_entries_.push_back(entry);
     return true;
   }
-  current_loop_ = next.loop;
-  next.task();
+  const Task task = std::move(tasks_[entry.task_index].task);
+  free_task_indexes_.push_back(entry.task_index);
+  if (loop != nullptr && !loop->is_alive) return true;
+  current_loop_ = loop;
+  task();
   current_loop_ = nullptr;
   return true;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <queue>
 #include <string>
 #include <utility>
 #include <vector>
@@ -49,22 +50,35 @@ class Scheduler {
 
  private:
   struct ScheduledTask {
-    std::pair<Duration, uint64_t> time_and_sequence;
     const SimulatedLoop* loop = nullptr;
     Task task;
   };
+  // Small, because sifting these is the simulator's largest cost.
+  struct QueueEntry {
+    Duration time{};
+    uint64_t sequence = 0;
+    size_t task_index = 0;
+
+    bool operator>(const QueueEntry& other) const {
+      return time != other.time ? time > other.time : sequence > other.sequence;
+    }
+  };
+  using Queue = std::priority_queue<QueueEntry, std::vector<QueueEntry>, std::greater<>>;
 
   static constexpr Timestamp kStartTime = make_timestamp(1'800'000'000'000'000'000);
 
-  void push_task(ScheduledTask task);
   bool run_next_task(Duration end_time);
 
   SeededRandom random_;
   Duration elapsed_time_{};
   uint64_t next_sequence_ = 0;
   const SimulatedLoop* current_loop_ = nullptr;
-  std::vector<ScheduledTask> heap_;
-  std::vector<ScheduledTask> deferred_tasks_;
+  std::vector<ScheduledTask> tasks_;
+  std::vector<size_t> free_task_indexes_;
+  // Most tasks are due at once, and would have to pass hundreds of timers in a single heap.
+  Queue near_queue_;
+  Queue far_queue_;
+  std::vector<QueueEntry> deferred_entries_;
 };
 
 }  // namespace storylog

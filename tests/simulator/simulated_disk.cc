@@ -66,6 +66,12 @@ DiskSpace SimulatedDisk::get_space() const {
   return {faults_.capacity_bytes, faults_.capacity_bytes - std::min(faults_.capacity_bytes, get_used_bytes())};
 }
 
+uint64_t SimulatedDisk::get_max_size_bytes(const SimulatedInode& file) const {
+  // Files in memory cannot fill the default capacity, so no write has to add up their sizes.
+  if (faults_.capacity_bytes == DiskFaults().capacity_bytes) return faults_.capacity_bytes;
+  return file.get_content().size() + get_space().available_bytes;
+}
+
 DiskImage SimulatedDisk::take_snapshot() const {
   DiskImage image{.directories = directories_};
   for (const auto& [path, inode] : files_) image.files[path] = inode->get_content();

@@ -57,6 +57,8 @@ class SimulatedDisk {
   DiskFaults& get_faults() { return faults_; }
   uint64_t get_used_bytes() const;
   DiskSpace get_space() const;
+  // Returns the size to which `file` can grow.
+  uint64_t get_max_size_bytes(const SimulatedInode& file) const;
 
   // Includes unsynced data.
   DiskImage take_snapshot() const;

@@ -44,7 +44,7 @@ class SimulatedFileSystem::OpenFile final : public File {
     if (mode_ == OpenMode::kRead) return Error{ErrorCode::kUnavailable, "the file is open for reading only"};
     std::string bytes;
     for (const std::string_view buffer : buffers) bytes += buffer;
-    const uint64_t max_file_bytes = inode_->get_content().size() + owner_.disk_.get_space().available_bytes;
+    const uint64_t max_file_bytes = owner_.disk_.get_max_size_bytes(*inode_);
     const bool is_full = offset + bytes.size() > max_file_bytes;
     if (is_full) bytes.resize(max_file_bytes - std::min(offset, max_file_bytes));
     if (!bytes.empty()) inode_->write(offset, std::move(bytes));

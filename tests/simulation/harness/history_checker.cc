@@ -55,6 +55,7 @@ class HistoryChecker {
 
   std::vector<std::string> check_all() && {
     collect_final_events();
+    collect_acknowledged_ends();
     for (const AppendCall& call : history_.appends) attempts_[call.content.payload_hash].push_back(&call);
     check_uniqueness();
     for (const AppendCall& call : history_.appends) check_append(call);
@@ -230,6 +231,18 @@ class HistoryChecker {
     }
   }
 
+  // Returns a bound above the timestamps of all appends that returned before `time`.
+  Timestamp get_acknowledged_end(Timestamp time) const {
+    return std::prev(acknowledged_ends_.lower_bound(time))->second;
+  }
+
+  void collect_acknowledged_ends() {
+    for (const AppendCall& call : history_.appends)
+      acknowledged_ends_.emplace(call.return_time, call.timestamp + Duration(1));
+    Timestamp highest_end;
+    for (auto& [return_time, end] : acknowledged_ends_) end = highest_end = std::max(highest_end, end);
+  }
+
   // A replay that ends now returns every event stamped before the call, even provisionally.
   bool must_precede_now(const ReadCall& read, const StoredEvent& event) {
     if (!read.verdict || read.end) return false;
@@ -254,9 +267,11 @@ class HistoryChecker {
 
   void check_omitted_events(const ReadCall& read) {
     auto next_returned = read.events.begin();
+    const Timestamp required_end = std::max(read.complete_through, get_acknowledged_end(read.call_time));
     for (auto event = final_events_.lower_bound({get_effective_start(read)}); event != final_events_.end(); ++event) {
-      if (!is_selected(read, *event)) continue;
       const bool has_later_event = next_returned != read.events.end();
+      if (!has_later_event && event->timestamp >= required_end) return;
+      if (!is_selected(read, *event)) continue;
       if (has_later_event && next_returned->event == *event) {
         ++next_returned;
       } else if (may_skip_event(read, *event)) {
@@ -305,6 +320,7 @@ class HistoryChecker {
   std::map<OperationKey, const StoredEvent*> events_by_id_;
   std::map<uint64_t, std::vector<const AppendCall*>> attempts_;  // By payload hash.
   std::set<const StoredEvent*> reusing_events_;                  // They have the id of an earlier, removed event.
+  std::multimap<Timestamp, Timestamp> acknowledged_ends_ = {{Timestamp::min(), {}}};  // By return time.
   std::set<const StoredEvent*> first_acknowledgements_;
   std::map<OperationKey, std::set<std::string>> possible_winners_;
   std::vector<std::string> violations_;
