@@ -65,7 +65,7 @@ std::vector<std::string> CheckedAppend::start_duplicate_check(const StoredShard&
     if (const IdRecord* original = shard.ids->get_table().find_id(event.fingerprint)) {
       event.original = *original;
     } else if (may_be_published && !is_newer_than_published_ids(shard, event.id_time) &&
-               published_ids.may_contain(event.view.operation_id, event.fingerprint)) {
+               published_ids.may_contain(event.view.operation_id, event.fingerprint, Timestamp())) {
       lookup_indexes_.push_back(index);
       lookup_ids.emplace_back(event.view.operation_id);
     }
@@ -88,7 +88,11 @@ void CheckedAppend::finish_lookup(const Result<std::vector<std::optional<IdRecor
 }
 
 Result<void> CheckedAppend::confirm_duplicate_check(const StoredShard& shard) const {
-  if (shard.ids->get_trim_point() <= checked_through_) return lookup_result_;
+  PublishedIds& published_ids = shard.ids->get_published_ids(shard.record.shard.id);
+  const auto may_be_trimmed = [&](const CheckedEvent& event) {
+    return !event.original && published_ids.may_contain(event.view.operation_id, event.fingerprint, checked_through_);
+  };
+  if (std::ranges::none_of(events_, may_be_trimmed)) return lookup_result_;
   STORYLOG_COVER("keeper.duplicate_check_outdated");
   return Error{ErrorCode::kUnavailable, "the story was trimmed past the start of the request's duplicate check"};
 }

@@ -35,17 +35,24 @@ IdFilterCache::IdFilterCache(Runtime& runtime, std::string spill_directory, uint
 }
 
 CachedFilterPointer IdFilterCache::find_filter(const IdRunPartReference& part) const {
-  const auto iterator = filters_.find(part);
-  return iterator == filters_.end() ? nullptr : iterator->second;
+  CachedFilterPointer found;
+  for (auto [entry, end] = filters_.equal_range(part); entry != end; ++entry) {
+    if (entry->second->resident) return entry->second;
+    if (!fits_in_memory(entry->second->size_bytes)) found = entry->second;
+  }
+  return found;
+}
+
+bool IdFilterCache::fits_in_memory(size_t size_bytes) const {
+  // A quarter of the quota is reserved for small filters, so that one large story cannot slow down all others.
+  return resident_bytes_ + size_bytes <= (size_bytes < 64 * kKiB ? memory_quota_bytes_ : memory_quota_bytes_ / 4 * 3);
 }
 
 void IdFilterCache::insert_filter(const IdRunPartReference& part, IdFilter filter,
                                   const std::function<void(CachedFilterPointer)>& callback) {
   const auto cached = std::make_shared<CachedFilter>();
   cached->size_bytes = filter.get_bytes().size();
-  // A quarter of the quota is reserved for small filters, so that one large story cannot slow down all others.
-  const uint64_t quota_bytes = cached->size_bytes < 64 * kKiB ? memory_quota_bytes_ : memory_quota_bytes_ / 4 * 3;
-  if (resident_bytes_ + cached->size_bytes <= quota_bytes) {
+  if (fits_in_memory(cached->size_bytes)) {
     resident_bytes_ += cached->size_bytes;
     cached->resident = std::move(filter);
     return callback(filters_.emplace(part, cached)->second);

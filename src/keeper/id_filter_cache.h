@@ -32,7 +32,8 @@ class IdFilterCache {
   // Deletes the files that an earlier process left in `spill_directory`.
   IdFilterCache(Runtime& runtime, std::string spill_directory, uint64_t memory_quota_bytes);
 
-  // Returns null if the filter is not cached.
+  // Returns null if the filter is not cached, or is on disk although it would fit in memory now. That happens after a
+  // merge of runs, whose old and new filters are both held for a while.
   CachedFilterPointer find_filter(const IdRunPartReference& part) const;
   // `callback` may run inside the call.
   void insert_filter(const IdRunPartReference& part, IdFilter filter,
@@ -44,6 +45,7 @@ class IdFilterCache {
   void probe_spilled_filters(std::vector<SpilledProbe> probes, std::function<void(std::vector<bool>)> callback);
 
  private:
+  bool fits_in_memory(size_t size_bytes) const;
   // Runs on a worker thread.
   Result<void> write_spill_file(const std::string& path, const IdFilter& filter) const;
 

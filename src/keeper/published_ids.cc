@@ -15,9 +15,8 @@ namespace {
 // A shard asks for newer id runs once it has trimmed this many indexed ids, or this much time, beyond its runs.
 constexpr size_t kRefreshKeyCount = size_t{1} << 18;
 constexpr size_t kMaxActiveRefreshes = 2;  // A shard that is in use queues behind those of all keepers at the merger.
-constexpr Duration kRefreshTimeout = 10s;
+constexpr size_t kMaxFetchesPerRefresh = 4;
 constexpr Duration kRetryInterval = 250ms;
-constexpr Duration kLookupTimeout = 3s;
 
 // What the shards of one keeper share.
 struct SharedIdState {
@@ -77,11 +76,12 @@ class ShardPublishedIds final : public PublishedIds {
 
   Timestamp get_expired_through() const override { return std::min(expired_through_, trim_point_); }
 
-  bool may_contain(std::string_view operation_id, IdFingerprint fingerprint) override {
-    if (trim_point_ == Timestamp()) return false;
+  bool may_contain(std::string_view operation_id, IdFingerprint fingerprint, Timestamp start) override {
+    if (trim_point_ <= start) return false;
     std::vector<const RunFilters::Part*> spilled_parts;
-    return !filters_.probe_key(make_id_key(fingerprint), spilled_parts).is_empty() || !spilled_parts.empty() ||
-           has_trimmed_time(operation_id);
+    TimeHull times = filters_.probe_key(make_id_key(fingerprint), spilled_parts);
+    for (const RunFilters::Part* part : spilled_parts) times.add_interval(part->reference.start, part->reference.end);
+    return times.end > start || has_trimmed_time(operation_id, start);
   }
 
   void find_ids(std::vector<std::string> operation_ids,
@@ -89,7 +89,7 @@ class ShardPublishedIds final : public PublishedIds {
     if (state_ == RefreshState::kQueued) start_refresh();  // A shard that is in use does not wait for its turn.
     auto lookup = std::make_shared<Lookup>(Lookup{std::move(operation_ids), std::move(callback)});
     // Without filters, every id costs archive reads, which would delay the refresh that makes them unnecessary.
-    if (state_ == RefreshState::kActive && filters_.has_gap()) return waiting_lookups_.push_back(std::move(lookup));
+    if (filters_.has_gap() && !has_refresh_failed_) return waiting_lookups_.push_back(std::move(lookup));
     probe_filters(lookup);
   }
 
@@ -102,10 +102,10 @@ class ShardPublishedIds final : public PublishedIds {
     std::vector<TimeHull> times;  // Where the filters admit each id.
   };
 
-  // Returns whether the id is generated, and its own time admits an event below the trim point.
-  bool has_trimmed_time(std::string_view operation_id) const {
+  // Returns whether the id is generated, and its own time admits an event in [start, trim point).
+  bool has_trimmed_time(std::string_view operation_id, Timestamp start = {}) const {
     const std::optional<GeneratedId> id = parse_generated_id(operation_id);
-    return id && id->time - kMaxIdLead < trim_point_;
+    return id && id->time - kMaxIdLead < trim_point_ && id->time > start - kMaxIdLag;
   }
 
   void probe_filters(const std::shared_ptr<Lookup>& lookup) {
@@ -144,7 +144,7 @@ class ShardPublishedIds final : public PublishedIds {
     if (request.operation_ids.empty()) return report_originals(*lookup, {});
     STORYLOG_COVER("ids.merger_lookup");
     shared_.mergers.call_merger(
-        story_, std::move(request), kLookupTimeout,
+        story_, std::move(request), kIdRequestTimeout,
         scope_.bind([this, lookup](const Result<FindIdsReply>& reply, const SharedBytes& /*attachment*/) {
           if (reply) expired_through_ = std::max(expired_through_, reply->expired_through);
           if (reply) return report_originals(*lookup, reply->records);
@@ -166,6 +166,7 @@ class ShardPublishedIds final : public PublishedIds {
     if (state_ != RefreshState::kIdle || trim_point_ <= filters_.get_covered_through()) return;
     const Duration age = trim_point_ - std::max(filters_.get_covered_through(), first_trim_point_);
     if (!filters_.has_gap() && filters_.get_recent_key_count() < kRefreshKeyCount && age < shared_.refresh_age) return;
+    if (!waiting_lookups_.empty()) return start_refresh();
     state_ = RefreshState::kQueued;
     shared_.queued_refreshes.emplace_back(scope_.bind([this] {
       if (state_ == RefreshState::kQueued) start_refresh();
@@ -175,13 +176,13 @@ class ShardPublishedIds final : public PublishedIds {
 
   void start_refresh() {
     state_ = RefreshState::kActive;
+    has_refresh_failed_ = false;
     ++shared_.active_refresh_count;
-    shared_.mergers.call_merger(story_, GetIdRunsRequest{story_, trim_point_}, kRefreshTimeout,
+    shared_.mergers.call_merger(story_, GetIdRunsRequest{story_, trim_point_}, kIdRequestTimeout,
                                 scope_.bind([this](const Result<IdRunChain>& chain, const SharedBytes& /*attachment*/) {
-                                  if (!chain) return finish_refresh();
+                                  if (!chain) return finish_refresh(false);
                                   expired_through_ = std::max(expired_through_, chain->expired_through);
-                                  for (const IdRun& run : chain->runs) select_parts(run);
-                                  load_next_filter(chain->end);
+                                  load_filters(*chain);
                                 }));
   }
 
@@ -195,35 +196,51 @@ class ShardPublishedIds final : public PublishedIds {
     if (!selected.parts.empty()) loading_runs_.push_back(std::move(selected));
   }
 
-  void load_next_filter(Timestamp covered_through) {
+  void load_filters(const IdRunChain& chain) {
+    loading_runs_.clear();
+    loading_through_ = chain.end;
+    for (const IdRun& run : chain.runs) select_parts(run);
     for (RunFilters& run : loading_runs_) {
       for (RunFilters::Part& part : run.parts) {
-        if (!part.filter) part.filter = shared_.filters.find_filter(part.reference);
-        if (!part.filter) return fetch_filter(part, covered_through);
+        part.filter = shared_.filters.find_filter(part.reference);
+        if (!part.filter) missing_parts_.push_back(&part);
       }
     }
+    fetch_missing_filters();
+  }
+
+  void fetch_missing_filters() {
+    for (; !missing_parts_.empty() && fetch_count_ < kMaxFetchesPerRefresh; missing_parts_.pop_back()) {
+      fetch_filter(*missing_parts_.back());
+    }
+    if (fetch_count_ > 0) return;
     STORYLOG_COVER("ids.runs_loaded");
-    filters_.replace_runs(std::exchange(loading_runs_, {}), covered_through);
-    finish_refresh();
+    filters_.replace_runs(std::exchange(loading_runs_, {}), loading_through_);
+    finish_refresh(true);
     shared_.start_refreshes();
   }
 
-  void fetch_filter(RunFilters::Part& part, Timestamp covered_through) {
-    const auto on_cached = scope_.bind([this, &part, covered_through](CachedFilterPointer filter) {
+  void fetch_filter(RunFilters::Part& part) {
+    ++fetch_count_;
+    const auto on_cached = fetch_scope_.bind([this, &part](CachedFilterPointer filter) {
       part.filter = std::move(filter);
-      load_next_filter(covered_through);
+      --fetch_count_;
+      fetch_missing_filters();
     });
     shared_.mergers.call_merger(
-        story_, GetIdFilterRequest{part.reference}, kRefreshTimeout,
-        scope_.bind([this, &part, on_cached](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
+        story_, GetIdFilterRequest{part.reference}, kIdRequestTimeout,
+        fetch_scope_.bind([this, &part, on_cached](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
           auto filter = reply ? IdFilter::decode_filter(bytes.view()) : reply.error();
-          if (!filter) return finish_refresh();
+          if (!filter) return finish_refresh(false);
           shared_.filters.insert_filter(part.reference, std::move(*filter), on_cached);
         }));
   }
 
-  void finish_refresh() {
-    loading_runs_.clear();
+  void finish_refresh(bool has_succeeded) {
+    has_refresh_failed_ = !has_succeeded;
+    fetch_scope_.cancel_callbacks();
+    fetch_count_ = 0;
+    missing_parts_.clear();
     state_ = RefreshState::kDelayed;
     --shared_.active_refresh_count;
     shared_.has_released_filters = true;
@@ -231,6 +248,7 @@ class ShardPublishedIds final : public PublishedIds {
       state_ = RefreshState::kIdle;
       queue_refresh_if_needed();
     }));
+    if (filters_.has_gap() && has_succeeded) return;
     for (const std::shared_ptr<Lookup>& lookup : std::exchange(waiting_lookups_, {})) probe_filters(lookup);
   }
 
@@ -242,8 +260,13 @@ class ShardPublishedIds final : public PublishedIds {
   Timestamp trim_point_;
   Timestamp expired_through_;
   RefreshState state_ = RefreshState::kIdle;
-  std::vector<RunFilters> loading_runs_;
+  bool has_refresh_failed_ = false;       // Lookups then work without filters, which may need the unreachable archive.
+  std::vector<RunFilters> loading_runs_;  // After a failure, they keep the fetched filters cached for the next refresh.
+  Timestamp loading_through_;
+  std::vector<RunFilters::Part*> missing_parts_;
+  size_t fetch_count_ = 0;
   std::vector<std::shared_ptr<Lookup>> waiting_lookups_;
+  CallbackScope fetch_scope_;
   CallbackScope scope_;
 };
 

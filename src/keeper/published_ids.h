@@ -31,8 +31,8 @@ class PublishedIds {
   // Returns the time, at most the trim point, below which the answers so far may have omitted expired events.
   virtual Timestamp get_expired_through() const = 0;
 
-  // Returns false only if no event below the trim point has this id, given that the id is not in memory.
-  virtual bool may_contain(std::string_view operation_id, IdFingerprint fingerprint) = 0;
+  // Returns false only if no event in [start, trim point) has this id, given that the id is not in memory.
+  virtual bool may_contain(std::string_view operation_id, IdFingerprint fingerprint, Timestamp start) = 0;
 
   // Asks a merger for each id's event below the current trim point. Waits for skipped ids' filters that are loading.
   // Calls `callback` once, never inside this call, unless the object is destroyed first. An error proves nothing about

@@ -11,6 +11,9 @@
 
 namespace storylog {
 
+// A keeper waits this long for the reply to any of these requests.
+constexpr Duration kIdRequestTimeout = 3s;
+
 // One object of a run, with the keys from `first_key` through `last_key`.
 struct IdRunPart {
   uint64_t first_key = 0;
@@ -46,6 +49,7 @@ struct IdRunChain {
 };
 
 // Indexes a bounded amount of the story's published events, if its chain ends below `through`, and returns the chain.
+// If that takes too long, the reply is an empty chain and the indexing continues.
 struct GetIdRunsRequest {
   static constexpr MethodId kMethod = 150;
   using Reply = IdRunChain;

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "merger/merger_context.h"
-
 namespace storylog {
 namespace {
 
 constexpr size_t kCacheBytes = 64 * kMiB;
-constexpr size_t kMaxQueuedSearches = 4096;
+constexpr size_t kMaxReadsPerStory = 4;
+// A read decodes a whole chunk of a segment anyway, and retries tend to concern neighboring events.
+constexpr Duration kMinReadDuration = 2s;
 
 size_t estimate_size_bytes(const std::vector<IdRecord>& records) {
   return kKiB + records.capacity() * sizeof(IdRecord);
@@ -16,45 +16,60 @@ size_t estimate_size_bytes(const std::vector<IdRecord>& records) {
 
 }  // namespace
 
-void EventIdScanner::find_ids(StoryId story, std::vector<IdCandidate> candidates,
-                              Callback<std::vector<IdRecord>> callback) {
-  if (candidates.empty()) return callback(std::vector<IdRecord>());
-  std::deque<Search>& searches = searches_[story];
-  if (searches.size() >= kMaxQueuedSearches) {
-    return callback(
-        make_error(ErrorCode::kOverloaded, "{} id searches of story {} are queued", searches.size(), story));
-  }
-  std::ranges::sort(candidates, {}, &IdCandidate::start);
-  searches.push_back({std::move(candidates), std::move(callback), runtime_.get_monotonic_time() + kMergerCallTimeout});
-  if (searches.size() == 1) continue_searches(story);
+void EventIdScanner::find_ids(StoryId story, IdQuery query, Callback<std::vector<IdRecord>> callback) {
+  std::ranges::sort(query.candidates, {}, &IdCandidate::start);
+  continue_search(story, {std::move(query), std::move(callback)});
 }
 
-void EventIdScanner::continue_searches(StoryId story) {
-  Search& search = searches_.at(story).front();
-  if (search_cached_pages(story, search)) return finish_search(story, std::move(search.records));
-  if (runtime_.get_monotonic_time() > search.deadline)
-    return finish_search(story, Error{ErrorCode::kOverloaded, "the id search timed out"});
-  const Timestamp end = std::ranges::max(search.candidates, {}, &IdCandidate::end).end;
-  scans_.read_page({.story = story, .position = search.position, .end = end}, [this, story, start = search.position](
-                                                                                  const Result<TierPage>& page) {
-    if (!page) return finish_search(story, page.error());
-    if (page->next_position <= start) {
-      return finish_search(
-          story, make_error(ErrorCode::kUnavailable, "story {} is not published at {}", story, start.timestamp));
+void EventIdScanner::continue_search(StoryId story, Search search) {
+  if (search_cached_pages(story, search)) return search.callback(std::move(search.records));
+  if (runtime_.get_monotonic_time() > search.query.deadline) {
+    return search.callback(Error{ErrorCode::kOverloaded, "the id search timed out"});
+  }
+  StorySearches& searches = searches_[story];
+  const auto covers_position = [&](const auto& range) {
+    return range.first <= search.position && search.position.timestamp < range.second;
+  };
+  if (searches.read_ranges.size() >= kMaxReadsPerStory || std::ranges::any_of(searches.read_ranges, covers_position)) {
+    return searches.waiting.push_back(std::move(search));
+  }
+  read_page(story, std::move(search));
+}
+
+void EventIdScanner::read_page(StoryId story, Search search) {
+  const Timestamp required_end = std::ranges::max(search.query.candidates, {}, &IdCandidate::end).end;
+  const ReadTierRequest request{
+      .story = story,
+      .position = search.position,
+      .end = std::clamp(search.position.timestamp + kMinReadDuration, required_end, search.query.published_through)};
+  searches_[story].read_ranges.emplace(request.position, request.end);
+  scans_.read_page(request, [this, story, search = std::move(search)](const Result<TierPage>& page) mutable {
+    StorySearches& searches = searches_.at(story);
+    searches.read_ranges.erase(search.position);
+    std::list<Search> resumed = std::exchange(searches.waiting, {});
+    if (searches.read_ranges.empty()) searches_.erase(story);
+    if (!page) {
+      search.callback(page.error());
+    } else if (page->next_position <= search.position) {
+      search.callback(
+          make_error(ErrorCode::kUnavailable, "story {} is not published at {}", story, search.position.timestamp));
+    } else {
+      cache_page(story, search.position, *page);
+      resumed.push_front(std::move(search));
     }
-    cache_page(story, start, *page);
-    runtime_.post_task([this, story] { continue_searches(story); });
+    for (Search& next : resumed) continue_search(story, std::move(next));
   });
 }
 
 bool EventIdScanner::search_cached_pages(StoryId story, Search& search) const {
-  while (!search.candidates.empty()) {
-    search.position = std::max(search.position, StoryPosition{search.candidates.front().start});
+  std::vector<IdCandidate>& candidates = search.query.candidates;
+  while (!candidates.empty()) {
+    search.position = std::max(search.position, StoryPosition{candidates.front().start});
     const auto page = pages_.upper_bound({story, search.position});
     if (page == pages_.end() || page->first.first != story || page->second.start > search.position) return false;
     search.position = page->first.second;
     const std::vector<IdRecord>& records = page->second.records;
-    std::erase_if(search.candidates, [&](const IdCandidate& candidate) {
+    std::erase_if(candidates, [&](const IdCandidate& candidate) {
       if (candidate.start > search.position.timestamp) return false;
       const auto record = std::ranges::lower_bound(records, candidate.fingerprint, {}, &IdRecord::fingerprint);
       const bool is_found = record != records.end() && record->fingerprint == candidate.fingerprint;
@@ -63,18 +78,6 @@ bool EventIdScanner::search_cached_pages(StoryId story, Search& search) const {
     });
   }
   return true;
-}
-
-void EventIdScanner::finish_search(StoryId story, Result<std::vector<IdRecord>> result) {
-  std::deque<Search>& searches = searches_.at(story);
-  const auto callback = std::move(searches.front().callback);
-  searches.pop_front();
-  if (searches.empty()) {
-    searches_.erase(story);
-  } else {
-    runtime_.post_task([this, story] { continue_searches(story); });
-  }
-  callback(std::move(result));
 }
 
 void EventIdScanner::cache_page(StoryId story, const StoryPosition& start, const TierPage& page) {

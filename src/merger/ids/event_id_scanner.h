@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <utility>
 #include <vector>
@@ -17,14 +18,20 @@ struct IdCandidate {
   IdFingerprint fingerprint;
 };
 
-// Finds ids by reading published events. It caches the ids of each page, and serves one story's searches in turn, so
-// that many retries into the same range read it once.
+struct IdQuery {
+  std::vector<IdCandidate> candidates;  // Their ranges are not empty, and end at or below `published_through`.
+  Timestamp published_through;
+  MonotonicTime deadline;  // No page is read for the query after it.
+};
+
+// Finds ids by reading published events. It caches the ids of each page, and a search waits for a read that may cover
+// its position, so that many retries into the same range read it once.
 class EventIdScanner {
  public:
   EventIdScanner(Runtime& runtime, ScanPool& scans) : runtime_(runtime), scans_(scans) {}
 
-  // Requires non-empty, published ranges. `callback` may run inside the call.
-  void find_ids(StoryId story, std::vector<IdCandidate> candidates, Callback<std::vector<IdRecord>> callback);
+  // `callback` may run inside the call.
+  void find_ids(StoryId story, IdQuery query, Callback<std::vector<IdRecord>> callback);
 
  private:
   struct Page {
@@ -32,23 +39,26 @@ class EventIdScanner {
     std::vector<IdRecord> records;  // Sorted by fingerprint.
   };
   struct Search {
-    std::vector<IdCandidate> candidates;  // Those that are unresolved, sorted by start.
+    IdQuery query;  // With the unresolved candidates, sorted by start.
     Callback<std::vector<IdRecord>> callback;
-    MonotonicTime deadline;
     StoryPosition position;
     std::vector<IdRecord> records;
   };
+  struct StorySearches {
+    std::list<Search> waiting;
+    std::map<StoryPosition, Timestamp> read_ranges;  // Of the pending reads.
+  };
   using PageKey = std::pair<StoryId, StoryPosition>;  // With the end of the page.
 
-  void continue_searches(StoryId story);
+  void continue_search(StoryId story, Search search);
   // Returns whether the search is complete. Otherwise no cached page contains its position.
   bool search_cached_pages(StoryId story, Search& search) const;
-  void finish_search(StoryId story, Result<std::vector<IdRecord>> result);
+  void read_page(StoryId story, Search search);
   void cache_page(StoryId story, const StoryPosition& start, const TierPage& page);
 
   Runtime& runtime_;
   ScanPool& scans_;
-  std::map<StoryId, std::deque<Search>> searches_;
+  std::map<StoryId, StorySearches> searches_;
   std::map<PageKey, Page> pages_;
   std::deque<std::pair<PageKey, size_t>> eviction_order_;  // With sizes in bytes.
   size_t cached_bytes_ = 0;

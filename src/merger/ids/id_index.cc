@@ -9,8 +9,11 @@ namespace storylog {
 namespace {
 
 constexpr size_t kChainCacheBytes = 16 * kMiB;
-constexpr size_t kMaxActiveExtensions = 4;
-constexpr size_t kMaxQueuedExtensions = 256;
+// After a restart of all keepers, every story with caller-chosen ids waits for an extension, which mostly waits for
+// I/O.
+constexpr size_t kMaxActiveExtensions = 16;
+constexpr size_t kMaxQueuedExtensions = 32768;
+constexpr size_t kIoThreadCount = 8;
 constexpr size_t kMaxActiveMerges = 3;
 // A sweep reads the catalog record of every story that has runs.
 constexpr int kCollectIntervalsPerSweep = 10;
@@ -39,9 +42,9 @@ IdIndex::IdIndex(const MergerContext& context, const MergerDirectory& directory,
       store_(archive_store != nullptr ? *archive_store : *local_store_),
       chains_(kChainCacheBytes),
       collect_timer_(context.runtime, 1s, [this] { collect_garbage(); }),
-      read_pool_(context.runtime.create_worker_pool("id-read", 4)),
-      search_pool_(context.runtime.create_worker_pool("id-search", 4)),
-      write_pool_(context.runtime.create_worker_pool("id-write", 2)),
+      read_pool_(context.runtime.create_worker_pool("id-read", kIoThreadCount)),
+      search_pool_(context.runtime.create_worker_pool("id-search", kIoThreadCount)),
+      write_pool_(context.runtime.create_worker_pool("id-write", kIoThreadCount)),
       merge_pool_(context.runtime.create_worker_pool("id-merge", kMaxActiveMerges)) {}
 
 template <typename T, typename Job>

@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kCacheBytes = 64 * kMiB;
 constexpr size_t kMaxIdCount = size_t{1} << 21;
 constexpr size_t kMaxSegmentCount = 1024;
-constexpr size_t kSegmentsPerStep = 4;
+constexpr size_t kSegmentsPerStep = 16;
+constexpr size_t kSegmentBytesPerStep = 64 * kMiB;
 
 Result<IdLocationsPointer> decode_sections(const std::vector<IdSection>& sections, std::string_view bytes) {
   auto locations = std::make_shared<std::vector<IdLocation>>();
@@ -55,8 +56,11 @@ void IdSectionReader::read_next_segments(const std::shared_ptr<Read>& read) {
         if (!listing) return read->callback(listing.error());
         if (listing->segments.empty()) return read->callback(std::move(read->result));
         std::vector<Extent> extents;
+        size_t size_bytes = 0;
         for (const Extent& extent : listing->segments) {
-          if (extent.start < read->end && extents.size() < kSegmentsPerStep) extents.push_back(extent);
+          if (extent.start >= read->end || extents.size() == kSegmentsPerStep || size_bytes >= kSegmentBytesPerStep)
+            break;
+          size_bytes += extents.emplace_back(extent).bytes.size_bytes;
         }
         read->result.end = extents.back().end;
         const auto read_extent = [this, read, extents](size_t index, const Task& on_done) {
@@ -75,11 +79,15 @@ void IdSectionReader::read_next_segments(const std::shared_ptr<Read>& read) {
 }
 
 void IdSectionReader::read_segment(StoryId story, const Extent& extent, const Callback<IdLocationsPointer>& callback) {
-  const std::tuple key(story, extent.start, extent.end);
+  const SegmentKey key(story, extent.start, extent.end);
   if (const IdLocationsPointer* cached = cache_.find(key)) return callback(*cached);
-  const auto on_decoded = [this, key, callback](const Result<IdLocationsPointer>& locations) {
+  const auto [fetch, is_new] = pending_fetches_.try_emplace({key, extent.file});
+  fetch->second.push_back(callback);
+  if (!is_new) return;
+  const auto on_decoded = [this, key, fetch = fetch](const Result<IdLocationsPointer>& locations) {
     if (locations) cache_.insert(key, *locations, kKiB + (*locations)->size() * sizeof(IdLocation));
-    callback(locations);
+    const auto finished = pending_fetches_.extract(fetch);
+    for (const Callback<IdLocationsPointer>& waiter : finished.mapped()) waiter(locations);
   };
   fetcher_.fetch_ranges<SegmentIndex>(
       extent, {get_index_range(extent)},

@@ -28,13 +28,16 @@ class IdSectionReader {
 
  private:
   struct Read;
+  using SegmentKey = std::tuple<StoryId, Timestamp, Timestamp>;
 
   void read_next_segments(const std::shared_ptr<Read>& read);
   void read_segment(StoryId story, const Extent& extent, const Callback<IdLocationsPointer>& callback);
 
   SegmentLocator& locator_;
   SegmentFetcher& fetcher_;
-  LruCache<std::tuple<StoryId, Timestamp, Timestamp>, IdLocationsPointer> cache_;
+  LruCache<SegmentKey, IdLocationsPointer> cache_;
+  // Concurrent reads of a segment share one fetch from each of its files.
+  std::map<std::pair<SegmentKey, SegmentFileId>, std::vector<Callback<IdLocationsPointer>>> pending_fetches_;
 };
 
 }  // namespace storylog

@@ -28,9 +28,13 @@ IdService::IdService(const MergerContext& context, Catalog& catalog, IdSectionRe
       index_(index),
       scanner_(context.runtime, scans) {
   context.server.register_handler<GetIdRunsRequest>(
-      [this](const GetIdRunsRequest& request, const Responder<IdRunChain>& responder) {
-        index_.extend_chain(request.story, request.through,
-                            [responder](const Result<IdRunChain>& chain) { responder.send_result(chain); });
+      [this, &session = context.session](const GetIdRunsRequest& request, const Responder<IdRunChain>& responder) {
+        const auto send_first_result = [responder,
+                                        is_sent = std::make_shared<bool>()](const Result<IdRunChain>& chain) {
+          if (!std::exchange(*is_sent, true)) responder.send_result(chain);
+        };
+        session.schedule_task(kIdRequestTimeout / 2, [send_first_result] { send_first_result(IdRunChain()); });
+        index_.extend_chain(request.story, request.through, send_first_result);
       });
   context.server.register_handler<GetIdFilterRequest>(
       [this](const GetIdFilterRequest& request, const Responder<EmptyReply>& responder) {
@@ -46,7 +50,7 @@ IdService::IdService(const MergerContext& context, Catalog& catalog, IdSectionRe
         }
         ++pending_lookup_count_;
         auto lookup = std::make_shared<Lookup>(
-            Lookup{std::move(request), responder, runtime_.get_monotonic_time() + kMergerCallTimeout});
+            Lookup{std::move(request), responder, runtime_.get_monotonic_time() + kIdRequestTimeout});
         for (const std::string& id : lookup->request.operation_ids)
           lookup->keys.push_back(make_id_key(compute_id_fingerprint(id)));
         std::ranges::sort(lookup->keys);
@@ -127,16 +131,18 @@ void IdService::search_events(const LookupPointer& lookup) {
       add_candidate(generated->time - kMaxIdLead, generated->time + kMaxIdLag);
     }
   }
-  scanner_.find_ids(request.story, std::move(candidates), [this, lookup](Result<std::vector<IdRecord>> records) {
-    if (!records) return handle_error(lookup, records.error());
-    if (!records->empty()) STORYLOG_COVER("ids.published_original_found");
-    finish_lookup(*lookup, FindIdsReply{std::move(*records), lookup->expired_through});
-  });
+  scanner_.find_ids(request.story, {std::move(candidates), request.through, lookup->deadline},
+                    [this, lookup](Result<std::vector<IdRecord>> records) {
+                      if (!records) return handle_error(lookup, records.error());
+                      if (!records->empty()) STORYLOG_COVER("ids.published_original_found");
+                      finish_lookup(*lookup, FindIdsReply{std::move(*records), lookup->expired_through});
+                    });
 }
 
 void IdService::handle_error(const LookupPointer& lookup, const Error& error) {
   // A segment or run may have moved or expired since the catalog record was cached.
-  if (std::exchange(lookup->freshness, Freshness::kCurrent) == Freshness::kCached) return start_lookup(lookup);
+  const bool is_first_error = std::exchange(lookup->freshness, Freshness::kCurrent) == Freshness::kCached;
+  if (is_first_error && runtime_.get_monotonic_time() < lookup->deadline) return start_lookup(lookup);
   finish_lookup(*lookup, error);
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "keeper/published_ids.h"
 
@@ -20,7 +19,9 @@ class FakePublishedIds final : public PublishedIds {
  public:
   FakePublishedIds(Runtime& runtime, const FakeIdRuns& runs) : runtime_(runtime), runs_(runs) {}
 
-  void add_trimmed_id(IdFingerprint fingerprint, Timestamp /*timestamp*/) override { trimmed_ids_.insert(fingerprint); }
+  void add_trimmed_id(IdFingerprint fingerprint, Timestamp timestamp) override {
+    trimmed_ids_[fingerprint] = timestamp;
+  }
   void advance_trim_point(Timestamp time) override { trim_point_ = std::max(trim_point_, time); }
   void skip_trim_point(Timestamp time) override {
     skipped_through_ = std::max(skipped_through_, time);
@@ -29,8 +30,10 @@ class FakePublishedIds final : public PublishedIds {
 
   Timestamp get_expired_through() const override { return {}; }
 
-  bool may_contain(std::string_view /*operation_id*/, IdFingerprint fingerprint) override {
-    return runs_.has_false_positives || trimmed_ids_.contains(fingerprint) || find_id(fingerprint, skipped_through_);
+  bool may_contain(std::string_view /*operation_id*/, IdFingerprint fingerprint, Timestamp start) override {
+    if (trim_point_ <= start) return false;
+    const bool is_trimmed = trimmed_ids_.contains(fingerprint) && trimmed_ids_.at(fingerprint) >= start;
+    return (runs_.has_false_positives && start == Timestamp()) || is_trimmed || find_id(fingerprint, skipped_through_);
   }
 
   void find_ids(std::vector<std::string> operation_ids,
@@ -52,7 +55,7 @@ class FakePublishedIds final : public PublishedIds {
 
   Runtime& runtime_;
   const FakeIdRuns& runs_;
-  std::set<IdFingerprint> trimmed_ids_;
+  std::map<IdFingerprint, Timestamp> trimmed_ids_;
   Timestamp trim_point_;
   Timestamp skipped_through_;
   std::vector<std::unique_ptr<Timer>> timers_;

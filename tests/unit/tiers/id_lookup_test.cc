@@ -4,7 +4,98 @@
 namespace storylog::simulation {
 namespace {
 
-using IdLookup = TierCluster;
+class IdLookup : public TierCluster {
+ protected:
+  void create_writers(size_t story_count) {
+    for (size_t index = 0; index < story_count; ++index) {
+      writers_.emplace_back(*session_, fmt::format("project/story-{}", index), StoryWriterOptions{});
+    }
+  }
+
+  // Appends one event to each story, and returns the time until the last is acknowledged.
+  Duration append_to_stories(const std::string& operation_id, bool expects_duplicate = false) {
+    const Timestamp start_time = simulator_.get_time();
+    size_t result_count = 0;
+    for (StoryWriter& writer : writers_) {
+      writer.append_event({.operation_id = operation_id}, 2min, [&](const AppendResult& result) {
+        EXPECT_TRUE(result && result->duplicate == expects_duplicate);
+        ++result_count;
+      });
+    }
+    EXPECT_TRUE(simulator_.run_until([&] { return result_count == writers_.size(); }, 3min));
+    return simulator_.get_time() - start_time;
+  }
+
+  void write_segments(size_t segment_count) {
+    for (size_t index = 0; index < segment_count; ++index) {
+      append_to_stories(fmt::format("id-{}", index));
+      simulator_.run_for(2 * options_.merge_after);
+    }
+    simulator_.run_for(2 * scenario_.node_options.keeper.snapshot_interval);
+  }
+
+  void restart_nodes(NodeRole role) {
+    for (Host& host : cluster_->get_hosts()) {
+      if (host.role == role) host.process->kill();
+    }
+  }
+
+  void set_merger_job_latency(Duration latency) {
+    for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().job_latency = {latency / 2, latency};
+  }
+
+  std::deque<StoryWriter> writers_;
+};
+
+TEST_F(IdLookup, AcceptsCallerChosenIdsSoonAfterARestartOfAllNodes) {
+  options_.archive_after = 1s;
+  start_cluster();
+  create_writers(150);
+  write_segments(30);
+  set_merger_job_latency(10ms);
+  for (const NodeRole role : {NodeRole::kKeeper, NodeRole::kMerger, NodeRole::kCoordinator}) restart_nodes(role);
+  const Duration d = append_to_stories("new");
+  fmt::print("restart {}\n", d);  //
+  EXPECT_LT(d, 8s);
+  append_to_stories("id-7", true);
+}
+
+TEST_F(IdLookup, LoadsFiltersAfterARestartAlthoughAMergerIsPaused) {
+  start_cluster();
+  create_writers(12);
+  write_segments(2);
+  list_mergers().front()->process->pause();
+  restart_nodes(NodeRole::kKeeper);
+  const Duration d = append_to_stories("new");
+  fmt::print("paused {}\n", d);  //
+  EXPECT_LT(d, 6s);
+  append_to_stories("id-1", true);
+}
+
+TEST_F(IdLookup, AnswersRetriedLookupsThatTogetherExceedTheirTimeout) {
+  start_cluster();
+  std::vector<std::string> ids;
+  for (size_t index = 0; index < 1000; ++index) {
+    writer_->append_event({.operation_id = ids.emplace_back(std::to_string(index))}, [](const AppendResult&) {});
+    simulator_.run_for(20ms);
+  }
+  append_events();
+  wait_until_merged();
+  set_merger_job_latency(40ms);
+  size_t found_count = 0;
+  std::function<void(const std::string&)> find_id = [&](const std::string& id) {
+    session_->get_rpc_client().call(layout_.mergers.front().address,
+                                    FindIdsRequest{layout_.story.id, {id}, end_, {}, end_}, 3s,
+                                    [&, id](const Result<FindIdsReply>& reply) {
+                                      if (reply) found_count += reply->records.size();
+                                      if (!reply) session_->schedule_task(500ms, [&, id] { find_id(id); });
+                                    });
+  };
+  std::ranges::for_each(ids, find_id);
+  auto t0 = simulator_.get_time();  //
+  EXPECT_TRUE(simulator_.run_until([&] { return found_count == ids.size(); }, 20s)) << found_count;
+  fmt::print("retries {}\n", simulator_.get_time() - t0);  //
+}
 
 TEST_F(IdLookup, RefusesExcessLookupsAndThenRecovers) {
   start_cluster();
