@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 FLEET_TRAFFIC = "--writers 6000 --readers 900 --stories 900"
-BULK_TRAFFIC = "--shape bulk --readers 16 --stories 16"
+BULK_TRAFFIC = "--shape bulk --readers 16 --stories 16 --reader-threads 4"
 PEAK_LOAD = "--saturate --warmup 8s --duration 20s --threads 12"
 SCENARIOS = {
     "baseline": "run_local.py --rate 50000 --writers 1000 --duration 20s",

@@ -164,7 +164,7 @@ std::vector<uint32_t> ThreadAssignment::list_indexes(uint32_t count) const {
 
 Result<Measurements> run_workload(const Workload& workload, const ProcessOptions& options, BenchTarget& target) {
   const size_t follower_thread_count = count_hot_follower_threads(workload, options);
-  RunState run(workload, 1 + options.thread_count + follower_thread_count);
+  RunState run(workload, 1 + options.thread_count + options.reader_thread_count + follower_thread_count);
   std::deque<Worker> workers;
   Worker& monitor = workers.emplace_back(run, target);
   monitor.add_activities(target.create_monitors(monitor.get_context(), options.process_index));
@@ -173,8 +173,13 @@ Result<Measurements> run_workload(const Workload& workload, const ProcessOptions
                                       options.thread_count};
     Worker& worker = workers.emplace_back(run, target);
     worker.add_writers(target, assignment, compute_max_pending_count(workload, options));
-    worker.add_followers(target, assignment);
+    if (options.reader_thread_count == 0) worker.add_followers(target, assignment);
     worker.add_activities(target.create_probes(worker.get_context(), assignment));
+  }
+  for (uint32_t thread_index = 0; thread_index < options.reader_thread_count; ++thread_index) {
+    workers.emplace_back(run, target)
+        .add_followers(target,
+                       {options.process_index, workload.process_count, thread_index, options.reader_thread_count});
   }
   for (size_t index = 0; index < follower_thread_count; ++index) {
     workers.emplace_back(run, target).add_hot_followers(target, 1, false);

@@ -12,7 +12,8 @@ namespace storylog::bench {
 struct ProcessOptions {
   uint64_t process_index = 0;
   uint64_t thread_count = 1;
-  uint64_t max_pending_mib = 1024;  // Of unacknowledged payloads in an open loop, divided among the writers.
+  uint64_t reader_thread_count = 0;  // With 0, readers share the threads of the writers.
+  uint64_t max_pending_mib = 1024;   // Of unacknowledged payloads in an open loop, divided among the writers.
 };
 
 // Identifies one thread among all threads of a run.

@@ -21,6 +21,12 @@ Session::Session(Runtime& runtime, std::vector<Address> coordinators)
 
 Session::~Session() = default;
 
+WorkerPool& Session::get_decode_pool() {
+  constexpr size_t kDecodeThreadCount = 4;
+  if (!decode_pool_) decode_pool_ = runtime_.create_worker_pool("page-decode", kDecodeThreadCount);
+  return *decode_pool_;
+}
+
 void Session::resolve_story(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback) {
   const auto cached = layouts_.find(request.path);
   if (cached != layouts_.end() && (!request.expected_story || request.expected_story == cached->second.story.id)) {

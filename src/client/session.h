@@ -45,6 +45,8 @@ class Session {
 
   client::TaskId schedule_task(Duration delay, Task task) { return scheduler_.schedule_task(delay, std::move(task)); }
   void cancel_task(client::TaskId task) { scheduler_.cancel_task(task); }
+  // Returns the threads that decompress large pages. The first call starts them.
+  WorkerPool& get_decode_pool();
   // Returns zero if `time` has passed.
   Duration get_time_until(MonotonicTime time) { return std::max<Duration>(time - runtime_.get_monotonic_time(), 0ms); }
 
@@ -118,6 +120,7 @@ class Session {
   std::map<std::string, StoryLayout> layouts_;
   std::map<ResolutionKey, Resolution> resolutions_;
   uint64_t resolution_count_ = 0;
+  std::unique_ptr<WorkerPool> decode_pool_;
   Duration clock_offset_ = Duration::min();  // Estimated cluster time minus monotonic time.
   Timestamp min_timestamp_;
   CallbackScope scope_;

@@ -233,7 +233,8 @@ void ShardReader::send_page(const std::shared_ptr<const Read>& read) {
           reply.record_locations = view_array<RecordLocation>(locations);
           return read->responder.send_reply(reply, SharedBytes(std::move(*records)));
         }
-        SharedBytes exact_page = refine_page(std::move(*records), locations, read->request, reply.next_position);
+        set_record_timestamps(records->data(), locations);
+        SharedBytes exact_page = refine_page(SharedBytes(std::move(*records)), read->request, reply.next_position);
         reply.is_compressed = exact_page.size() >= min_compressed_bytes;
         read->responder.send_reply(reply, reply.is_compressed ? compress_page(exact_page) : std::move(exact_page));
       });

@@ -58,10 +58,13 @@ Result<Workload> make_workload(const LoadArguments& arguments) {
 }
 
 Result<void> validate_process_options(const LoadArguments& arguments) {
-  const auto& [process_index, thread_count, max_pending_mib] = arguments.process;
+  const auto& [process_index, thread_count, reader_thread_count, max_pending_mib] = arguments.process;
   const uint64_t process_count = arguments.workload.process_count;
   if (thread_count < 1 || thread_count > 256) {
     return make_error(ErrorCode::kInvalidArgument, "--threads={} must be between 1 and 256", thread_count);
+  }
+  if (reader_thread_count > 256) {
+    return make_error(ErrorCode::kInvalidArgument, "--reader-threads={} must be at most 256", reader_thread_count);
   }
   if (process_index >= process_count) {
     return make_error(ErrorCode::kInvalidArgument, "--process-index={} must be below --process-count={}", process_index,
@@ -101,6 +104,8 @@ void add_load_options(Command& command, LoadArguments& arguments) {
   command.add_option("--payload-bytes", workload.payload_bytes, "Mean payload size");
   command.add_flag("--incompressible", workload.is_incompressible, "Send random bytes instead of JSON");
   command.add_option("--threads", arguments.process.thread_count, "Event loops of this process");
+  command.add_option("--reader-threads", arguments.process.reader_thread_count,
+                     "Additional event loops that run the readers");
   command.add_option("--max-pending-mib", arguments.process.max_pending_mib,
                      "Unacknowledged payload in this process, beyond which events are skipped");
   command.add_flag("--timeline", arguments.prints_timeline, "Also print each second's figures");

@@ -2,10 +2,7 @@
 
 #include <algorithm>
 
-#include "core/compressed_blocks.h"
 #include "core/coverage.h"
-#include "core/format.h"
-#include "core/zstd_frame.h"
 
 namespace storylog {
 namespace {
@@ -25,72 +22,16 @@ bool is_exact_page(std::string_view records, const ReadShardRequest& request, co
   return true;
 }
 
-// Decompresses a frame once for consecutive records in it.
-class RecordExtractor {
- public:
-  explicit RecordExtractor(std::string_view attachment) : attachment_(attachment) {}
-
-  // The result is valid until the next call.
-  Result<std::string_view> extract_record(const RecordLocation& location) {
-    std::string_view bytes = get_suffix(attachment_, location.stored_offset).substr(0, location.stored_size);
-    if (location.content_offset != RecordLocation::kUncompressed) {
-      if (std::exchange(frame_, bytes.data()) != bytes.data()) {
-        auto content = decompress_zstd_frame(bytes, kMaxAppendRequestBytes);
-        if (!content) return content.error();
-        content_ = std::move(*content);
-      }
-      bytes = get_suffix(content_, location.content_offset);
-    }
-    if (!starts_with_event_record(bytes) || decode_event_record(bytes.data()).get_record_size() != location.size) {
-      return make_error(ErrorCode::kDataLoss, "a page has no record of {} bytes at its location", location.size);
-    }
-    return bytes.substr(0, location.size);
-  }
-
- private:
-  static std::string_view get_suffix(std::string_view bytes, size_t offset) {
-    return bytes.substr(std::min(offset, bytes.size()));
-  }
-
-  const std::string_view attachment_;
-  const char* frame_ = nullptr;
-  std::string content_;
-};
-
-Result<std::string> concatenate_records(std::string_view attachment, std::span<const RecordLocation> locations) {
-  // A selection exceeds its limit by a few records if they have the timestamp of the request's position.
-  constexpr size_t kMaxSelectedBytes = 2 * kMaxPageBytes;
-  std::vector<std::pair<const RecordLocation*, size_t>> output_offsets;
-  output_offsets.reserve(locations.size());
-  size_t size_bytes = 0;
-  for (const RecordLocation& location : locations) {
-    output_offsets.emplace_back(&location, std::exchange(size_bytes, size_bytes + location.size));
-  }
-  if (size_bytes > kMaxSelectedBytes) {
-    return make_error(ErrorCode::kDataLoss, "a page locates {} bytes; the limit is {}", size_bytes, kMaxSelectedBytes);
-  }
-  std::ranges::stable_sort(output_offsets, {}, [](const auto& element) { return element.first->stored_offset; });
-
-  std::string records(size_bytes, '\0');
-  RecordExtractor extractor(attachment);
-  for (const auto& [location, output_offset] : output_offsets) {
-    const Result<std::string_view> record = extractor.extract_record(*location);
-    if (!record) return record.error();
-    record->copy(&records[output_offset], record->size());
-  }
-  return records;
-}
-
 }  // namespace
 
-SharedBytes refine_page(std::string located_records, std::span<const RecordLocation> locations,
-                        const ReadShardRequest& request, StoryPosition& next_position) {
-  char* record = located_records.data();
+void set_record_timestamps(char* records, std::span<const RecordLocation> locations) {
   for (const RecordLocation& location : locations) {
-    std::ranges::copy(view_bytes(location.timestamp), record);
-    record += location.size;
+    std::ranges::copy(view_bytes(location.timestamp), records);
+    records += location.size;
   }
-  SharedBytes records(std::move(located_records));
+}
+
+SharedBytes refine_page(SharedBytes records, const ReadShardRequest& request, StoryPosition& next_position) {
   if (is_exact_page(records.view(), request, next_position)) return records;
   STORYLOG_COVER("read.page_refined");
 
@@ -110,20 +51,6 @@ SharedBytes refine_page(std::string located_records, std::span<const RecordLocat
     append_event_record(page, event);
   }
   return SharedBytes(std::move(page));
-}
-
-Result<SharedBytes> decode_page(const ReadShardRequest& request, ReadShardReply& reply, SharedBytes attachment) {
-  if (reply.is_compressed) {
-    Result<std::string> content = decompress_blocks(attachment.view(), kMaxPageBytes);
-    if (!content) return content.error();
-    return SharedBytes(std::move(*content));
-  }
-  if (reply.record_locations.empty()) return attachment;
-  STORYLOG_COVER("read.frames_decompressed");
-  const auto locations = load_array<RecordLocation>(reply.record_locations);
-  Result<std::string> records = concatenate_records(attachment.view(), locations);
-  if (!records) return records.error();
-  return refine_page(std::move(*records), locations, request, reply.next_position);
 }
 
 }  // namespace storylog

@@ -8,12 +8,11 @@
 
 namespace storylog {
 
-// Fills in the timestamps, removes false matches, orders events with equal timestamps, and lowers `next_position` if
-// that leaves more than the request's `max_bytes`. Copies nothing if the records are already exact.
-SharedBytes refine_page(std::string located_records, std::span<const RecordLocation> locations,
-                        const ReadShardRequest& request, StoryPosition& next_position);
+// Overwrites the timestamps of the consecutive records at `records`.
+void set_record_timestamps(char* records, std::span<const RecordLocation> locations);
 
-// Returns the exact page of a reply in any of its forms, and may lower its `next_position`. Safe on untrusted input.
-Result<SharedBytes> decode_page(const ReadShardRequest& request, ReadShardReply& reply, SharedBytes attachment);
+// Removes false matches, orders events with equal timestamps, and lowers `next_position` if that leaves more than the
+// request's `max_bytes`. Copies nothing if the records are already exact.
+SharedBytes refine_page(SharedBytes records, const ReadShardRequest& request, StoryPosition& next_position);
 
 }  // namespace storylog

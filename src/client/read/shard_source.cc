@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "client/read/page_refinement.h"
+#include "client/read/page_decoder.h"
 #include "core/coverage.h"
 #include "core/names.h"
 
@@ -148,13 +148,13 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
               if (!std::exchange(is_reported_unknown_, true) && handoff_time_ == Timestamp()) story_.refresh_layout();
             }
             if (!replicas_.check_reply(call_, node_name, reply)) return;
-            Result<SharedBytes> records = decode_page(request, *reply, std::move(attachment));
-            records ? handle_reply(node_name, *reply, std::move(*records))
-                    : call_.report_failure(node_name, records.error());
+            decode_page(context_.get_session(), request, std::move(*reply), std::move(attachment),
+                        call_.get_scope().bind(std::bind_front(&ShardSource::handle_reply, this, node_name)));
           }));
 }
 
-void ShardSource::handle_reply(const std::string& node_name, const ReadShardReply& reply, SharedBytes records) {
+void ShardSource::handle_reply(const std::string& node_name, const ReadShardReply& reply, Result<SharedBytes> records) {
+  if (!records) return call_.report_failure(node_name, records.error());
   is_reported_unknown_ = false;
   if (buffer_.get_fetch_position().timestamp < reply.trimmed_through) {
     call_.report_success(node_name);
@@ -171,8 +171,8 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
     return handle_stall(node_name);
   }
 
-  was_last_page_empty_ = records.empty();
-  const Result<void> appended = buffer_.append_page(story_.layout.story.path, std::move(records), reply.next_position);
+  was_last_page_empty_ = records->empty();
+  const Result<void> appended = buffer_.append_page(story_.layout.story.path, std::move(*records), reply.next_position);
   if (!appended) return call_.report_failure(node_name, appended.error());
   call_.report_success(node_name);
   accept_page(reply);

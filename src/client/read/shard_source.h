@@ -63,7 +63,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   void leave_watch();
   void start_barrier();
   void finish_barrier(Phase next_phase, LogIndex barrier_index);
-  void handle_reply(const std::string& node_name, const ReadShardReply& reply, SharedBytes records);
+  void handle_reply(const std::string& node_name, const ReadShardReply& reply, Result<SharedBytes> records);
   void handle_stall(const std::string& node_name);
   void accept_page(const ReadShardReply& reply);
   bool is_behind_barrier(const ReadShardReply& reply) const;

@@ -11,6 +11,7 @@ constexpr size_t kCacheBytes = 64 * kMiB;
 constexpr size_t kMaxIdCount = size_t{1} << 21;
 constexpr size_t kMaxSegmentCount = 1024;
 constexpr size_t kSegmentsPerStep = 16;
+constexpr uint64_t kMaxTailBytes = 32 * kKiB;
 constexpr size_t kSegmentBytesPerStep = 64 * kMiB;
 
 Result<IdLocationsPointer> decode_sections(const std::vector<IdSection>& sections, std::string_view bytes) {
@@ -25,6 +26,26 @@ Result<IdLocationsPointer> decode_sections(const std::vector<IdSection>& section
     bytes.remove_prefix(content.size());
   }
   return locations;
+}
+
+// The ids of a segment or, if they did not fit its tail, the sections that remain to be fetched.
+struct SegmentTail {
+  std::vector<IdSection> sections;
+  IdLocationsPointer locations;
+};
+
+Result<SegmentTail> decode_tail(StoryId story, const Extent& extent, std::string_view bytes) {
+  const auto index = decode_segment_index(bytes.substr(bytes.size() - extent.index_size_bytes), story, extent);
+  if (!index) return index.error();
+  const uint64_t tail_offset = extent.bytes.size_bytes - bytes.size();
+  std::string section_bytes;
+  for (const IdSection& section : index->id_sections) {
+    if (section.bytes.offset < tail_offset) return SegmentTail{index->id_sections};
+    section_bytes.append(bytes.substr(section.bytes.offset - tail_offset, section.bytes.size_bytes));
+  }
+  const Result<IdLocationsPointer> locations = decode_sections(index->id_sections, section_bytes);
+  if (!locations) return locations.error();
+  return SegmentTail{.locations = *locations};
 }
 
 }  // namespace
@@ -89,15 +110,16 @@ void IdSectionReader::read_segment(StoryId story, const Extent& extent, const Ca
     const auto finished = pending_fetches_.extract(fetch);
     for (const Callback<IdLocationsPointer>& waiter : finished.mapped()) waiter(locations);
   };
-  fetcher_.fetch_ranges<SegmentIndex>(
-      extent, {get_index_range(extent)},
-      [story, extent](const std::string& bytes) { return decode_segment_index(bytes, story, extent); },
-      [this, extent, on_decoded](const Result<SegmentIndex>& index) {
-        if (!index) return on_decoded(index.error());
+  // The id sections directly precede the index, so one fetch suffices for a quiet story.
+  const uint64_t tail_bytes = std::min(extent.bytes.size_bytes, extent.index_size_bytes + kMaxTailBytes);
+  fetcher_.fetch_ranges<SegmentTail>(
+      extent, {{extent.bytes.size_bytes - tail_bytes, tail_bytes}}, std::bind_front(decode_tail, story, extent),
+      [this, extent, on_decoded](const Result<SegmentTail>& tail) {
+        if (!tail) return on_decoded(tail.error());
+        if (tail->locations) return on_decoded(tail->locations);
         std::vector<ByteRange> ranges;
-        for (const IdSection& section : index->id_sections) ranges.push_back(section.bytes);
-        if (ranges.empty()) return on_decoded(decode_sections({}, ""));
-        const auto decode = [sections = index->id_sections](const std::string& bytes) {
+        for (const IdSection& section : tail->sections) ranges.push_back(section.bytes);
+        const auto decode = [sections = tail->sections](const std::string& bytes) {
           return decode_sections(sections, bytes);
         };
         fetcher_.fetch_ranges<IdLocationsPointer>(extent, std::move(ranges), decode, on_decoded);

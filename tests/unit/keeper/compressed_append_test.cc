@@ -1,6 +1,6 @@
 #include <random>
 
-#include "client/read/page_refinement.h"
+#include "client/read/page_decoder.h"
 #include "core/compressed_batch.h"
 #include "unit/keeper/keeper_fixture.h"
 
@@ -35,13 +35,24 @@ class CompressedAppendTest : public KeeperFixture {
     return outcomes;
   }
 
+  Result<SharedBytes> decode_reply(const ReadShardRequest& request, ReadShardReply& reply,
+                                   const SharedBytes& attachment) {
+    std::optional<Result<SharedBytes>> page;
+    decode_page(session_, request, reply, attachment, [&](const ReadShardReply& refined, Result<SharedBytes> records) {
+      reply = refined;
+      page = std::move(records);
+    });
+    simulator_.run_until([&] { return page.has_value(); });
+    return page.value();
+  }
+
   std::string read_records(ReadShardRequest request) {
     std::string records;
     while (request.position.timestamp < request.end) {
       const auto response = send_read(request);
       ReadShardReply reply = *wait_for_reply(response);
       received_bytes_ += response->attachment.size();
-      const SharedBytes page = *decode_page(request, reply, response->attachment);
+      const SharedBytes page = *decode_reply(request, reply, response->attachment);
       EXPECT_TRUE(page.size() <= request.max_bytes || *count_event_records(page.view()) == 1);
       records.append(page.view());
       if (std::exchange(request.position, reply.next_position) >= reply.next_position) break;
@@ -62,6 +73,7 @@ class CompressedAppendTest : public KeeperFixture {
     EXPECT_EQ(read_records(request), encode_events(events).view()) << max_page_bytes;
   }
 
+  Session session_{simulator_.start_process("reader"), {"coordinator:1"}};
   std::vector<TestEvent> stored_events_;
   size_t received_bytes_ = 0;
 };
@@ -73,6 +85,12 @@ TEST_F(CompressedAppendTest, ServesTheClientsFramesInPagesOfAnySize) {
   restart_follower(kFirstPartition);
   for (const uint32_t max_page_bytes : {1, 1000, 30'000, 1'000'000}) expect_stored_events(max_page_bytes);
   EXPECT_LT(received_bytes_, encode_events(stored_events_).size() / 4);
+}
+
+TEST_F(CompressedAppendTest, DecodesALargePageInParts) {
+  for (size_t index = 0; index < 120; ++index) append_batch(make_batch(fmt::format("batch-{}-", index)));
+  expect_stored_events(kMaxPageBytes);
+  EXPECT_GT(received_bytes_, 100 * kKiB);
 }
 
 TEST_F(CompressedAppendTest, SendsOnlyTheFramesOfRareKindsForAFilterOnOne) {
@@ -118,7 +136,7 @@ TEST_F(CompressedAppendTest, TheClientRefusesLocationsOutsideTheAttachment) {
   const auto response = send_read(make_read_request());
   ReadShardReply reply = *wait_for_reply(response);
   for (size_t size = 0; size < response->attachment.size(); ++size) {
-    EXPECT_THAT(decode_page(make_read_request(), reply, response->attachment.substr(0, size)),
+    EXPECT_THAT(decode_reply(make_read_request(), reply, response->attachment.substr(0, size)),
                 IsError(ErrorCode::kDataLoss));
   }
 }

@@ -27,7 +27,7 @@ class EventIndexTest : public testing::Test {
       PageSelection selection = index_.select_page({request.position, request.end, filter, request.max_bytes});
       std::string records;
       for (const LogSlice& slice : selection.slices) records += entries_[slice.index].content.payload.view();
-      const SharedBytes page = refine_page(records, selection.locations, request, selection.next_position);
+      const SharedBytes page = refine_page(SharedBytes(records), request, selection.next_position);
       for (const EventView event : EventRecords(page.view())) positions.push_back(get_position_before(event));
       EXPECT_TRUE(page.size() <= request.max_bytes || *count_event_records(page.view()) == 1);
       if (selection.next_position <= request.position) return {};

@@ -31,9 +31,9 @@ class FakePublishedIds final : public PublishedIds {
   Timestamp get_expired_through() const override { return {}; }
 
   bool may_contain(std::string_view /*operation_id*/, IdFingerprint fingerprint, Timestamp start) override {
-    if (trim_point_ <= start) return false;
+    if (runs_.has_false_positives && start == Timestamp()) return true;
     const bool is_trimmed = trimmed_ids_.contains(fingerprint) && trimmed_ids_.at(fingerprint) >= start;
-    return (runs_.has_false_positives && start == Timestamp()) || is_trimmed || find_id(fingerprint, skipped_through_);
+    return is_trimmed || (skipped_through_ > start && find_id(fingerprint, skipped_through_));
   }
 
   void find_ids(std::vector<std::string> operation_ids,

@@ -1,0 +1,143 @@
+#include "client/read/page_decoder.h"
+
+#include <algorithm>
+
+#include "client/read/page_refinement.h"
+#include "core/compressed_blocks.h"
+#include "core/coverage.h"
+#include "core/format.h"
+#include "core/zstd_frame.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMinStoredBytesPerPart = 48 * kKiB;
+constexpr size_t kMaxPartCount = 4;
+// A selection exceeds its limit by a few records if they have the timestamp of the request's position.
+constexpr size_t kMaxSelectedBytes = 2 * kMaxPageBytes;
+
+// Unlike a string or vector, it can be left uninitialized.
+using Buffer = char[];  // NOLINT(*-avoid-c-arrays)
+
+std::string_view get_suffix(std::string_view bytes, size_t offset) {
+  return bytes.substr(std::min(offset, bytes.size()));
+}
+
+// Decompresses a frame once for consecutive records in it.
+class RecordExtractor {
+ public:
+  explicit RecordExtractor(std::string_view attachment) : attachment_(attachment) {}
+
+  // The result is valid until the next call.
+  Result<std::string_view> extract_record(const RecordLocation& location) {
+    std::string_view bytes = get_suffix(attachment_, location.stored_offset).substr(0, location.stored_size);
+    if (location.content_offset != RecordLocation::kUncompressed) {
+      if (std::exchange(frame_, bytes.data()) != bytes.data()) {
+        auto content = decompress_zstd_frame(bytes, kMaxAppendRequestBytes);
+        if (!content) return content.error();
+        content_ = std::move(*content);
+      }
+      bytes = get_suffix(content_, location.content_offset);
+    }
+    if (!starts_with_event_record(bytes) || decode_event_record(bytes.data()).get_record_size() != location.size) {
+      return make_error(ErrorCode::kDataLoss, "a page has no record of {} bytes at its location", location.size);
+    }
+    return bytes.substr(0, location.size);
+  }
+
+ private:
+  const std::string_view attachment_;
+  const char* frame_ = nullptr;
+  std::string content_;
+};
+
+// Some of a page's frames, with their records.
+struct PagePart {
+  std::vector<std::pair<RecordLocation, size_t>> output_offsets;
+  Result<void> result;
+};
+
+// Concatenates the located records of a reply.
+class PageAssembly {
+ public:
+  PageAssembly(ReadShardRequest request, ReadShardReply reply, SharedBytes attachment, PageHandler handler)
+      : request_(std::move(request)),
+        reply_(std::move(reply)),
+        attachment_(std::move(attachment)),
+        handler_(std::move(handler)),
+        parts_(std::clamp<size_t>(attachment_.size() / kMinStoredBytesPerPart, 1, kMaxPartCount)) {
+    for (const RecordLocation& location : load_array<RecordLocation>(reply_.record_locations)) {
+      const size_t middle_offset =
+          std::min<size_t>(location.stored_offset + location.stored_size / 2, attachment_.size());
+      parts_[middle_offset * parts_.size() / (attachment_.size() + 1)].output_offsets.emplace_back(location,
+                                                                                                   size_bytes_);
+      size_bytes_ += location.size;
+    }
+    if (size_bytes_ <= kMaxSelectedBytes) records_ = std::make_unique_for_overwrite<Buffer>(size_bytes_);
+  }
+
+  size_t get_part_count() const { return parts_.size(); }
+
+  // Different parts may be decoded concurrently.
+  void decode_part(size_t part_index) { parts_[part_index].result = copy_records(parts_[part_index]); }
+
+  // Calls the handler once every part has finished.
+  void finish_part() {
+    if (++finished_count_ < parts_.size()) return;
+    for (const PagePart& part : parts_) {
+      if (!part.result) return handler_(reply_, part.result.error());
+    }
+    SharedBytes page = refine_page({records_, {records_.get(), size_bytes_}}, request_, reply_.next_position);
+    handler_(reply_, std::move(page));
+  }
+
+ private:
+  Result<void> copy_records(PagePart& part) const {
+    if (!records_) {
+      return make_error(ErrorCode::kDataLoss, "a page locates {} bytes; the limit is {}", size_bytes_,
+                        kMaxSelectedBytes);
+    }
+    std::ranges::stable_sort(part.output_offsets, {}, [](const auto& element) { return element.first.stored_offset; });
+    RecordExtractor extractor(attachment_.view());
+    for (const auto& [location, output_offset] : part.output_offsets) {
+      const Result<std::string_view> record = extractor.extract_record(location);
+      if (!record) return record.error();
+      record->copy(records_.get() + output_offset, record->size());
+      set_record_timestamps(records_.get() + output_offset, {&location, 1});
+    }
+    return {};
+  }
+
+  const ReadShardRequest request_;
+  ReadShardReply reply_;
+  const SharedBytes attachment_;
+  const PageHandler handler_;
+  std::vector<PagePart> parts_;
+  size_t finished_count_ = 0;
+  size_t size_bytes_ = 0;
+  std::shared_ptr<Buffer> records_;
+};
+
+}  // namespace
+
+void decode_page(Session& session, const ReadShardRequest& request, ReadShardReply reply, SharedBytes attachment,
+                 PageHandler handler) {
+  if (reply.is_compressed) {
+    Result<std::string> content = decompress_blocks(attachment.view(), kMaxPageBytes);
+    return content ? handler(reply, SharedBytes(std::move(*content))) : handler(reply, content.error());
+  }
+  if (reply.record_locations.empty()) return handler(reply, std::move(attachment));
+
+  STORYLOG_COVER("read.frames_decompressed");
+  const auto page =
+      std::make_shared<PageAssembly>(request, std::move(reply), std::move(attachment), std::move(handler));
+  if (page->get_part_count() == 1) {
+    page->decode_part(0);
+    return page->finish_part();
+  }
+  for (size_t index = 0; index < page->get_part_count(); ++index) {
+    session.get_decode_pool().submit_job([page, index] { page->decode_part(index); }, [page] { page->finish_part(); });
+  }
+}
+
+}  // namespace storylog
