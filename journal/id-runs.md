@@ -20,3 +20,21 @@ it hashes them as they leave, and fetches runs only every 262,144 ids or 10 minu
 **Filter.** A 16-bit binary fuse filter takes 2.25 bytes per id but three cache misses per probe, cannot grow
 incrementally, and needs three reads once spilled. The 64-byte blocked Bloom filter takes 3 bytes and one miss or read.
 These are calculated figures; the test measures under 1 false positive in 8,000 for the chosen filter.
+
+## Stalls after a restart or under load
+
+On 30 machines, writers of caller-chosen ids lagged by up to 20 s after a restart of all servers, and two simulation seeds
+never appended again. `tests/unit/tiers/id_lookup_test.cc` reproduced three causes in simulated time.
+
+| Case | Cause | Fix | Before | After |
+|---|---|---|---|---|
+| 1,000 retried lookups, 20-40 ms per merger job | A story's searches ran in turn, each cached one event, and stayed queued for 5 s, twice. Keepers wait 3 s, so no answer arrived in time | One shared deadline; cache hits do not queue; four reads at a time, each of 2 s of the story | None found in 20 s | All in 1.6 s |
+| Restart with a paused merger | The request for runs had a 10 s timeout, because indexing may be slow | The merger replies within 1.5 s and keeps indexing, so the timeout is 3 s | 10.5 s | 3.6 s |
+| Restart with 150 stories of 30 segments | Two fetches per segment, four stories at a time | 16 stories and 16 segments at a time | 8.8 s | 8.2 s |
+| | | One fetch for a small segment's index and ids | 8.2 s | 4.4 s |
+
+The guess that concurrency was the limit in the third case was wrong: the decode threads were already busy.
+
+The failing seeds showed a fourth cause, 831 and 1,992 times. A lookup was discarded whenever a trim passed its start, so
+none succeeded while lookups took longer than `tiers.merge_after`. It is now discarded only if a filter over the newly
+trimmed range matches.

@@ -23,7 +23,9 @@ struct NullPublishedIds final : PublishedIds {
   void advance_trim_point(Timestamp /*published_through*/) override {}
   void skip_trim_point(Timestamp /*published_through*/) override {}
   Timestamp get_expired_through() const override { return {}; }
-  bool may_contain(std::string_view /*operation_id*/, IdFingerprint /*fingerprint*/) override { return true; }
+  bool may_contain(std::string_view /*operation_id*/, IdFingerprint /*fingerprint*/, Timestamp /*start*/) override {
+    return true;
+  }
   void find_ids(std::vector<std::string> /*operation_ids*/,
                 Callback<std::vector<std::optional<IdRecord>>> /*callback*/) override {}
 };

@@ -35,7 +35,8 @@ struct SegmentTail {
 };
 
 Result<SegmentTail> decode_tail(StoryId story, const Extent& extent, std::string_view bytes) {
-  const auto index = decode_segment_index(bytes.substr(bytes.size() - extent.index_size_bytes), story, extent);
+  const auto index = decode_segment_index(
+      bytes.substr(bytes.size() - std::min<size_t>(extent.index_size_bytes, bytes.size())), story, extent);
   if (!index) return index.error();
   const uint64_t tail_offset = extent.bytes.size_bytes - bytes.size();
   std::string section_bytes;

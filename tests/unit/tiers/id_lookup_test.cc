@@ -54,9 +54,7 @@ TEST_F(IdLookup, AcceptsCallerChosenIdsSoonAfterARestartOfAllNodes) {
   write_segments(30);
   set_merger_job_latency(10ms);
   for (const NodeRole role : {NodeRole::kKeeper, NodeRole::kMerger, NodeRole::kCoordinator}) restart_nodes(role);
-  const Duration d = append_to_stories("new");
-  fmt::print("restart {}\n", d);  //
-  EXPECT_LT(d, 8s);
+  EXPECT_LT(append_to_stories("new"), 6s);
   append_to_stories("id-7", true);
 }
 
@@ -66,9 +64,7 @@ TEST_F(IdLookup, LoadsFiltersAfterARestartAlthoughAMergerIsPaused) {
   write_segments(2);
   list_mergers().front()->process->pause();
   restart_nodes(NodeRole::kKeeper);
-  const Duration d = append_to_stories("new");
-  fmt::print("paused {}\n", d);  //
-  EXPECT_LT(d, 6s);
+  EXPECT_LT(append_to_stories("new"), 6s);
   append_to_stories("id-1", true);
 }
 
@@ -92,9 +88,7 @@ TEST_F(IdLookup, AnswersRetriedLookupsThatTogetherExceedTheirTimeout) {
                                     });
   };
   std::ranges::for_each(ids, find_id);
-  auto t0 = simulator_.get_time();  //
   EXPECT_TRUE(simulator_.run_until([&] { return found_count == ids.size(); }, 20s)) << found_count;
-  fmt::print("retries {}\n", simulator_.get_time() - t0);  //
 }
 
 TEST_F(IdLookup, RefusesExcessLookupsAndThenRecovers) {
