@@ -49,10 +49,10 @@ def measure_python() -> int:
     return subprocess.call(["/usr/bin/python3", Path(__file__).with_name("python_throughput.py")], env=environment)
 
 
-def time_command(output_path: Path, *arguments: str | Path) -> float:
+def time_command(output_path: Path, *command: str | Path) -> float:
     with output_path.open("w") as output:
         start_time = time.perf_counter()
-        subprocess.run([BINARY, *arguments], stdout=output, check=True)
+        subprocess.run(command, stdout=output, check=True)
         return time.perf_counter() - start_time
 
 
@@ -63,29 +63,34 @@ def read_event_lines(replay_path: Path) -> list[str]:
         return [json.dumps({key: event[key] for key in ("kind", "run_id", "payload")}) + "\n" for event in events]
 
 
-def measure_command_line(bench_arguments: list[str]) -> int:
+def list_copy_commands(interface: str, input_path: Path) -> dict[str, list[str | Path]]:
+    if interface == "cli":
+        story = f"{CHRONICLE}/copy"
+        return {"append": [BINARY, "append", story, "--file", input_path], "replay": [BINARY, "replay", story]}
+    url = f"{os.environ['STORYLOG_HTTP_ENDPOINT']}/v1/chronicles/{CHRONICLE}/stories/copy/events"
+    return {"append": ["curl", "-sSf", "-XPOST", "-T", input_path, url], "replay": ["curl", "-sSf", url]}
+
+
+def measure_json_lines(interface: str, bench_arguments: list[str]) -> int:
     """Copies a story of benchmark events through a file, and verifies the copy."""
     event_count = write_story(2, bench_arguments)
-    copy = f"{CHRONICLE}/copy"
     with tempfile.TemporaryDirectory() as directory:
         input_path, output_path = Path(directory, "input"), Path(directory, "output")
-        time_command(output_path, "replay", BUSIEST_STORY)
+        time_command(output_path, BINARY, "replay", BUSIEST_STORY)
         lines = read_event_lines(output_path)
         input_path.write_text("".join(lines))
         os.sync()
-        seconds = {
-            "append": time_command(output_path, "append", copy, "--file", input_path),
-            "replay": time_command(output_path, "replay", copy),
-        }
+        commands = list_copy_commands(interface, input_path)
+        seconds = {name: time_command(output_path, *command) for name, command in commands.items()}
         if len(lines) != event_count or sorted(read_event_lines(output_path)) != sorted(lines):
-            sys.exit(f"story {copy} does not hold exactly the {event_count} events of {BUSIEST_STORY}")
+            sys.exit(f"the copy does not hold exactly the {event_count} events of {BUSIEST_STORY}")
     print(json.dumps({f"{name}_lines_per_second": round(event_count / seconds[name]) for name in seconds}), flush=True)
     return 0
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("measurements", nargs="+", choices=[*TIER_SETTINGS, "python", "cli"])
+    parser.add_argument("measurements", nargs="+", choices=[*TIER_SETTINGS, "python", "cli", "http"])
     parser.set_defaults(keepers=3, mergers=2, secure=False, set=[])
     arguments, bench_arguments = parser.parse_known_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -95,8 +100,8 @@ def main() -> int:
         with start_cluster(arguments) as pids:
             if name == "python":
                 exit_status |= measure_python()
-            elif name == "cli":
-                exit_status |= measure_command_line(bench_arguments)
+            elif name in ("cli", "http"):
+                exit_status |= measure_json_lines(name, bench_arguments)
             else:
                 exit_status |= measure_tier(name, pids, bench_arguments)
     return exit_status

@@ -50,6 +50,7 @@ def start_cluster(arguments: argparse.Namespace) -> Iterator[dict[str, int]]:
         try:
             status = run_storylog("local", "start", "--directory", directory, *options)
             os.environ["STORYLOG_ENDPOINT"] = status["endpoint"]
+            os.environ["STORYLOG_HTTP_ENDPOINT"] = status["http_endpoint"]
             if arguments.secure:
                 os.environ["STORYLOG_CA_FILE"] = status["ca_file"]
                 os.environ["STORYLOG_TOKEN"] = Path(status["token_file"]).read_text()

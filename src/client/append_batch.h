@@ -66,16 +66,17 @@ inline HeldEvent make_held_event(const EventView& event, PendingAppend&& append,
   return {std::move(record), std::move(append), delivery};
 }
 
-// The events of one append request. It grows until its first attempt.
+// The events of one append request. It grows until it is sealed, at the latest by its first attempt.
 struct AppendBatch {
   uint64_t id = 0;
   DeliveryState delivery;
   std::vector<PendingAppend> appends;
-  std::string open_records;        // Before the first attempt.
-  SharedBytes sent_records;        // From the first attempt on.
+  std::string open_records;        // Until it is sealed.
+  SharedBytes sent_records;        // Once it is sealed.
   SharedBytes compressed_records;  // Sent instead, if not empty.
   uint64_t sequence = 0;           // Of the attempt in flight, or 0.
   Timestamp ids_absent_through;    // See AppendRequest.
+  bool is_compressing = false;     // A worker thread compresses `sent_records`.
 
   std::string_view get_records() const { return sent_records.empty() ? open_records : sent_records.view(); }
 };

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "client/read/shared_read_state.h"
-
 namespace storylog {
 namespace {
 
@@ -16,15 +14,12 @@ Session::Session(Runtime& runtime, std::vector<Address> coordinators)
       rpc_client_(runtime),
       scheduler_(runtime),
       coordinators_(std::move(coordinators), runtime.generate_random()),
-      routes_(*this),
-      read_state_(std::make_unique<SharedReadState>()) {}
+      routes_(*this) {}
 
-Session::~Session() = default;
-
-WorkerPool& Session::get_decode_pool() {
-  constexpr size_t kDecodeThreadCount = 4;
-  if (!decode_pool_) decode_pool_ = runtime_.create_worker_pool("page-decode", kDecodeThreadCount);
-  return *decode_pool_;
+WorkerPool& Session::get_compression_pool() {
+  constexpr size_t kThreadCount = 4;
+  if (!compression_pool_) compression_pool_ = runtime_.create_worker_pool("compression", kThreadCount);
+  return *compression_pool_;
 }
 
 void Session::resolve_story(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback) {

@@ -22,8 +22,6 @@ namespace storylog {
 // Keeper stamps are never this far ahead of the cluster time in a reply, but supplied timestamps may be.
 constexpr Duration kMaxStampLead = 500ms;
 
-struct SharedReadState;
-
 // The state that one client's writers and readers share: connections, routes, story layouts and time.
 //
 // This is the asynchronous core of the client. It runs on the caller's event loop, so servers, the benchmark and
@@ -36,17 +34,16 @@ class Session {
   Session(Runtime& runtime, std::vector<Address> coordinators);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
-  ~Session();
 
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
   NodeHealth& get_node_health() { return node_health_; }
-  SharedReadState& get_read_state() { return *read_state_; }
+  size_t& get_read_ahead_count() { return read_ahead_count_; }  // Of SliceReadAhead objects.
 
   client::TaskId schedule_task(Duration delay, Task task) { return scheduler_.schedule_task(delay, std::move(task)); }
   void cancel_task(client::TaskId task) { scheduler_.cancel_task(task); }
-  // Returns the threads that decompress large pages. The first call starts them.
-  WorkerPool& get_decode_pool();
+  // Returns the threads that compress large batches and decompress large pages. The first call starts them.
+  WorkerPool& get_compression_pool();
   // Returns zero if `time` has passed.
   Duration get_time_until(MonotonicTime time) { return std::max<Duration>(time - runtime_.get_monotonic_time(), 0ms); }
 
@@ -116,11 +113,11 @@ class Session {
   client::CoordinatorList coordinators_;
   client::RouteTable routes_;
   NodeHealth node_health_;
-  std::unique_ptr<SharedReadState> read_state_;
+  size_t read_ahead_count_ = 0;
   std::map<std::string, StoryLayout> layouts_;
   std::map<ResolutionKey, Resolution> resolutions_;
   uint64_t resolution_count_ = 0;
-  std::unique_ptr<WorkerPool> decode_pool_;
+  std::unique_ptr<WorkerPool> compression_pool_;
   Duration clock_offset_ = Duration::min();  // Estimated cluster time minus monotonic time.
   Timestamp min_timestamp_;
   CallbackScope scope_;

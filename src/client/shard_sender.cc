@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxBatchBytes = 256 * kKiB;
 constexpr size_t kMinCompressedBatchBytes = 8 * kKiB;
+constexpr size_t kMinBackgroundCompressionBytes = kMaxBatchBytes / 2;
 constexpr size_t kMinPipelinedBatchBytes = 32 * kKiB;
 constexpr size_t kMaxInFlightCount = 64;
 constexpr Duration kLayoutRefreshInterval = 1s;
@@ -22,11 +23,15 @@ bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
   return outcome_count == event_count;
 }
 
-void seal_batch(AppendBatch& batch) {
-  batch.sent_records = SharedBytes(std::exchange(batch.open_records, {}));
-  if (batch.sent_records.size() < kMinCompressedBatchBytes) return;
-  SharedBytes compressed(compress_batch(batch.sent_records.view()));
-  if (compressed.size() < batch.sent_records.size() / 8 * 7) batch.compressed_records = std::move(compressed);
+// The result is empty if compression saves too little.
+SharedBytes try_compress_records(const SharedBytes& records) {
+  if (records.size() < kMinCompressedBatchBytes) return {};
+  SharedBytes compressed(compress_batch(records.view()));
+  return compressed.size() < records.size() / 8 * 7 ? compressed : SharedBytes();
+}
+
+const SharedBytes& seal_batch(AppendBatch& batch) {
+  return batch.sent_records = SharedBytes(std::exchange(batch.open_records, {}));
 }
 
 bool can_add_event(const AppendBatch& batch, const EventView& event, const DeliveryState& delivery) {
@@ -65,7 +70,9 @@ ShardSender::ShardSender(Session& session, Owner& owner, const ShardDescriptor& 
 void ShardSender::add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery) {
   if (batches_.empty() || !can_add_event(batches_.back(), event, delivery)) {
     // A batch that follows a nearly full, unsent one is likely to fill too.
-    const bool is_bulk = !batches_.empty() && batches_.back().open_records.size() > kMaxBatchBytes / 2;
+    const bool is_bulk =
+        !batches_.empty() && batches_.back().sequence == 0 && batches_.back().get_records().size() > kMaxBatchBytes / 2;
+    if (is_bulk) compress_in_background(batches_.back());
     batches_.push_back({++batch_count_, delivery});
     batches_.back().open_records.reserve(std::max(event.get_record_size(), is_bulk ? kMaxBatchBytes : 0));
     if (!progress_timer_->is_pending()) progress_timer_->start(kStallTimeout, [this] { check_progress(); });
@@ -92,8 +99,28 @@ void ShardSender::send_batches() {
     is_window_limited_ = in_flight_bytes_ + batch->get_records().size() > congestion_window_.get_size_bytes();
     if (in_flight_count_ > 0 && (is_window_limited_ || !can_pipeline_batch(*batch))) return;
     split_batch(batch, congestion_window_.get_size_bytes());
+    compress_in_background(*batch);
+    if (batch->is_compressing) return;
     send_batch(*batch, now);
   }
+}
+
+// Compression would be half of the event loop's work for a writer that pipelines large batches.
+void ShardSender::compress_in_background(AppendBatch& batch) {
+  const size_t size_bytes = batch.open_records.size();
+  if (size_bytes < kMinBackgroundCompressionBytes || size_bytes > congestion_window_.get_size_bytes()) return;
+  batch.is_compressing = true;
+  const SharedBytes records = seal_batch(batch);
+  session_.get_compression_pool().compute_result(
+      [records] { return try_compress_records(records); },
+      scope_.bind([this, batch_id = batch.id, records](SharedBytes compressed_records) {
+        const auto sealed = std::ranges::find(batches_, batch_id, &AppendBatch::id);
+        // The batch may have failed or been split in the meantime.
+        if (sealed == batches_.end() || sealed->sent_records.data() != records.data()) return;
+        sealed->compressed_records = std::move(compressed_records);
+        sealed->is_compressing = false;
+        send_batches();
+      }));
 }
 
 void ShardSender::stop_sending() {
@@ -149,7 +176,7 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
     batch.delivery.id_horizon = session_.convert_to_cluster_time(now - id_lookback_);
   request.id_horizon = batch.delivery.id_horizon;
 
-  if (batch.sent_records.empty()) seal_batch(batch);
+  if (batch.sent_records.empty()) batch.compressed_records = try_compress_records(seal_batch(batch));
   request.is_compressed = !batch.compressed_records.empty();
   batch.sequence = last_sequence_ = request.sequence;
   ++batch.delivery.unanswered_attempt_count;

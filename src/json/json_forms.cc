@@ -1,34 +1,17 @@
 #include "json/json_forms.h"
 
 #include <utf8cpp/utf8.h>
-#include <boost/json/serializer.hpp>
-
-#include <array>
 
 #include "core/names.h"
-#include "core/units.h"
 #include "json/base64.h"
+#include "json/json_string.h"
 
 namespace storylog {
 namespace {
 
-void append_string(std::string& output, std::string_view text) {
-  json::serializer serializer;
-  serializer.reset(json::string_view(text));
-  std::array<char, 4 * kKiB> buffer;
-  while (!serializer.done()) output += std::string_view(serializer.read(buffer.data(), buffer.size()));
-}
-
 void append_optional_string(std::string& output, std::string_view text) {
-  if (!text.empty()) return append_string(output, text);
+  if (!text.empty()) return append_json_string(output, text);
   output += "null";
-}
-
-// Vectorizes, unlike the UTF-8 check.
-bool is_ascii(std::string_view text) {
-  uint8_t combined_bits = 0;
-  for (const char byte : text) combined_bits |= static_cast<uint8_t>(byte);
-  return combined_bits < 0x80;
 }
 
 json::array encode_strings(const std::vector<std::string>& strings) {
@@ -40,22 +23,22 @@ json::array encode_strings(const std::vector<std::string>& strings) {
 }  // namespace
 
 void append_event_json(std::string& output, const Event& event) {
-  append_string(output += R"({"timestamp":)", format_timestamp(event.timestamp));
-  append_string(output += R"(,"story":)", event.story);
-  append_string(output += R"(,"operation_id":)", event.operation_id);
+  append_json_string(output += R"({"timestamp":)", format_timestamp(event.timestamp));
+  append_json_string(output += R"(,"story":)", event.story);
+  append_json_string(output += R"(,"operation_id":)", event.operation_id);
   append_optional_string(output += R"(,"kind":)", event.kind);
   append_optional_string(output += R"(,"run_id":)", event.run_id);
-  if (is_ascii(event.payload) || is_valid_utf8(event.payload)) {
-    append_string(output += R"(,"payload":)", event.payload);
+  if (is_valid_utf8(event.payload)) {
+    append_json_string(output += R"(,"payload":)", event.payload);
   } else {
-    append_string(output += R"(,"payload_base64":)", encode_base64(event.payload));
+    append_json_string(output += R"(,"payload_base64":)", encode_base64(event.payload));
   }
   output += event.provisional ? R"(,"provisional":true})" : "}";
 }
 
 void append_acknowledgement_json(std::string& output, const Acknowledgement& acknowledgement) {
-  append_string(output += R"({"timestamp":)", format_timestamp(acknowledgement.timestamp));
-  append_string(output += R"(,"operation_id":)", acknowledgement.operation_id);
+  append_json_string(output += R"({"timestamp":)", format_timestamp(acknowledgement.timestamp));
+  append_json_string(output += R"(,"operation_id":)", acknowledgement.operation_id);
   output += acknowledgement.duplicate ? R"(,"duplicate":true})" : R"(,"duplicate":false})";
 }
 

@@ -7,6 +7,7 @@
 
 #include "core/format.h"
 #include "core/names.h"
+#include "json/json_string.h"
 
 namespace storylog {
 namespace {
@@ -88,8 +89,13 @@ Result<void> ObjectScanner::scan_member(const MemberHandler& on_member) {
 
 Result<std::string_view> ObjectScanner::scan_value() {
   auto& parser = value_parser_->parser;
-  parser.reset();
   StringCollector& collector = parser.handler();
+  if (const std::optional<size_t> size_bytes = try_decode_json_string(remaining_, collector.content)) {
+    remaining_.remove_prefix(*size_bytes);
+    skip_whitespace();
+    return collector.content;
+  }
+  parser.reset();
   collector.is_collecting = remaining_.starts_with('"');
   collector.content.clear();
 

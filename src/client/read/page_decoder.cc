@@ -136,7 +136,8 @@ void decode_page(Session& session, const ReadShardRequest& request, ReadShardRep
     return page->finish_part();
   }
   for (size_t index = 0; index < page->get_part_count(); ++index) {
-    session.get_decode_pool().submit_job([page, index] { page->decode_part(index); }, [page] { page->finish_part(); });
+    session.get_compression_pool().submit_job([page, index] { page->decode_part(index); },
+                                              [page] { page->finish_part(); });
   }
 }
 

@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
-#include "client/read/shared_read_state.h"
 #include "storage/segment/segment_reader.h"
 
 namespace storylog {
 namespace {
-
-constexpr size_t kDecodeThreadCount = 4;
 
 Result<void> check_block_page(const Result<ReadTierReply>& reply, const StoryPosition& position, size_t size_bytes) {
   if (Result<void> valid = check_progress(reply, position); !valid) return valid;
@@ -69,10 +66,8 @@ void SliceFetch::decode_page(const ReadTierReply& reply, SharedBytes bytes) {
     return decode_to_buffer(read, bytes.view(), query);
   };
   if (size_bytes_ <= kMaxEventLoopDecodeBytes) return finish_fetch(decode());
-  Session& session = context_.get_session();
-  std::unique_ptr<WorkerPool>& pool = session.get_read_state().decode_pool;
-  if (!pool) pool = session.get_runtime().create_worker_pool("segment-decode", kDecodeThreadCount);
-  pool->compute_result(std::move(decode), scope_.bind(std::bind_front(&SliceFetch::finish_fetch, this)));
+  context_.get_session().get_compression_pool().compute_result(
+      std::move(decode), scope_.bind(std::bind_front(&SliceFetch::finish_fetch, this)));
 }
 
 void SliceFetch::finish_fetch(Result<RecordBuffer> result) {
