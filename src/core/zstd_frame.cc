@@ -27,11 +27,12 @@ Error make_malformed_error(size_t zstd_error) {
 
 void append_zstd_frame(std::string& output, std::string_view content) {
   // A context only holds scratch memory, so reusing it does not affect the output.
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(create_compression_context(), ZSTD_freeCCtx);
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(create_compression_context(),
+                                                                                  ZSTD_freeCCtx);
   const size_t offset = output.size();
   output.resize(offset + ZSTD_compressBound(content.size()));
-  const size_t frame_size = ZSTD_compress2(context.get(), output.data() + offset, output.size() - offset,
-                                              content.data(), content.size());
+  const size_t frame_size =
+      ZSTD_compress2(context.get(), output.data() + offset, output.size() - offset, content.data(), content.size());
   STORYLOG_CHECK(ZSTD_isError(frame_size) == 0, "zstd: {}", ZSTD_getErrorName(frame_size));
   output.resize(offset + frame_size);
 }
