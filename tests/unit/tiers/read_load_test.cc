@@ -41,7 +41,7 @@ TEST_F(ReadLoad, ManyReplaysOfSmallSegmentsFinishOnSlowMergers) {
   expect_all_events();
 }
 
-TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesEveryMergerAndSurvivesTheFailureOfOne) {
+TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesBothHoldersAndSurvivesTheFailureOfOne) {
   options_.merge_after = 3s;
   options_.archive_after = 1h;
   start_cluster();
@@ -52,7 +52,7 @@ TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesEveryMergerAndSurvivesTheFailureOfOne
     return records && *records == expected_records_;
   };
   EXPECT_TRUE(has_all_events(replay_story()));
-  for (Host* merger : list_mergers()) {
+  for (Host* merger : list_holders()) {
     EXPECT_TRUE(session_->get_node_health().has_sent_page_since(merger->get_name(), start_time));
   }
   for (Host* merger : list_mergers()) {
