@@ -5,6 +5,7 @@ namespace {
 
 // Longer than a failover takes, so that forwarding is used only for a leader that its followers can reach.
 constexpr Duration kProbeTimeout = 400ms;
+constexpr Duration kMaxRecordedLatency = 500ms;
 // Spares short-lived writers the standby connections. As much again is random, to spread the handshakes.
 constexpr Duration kMinStandbyDelay = 1s;
 
@@ -37,7 +38,8 @@ void AppendTarget::watch_route() {
   }));
 }
 
-void AppendTarget::report_reply() {
+void AppendTarget::report_reply(Duration latency) {
+  record_latency(latency);
   ++progress_count_;
   if (standby_time_ && session_.get_runtime().get_monotonic_time() >= *standby_time_) open_standby_connections();
   if (!is_forwarding()) return;
@@ -55,14 +57,22 @@ void AppendTarget::report_connection_failure() {
   watch_route();
 }
 
-void AppendTarget::report_stall() {
+void AppendTarget::report_stall(Duration silence) {
+  if (silence < get_latency_allowance()) return;
   watch_route();
   probe_keeper(address_, [this, progress_count = progress_count_](bool is_reachable) {
     if (is_reachable || progress_count != progress_count_) return;
+    record_latency(kProbeTimeout + get_latency_allowance());
     report_connection_failure();
     on_obsolete_();
   });
 }
+
+void AppendTarget::record_latency(Duration latency) {
+  smoothed_latency_ += (std::min(latency, kMaxRecordedLatency) - smoothed_latency_) / 4;
+}
+
+Duration AppendTarget::get_latency_allowance() const { return 3 * smoothed_latency_; }
 
 void AppendTarget::schedule_standby_connections() {
   Runtime& runtime = session_.get_runtime();
@@ -82,9 +92,10 @@ void AppendTarget::open_standby_connections() {
 void AppendTarget::probe_keeper(const Address& address, std::function<void(bool)> callback) {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
   if (now < next_probe_time_) return;
-  next_probe_time_ = now + kProbeTimeout;
+  const Duration timeout = kProbeTimeout + get_latency_allowance();
+  next_probe_time_ = now + timeout;
   session_.get_rpc_client().call(
-      address, GetRouteRequest{partition_, epoch_}, kProbeTimeout,
+      address, GetRouteRequest{partition_, epoch_}, timeout,
       scope_.bind([this, callback = std::move(callback)](const Result<PartitionRoute>& route) {
         if (route) session_.update_route(*route);
         callback(route || !is_retryable(route.error().code));

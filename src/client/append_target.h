@@ -23,12 +23,15 @@ class AppendTarget {
 
   // Watches for a new epoch, for up to kRouteWatchTimeout.
   void watch_route();
-  void report_reply();
+  void report_reply(Duration latency);
   void report_connection_failure();
   // Distinguishes a replaced or unreachable target, which becomes obsolete, from a slow one, which does not.
-  void report_stall();
+  // It ignores a `silence` that recent latencies explain, or the checks of many writers would sustain an overload.
+  void report_stall(Duration silence);
 
  private:
+  void record_latency(Duration latency);
+  Duration get_latency_allowance() const;
   void schedule_standby_connections();
   void open_standby_connections();
   void probe_keeper(const Address& address, std::function<void(bool is_reachable)> callback);
@@ -41,6 +44,7 @@ class AppendTarget {
   size_t keeper_index_ = 0;  // In the route of `epoch_`.
   size_t next_keeper_index_ = 0;
   uint64_t progress_count_ = 0;  // Of replies and changes of target.
+  Duration smoothed_latency_{};
   bool is_watching_route_ = false;
   MonotonicTime next_probe_time_;
   std::optional<MonotonicTime> standby_time_;  // The first reply after it opens connections to the other keepers.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kCoordinatorPollInterval = 250ms;
+// Keepers that do not fail nearly always know the next route, and thousands of writers may be waiting for a slow one.
+constexpr uint64_t kIntervalsPerFallbackPoll = 8;
 
 }  // namespace
 
@@ -55,7 +57,9 @@ void RouteTable::poll_for_route(PartitionId partition, Entry& entry) {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
   if (!entry.route || now >= entry.next_coordinator_poll_time) {
     entry.next_coordinator_poll_time = now + kCoordinatorPollInterval;
-    poll_coordinator(partition, entry);
+    const bool is_fallback_due = session_.get_runtime().generate_random() % kIntervalsPerFallbackPoll == 0;
+    if (std::exchange(entry.has_failed_poll, false) || !entry.route || is_fallback_due)
+      poll_coordinator(partition, entry);
   }
   entry.poll_timer->start(kPollInterval, [this, partition, &entry] { poll_for_route(partition, entry); });
 }
@@ -67,6 +71,7 @@ void RouteTable::poll_keepers(const PartitionRoute& route, Entry& entry) {
     session_.get_rpc_client().call(keeper.address, request, 2 * kRouteWatchTimeout,
                                    [this, &entry, address = keeper.address](const Result<PartitionRoute>& reply) {
                                      entry.polled_keepers.erase(address);
+                                     entry.has_failed_poll |= !reply;
                                      if (reply) update_route(*reply);
                                    });
   }

@@ -36,6 +36,7 @@ class RouteTable {
     std::list<Waiter> waiters;
     std::unique_ptr<Timer> poll_timer;  // Exists while there are waiters.
     std::set<Address> polled_keepers;   // Those with an unanswered poll.
+    bool has_failed_poll = false;       // Of a keeper, since the last poll of a coordinator.
     bool is_polling_coordinator = false;
     MonotonicTime next_coordinator_poll_time;
   };

@@ -205,7 +205,7 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
   end_attempt(*batch);
   last_progress_time_ = session_.get_runtime().get_monotonic_time();
   if (reply) {
-    target_.report_reply();
+    target_.report_reply(last_progress_time_ - attempt.send_time);
     closed_through_ = std::max(closed_through_, reply->window_start);
     if (reply->id_lookback != 0ns) id_lookback_ = reply->id_lookback;
     session_.observe_cluster_time(reply->cluster_time, attempt.send_time);
@@ -303,7 +303,7 @@ void ShardSender::check_progress() {
   check_layout(now);
   const Duration silence = in_flight_count_ > 0 ? now - last_progress_time_ : 0ms;
   const bool is_stalled = silence >= kStallTimeout;
-  if (is_stalled) target_.report_stall();
+  if (is_stalled) target_.report_stall(silence);
   progress_timer_->start(is_stalled ? kStallTimeout : kStallTimeout - silence, [this] { check_progress(); });
 }
 

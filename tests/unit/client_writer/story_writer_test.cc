@@ -221,6 +221,21 @@ TEST_F(StoryWriterTest, DoesNotResendToASlowLeader) {
   EXPECT_EQ(requests.size(), 1);
 }
 
+TEST_F(StoryWriterTest, SendsOnlyAppendsToALeaderThatStaysSlow) {
+  commit_delay = 400ms;
+  const auto count_requests_of_appends = [this](uint64_t append_count) {
+    const auto count_requests = [&network = simulator.get_network()] {
+      return network.get_request_count("keeper-0") + network.get_request_count("keeper-1") +
+             network.get_request_count("coordinator");
+    };
+    const uint64_t initial_count = count_requests();
+    for (uint64_t index = 0; index < append_count; ++index) EXPECT_TRUE(append_and_wait({"slow"}));
+    return count_requests() - initial_count;
+  };
+  EXPECT_GT(count_requests_of_appends(10), 10);
+  EXPECT_EQ(count_requests_of_appends(20), 20);
+}
+
 TEST_F(StoryWriterTest, ForwardsOnlyWhileTheLeaderIsUnreachable) {
   open_story();
   simulator.get_network().cut_link("client", "keeper-0");
