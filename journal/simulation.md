@@ -61,7 +61,7 @@ The first run failed 278 seeds, although 600 local seeds had shown only two fail
 Errors of the harness: the archive's check for reused keys saw injected corruption (27), the bound on clock error was too
 tight (3), and clients cancelled the drain of a node that was being removed.
 
-Not fixed:
+Not fixed in that round:
 
 - An id that expires between two attempts of a call breaks *refused means absent* or *writer order* (47 seeds, with
   retentions of 1-16 s). The guarantees now state this limit, and the checker accepts it.
@@ -89,3 +89,12 @@ Three of 100,000 seeds had a chronicle replay up to now that omitted an acknowle
 its handoff time to "now", which is one acceptance window below its last stamp. A successor makes up for that, but a
 deleted shard has none. The reply for an ended shard now carries its `min_stamp`.
 Test: `ResolvesNowAboveTheLastStampOfADeletedShard`.
+
+## Failures to recover in the third run
+
+| Symptom | Cause | Fix and test |
+|---|---|---|
+| A keeper whose clock froze once never joined an epoch again (2 seeds) | It had found only one coordinator registered at its start. Nodes learned of further time sources from requests, and nobody sampled this one. One source cannot outvote the local clock, so the lag stayed | Learn from replies too: every coordinator, and a peer only while there are fewer than two sources, because all such nodes get the same reply. `EveryNodeOfASimultaneousStartRecoversFromAFrozenClock` |
+| A merger's drain did not finish (1) | Readers kept 500-1,000 fetches queued on a slow disk, so the mover's 8 got fewer than 100 of 1,178 segments in 130 s | Idle scans stop reading ahead while the fetcher is saturated. `MergerDrainsWhileReadersSaturateItsSlowDisk` takes 24 simulated seconds, and timed out at 60 before |
+
+The wrong answers of that run are in [expiring-ids.md](expiring-ids.md) and [corrupted-log-end.md](corrupted-log-end.md).

@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "metadata/keys.h"
 #include "schema/admin_messages.h"
-#include "simulation/harness/simulated_cluster.h"
+#include "simulation/harness/cluster_operator.h"
 
 namespace storylog::simulation {
 namespace {
@@ -25,6 +27,54 @@ TEST(NodeRemovalTest, ConcurrentCancellationOfADrainKeepsTheNodeLost) {
   simulator.run_for(1s);
   const KeyValue entry = simulator.get_metadata().get_key(make_node_state_key("keeper-0")).value();
   EXPECT_EQ(deserialize_versioned<NodeStateRecord>(entry.value)->state, NodeState::kLost);
+}
+
+// Replays a chronicle from its start, again and again.
+class RepeatedReplay {
+ public:
+  explicit RepeatedReplay(Session& session) : session_(session) { start_replay(); }
+
+ private:
+  void start_replay() {
+    reader_ = std::make_unique<RangeReader>(session_, std::vector<std::string>{"chronicle"}, ReplayOptions{});
+    request_batch();
+  }
+
+  void request_batch() {
+    reader_->read_batch([this](const Result<EventBatch>& batch) {
+      if (batch && !batch->verdict) return request_batch();
+      session_.schedule_task(2s, [this] { start_replay(); });
+    });
+  }
+
+  Session& session_;
+  std::unique_ptr<RangeReader> reader_;
+};
+
+TEST(NodeRemovalTest, MergerDrainsWhileReadersSaturateItsSlowDisk) {
+  Simulator simulator;
+  Scenario scenario{.keeper_count = 3,
+                    .coordinator_count = 1,
+                    .merger_count = 2,
+                    .client_count = 2,
+                    .node_options = {.data_directory = "/data"},
+                    .merger_job_latency = {1ms, 40ms},
+                    .max_append_interval = 100ms,
+                    .max_read_interval = 1s,
+                    .max_payload_bytes = 100};
+  scenario.node_options.merger.merge_after = 100ms;
+  for (int index = 0; index < 20; ++index) scenario.stories.push_back(fmt::format("chronicle/{}", index));
+  WorkloadState workload;
+  SimulatedCluster cluster(simulator, scenario, workload);
+  simulator.run_for(60s);
+
+  Session session(simulator.start_process("reader"), cluster.get_coordinators());
+  std::list<RepeatedReplay> replays;
+  for (int index = 0; index < 16; ++index) replays.emplace_back(session);
+  simulator.run_for(1s);
+  ClusterOperator cluster_operator(simulator, cluster);
+  cluster_operator.replace_node(cluster.get_host("merger-0"), NodeChange::kRemove);
+  EXPECT_TRUE(simulator.run_until([&] { return !cluster_operator.is_replacing_node(); }, 60s));
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+# Ids that expire during a call
+
+**Problem.** With a retention of seconds, 47 of 100,000 seeds broke *refused means absent* or *writer order*. An attempt
+stored the event, its reply was lost, the event expired, and the retry was refused or stamped again. The reverse happens
+with any retention: a retry is refused as a conflict, the original expires, and the delayed first attempt is stored. We
+first narrowed the promise and exempted such calls in the checker, but one more seed failed outside the exemption.
+
+| Option | Result |
+|---|---|
+| Keep ids for the longest call timeout (5 minutes) after their events | Not built. Lookups read the events, so nothing could be deleted earlier, and a retry can be delayed past any bound |
+| The client reports `OUTCOME_UNKNOWN` when a retry takes longer than the retention | Not built. Its clock can freeze and its cached retention can be stale |
+| Every attempt carries an id horizon, which the keeper checks | Chosen. It depends on no clock and no cache |
+
+The keeper accepts a request only if the shard is closed through the horizon, so every stored event lies at or above it.
+It also requires that no merger has reported an expiry above the horizon, so it finds every such event. Duplicates, and
+generated ids that are newer than all published events, are exempt from the second rule. After a rejection the writer
+takes a new horizon if no attempt is unanswered, and reports `OUTCOME_UNKNOWN` otherwise.
+
+**Costs.** About 20 bytes a request and reply. A writer's first append can take one more round trip if the retention is
+below ten minutes or the acceptance window above. A conflict with an event below the horizon is `OUTCOME_UNKNOWN` while
+an attempt is unanswered, even without retention, because one can be set at any time. A claim still reports its owner then.
+
+`ExpiringIdTest` has three cases that failed before. The checker's exemption is gone, and it now also rejects one call
+that stores its event twice with an expiry in between.
