@@ -15,10 +15,13 @@ class IdLookup : public TierCluster {
   // Appends one event to each story, and returns the time until the last is acknowledged.
   Duration append_to_stories(const std::string& operation_id, bool expects_duplicate = false) {
     const Timestamp start_time = simulator_.get_time();
+    const Timestamp previous_stamp = session_->get_min_timestamp();
     size_t result_count = 0;
     for (StoryWriter& writer : writers_) {
       writer.append_event({.operation_id = operation_id}, 2min, [&](const AppendResult& result) {
-        EXPECT_TRUE(result && result->duplicate == expects_duplicate);
+        // `duplicate` is also set if a lost attempt of the same call stored the event.
+        EXPECT_TRUE(result && (result->timestamp <= previous_stamp) == expects_duplicate &&
+                    (result->duplicate || !expects_duplicate));
         ++result_count;
       });
     }
