@@ -96,5 +96,6 @@ Test: `ResolvesNowAboveTheLastStampOfADeletedShard`.
 |---|---|---|
 | A keeper whose clock froze once never joined an epoch again (2 seeds) | It had found only one coordinator registered at its start. Nodes learned of further time sources from requests, and nobody sampled this one. One source cannot outvote the local clock, so the lag stayed | Learn from replies too: every coordinator, and a peer only while there are fewer than two sources, because all such nodes get the same reply. `EveryNodeOfASimultaneousStartRecoversFromAFrozenClock` |
 | A merger's drain did not finish (1) | Readers kept 500-1,000 fetches queued on a slow disk, so the mover's 8 got fewer than 100 of 1,178 segments in 130 s | Idle scans stop reading ahead while the fetcher is saturated. `MergerDrainsWhileReadersSaturateItsSlowDisk` takes 24 simulated seconds, and timed out at 60 before |
+| A partition never got a leader after a keeper's removal (1 of a later 5,000) | An epoch was claimed while the keeper was a home, and activated 4 ms after the keeper was removed as drained. The leader then restarted, and the fence waited for the removed node | Activation requires that the record still names every member, a spare is not drained, and a removed node counts as lost. `KeeperThatIsDrainedAfterTheClaimJoinsNoEpoch`, `RestartedClusterDoesNotWaitForARemovedMember` |
 
 The wrong answers of that run are in [expiring-ids.md](expiring-ids.md) and [corrupted-log-end.md](corrupted-log-end.md).

@@ -77,7 +77,7 @@ void ClusterMonitor::apply_node_state(const std::string& name) {
   view_.lost_nodes.erase(name);
   if (const auto node = view_.nodes.find(name); node != view_.nodes.end()) {
     node->second.status.state = state == NodeState::kDraining ? state : NodeState::kActive;
-  } else if (state == NodeState::kLost) {
+  } else if (state == NodeState::kLost || state == NodeState::kRemoved) {
     view_.lost_nodes.insert(name);
   }
   discard_derived_state();

@@ -36,7 +36,7 @@ bool ClusterView::is_drained(const NodeView& node) const {
   const std::string& keeper_name = node.status.node.name;
   return std::ranges::all_of(partitions, [&](const auto& entry) {
     const PartitionRecord& partition = entry.second;
-    if (contains_node(partition.homes, keeper_name)) return false;
+    if (contains_node(partition.homes, keeper_name) || contains_node(partition.spares, keeper_name)) return false;
     const auto has_keeper = [&](const EpochRecord& epoch) { return is_epoch_member(epoch, keeper_name); };
     if (std::ranges::none_of(partition.epochs, has_keeper)) return true;
     const auto has_log = [&](const NodeEndpoint& home) { return is_caught_up(partition, home.name); };

@@ -29,7 +29,7 @@ struct NodeView {
 // What one coordinator knows of the nodes and partitions. Any part may be stale.
 struct ClusterView {
   std::map<std::string, NodeView, std::less<>> nodes;  // The registered ones.
-  std::set<std::string, std::less<>> lost_nodes;       // Declared lost, and not registered again.
+  std::set<std::string, std::less<>> lost_nodes;       // Removed or declared lost, and not registered again.
   std::map<PartitionId, PartitionRecord> partitions;
 
   const NodeView* find_node(std::string_view name) const;

@@ -53,6 +53,12 @@ std::vector<NodeEndpoint> list_eligible_keepers(const PartitionRecord& record) {
   return keepers;
 }
 
+bool has_eligible_members(const PartitionRecord& record, const EpochRecord& epoch) {
+  const std::vector<NodeEndpoint> keepers = list_eligible_keepers(record);
+  return std::ranges::all_of(
+      epoch.members, [&](const EpochMember& member) { return find_node(keepers, member.node.name) != nullptr; });
+}
+
 std::vector<NodeEndpoint> list_entry_holders(const PartitionRecord& record) {
   std::vector<NodeEndpoint> keepers = record.homes;
   for (const EpochRecord& epoch : record.epochs) {

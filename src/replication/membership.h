@@ -20,6 +20,8 @@ bool has_home_members(const PartitionRecord& record);
 
 // Returns each keeper once, in order of preference for membership: homes, members of the active epoch, spares.
 std::vector<NodeEndpoint> list_eligible_keepers(const PartitionRecord& record);
+// Returns whether all members of `epoch` are among those.
+bool has_eligible_members(const PartitionRecord& record, const EpochRecord& epoch);
 
 // Returns each keeper that may hold entries once: the homes, and the members of all epochs unless declared lost.
 std::vector<NodeEndpoint> list_entry_holders(const PartitionRecord& record);

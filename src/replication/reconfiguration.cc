@@ -212,6 +212,8 @@ void Reconfiguration::fetch_carried_entries() {
 void Reconfiguration::activate_epoch() {
   PartitionRecord record = state_.key.get_record();
   if (!holds_last_claim() || get_active_epoch(record).number == epoch_.number) return state_.schedule_update();
+  // A keeper that the record has ceased to name counts as drained, so its disk may be discarded at any time.
+  if (!has_eligible_members(record, epoch_)) return abandon_attempt("a member is no longer eligible");
   record.epochs.push_back(epoch_);
   record.trim_index = std::max(record.trim_index, state_.store.get_first_needed_index());
   while (record.epochs.size() > 1 && record.epochs[1].base_index < record.trim_index)

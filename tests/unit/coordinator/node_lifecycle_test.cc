@@ -1,3 +1,4 @@
+#include "metadata/keys.h"
 #include "unit/coordinator/cluster_fixture.h"
 
 namespace storylog {
@@ -106,6 +107,18 @@ TEST_F(NodeLifecycleTest, DeclaringKeeperLostRecoversRestartedCluster) {
   ASSERT_THAT(change_node("keeper-0", NodeChange::kRemoveLost), Succeeds());
   expect_working_story();
   EXPECT_TRUE(wait_until([&] { return count_assignments("keeper-0") == 0; }));
+}
+
+TEST_F(NodeLifecycleTest, RestartedClusterDoesNotWaitForARemovedMember) {
+  start_cluster(4);
+  store_events();
+  stop_node("keeper-0");
+  for (const char* name : {"keeper-1", "keeper-2", "keeper-3"}) stop_node(name, 1s);
+  // As a coordinator with an outdated view could do.
+  const std::string state = serialize_versioned(NodeStateRecord{"keeper-0", NodeState::kRemoved});
+  ASSERT_TRUE(simulator_.get_metadata().commit_transaction(
+      {.writes = {{make_node_key("keeper-0")}, {make_node_state_key("keeper-0"), state}}}));
+  expect_working_story();
 }
 
 }  // namespace
