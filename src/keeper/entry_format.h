@@ -3,6 +3,7 @@
 
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "core/compressed_batch.h"
@@ -29,6 +30,23 @@ struct EntrySection {
 
 // Returns kDataLoss if `payload` is truncated or has an unknown format version. The sections refer to `payload`.
 Result<std::vector<EntrySection>> parse_entry_payload(std::string_view payload);
+
+// Calls `visit` with each event of a section of type kEvents, with its final timestamp. Returns kDataLoss at the first
+// truncated record.
+template <typename Visitor>
+Result<void> visit_section_events(const EntrySection& section, Visitor visit) {
+  Timestamp next_stamp = section.first_stamp;
+  for (std::string_view records = section.body; !records.empty();) {
+    if (!starts_with_event_record(records)) {
+      return make_error(ErrorCode::kDataLoss, "an event record is truncated to {} bytes", records.size());
+    }
+    EventView event = decode_event_record(records.data());
+    records.remove_prefix(event.get_record_size());
+    if (event.timestamp == kUnstamped) event.timestamp = std::exchange(next_stamp, next_stamp + 1ns);
+    visit(event);
+  }
+  return {};
+}
 
 // Collects sections without copying them, so that the payload is one allocation of the exact size.
 class EntryBuilder {

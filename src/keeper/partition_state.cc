@@ -9,17 +9,10 @@ namespace {
 
 Result<void> index_records(StoredShard& shard, const LogEntry& entry, const EntrySection& section,
                            std::vector<IndexEntry>& new_events) {
-  Timestamp next_stamp = section.first_stamp;
-  for (std::string_view records = section.body; !records.empty(); records.remove_prefix(new_events.back().size)) {
-    if (!starts_with_event_record(records)) {
-      return make_error(ErrorCode::kDataLoss, "event record {} is truncated", new_events.size());
-    }
-    EventView event = decode_event_record(records.data());
-    if (event.timestamp == kUnstamped) event.timestamp = std::exchange(next_stamp, next_stamp + 1ns);
+  return visit_section_events(section, [&](const EventView& event) {
     shard.ids->commit_id([&] { return make_id_entry(event, compute_id_fingerprint(event.operation_id)); });
     shard.index.insert_event(new_events.emplace_back(make_index_entry(entry, event)), event.operation_id, entry.clock);
-  }
-  return {};
+  });
 }
 
 Result<void> index_digests(StoredShard& shard, const LogEntry& entry, const EntrySection& section,

@@ -16,14 +16,14 @@
 namespace storylog {
 namespace {
 
+constexpr Duration kShutdownTimeout = 8s;
+
 // Keepers and mergers are many, and neither appends nor failovers depend on their watches.
 EtcdOptions make_etcd_options(const ServerOptions& options) {
   EtcdOptions etcd_options = options.etcd;
   if (options.node.role != NodeRole::kCoordinator) etcd_options.watch_probe_interval = 10s;
   return etcd_options;
 }
-
-constexpr Duration kShutdownTimeout = 8s;
 
 void register_process_handlers(const NodeContext& context) {
   register_process_statistics_handler(context.server, context.runtime);

@@ -155,12 +155,11 @@ Timestamp KeeperFixture::publish_events() {
     for (const LogEntry& entry : log.entries) {
       const std::vector<EntrySection> sections = *parse_entry_payload(entry.content.payload.view());
       for (const EntrySection& section : sections) {
-        Timestamp next_stamp = section.first_stamp;
-        for (EventView event : EventRecords(section.type == SectionType::kEvents ? section.body : "")) {
-          if (event.timestamp == kUnstamped) event.timestamp = std::exchange(next_stamp, next_stamp + 1ns);
+        if (section.type != SectionType::kEvents) continue;
+        EXPECT_TRUE(visit_section_events(section, [this](const EventView& event) {
           const IdRecord record = make_id_entry(event, compute_id_fingerprint(event.operation_id)).record;
           id_runs_.records.emplace(record.fingerprint, record);
-        }
+        }));
       }
     }
   }
