@@ -310,7 +310,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   StoryId story_id_;
   std::optional<client::ShardMap> shard_map_;  // Absent until the story is resolved.
   bool is_resolving_ = false;
-  std::string layout_error_message_ = "no reply from a coordinator";
+  std::string layout_error_message_ = "no coordinator has resolved it; see 'storylog status'";
   std::unique_ptr<Timer> layout_timer_;
   std::vector<HeldEvent> unresolved_events_;
 
