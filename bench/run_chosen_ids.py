@@ -25,14 +25,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("id_kinds", nargs="+", choices=["generated", "tagged", "untagged"], help="one run for each")
     parser.add_argument("--stored-ids", type=int, default=100_000_000)
-    parser.add_argument("--keepers", type=int, default=4)
+    parser.add_argument("--keepers", type=int, default=8)
     parser.add_argument("--mergers", type=int, default=4)
     parser.set_defaults(secure=False, set=[], replay_tier=None)
     arguments, bench_arguments = parser.parse_known_args()
     command = ["bench", f"--chronicle={CHRONICLE}", *LOAD_OPTIONS, *bench_arguments]
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with start_cluster(arguments) as pids:
-        run_storylog("story", "create", BUSIEST_STORY, "--expected-rate=400000")
+        run_storylog("story", "create", BUSIEST_STORY, "--expected-rate=1000000")
         stored_count = 0
         while stored_count < arguments.stored_ids:
             summary = run_storylog(*command, *FILL_OPTIONS)

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "core/story_position.h"
+#include "keeper/block_deque.h"
 #include "replication/replicated_log.h"
 #include "schema/keeper_messages.h"
 
@@ -96,7 +96,7 @@ class EventIndex {
 
   // Nearly all events arrive with strictly ascending timestamps and need no operation id. The others keep theirs,
   // so of any events with equal timestamps, all but one have a known order.
-  std::deque<IndexEntry> ascending_events_;
+  BlockDeque<IndexEntry> ascending_events_;
   std::map<StoryPosition, IndexEntry> reordered_events_;
   uint64_t record_bytes_ = 0;
   size_t reordered_memory_bytes_ = 0;

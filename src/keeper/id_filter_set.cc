@@ -12,19 +12,28 @@ std::span<const RunFilters::Part> RunFilters::find_parts(IdKey key) const {
 void IdFilterSet::add_recent_key(IdKey key, Timestamp timestamp) {
   constexpr size_t kMaxKeyCapacity = size_t{1} << 18;
   constexpr size_t kGrowthFactor = 8;
+  constexpr size_t kMaxPendingKeyCount = 16;
   if (timestamp < covered_through_) return;
   if (recent_filters_.empty() || recent_filters_.back().key_count == recent_filters_.back().key_capacity) {
+    add_pending_keys();
     next_key_capacity_ = std::clamp(kGrowthFactor * recent_key_count_, next_key_capacity_, kMaxKeyCapacity);
     recent_filters_.push_back({IdFilter(next_key_capacity_), next_key_capacity_});
   }
   RecentFilter& recent = recent_filters_.back();
-  recent.filter.add_key(key);
+  recent.filter.prefetch_block(IdFilterProbe(pending_keys_.emplace_back(key)));
+  if (pending_keys_.size() == kMaxPendingKeyCount) add_pending_keys();
   recent.times.add_interval(timestamp, timestamp + 1ns);
   ++recent.key_count;
   ++recent_key_count_;
 }
 
+void IdFilterSet::add_pending_keys() {
+  for (const IdKey key : pending_keys_) recent_filters_.back().filter.add_key(key);
+  pending_keys_.clear();
+}
+
 void IdFilterSet::replace_runs(std::vector<RunFilters> runs, Timestamp covered_through) {
+  add_pending_keys();
   if (covered_through < covered_through_) return;
   runs_ = std::move(runs);
   covered_through_ = covered_through;
@@ -36,7 +45,8 @@ void IdFilterSet::replace_runs(std::vector<RunFilters> runs, Timestamp covered_t
   }
 }
 
-TimeHull IdFilterSet::probe_key(IdKey key, std::vector<const RunFilters::Part*>& spilled_parts) const {
+TimeHull IdFilterSet::probe_key(IdKey key, std::vector<const RunFilters::Part*>& spilled_parts) {
+  add_pending_keys();
   TimeHull times;
   if (has_gap()) times.add_interval(covered_through_, skipped_through_);
   if (runs_.empty() && recent_filters_.empty()) return times;

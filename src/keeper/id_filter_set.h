@@ -49,7 +49,7 @@ class IdFilterSet {
   size_t get_recent_key_count() const { return recent_key_count_; }
 
   // Returns the times of the matching filters in memory, and appends the parts whose filters are on disk.
-  TimeHull probe_key(IdKey key, std::vector<const RunFilters::Part*>& spilled_parts) const;
+  TimeHull probe_key(IdKey key, std::vector<const RunFilters::Part*>& spilled_parts);
 
  private:
   struct RecentFilter {
@@ -59,13 +59,16 @@ class IdFilterSet {
     TimeHull times;
   };
 
+  void add_pending_keys();
+
   std::vector<RunFilters> runs_;
   std::vector<RecentFilter> recent_filters_;
+  std::vector<IdKey> pending_keys_;  // For the last recent filter, whose blocks are being prefetched.
   size_t recent_key_count_ = 0;
   size_t next_key_capacity_ = 20;
   Timestamp covered_through_;
   Timestamp skipped_through_;
-  mutable std::vector<const RunFilters::Part*> resident_parts_;  // Scratch space of probe_key.
+  std::vector<const RunFilters::Part*> resident_parts_;  // Scratch space of probe_key.
 };
 
 }  // namespace storylog::keeper

@@ -102,8 +102,8 @@ void IdTable::add_bucket() {
 }
 
 void IdTable::remove_excess_buckets() {
-  // Periodic trimming changes the entry count several times over, which should not move any bucket.
-  constexpr size_t kMaxBucketsPerEntry = 8;
+  // Periodic trimming leaves only a few percent of the entries, which should not move any bucket.
+  constexpr size_t kMaxBucketsPerEntry = 128;
   while (buckets_.size() > kMaxBucketsPerEntry * slots_.size() + 1) {
     detach_chain(buckets_.size() - 1);
     buckets_.pop_back();

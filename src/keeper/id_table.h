@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <vector>
 
+#include "keeper/block_deque.h"
 #include "schema/id_record.h"
 
 namespace storylog::keeper {
@@ -60,8 +60,8 @@ class IdTable {
   void add_bucket();
   void remove_excess_buckets();
 
-  std::deque<Slot> slots_;
-  std::deque<Bucket> buckets_ = {Bucket{}};
+  BlockDeque<Slot> slots_;
+  BlockDeque<Bucket> buckets_ = {Bucket{}};
   std::vector<uint64_t> detached_sequences_;
   uint64_t first_sequence_ = 1;
   uint64_t first_unlinked_sequence_ = 1;

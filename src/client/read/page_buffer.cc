@@ -32,7 +32,9 @@ uint32_t PageBuffer::get_page_size_bytes() const {
   const size_t share_bytes = ReadUsage::kMaxBufferedBytes / 2 / context_.get_usage().source_count;
   // A busy source among many idle ones may exceed its share.
   const size_t grown_bytes = has_spare_budget() ? kPageGrowthFactor * last_page_bytes_ : 0;
-  return std::min<size_t>(std::max({kMinPageBytes, share_bytes, grown_bytes}), context_.get_parameters().page_bytes);
+  const uint32_t page_bytes = context_.get_parameters().page_bytes;
+  const size_t max_bytes = allows_large_pages_ && page_bytes >= kMiB ? kMaxPageBytes : page_bytes;
+  return std::min(std::max({kMinPageBytes, share_bytes, grown_bytes}), max_bytes);
 }
 
 Result<void> PageBuffer::append_page(const std::string& story_path, SharedBytes records,

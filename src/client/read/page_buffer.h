@@ -26,6 +26,9 @@ class PageBuffer {
   const StoryPosition& get_fetch_position() const { return fetch_position_; }
   bool should_fetch() const;
   uint32_t get_page_size_bytes() const;
+  // Raises the default page size to the maximum. For a source whose pages arrive compressed: they are no larger on the
+  // network, and their round trip includes the decompression.
+  void allow_large_pages() { allows_large_pages_ = true; }
 
   // Adds the events in [fetch position, `next_position`). Fails if `records` is malformed.
   Result<void> append_page(const std::string& story_path, SharedBytes records, const StoryPosition& next_position);
@@ -60,6 +63,7 @@ class PageBuffer {
   EventView first_event_;
   size_t size_bytes_ = 0;
   size_t last_page_bytes_ = 0;
+  bool allows_large_pages_ = false;
   bool was_evicted_ = false;
 };
 

@@ -86,6 +86,8 @@ class PageAssembly {
     if (++finished_count_ < parts_.size()) return;
     for (const PagePart& part : parts_) {
       if (!part.result) return handler_(reply_, part.result.error());
+      // Other cores wrote the records, and iterating over them would wait for one header at a time.
+      for (const auto& [location, offset] : part.output_offsets) __builtin_prefetch(records_.get() + offset, 0, 2);
     }
     SharedBytes page = refine_page({records_, {records_.get(), size_bytes_}}, request_, reply_.next_position);
     handler_(reply_, std::move(page));

@@ -172,6 +172,7 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
   }
 
   was_last_page_empty_ = records->empty();
+  if (!reply.record_locations.empty()) buffer_.allow_large_pages();
   const Result<void> appended = buffer_.append_page(story_.layout.story.path, std::move(*records), reply.next_position);
   if (!appended) return call_.report_failure(node_name, appended.error());
   call_.report_success(node_name);

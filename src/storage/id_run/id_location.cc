@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "schema/id_record.h"
+#include "storage/segment/header_prefetch.h"
 
 namespace storylog {
 
@@ -25,12 +26,7 @@ void select_id_locations(std::span<const IdLocation> locations, std::span<const 
 std::string build_id_section(std::span<const EventView> events) {
   std::vector<IdLocation> locations;
   for (size_t index = 0; index < events.size(); ++index) {
-    // Another core received the events, so the first access to each header is a cache miss.
-    constexpr size_t kPrefetchDistance = 16;
-    const EventView& later_event = events[std::min(index + kPrefetchDistance, events.size() - 1)];
-    __builtin_prefetch(later_event.operation_id.data());
-    __builtin_prefetch(later_event.payload.data());
-
+    prefetch_later_header(events, index);
     const EventView& event = events[index];
     if (!needs_id_record(event.operation_id, event.timestamp)) continue;
     locations.push_back({make_id_key(compute_id_fingerprint(event.operation_id)), event.timestamp});

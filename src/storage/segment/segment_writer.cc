@@ -1,5 +1,7 @@
 #include "storage/segment/segment_writer.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <algorithm>
 
 #include "core/hash.h"
@@ -7,6 +9,7 @@
 #include "core/story_position.h"
 #include "core/units.h"
 #include "storage/segment/block_codec.h"
+#include "storage/segment/header_prefetch.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -47,14 +50,33 @@ size_t count_block_events(EventPointers events) {
   return count;
 }
 
+// Stable. Sorting the groups instead of the events compares few strings.
+std::vector<const EventView*> sort_by_kind_and_run_id(std::span<const EventView> events) {
+  using GroupKey = std::pair<std::string_view, std::string_view>;
+  const auto hash_key = [](const GroupKey& key) { return compute_hash64(key.first, compute_hash64(key.second)); };
+  boost::unordered_flat_map<GroupKey, size_t, decltype(hash_key)> group_indexes;
+  std::vector<size_t> event_groups;
+  event_groups.reserve(events.size());
+  for (size_t index = 0; index < events.size(); ++index) {
+    prefetch_later_header(events, index);
+    const GroupKey key(events[index].kind, events[index].run_id);
+    event_groups.push_back(group_indexes.try_emplace(key, group_indexes.size()).first->second);
+  }
+  std::vector<std::pair<GroupKey, size_t>> groups(group_indexes.begin(), group_indexes.end());
+  std::ranges::sort(groups);
+
+  std::vector<size_t> next_indexes(groups.size());
+  for (const size_t group : event_groups) ++next_indexes[group];
+  size_t start_index = 0;
+  for (const auto& [key, group] : groups) start_index += std::exchange(next_indexes[group], start_index);
+  std::vector<const EventView*> sorted_events(events.size());
+  for (size_t index = 0; index < events.size(); ++index)
+    sorted_events[next_indexes[event_groups[index]]++] = &events[index];
+  return sorted_events;
+}
+
 std::vector<SegmentBlock> append_chunk(std::string& segment, std::span<const EventView> events) {
-  std::vector<const EventView*> sorted_events;
-  sorted_events.reserve(events.size());
-  for (const EventView& event : events) sorted_events.push_back(&event);
-  std::stable_sort(sorted_events.begin(), sorted_events.end(), [](const EventView* left, const EventView* right) {
-    const int kind_order = left->kind.compare(right->kind);
-    return kind_order != 0 ? kind_order < 0 : left->run_id < right->run_id;
-  });
+  const std::vector<const EventView*> sorted_events = sort_by_kind_and_run_id(events);
   std::vector<SegmentBlock> blocks;
   for (EventPointers remaining = sorted_events; !remaining.empty();) {
     blocks.push_back(append_block(segment, remaining.first(count_block_events(remaining))));
