@@ -8,13 +8,16 @@ import argparse
 import json
 import resource
 import signal
+import time
 from pathlib import Path
 
 from run_local import BUSIEST_STORY, CHRONICLE, run_storylog, start_cluster
 from run_scenarios import format_figures
 
 LOAD_OPTIONS = ("--shape=bulk", "--saturate", "--stories=1", "--readers=1", "--reader-threads=1", "--idle-stories=0")
-FILL_OPTIONS = ("--ids=untagged", "--payload-bytes=128", "--warmup=0s", "--duration=5s")
+FILL_OPTIONS = ("--ids=untagged", "--payload-bytes=128", "--warmup=0s", "--duration=16s")
+# Lets the mergers and the disk finish the work of the previous run.
+PAUSE_SECONDS = 15
 
 
 def get_resident_mib(pid: int) -> int:
@@ -39,7 +42,8 @@ def main() -> None:
             stored_count += summary["events_checked_by_digest"]
             print(f"{stored_count:,} ids: {format_figures(summary)}", flush=True)
         for id_kind in arguments.id_kinds:
-            summary = run_storylog(*command, f"--ids={id_kind}", "--warmup=1s", "--duration=5s")
+            time.sleep(PAUSE_SECONDS)
+            summary = run_storylog(*command, f"--ids={id_kind}", "--warmup=1s", "--duration=8s")
             print(f"{id_kind}: {format_figures(summary)}", flush=True)
         print(json.dumps({"resident_mib": {name: get_resident_mib(pid) for name, pid in pids.items()}}))
 
