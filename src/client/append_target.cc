@@ -83,7 +83,7 @@ void AppendTarget::schedule_standby_connections() {
 
 // Without them, the followers would have to complete a handshake with every writer in the middle of a failover.
 void AppendTarget::open_standby_connections() {
-  standby_time_.reset();
+  standby_time_ = session_.get_runtime().get_monotonic_time() + kIdleConnectionTimeout / 2;
   for (const NodeEndpoint& keeper : session_.find_route(partition_)->keepers) {
     session_.get_rpc_client().open_connection(keeper.address);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/read/shared_read_state.h"
+
 namespace storylog {
 namespace {
 
@@ -11,10 +13,13 @@ constexpr size_t kMaxCachedLayoutCount = 65536;
 
 Session::Session(Runtime& runtime, std::vector<Address> coordinators)
     : runtime_(runtime),
-      rpc_client_(runtime),
+      rpc_client_(runtime, /*has_priority=*/false, kIdleConnectionTimeout),
       scheduler_(runtime),
       coordinators_(std::move(coordinators), runtime.generate_random()),
-      routes_(*this) {}
+      routes_(*this),
+      read_state_(std::make_unique<SharedReadState>()) {}
+
+Session::~Session() = default;
 
 WorkerPool& Session::get_compression_pool() {
   constexpr size_t kThreadCount = 4;

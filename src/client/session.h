@@ -21,24 +21,28 @@ namespace storylog {
 
 // Keeper stamps are never this far ahead of the cluster time in a reply, but supplied timestamps may be.
 constexpr Duration kMaxStampLead = 500ms;
+constexpr Duration kIdleConnectionTimeout = 60s;
+
+struct SharedReadState;
 
 // The state that one client's writers and readers share: connections, routes, story layouts and time.
 //
 // This is the asynchronous core of the client. It runs on the caller's event loop, so servers, the benchmark and
 // the simulator use it directly; the public Client runs it on a thread. It outlives its writers and readers.
 // No callback runs inside the call that registered it, and destruction discards pending callbacks. An idle session
-// has no timers and sends nothing.
+// sends nothing, and closes its connections.
 class Session {
  public:
   // Requires at least one coordinator.
   Session(Runtime& runtime, std::vector<Address> coordinators);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
+  ~Session();
 
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
   NodeHealth& get_node_health() { return node_health_; }
-  size_t& get_read_ahead_count() { return read_ahead_count_; }  // Of SliceReadAhead objects.
+  SharedReadState& get_read_state() { return *read_state_; }
 
   client::TaskId schedule_task(Duration delay, Task task) { return scheduler_.schedule_task(delay, std::move(task)); }
   void cancel_task(client::TaskId task) { scheduler_.cancel_task(task); }
@@ -113,7 +117,7 @@ class Session {
   client::CoordinatorList coordinators_;
   client::RouteTable routes_;
   NodeHealth node_health_;
-  size_t read_ahead_count_ = 0;
+  std::unique_ptr<SharedReadState> read_state_;
   std::map<std::string, StoryLayout> layouts_;
   std::map<ResolutionKey, Resolution> resolutions_;
   uint64_t resolution_count_ = 0;

@@ -20,23 +20,35 @@ ChangeWatchers::ChangeWatchers(PartitionContext& partition, ShardObserver& next_
 
 void ChangeWatchers::watch_partition(const WatchPartitionRequest& request, Responder<WatchPartitionReply> responder) {
   if (watches_.size() >= kMaxWatchCount) {
-    return send_rejection(responder, make_overload_rejection("too many wide reads wait on this replica"));
+    return send_rejection(responder, make_overload_rejection("too many watches wait on this replica"));
   }
   const auto watch =
       watches_.insert(watches_.end(), {.responder = std::move(responder),
                                        .chronicles = {request.chronicles.begin(), request.chronicles.end()},
+                                       .shards = request.shards,
                                        .after_index = request.after_index,
                                        .wake_clock = request.wait_clock,
                                        .timer = partition_.keeper.node.runtime.create_timer()});
+  std::ranges::sort(watch->shards);
   if (!partition_.log.check_readable() || request.after_index < change_log_.get_known_after_index()) {
     return finish_watch(watch);
   }
-  if (!change_log_.list_changes(watch->after_index, watch->chronicles).empty()) {
+  if (!list_changes(*watch).empty()) {
     watch->wake_clock = std::min(watch->wake_clock, partition_.state.get_clock() + kCoalescingDelay);
   }
   watch->timer->start(std::clamp<Duration>(request.max_wait, 0ns, kMaxReadWait),
                       [this, watch] { finish_watch(watch); });
   schedule_check();
+}
+
+bool ChangeWatchers::Watch::includes_shard(ShardId shard) const {
+  return shards.empty() || std::ranges::binary_search(shards, shard);
+}
+
+std::vector<ShardChange> ChangeWatchers::list_changes(const Watch& watch) const {
+  std::vector<ShardChange> changes = change_log_.list_changes(watch.after_index, watch.chronicles);
+  std::erase_if(changes, [&](const ShardChange& change) { return !watch.includes_shard(change.shard); });
+  return changes;
 }
 
 void ChangeWatchers::reject_watches(const Rejection& rejection) {
@@ -67,7 +79,9 @@ void ChangeWatchers::record_change(ShardId shard) {
   change_log_.record_change(shard, chronicle);
   const Timestamp wake_clock = partition_.state.get_clock() + kCoalescingDelay;
   for (Watch& watch : watches_) {
-    if (wake_clock < watch.wake_clock && watch.chronicles.contains(chronicle)) watch.wake_clock = wake_clock;
+    if (wake_clock < watch.wake_clock && watch.includes_shard(shard) && watch.chronicles.contains(chronicle)) {
+      watch.wake_clock = wake_clock;
+    }
   }
 }
 
@@ -91,7 +105,7 @@ void ChangeWatchers::finish_watch(std::list<Watch>::iterator watch) {
     send_rejection(watch->responder, make_wrong_keeper_rejection(readable.error().message, route));
   } else {
     watch->responder.send_reply(
-        {.changes = change_log_.list_changes(watch->after_index, watch->chronicles),
+        {.changes = list_changes(*watch),
          .listed_after_index = std::max(watch->after_index, change_log_.get_known_after_index()),
          .applied_index = partition_.state.get_applied_index(),
          .partition_clock = partition_.state.get_clock(),

@@ -10,7 +10,7 @@
 
 namespace storylog::keeper {
 
-// Serves WatchPartitionRequest, with which wide reads learn which of their idle shards have changed.
+// Serves WatchPartitionRequest, with which clients learn which of their idle shards have changed.
 class ChangeWatchers final : public ShardObserver {
  public:
   // Passes every notification on to `next_observer`.
@@ -28,11 +28,15 @@ class ChangeWatchers final : public ShardObserver {
   struct Watch {
     Responder<WatchPartitionReply> responder;
     ChronicleSet chronicles;
+    std::vector<ShardId> shards;  // Sorted.
     LogIndex after_index = 0;
     Timestamp wake_clock;
     std::unique_ptr<Timer> timer;
+
+    bool includes_shard(ShardId shard) const;
   };
 
+  std::vector<ShardChange> list_changes(const Watch& watch) const;
   void record_change(ShardId shard);
   void schedule_check();
   void finish_due_watches();

@@ -26,6 +26,7 @@ ClientChannel::ClientChannel(Runtime& runtime, Address address, bool has_priorit
 
 void ClientChannel::start_call(MethodId method, std::string_view body, SharedBytes attachment, Duration timeout,
                                Callback<EncodedMessage> callback) {
+  was_used_ = true;
   if (auto capacity = check_capacity(body.size() + attachment.size()); !capacity) {
     runtime_.post_task(scope_.bind([callback = std::move(callback), error = capacity.error()] { callback(error); }));
     return;
@@ -56,6 +57,7 @@ void ClientChannel::send_request(uint64_t call_id, MethodId method, std::string_
 }
 
 void ClientChannel::schedule_connection() {
+  was_used_ = true;
   if (state_ != State::kIdle) return;
   state_ = State::kConnecting;
   const Duration delay = next_connection_time_ - runtime_.get_monotonic_time();

@@ -30,6 +30,9 @@ class ClientChannel {
   // Does nothing if the channel is connecting or connected.
   void schedule_connection();
 
+  // Returns whether the channel was asked to connect, or had a pending call, since the previous call of this method.
+  bool take_used_flag() { return std::exchange(was_used_, !calls_.empty()); }
+
  private:
   enum class State { kIdle, kConnecting, kConnected };
 
@@ -65,6 +68,7 @@ class ClientChannel {
   const bool has_priority_;
 
   State state_ = State::kIdle;
+  bool was_used_ = false;
   std::unique_ptr<Connection> connection_;
   FrameDecoder decoder_;
   std::unique_ptr<Timer> connection_timer_;  // The delay before connecting, then the connect timeout.

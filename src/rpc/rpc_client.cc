@@ -4,7 +4,11 @@
 
 namespace storylog {
 
-RpcClient::RpcClient(Runtime& runtime, bool has_priority) : runtime_(runtime), has_priority_(has_priority) {}
+RpcClient::RpcClient(Runtime& runtime, bool has_priority, std::optional<Duration> idle_timeout)
+    : runtime_(runtime),
+      has_priority_(has_priority),
+      idle_timeout_(idle_timeout),
+      idle_timer_(runtime.create_timer()) {}
 
 RpcClient::~RpcClient() = default;
 
@@ -20,10 +24,21 @@ rpc::ClientChannel& RpcClient::get_channel(const Address& address) {
     prefetch_object(*last_channel_);
     if (last_channel_->get_address() == address) return *last_channel_;
   }
+  if (channels_.empty()) schedule_idle_check();
   std::unique_ptr<rpc::ClientChannel>& channel = channels_[address];
   if (!channel) channel = std::make_unique<rpc::ClientChannel>(runtime_, address, has_priority_);
   last_channel_ = channel.get();
   return *channel;
+}
+
+void RpcClient::schedule_idle_check() {
+  if (idle_timeout_) idle_timer_->start(*idle_timeout_, [this] { close_idle_channels(); });
+}
+
+void RpcClient::close_idle_channels() {
+  last_channel_ = nullptr;
+  std::erase_if(channels_, [](const auto& entry) { return !entry.second->take_used_flag(); });
+  if (!channels_.empty()) schedule_idle_check();
 }
 
 }  // namespace storylog

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <type_traits>
 #include <unordered_map>
@@ -20,7 +21,8 @@ class ClientChannel;
 class RpcClient {
  public:
   // For `has_priority`, see Connection::raise_priority.
-  explicit RpcClient(Runtime& runtime, bool has_priority = false);
+  // With `idle_timeout`, a connection is closed once it has been unused for between one and two times that long.
+  explicit RpcClient(Runtime& runtime, bool has_priority = false, std::optional<Duration> idle_timeout = std::nullopt);
   ~RpcClient();
 
   // Calls `callback(Result<Request::Reply>)` or `callback(Result<Request::Reply>, SharedBytes attachment)` once,
@@ -54,7 +56,7 @@ class RpcClient {
     call_encoded(address, Request::kMethod, serialize(request), {}, 1s, [](const Result<EncodedMessage>&) {});
   }
 
-  // Connects ahead of the first request, unless there is a connection. A failure is not reported.
+  // Connects ahead of the first request, unless there is a connection. Counts as a use. A failure is not reported.
   void open_connection(const Address& address);
 
  private:
@@ -69,9 +71,13 @@ class RpcClient {
   void call_encoded(const Address& address, MethodId method, std::string_view body, SharedBytes attachment,
                     Duration timeout, Callback<EncodedMessage> callback);
   rpc::ClientChannel& get_channel(const Address& address);
+  void schedule_idle_check();
+  void close_idle_channels();
 
   Runtime& runtime_;
   const bool has_priority_;
+  const std::optional<Duration> idle_timeout_;
+  std::unique_ptr<Timer> idle_timer_;
   std::unordered_map<Address, std::unique_ptr<rpc::ClientChannel>> channels_;
   rpc::ClientChannel* last_channel_ = nullptr;
 };

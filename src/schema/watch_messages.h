@@ -1,4 +1,4 @@
-// The request with which a wide read follows all of its idle shards in one partition at once.
+// The request with which a client follows all of its idle shards in one partition at once.
 #pragma once
 
 #include <optional>
@@ -17,7 +17,7 @@ struct ShardChange {
 
 struct WatchPartitionReply {
   std::optional<Rejection> rejection;
-  // Every shard of the requested chronicles that changed in (`listed_after_index`, `applied_index`].
+  // Every requested shard that changed in (`listed_after_index`, `applied_index`].
   std::vector<ShardChange> changes;
   LogIndex listed_after_index = 0;  // Above the request's `after_index` if the replica does not know older changes.
   LogIndex applied_index = 0;
@@ -37,6 +37,7 @@ struct WatchPartitionRequest {
   LogIndex after_index = 0;
   Timestamp wait_clock;
   Duration max_wait{};
+  std::vector<ShardId> shards;  // If not empty, the other shards of `chronicles` are ignored.
 };
 
 }  // namespace storylog

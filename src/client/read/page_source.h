@@ -5,7 +5,6 @@
 
 #include "client/read/hedged_call.h"
 #include "client/read/page_buffer.h"
-#include "client/read/partition_watch.h"
 
 namespace storylog {
 
@@ -15,7 +14,6 @@ struct StorySelection {
   const EventFilter& filter;
   std::optional<Tier> tier;
   Task refresh_layout;
-  PartitionWatches* watches = nullptr;  // If null, idle shards are polled individually.
 };
 
 // Fills a PageBuffer with consecutive pages, one request at a time.

@@ -1,42 +1,83 @@
 #include "client/read/partition_watch.h"
 
 #include <algorithm>
+#include <limits>
+#include <map>
+#include <set>
 
 #include "core/coverage.h"
 
 namespace storylog {
+namespace {
 
-PartitionWatch::PartitionWatch(ReadContext& context, PartitionId partition)
-    : context_(context),
-      replicas_(context.get_session(), partition),
-      call_(context.get_session(), *this),
+// A request names up to this many shards, so that the other stories of their chronicles do not end its long poll.
+constexpr size_t kMaxListedShardCount = 128;
+// Updating a read this much early aligns the progress marks of all reads with one reply.
+constexpr Duration kEarlyWakeDuration = 45ms;
+// Each read's own timeout is checked once a second.
+constexpr Duration kCallTimeout = 24h;
+
+}  // namespace
+
+PartitionWatch::PartitionWatch(Session& session, PartitionId partition)
+    : session_(session),
+      replicas_(session, partition),
+      call_(session, *this),
       request_{.partition = partition, .max_wait = kLongPollDuration} {}
 
-void PartitionWatch::add_shard(ShardId shard, std::string_view chronicle, const IdleShard& idle_shard) {
-  shards_[shard] = idle_shard;
-  if (idle_shard.index < request_.after_index) call_.cancel_call();
-  if (std::ranges::find(request_.chronicles, chronicle) == request_.chronicles.end()) {
-    request_.chronicles.emplace_back(chronicle);
-    call_.cancel_call();
-  }
+PartitionWatch::Subscription PartitionWatch::add_shard(IdleShard idle_shard) {
+  idle_shard.is_requested = is_covered_by_request(idle_shard);
+  return shards_.insert(shards_.end(), std::move(idle_shard));
 }
 
-void PartitionWatch::request_progress() {
-  if (shards_.empty()) return call_.cancel_call();
-  LogIndex after_index = shards_.begin()->second.index;
-  Timestamp wait_clock = Timestamp::max();
-  for (const auto& [id, shard] : shards_) {
-    after_index = std::min(after_index, shard.index);
-    wait_clock = std::min(wait_clock, context_.choose_wait_through(shard.closed_through) + shard.acceptance_window);
+void PartitionWatch::remove_shard(Subscription shard) {
+  shards_.erase(shard);
+  if (shards_.empty()) call_.cancel_call();
+}
+
+void PartitionWatch::set_wake_clock(Subscription shard, Timestamp wake_clock) {
+  if (std::exchange(shard->wake_clock, wake_clock) == Timestamp::max()) {
+    shard->waiting_since = session_.get_runtime().get_monotonic_time();
   }
-  if (call_.is_active() && request_.wait_clock <= wait_clock) return;
-  request_.after_index = after_index;
-  request_.wait_clock = wait_clock;
-  call_.start_call(kLongPollHedgeDelay, context_.get_parameters().timeout + request_.max_wait);
+  if (!call_.is_active() || !shard->is_requested || wake_clock < request_.wait_clock) schedule_request();
+}
+
+bool PartitionWatch::is_covered_by_request(const IdleShard& shard) const {
+  return shard.index >= request_.after_index && std::ranges::binary_search(request_.chronicles, shard.chronicle) &&
+         (request_.shards.empty() || std::ranges::count(request_.shards, shard.id) > 0);
+}
+
+void PartitionWatch::schedule_request() {
+  if (std::exchange(is_request_scheduled_, true)) return;
+  session_.get_runtime().post_task(scope_.bind([this] {
+    is_request_scheduled_ = false;
+    const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+    if (!call_.is_active()) call_start_time_ = now;
+    // If shards kept joining, replacing a request whose reply is due would discard every reply.
+    const bool is_reply_due =
+        request_.wait_clock <= session_.estimate_cluster_time() || now - call_start_time_ >= request_.max_wait;
+    if (!call_.is_active() || !is_reply_due) send_request();
+  }));
+}
+
+void PartitionWatch::send_request() {
+  std::set<std::string_view> chronicles;
+  request_.shards.clear();
+  request_.after_index = std::numeric_limits<LogIndex>::max();
+  request_.wait_clock = Timestamp::max();
+  for (IdleShard& shard : shards_) {
+    shard.is_requested = true;
+    chronicles.insert(shard.chronicle);
+    if (shards_.size() <= kMaxListedShardCount) request_.shards.push_back(shard.id);
+    request_.after_index = std::min(request_.after_index, shard.index);
+    request_.wait_clock = std::min(request_.wait_clock, shard.wake_clock);
+  }
+  request_.chronicles = {chronicles.begin(), chronicles.end()};
+  request_.wait_clock == Timestamp::max() ? call_.cancel_call() : call_.start_call(kLongPollHedgeDelay, kCallTimeout);
 }
 
 void PartitionWatch::send_attempt(const NodeEndpoint& node) {
-  context_.get_session().get_rpc_client().call(
+  session_.get_rpc_client().call(
       node.address, request_, request_.max_wait + HedgedCall::kAttemptTimeout,
       call_.get_scope().bind([this, node_name = node.name](const Result<WatchPartitionReply>& reply) {
         if (replicas_.check_reply(call_, node_name, reply)) handle_reply(node_name, *reply);
@@ -44,6 +85,7 @@ void PartitionWatch::send_attempt(const NodeEndpoint& node) {
 }
 
 void PartitionWatch::handle_reply(const std::string& node_name, const WatchPartitionReply& reply) {
+  last_reply_time_ = session_.get_runtime().get_monotonic_time();
   if (reply.partition_clock < reply.cluster_time - kMaxReplicaLag) call_.report_lag(node_name);
   if (reply.applied_index <= request_.after_index) {
     request_.wait_clock = reply.partition_clock + 1ns;
@@ -51,30 +93,54 @@ void PartitionWatch::handle_reply(const std::string& node_name, const WatchParti
   }
   call_.report_success(node_name);
   advance_shards(reply);
-  context_.schedule_update();
+  schedule_request();
 }
 
 void PartitionWatch::advance_shards(const WatchPartitionReply& reply) {
   std::map<ShardId, LogIndex> change_indexes;
   for (const ShardChange& change : reply.changes) change_indexes[change.shard] = change.index;
-  for (auto entry = shards_.begin(); entry != shards_.end();) {
-    IdleShard& shard = entry->second;
-    const auto change = change_indexes.find(entry->first);
-    if (shard.index < (change == change_indexes.end() ? reply.listed_after_index : change->second)) {
+  const bool is_due = reply.partition_clock >= request_.wait_clock || reply.changes.empty();
+  const Timestamp max_wake_clock = reply.partition_clock + (is_due ? kEarlyWakeDuration : 0ms);
+  for (auto shard = shards_.begin(); shard != shards_.end();) {
+    const auto change = change_indexes.find(shard->id);
+    if (!shard->is_requested) {
+      ++shard;
+    } else if (shard->index < (change == change_indexes.end() ? reply.listed_after_index : change->second)) {
       STORYLOG_COVER("read.idle_shard_changed");
-      shard.subscriber->handle_shard_change();
-      entry = shards_.erase(entry);
-      continue;
+      shard = release_shard(shard);
+    } else {
+      shard->index = std::max(shard->index, reply.applied_index);
+      shard->subscriber->handle_idle_progress(reply.partition_clock);
+      if (shard->wake_clock <= max_wake_clock) {
+        shard->wake_clock = Timestamp::max();
+        shard->context->schedule_update();
+      }
+      ++shard;
     }
-    shard.index = std::max(shard.index, reply.applied_index);
-    shard.closed_through = std::max(shard.closed_through, reply.partition_clock - shard.acceptance_window);
-    shard.subscriber->handle_idle_progress(shard.closed_through);
-    ++entry;
   }
 }
 
-void PartitionWatch::handle_call_failure(const Error& error) {
-  context_.fail_read(make_error(error.code, "cannot watch partition={}: {}", request_.partition, error.message));
+PartitionWatch::Subscription PartitionWatch::release_shard(Subscription shard) {
+  shard->subscriber->handle_shard_change();
+  shard->context->schedule_update();
+  return shards_.erase(shard);
+}
+
+void PartitionWatch::handle_call_delay() {
+  replicas_.refresh_route();
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  for (const IdleShard& shard : shards_) {
+    const Duration timeout = shard.context->get_parameters().timeout;
+    const Duration silence = now - std::max(shard.waiting_since, last_reply_time_);
+    if (shard.wake_clock == Timestamp::max() || silence - request_.max_wait < timeout) continue;
+    shard.context->fail_read(make_error(
+        ErrorCode::kUnavailable, "no replica of partition={} answered within timeout={}", request_.partition, timeout));
+  }
+}
+
+// The error may concern only one chronicle, so each read finds out by itself.
+void PartitionWatch::handle_call_failure(const Error& /*error*/) {
+  while (!shards_.empty()) release_shard(shards_.begin());
 }
 
 }  // namespace storylog

@@ -33,7 +33,7 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
   if (role == StoryRole::kChronicleMember) start = std::max(start, {layout.story.created_at, {}});
   check_retention(layout, start.timestamp);
   start = std::max(start, {layout.expired_through, {}});
-  stories_.push_back(std::make_unique<StoryReader>(context_, std::move(layout), role, start, &watches_));
+  stories_.push_back(std::make_unique<StoryReader>(context_, std::move(layout), role, start));
 }
 
 void RangeScan::check_retention(const StoryLayout& layout, Timestamp start) {
@@ -53,7 +53,6 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   context_.set_merge_progress(progress.frontier.timestamp, find_oldest_event(progress.buffers));
   for (const auto& story : stories_) story->request_pages();
   std::erase_if(stories_, [](const auto& story) { return story->is_exhausted(); });
-  for (auto& [partition, watch] : watches_) watch.request_progress();
   if (!batch) return std::nullopt;
   return Result<EventBatch>(std::move(*batch));
 }

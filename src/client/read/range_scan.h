@@ -43,7 +43,6 @@ class RangeScan {
   Verdict make_verdict();
 
   ReadContext context_;
-  PartitionWatches watches_;
   std::vector<std::unique_ptr<RegistryReader>> registries_;
   std::vector<std::unique_ptr<StoryReader>> stories_;
   Timestamp complete_through_;

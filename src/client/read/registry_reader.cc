@@ -10,7 +10,7 @@ namespace storylog {
 RegistryReader::RegistryReader(ReadContext& context, StoryLayout registry_layout,
                                std::function<void(StoryLayout)> on_story)
     : context_(context),
-      registry_(context, std::move(registry_layout), StoryRole::kRegistry, {}, nullptr),
+      registry_(context, std::move(registry_layout), StoryRole::kRegistry, {}),
       on_story_(std::move(on_story)) {}
 
 void RegistryReader::advance_registry() {

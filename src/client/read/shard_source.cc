@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "client/read/page_decoder.h"
+#include "client/read/shared_read_state.h"
 #include "core/coverage.h"
 #include "core/names.h"
 
@@ -11,7 +12,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kHedgeDelay = 100ms;
-// A narrower read polls each shard, which delivers an event with one request instead of two.
+// A session with fewer sources polls each shard, which delivers an event with one request instead of two.
 constexpr size_t kMinWideSourceCount = 16;
 // Twice the time within which a failover is expected to finish.
 constexpr Duration kBarrierTimeout = 1s;
@@ -29,6 +30,12 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
       is_caught_up_(handoff_time != Timestamp()) {
   // A story can have many filtered follows, which need all of its replicas.
   if (context.is_follow() && story.filter.kinds.empty() && story.filter.run_ids.empty()) replicas_.prefer_leader();
+  ++context_.get_session().get_read_state().shard_source_count;
+}
+
+ShardSource::~ShardSource() {
+  leave_watch();
+  --context_.get_session().get_read_state().shard_source_count;
 }
 
 bool ShardSource::has_fetched_all() const {
@@ -64,10 +71,13 @@ void ShardSource::request_page() {
 void ShardSource::wait_for_close() {
   const Duration remaining_wait = context_.get_remaining_wait(story_.layout.story.acceptance_window);
   if (remaining_wait == 0ns) return start_barrier();
-  if (watch_ != nullptr) return;
-  const size_t source_count = context_.get_usage().source_count;
-  if (idle_index_ && story_.watches != nullptr && source_count >= kMinWideSourceCount) return join_watch();
+  if (watch_ == nullptr && should_join_watch()) join_watch();
+  if (watch_ != nullptr) {
+    const Timestamp wait_through = context_.choose_wait_through(get_final_through());
+    return watch_->set_wake_clock(subscription_, wait_through + story_.layout.story.acceptance_window);
+  }
 
+  const size_t source_count = context_.get_usage().source_count;
   // Replacing the pending request of a busy shard would transfer its next page twice, so the keeper sets the pace.
   const bool is_busy = (!was_last_page_empty_ || !idle_index_) && source_count > 1 && context_.is_follow();
   const Timestamp wait_through =
@@ -78,16 +88,23 @@ void ShardSource::wait_for_close() {
   call_.start_call(kLongPollHedgeDelay, context_.get_parameters().timeout + max_wait_);
 }
 
+bool ShardSource::should_join_watch() const {
+  if (!idle_index_) return false;
+  if (context_.get_usage().source_count >= kMinWideSourceCount) return true;
+  return context_.is_follow() && was_last_page_empty_ &&
+         context_.get_session().get_read_state().shard_source_count >= kMinWideSourceCount;
+}
+
 void ShardSource::join_watch() {
-  const StoryDescriptor& story = story_.layout.story;
+  Session& session = context_.get_session();
   call_.cancel_call();
-  watch_ = &story_.watches->try_emplace(shard_.partition, context_, shard_.partition).first->second;
-  watch_->add_shard(shard_.id, get_chronicle_name(story.path),
-                    {this, *idle_index_, closed_through_, story.acceptance_window});
+  watch_ = &session.get_read_state().watches.try_emplace(shard_.partition, session, shard_.partition).first->second;
+  subscription_ = watch_->add_shard(
+      {this, &context_, shard_.id, std::string(get_chronicle_name(story_.layout.story.path)), *idle_index_});
 }
 
 void ShardSource::leave_watch() {
-  if (watch_ != nullptr) watch_->remove_shard(shard_.id);
+  if (watch_ != nullptr) watch_->remove_shard(subscription_);
   handle_shard_change();
 }
 
@@ -96,7 +113,8 @@ void ShardSource::handle_shard_change() {
   idle_index_.reset();
 }
 
-void ShardSource::handle_idle_progress(Timestamp closed_through) {
+void ShardSource::handle_idle_progress(Timestamp partition_clock) {
+  const Timestamp closed_through = partition_clock - story_.layout.story.acceptance_window;
   closed_through_ = std::max(closed_through_, closed_through);
   was_last_page_empty_ = true;
   buffer_.append_empty_range(std::min(closed_through, context_.get_parameters().end));

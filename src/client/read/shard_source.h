@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/read/page_source.h"
-#include "client/read/replica_set.h"
+#include "client/read/partition_watch.h"
 
 namespace storylog {
 
@@ -25,7 +25,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   // A successor passes its predecessor's `handoff_time`, through which it counts as closed even if it is not open.
   ShardSource(ReadContext& context, const StorySelection& story, Observer& observer, const ShardDescriptor& shard,
               StoryPosition position, Timestamp handoff_time);
-  ~ShardSource() override { leave_watch(); }
+  ~ShardSource() override;
 
   ShardId get_shard_id() const { return shard_.id; }
   // The shard has no event below this time.
@@ -53,12 +53,13 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   void send_attempt(const NodeEndpoint& node) override;
   void handle_call_delay() override;
   void handle_call_failure(const Error& error) override;
-  void handle_idle_progress(Timestamp closed_through) override;
+  void handle_idle_progress(Timestamp partition_clock) override;
   void handle_shard_change() override;
 
   bool includes_provisional() const { return phase_ == Phase::kProvisional || phase_ == Phase::kLeaderless; }
   void handle_position_change();
   void wait_for_close();
+  bool should_join_watch() const;
   void join_watch();
   void leave_watch();
   void start_barrier();
@@ -81,6 +82,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   bool is_reported_unknown_ = false;
   std::optional<LogIndex> idle_index_;  // As of this entry, the shard was open and had no unfetched event.
   PartitionWatch* watch_ = nullptr;
+  PartitionWatch::Subscription subscription_;
   Timestamp wait_through_;  // Of the pending request.
   Duration max_wait_{};
   LogIndex barrier_index_ = 0;

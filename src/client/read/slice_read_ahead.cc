@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/read/shared_read_state.h"
 #include "core/coverage.h"
 
 namespace storylog {
@@ -13,17 +14,19 @@ constexpr size_t kMinChargedBytes = SliceFetch::kPageBytes / 16;
 
 }  // namespace
 
-bool SliceReadAhead::has_capacity(Session& session) { return session.get_read_ahead_count() < kMaxSessionPageCount; }
+bool SliceReadAhead::has_capacity(Session& session) {
+  return session.get_read_state().read_ahead_count < kMaxSessionPageCount;
+}
 
 SliceReadAhead::SliceReadAhead(ReadContext& context, const StorySelection& story, const StoryPosition& start,
                                const std::vector<TierSlice>& slices)
     : context_(context), story_(story) {
   STORYLOG_COVER("read.slices_read_ahead");
-  ++context_.get_session().get_read_ahead_count();
+  ++context_.get_session().get_read_state().read_ahead_count;
   insert_ranges(ranges_.end(), start, slices);
 }
 
-SliceReadAhead::~SliceReadAhead() { --context_.get_session().get_read_ahead_count(); }
+SliceReadAhead::~SliceReadAhead() { --context_.get_session().get_read_state().read_ahead_count; }
 
 void SliceReadAhead::insert_ranges(RangeIterator next, StoryPosition start, const std::vector<TierSlice>& slices) {
   for (const TierSlice& slice : slices) ranges_.insert(next, {std::exchange(start, {slice.end}), slice});
@@ -31,7 +34,7 @@ void SliceReadAhead::insert_ranges(RangeIterator next, StoryPosition start, cons
 
 void SliceReadAhead::start_fetches() {
   const size_t budget_bytes =
-      kMaxSessionPageCount * SliceFetch::kPageBytes / context_.get_session().get_read_ahead_count();
+      kMaxSessionPageCount * SliceFetch::kPageBytes / context_.get_session().get_read_state().read_ahead_count;
   size_t used_bytes = 0;
   for (const Range& range : ranges_) {
     if (range.fetch) used_bytes += std::max(range.fetch->get_size_bytes(), kMinChargedBytes);

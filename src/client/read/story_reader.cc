@@ -15,11 +15,9 @@ StorySelection select_story(const ReadParameters& parameters, StoryLayout layout
 
 }  // namespace
 
-StoryReader::StoryReader(ReadContext& context, StoryLayout layout, StoryRole role, const StoryPosition& start,
-                         PartitionWatches* watches)
+StoryReader::StoryReader(ReadContext& context, StoryLayout layout, StoryRole role, const StoryPosition& start)
     : context_(context), story_(select_story(context.get_parameters(), std::move(layout), role)), role_(role) {
   story_.refresh_layout = [this] { refresh_layout(); };
-  story_.watches = watches;
   position_ = std::min(std::max(start, {story_.layout.story.created_at, {}}), {context.get_parameters().end, {}});
   open_sources();
 }

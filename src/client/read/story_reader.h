@@ -24,8 +24,7 @@ enum class StoryRole {
 // all shards.
 class StoryReader final : private ShardSource::Observer, private TierSource::Observer {
  public:
-  StoryReader(ReadContext& context, StoryLayout layout, StoryRole role, const StoryPosition& start,
-              PartitionWatches* watches);
+  StoryReader(ReadContext& context, StoryLayout layout, StoryRole role, const StoryPosition& start);
 
   // Every unconsumed event below this key is in a buffer. The key is valid until a source changes.
   OrderKey get_frontier() const;

@@ -28,6 +28,16 @@ class FollowTest : public ReadTest {
   void create_stories(int story_count) {
     for (int index = 0; index < story_count; ++index) model.create_story(fmt::format("c/idle-{}", index));
   }
+
+  std::vector<std::unique_ptr<RecordedRead>> start_separate_follows(int story_count) {
+    create_stories(story_count);
+    std::vector<std::unique_ptr<RecordedRead>> reads;
+    for (int index = 0; index < story_count; ++index) {
+      reads.push_back(start_read(FollowOptions{}, {fmt::format("c/idle-{}", index)}));
+      simulator.run_for(1ms);
+    }
+    return reads;
+  }
 };
 
 TEST_F(FollowTest, ReportsIdleProgressWithFewRequests) {
@@ -48,6 +58,28 @@ TEST_F(FollowTest, WatchesAWideChronicleWithOneRequestPerPartition) {
   EXPECT_LE(count_requests_in_one_second(), (StoryModel::kPartitionCount + 1) * 12);
   expect_prompt_delivery(*read);
   EXPECT_LE(read->get_longest_freeze(), 100ms);
+}
+
+TEST_F(FollowTest, SeparateIdleFollowsShareOneRequestPerPartition) {
+  const auto idle_reads = start_separate_follows(300);
+  const auto read = start_idle_follow();
+  EXPECT_LE(count_requests_in_one_second(), StoryModel::kPartitionCount * 12);
+  expect_prompt_delivery(*read);
+  for (const auto& idle_read : idle_reads) EXPECT_LE(idle_read->get_longest_freeze(), 100ms);
+}
+
+TEST_F(FollowTest, FollowsThatShareAWatchKeepTheirOwnTimeouts) {
+  const auto idle_reads = start_separate_follows(20);
+  const auto read = start_read(FollowOptions{.timeout = 2s});
+  simulator.run_for(1s);
+  for (const FakeNode& keeper : cluster.keepers) keeper.process->pause();
+  simulator.run_for(4s);
+  for (const FakeNode& keeper : cluster.keepers) keeper.process->resume();
+  simulator.run_for(1s);
+  EXPECT_EQ(read->get_error_code(), ErrorCode::kUnavailable);
+  for (const auto& idle_read : idle_reads) {
+    EXPECT_GT(idle_read->marks.back().complete_through, simulator.get_time() - 200ms);
+  }
 }
 
 TEST_F(FollowTest, LeavesAPausedOrLaggingReplica) {

@@ -28,11 +28,12 @@ TEST(ChangeLogTest, ListsTheLastChangeOfEachShardAndReportsWhatItHasDropped) {
 
 class ChangeWatchersTest : public KeeperFixture {
  protected:
-  PendingResponse<WatchPartitionReply> start_watch(const std::string& chronicle) {
+  PendingResponse<WatchPartitionReply> start_watch(const std::string& chronicle,
+                                                   const std::vector<ShardId>& shards = {}) {
     simulator_.run_for(200ms);
     const LogIndex applied_index = wait_for_reply(send_read(make_read_request()))->applied_index;
     return send_request(
-        1, WatchPartitionRequest{kFirstPartition, {chronicle}, applied_index, simulator_.get_time() + 1s, 5s});
+        1, WatchPartitionRequest{kFirstPartition, {chronicle}, applied_index, simulator_.get_time() + 1s, 5s, shards});
   }
 };
 
@@ -50,6 +51,14 @@ TEST_F(ChangeWatchersTest, IgnoresOtherChronicles) {
   const WatchPartitionReply reply = *wait_for_reply(response);
   EXPECT_THAT(reply.changes, IsEmpty());
   EXPECT_GT(reply.partition_clock, stamp + 900ms);
+}
+
+TEST_F(ChangeWatchersTest, ReportsOnlyListedShards) {
+  const auto other_response = start_watch("chronicle", {ShardId{999}});
+  const auto response = start_watch("chronicle", {ShardId{999}, ShardId{998}, kShard.id});
+  append_events({{"a"}});
+  EXPECT_THAT(wait_for_reply(response)->changes, ElementsAre(FieldsAre(kShard.id, _)));
+  EXPECT_THAT(wait_for_reply(other_response)->changes, IsEmpty());
 }
 
 TEST_F(ChangeWatchersTest, ReportsTheEndOfAShard) {

@@ -45,6 +45,22 @@ struct RpcTest : testing::Test {
   bool should_destroy_client = false;
 };
 
+TEST_F(RpcTest, ClosesAConnectionOnlyWhileItIsIdle) {
+  start_server();
+  client = std::make_unique<RpcClient>(simulator.start_process("other-client"), 1s);
+  start_call(1);
+  simulator.run_for(5s);
+  responders.at(0).send_reply({});
+  simulator.run_for(900ms);
+  EXPECT_TRUE(results.at(1));
+  EXPECT_TRUE(responders[0].is_connected());
+  simulator.run_for(1200ms);
+  EXPECT_FALSE(responders[0].is_connected());
+  start_call(2);
+  simulator.run_for(10ms);
+  EXPECT_THAT(received_numbers, testing::ElementsAre(1, 2));
+}
+
 TEST_F(RpcTest, DeliversRequestsInOrderAndRepliesInAnyOrder) {
   start_server();
   start_call(1);
