@@ -52,7 +52,7 @@ struct Merger::Components {
   SegmentBuilder builder{context, replicator};
   MergeScheduler scheduler{context, directory, catalog, manifests};
 
-  ScanPool scans{context.runtime, locator, fetcher};
+  ScanPool scans{context.runtime, locator, fetcher, context.options.read_slice_bytes};
   TierReadService read_service{context, directory, catalog, archive, scans};
 
   SegmentMover mover{context.runtime, catalog, fetcher, replicator, archive};

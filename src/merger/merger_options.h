@@ -16,6 +16,7 @@ struct MergerOptions {
   Duration scrub_interval = 1h;
   uint64_t thread_count = 4;
   uint64_t disk_reserve_bytes = 512 * kMiB;
+  uint64_t read_slice_bytes = kMiB;
 
   std::vector<Setting> list_settings() {
     return {
@@ -32,6 +33,8 @@ struct MergerOptions {
         {"merger.thread_count", &thread_count, "Threads for compression, and as many for decompression", "1..64"},
         {"merger.disk_reserve_bytes", &disk_reserve_bytes,
          "Free space below which a merger refuses files; it archives early below four times as much", "0..1TiB"},
+        {"merger.read_slice_bytes", &read_slice_bytes,
+         "Minimum size of the slices that a client fetches from several mergers at once", "1..1TiB"},
     };
   }
 };

@@ -15,11 +15,10 @@ constexpr int kMaxAttemptCount = 4;
 
 }  // namespace
 
-ScanPool::ScanPool(Runtime& runtime, SegmentLocator& locator, SegmentFetcher& fetcher)
-    : runtime_(runtime),
-      locator_(locator),
-      fetcher_(fetcher),
-      eviction_timer_(runtime, 1s, [this] { evict_idle_scans(); }) {}
+ScanPool::ScanPool(Runtime& runtime, SegmentLocator& locator, SegmentFetcher& fetcher, size_t min_slice_bytes)
+    : runtime_(runtime), scan_context_{locator, fetcher, min_slice_bytes}, eviction_timer_(runtime, 1s, [this] {
+        evict_idle_scans();
+      }) {}
 
 void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback) {
   if (queued_calls_.size() >= kMaxQueuedCallCount) {
@@ -61,8 +60,7 @@ std::list<ScanPool::IdleScan>::iterator ScanPool::find_idle_scan(const ReadTierR
 
 std::unique_ptr<TierScan> ScanPool::acquire_scan(const ReadTierRequest& request) {
   const auto idle = find_idle_scan(request);
-  if (idle == idle_scans_.end())
-    return std::make_unique<TierScan>(locator_, fetcher_, cache_, request, Freshness::kCached);
+  if (idle == idle_scans_.end()) return std::make_unique<TierScan>(scan_context_, request, Freshness::kCached);
   std::unique_ptr<TierScan> scan = std::move(idle->scan);
   idle_scans_.erase(idle);
   return scan;
@@ -84,12 +82,12 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
     if (call->attempt_count < kMaxAttemptCount) {
       STORYLOG_COVER("merger.read_restarted");
       call->failed_file = call->scan->get_failed_file();
-      call->scan = std::make_unique<TierScan>(locator_, fetcher_, cache_, call->request, Freshness::kCurrent);
+      call->scan = std::make_unique<TierScan>(scan_context_, call->request, Freshness::kCurrent);
       return attempt_call(call);
     }
     page = Error{ErrorCode::kUnavailable, page.error().message};
   }
-  if (page && page->next_position.timestamp < call->request.end && !page->slices.is_worth_splitting()) {
+  if (page && page->next_position.timestamp < call->request.end && !page->slices) {
     idle_scans_.push_front({std::move(call->scan), runtime_.get_monotonic_time()});
     evict_idle_scans();
   }

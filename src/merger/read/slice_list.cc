@@ -7,7 +7,6 @@
 namespace storylog {
 namespace {
 
-constexpr size_t kMinSliceBytes = kMiB;
 constexpr size_t kAssumedCompressionRatio = 4;
 
 std::vector<NodeEndpoint> select_mergers(const Extent& extent, const MergerDirectory& directory,
@@ -27,7 +26,7 @@ std::vector<NodeEndpoint> select_mergers(const Extent& extent, const MergerDirec
 }  // namespace
 
 void SliceList::add_part(const Extent& extent, Timestamp end, size_t record_bytes) {
-  if (slices_.empty() || slices_.back().record_bytes >= kMinSliceBytes || record_bytes >= kMinSliceBytes) {
+  if (slices_.empty() || slices_.back().record_bytes >= min_slice_bytes_ || record_bytes >= min_slice_bytes_) {
     slices_.push_back({extent});
   }
   slices_.back().end = end;
@@ -39,7 +38,6 @@ void SliceList::add_segment(const Extent& extent, Timestamp max_end) {
 }
 
 std::vector<TierSlice> SliceList::assign_mergers(const MergerDirectory& directory) const {
-  if (slices_.empty()) return {};
   std::vector<const NodeRecord*> available_mergers = directory.list_available_mergers(MergerDuty::kBuild);
   std::ranges::sort(available_mergers, {}, &NodeRecord::name);
   std::vector<TierSlice> slices;

@@ -10,6 +10,8 @@ namespace storylog {
 // Groups the consecutive parts of a range into slices that are each worth a request of their own.
 class SliceList {
  public:
+  explicit SliceList(size_t min_slice_bytes) : min_slice_bytes_(min_slice_bytes) {}
+
   // Adds the part of the segment at `extent` that ends at `end`.
   void add_part(const Extent& extent, Timestamp end, size_t record_bytes);
   // Adds all of a segment, up to `max_end`.
@@ -27,6 +29,7 @@ class SliceList {
     size_t record_bytes = 0;
   };
 
+  size_t min_slice_bytes_;
   std::vector<Slice> slices_;
 };
 

@@ -42,7 +42,7 @@ void TierReadService::read_tier(const ReadTierRequest& request, const Responder<
     if (!page) return responder.send_error(page.error());
     const TierWatermarks watermarks = get_watermarks(*page->record);
     const ReadTierReply reply{page->next_position, watermarks.merged_through, watermarks.archived_through, page->blocks,
-                              page->slices.assign_mergers(directory_)};
+                              page->slices ? page->slices->assign_mergers(directory_) : std::vector<TierSlice>()};
     if (request.tier && reply.next_position == request.position) return read_empty_tail(request, reply, responder);
     responder.send_reply(reply, page->records);
   });

@@ -39,11 +39,8 @@ std::optional<ReadContent> read_without_io(const BlockRead& read, const CachedSe
 
 }  // namespace
 
-TierScan::TierScan(SegmentLocator& locator, SegmentFetcher& fetcher, SegmentCache& cache, ReadTierRequest request,
-                   Freshness freshness)
-    : locator_(locator),
-      fetcher_(fetcher),
-      cache_(cache),
+TierScan::TierScan(ScanContext& context, ReadTierRequest request, Freshness freshness)
+    : context_(context),
       request_(std::move(request)),
       freshness_(freshness),
       located_through_(request_.position.timestamp) {}
@@ -70,7 +67,7 @@ size_t TierScan::get_buffered_bytes() const {
 
 // The read-ahead of hundreds of idle scans would also delay repairs, which share the fetcher.
 size_t TierScan::get_usable_window_size() const {
-  if (!fetcher_.is_saturated()) return window_size_;
+  if (!context_.fetcher.is_saturated()) return window_size_;
   return callback_ ? 1 : 0;
 }
 
@@ -114,7 +111,7 @@ void TierScan::locate_segments() {
     located_through_ = listing->segments.back().end;
     advance_pipeline();
   };
-  locator_.list_segments(request_.story, located_through_, freshness_, scope_.bind(on_listing));
+  context_.locator.list_segments(request_.story, located_through_, freshness_, scope_.bind(on_listing));
 }
 
 void TierScan::load_index(const std::shared_ptr<PendingSegment>& segment) {
@@ -134,12 +131,12 @@ void TierScan::load_index(const std::shared_ptr<PendingSegment>& segment) {
     segment->plan =
         cached ? Result<std::vector<BlockRead>>(plan_block_reads((*cached)->index, *segment->query)) : cached.error();
   };
-  if (const SegmentCache::SegmentPointer cached = cache_.find_segment(extent)) return plan_reads(cached);
-  cache_.load_segment(request_.story, extent,
-                      scope_.bind([this, plan_reads](const Result<SegmentCache::SegmentPointer>& cached) {
-                        plan_reads(cached);
-                        advance_pipeline();
-                      }));
+  if (const SegmentCache::SegmentPointer cached = context_.cache.find_segment(extent)) return plan_reads(cached);
+  context_.cache.load_segment(request_.story, extent,
+                              scope_.bind([this, plan_reads](const Result<SegmentCache::SegmentPointer>& cached) {
+                                plan_reads(cached);
+                                advance_pipeline();
+                              }));
 }
 
 void TierScan::queue_planned_reads() {
@@ -174,8 +171,9 @@ void TierScan::start_reads() {
       read->content = std::move(content);
       advance_pipeline();
     };
-    fetcher_.fetch_ranges<ReadContent>(read->extent, read->blocks.ranges, std::move(decode), scope_.bind(on_fetched),
-                                       keeps_blocks ? DecodeThread::kEventLoop : DecodeThread::kWorker);
+    context_.fetcher.fetch_ranges<ReadContent>(read->extent, read->blocks.ranges, std::move(decode),
+                                               scope_.bind(on_fetched),
+                                               keeps_blocks ? DecodeThread::kEventLoop : DecodeThread::kWorker);
   }
 }
 
@@ -213,19 +211,19 @@ TierPage TierScan::take_page() {
   return {concatenate_parts(parts), request_.position, record_, std::move(blocks)};
 }
 
-SliceList TierScan::split_remainder() {
-  SliceList slices;
+std::optional<SliceList> TierScan::split_remainder() {
+  SliceList slices(context_.min_slice_bytes);
   // A part that has failed may have no range, and the scan reports its error when it reaches it.
   for (const auto& read : reads_) {
-    if (read->content && !*read->content) return {};
+    if (read->content && !*read->content) return std::nullopt;
     slices.add_part(read->extent, read->blocks.end, read->blocks.record_bytes);
   }
   for (const auto& segment : segments_) {
-    if (segment->plan && !*segment->plan) return {};
+    if (segment->plan && !*segment->plan) return std::nullopt;
     slices.add_segment(segment->extent, request_.end);
   }
   for (const PendingSegment& segment : located_segments_) slices.add_segment(segment.extent, request_.end);
-  if (!slices.is_worth_splitting()) return {};
+  if (!slices.is_worth_splitting()) return std::nullopt;
 
   scope_.cancel_callbacks();
   reads_.clear();

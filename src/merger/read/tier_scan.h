@@ -18,7 +18,7 @@ struct TierPage {
   StoryPosition next_position;
   CatalogRecordPointer record;
   std::vector<SegmentBlock> blocks;
-  SliceList slices;  // Empty unless they are worth splitting, which ends the scan.
+  std::optional<SliceList> slices;  // If present, the scan has ended.
 };
 
 // The result of a BlockRead: the records that no page has taken yet, or the verified blocks.
@@ -27,14 +27,21 @@ struct ReadContent {
   SharedBytes block_bytes;
 };
 
+// What all scans of a merger share.
+struct ScanContext {
+  SegmentLocator& locator;
+  SegmentFetcher& fetcher;
+  size_t min_slice_bytes = 0;
+  SegmentCache cache{fetcher};
+};
+
 // Reads one story's published range page by page. It is a pipeline that locates segments, loads their indexes, and
 // decodes their blocks in parallel; the read-ahead grows as pages are consumed.
 class TierScan {
  public:
   static constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
 
-  TierScan(SegmentLocator& locator, SegmentFetcher& fetcher, SegmentCache& cache, ReadTierRequest request,
-           Freshness freshness);
+  TierScan(ScanContext& context, ReadTierRequest request, Freshness freshness);
 
   // A page makes no progress only if the position is not published. One call may be pending, and an error ends the
   // scan. `callback` may run inside the call, and must neither use nor destroy the scan. Requires position < end.
@@ -72,11 +79,9 @@ class TierScan {
   void start_reads();
   void deliver_page();
   TierPage take_page();
-  SliceList split_remainder();
+  std::optional<SliceList> split_remainder();
 
-  SegmentLocator& locator_;
-  SegmentFetcher& fetcher_;
-  SegmentCache& cache_;
+  ScanContext& context_;
   ReadTierRequest request_;  // Its position follows the pages.
   const Freshness freshness_;
   CatalogRecordPointer record_;
