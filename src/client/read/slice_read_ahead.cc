@@ -60,8 +60,7 @@ void SliceReadAhead::split_range(RangeIterator range, const ReadTierReply& reply
   insert_ranges(std::next(range), reply.next_position, slices);
 }
 
-std::optional<Result<SliceReadAhead::Page>> SliceReadAhead::take_page(size_t max_bytes) {
-  if (ranges_.empty() || !ranges_.front().fetch || !ranges_.front().fetch->get_result()) return std::nullopt;
+Result<SliceReadAhead::Page> SliceReadAhead::take_page(size_t max_bytes) {
   Result<RecordBuffer>& records = *ranges_.front().fetch->get_result();
   if (!records) return records.error();
   Page page{.next_position = {ranges_.front().slice.end}};

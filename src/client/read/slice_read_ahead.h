@@ -2,7 +2,6 @@
 
 #include <list>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "client/read/slice_fetch.h"
@@ -29,9 +28,10 @@ class SliceReadAhead {
 
   // Starts as many of the next fetches as the budget allows, and always the first.
   void start_fetches();
-  // Returns nothing unless the next page, or the error in its place, is ready. A page exceeds `max_bytes` only if it
-  // has one event.
-  std::optional<Result<Page>> take_page(size_t max_bytes);
+  // Returns whether the next page, or the error in its place, is ready.
+  bool has_page() const { return !ranges_.empty() && ranges_.front().fetch && ranges_.front().fetch->get_result(); }
+  // Requires has_page(). A page exceeds `max_bytes` only if it has one event.
+  Result<Page> take_page(size_t max_bytes);
   bool is_exhausted() const { return ranges_.empty(); }
 
  private:

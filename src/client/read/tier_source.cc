@@ -29,15 +29,20 @@ bool TierSource::can_read_ahead() const {
 }
 
 void TierSource::advance_read_ahead() {
-  while (buffer_.should_fetch()) {
-    const std::optional<Result<SliceReadAhead::Page>> page = read_ahead_->take_page(buffer_.get_page_size_bytes());
-    if (!page) break;
-    context_.schedule_update();
-    const Result<void> appended = *page ? append_page((*page)->records, (*page)->next_position) : page->error();
-    if (!appended) handle_call_failure(appended.error());
-    if (!appended || read_ahead_->is_exhausted()) return read_ahead_.reset();
-  }
   read_ahead_->start_fetches();
+  if (!read_ahead_->has_page() || !buffer_.should_fetch()) return;
+  // No frontier may advance during an update: a registry's would pass entries that the update has not applied.
+  context_.get_session().get_runtime().post_task(scope_.bind([this] { append_read_ahead_pages(); }));
+}
+
+void TierSource::append_read_ahead_pages() {
+  while (read_ahead_ && read_ahead_->has_page() && buffer_.should_fetch()) {
+    const Result<SliceReadAhead::Page> page = read_ahead_->take_page(buffer_.get_page_size_bytes());
+    const Result<void> appended = page ? append_page(page->records, page->next_position) : page.error();
+    if (!appended) handle_call_failure(appended.error());
+    if (!appended || read_ahead_->is_exhausted()) read_ahead_.reset();
+    context_.schedule_update();
+  }
 }
 
 void TierSource::send_attempt(const NodeEndpoint& node) {

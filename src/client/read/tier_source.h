@@ -32,6 +32,7 @@ class TierSource final : public PageSource {
   Result<void> append_page(SharedBytes records, const StoryPosition& next_position);
   bool can_read_ahead() const;
   void advance_read_ahead();
+  void append_read_ahead_pages();
 
   Observer& observer_;
   Timestamp end_;

@@ -85,5 +85,25 @@ TEST_F(ReadLoad, ARequestForBlocksDoesNotContinueAScanThatDecodes) {
   EXPECT_FALSE(read_page(decoded_page.next_position, true).blocks.empty());
 }
 
+TEST_F(ReadLoad, AChronicleReplayIncludesStoriesFromEverySliceOfItsRegistry) {
+  constexpr size_t kStoryCount = 12;
+  options_.read_slice_bytes = 1;
+  options_.archive_after = 1h;
+  start_cluster();
+  for (size_t index = 0; index < kStoryCount; ++index) {
+    StoryWriter writer(*session_, fmt::format("project/story-{}", index), {});
+    writer.append_event({"payload"}, [this](const AppendResult& result) { end_ = result->timestamp + 1ns; });
+    simulator_.run_for(2s);
+  }
+  RangeReader reader(*session_, std::vector<std::string>{"project"}, ReplayOptions{.end = end_ - 1s});
+  size_t event_count = 0;
+  for (bool has_verdict = false; !has_verdict;) {
+    const EventBatch batch = *wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
+    event_count += batch.events.size();
+    has_verdict = batch.verdict.has_value();
+  }
+  EXPECT_EQ(event_count, kStoryCount - 1);
+}
+
 }  // namespace
 }  // namespace storylog::simulation
