@@ -47,7 +47,7 @@ struct RpcTest : testing::Test {
 
 TEST_F(RpcTest, ClosesAConnectionOnlyWhileItIsIdle) {
   start_server();
-  client = std::make_unique<RpcClient>(simulator.start_process("other-client"), 1s);
+  client = std::make_unique<RpcClient>(simulator.start_process("other-client"), /*has_priority=*/false, 1s);
   start_call(1);
   simulator.run_for(5s);
   responders.at(0).send_reply({});
