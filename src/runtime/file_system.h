@@ -22,6 +22,9 @@ class File {
   virtual Result<void> read(uint64_t offset, std::span<char> output) = 0;
   // Writes the concatenation of `buffers`. Until sync returns, a power loss may keep any subset of the bytes.
   virtual Result<void> write(uint64_t offset, std::span<const std::string_view> buffers) = 0;
+  // Like write, for a large write that is not urgent. It passes the bytes to the disk in small parts, so that the later
+  // sync does not delay a log on the same disk.
+  virtual Result<void> write_paced(uint64_t offset, std::string_view bytes) { return write(offset, {&bytes, 1}); }
   // Makes the content and size durable. The name needs FileSystem::sync_directory.
   virtual Result<void> sync() = 0;
   virtual Result<uint64_t> get_size() = 0;

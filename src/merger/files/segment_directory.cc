@@ -54,7 +54,7 @@ Result<void> SegmentDirectory::write_part(SegmentFileId file, uint64_t offset, s
   if (offset != *size_bytes) {
     return make_error(ErrorCode::kUnavailable, "file part has offset={}, expected {}", offset, *size_bytes);
   }
-  return (*handle)->write(offset, {&bytes, 1});
+  return (*handle)->write_paced(offset, bytes);
 }
 
 Result<SegmentFileTable> SegmentDirectory::commit_file(SegmentFileId file) const {

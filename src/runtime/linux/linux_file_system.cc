@@ -8,9 +8,12 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
+#include <chrono>
 #include <climits>
 #include <filesystem>
 
+#include "core/units.h"
 #include "runtime/linux/file_descriptor.h"
 
 namespace storylog {
@@ -75,6 +78,22 @@ class LinuxFile final : public File {
       offset += size_bytes;
     }
     return {};
+  }
+
+  Result<void> write_paced(uint64_t offset, std::string_view bytes) override {
+    constexpr size_t kPartBytes = 256 * kKiB;
+    // On a slower or saturated disk, pacing would starve the writer, so the remainder is written at once.
+    constexpr Duration kMaxMeanPartDuration = 4ms;
+    constexpr unsigned int kWriteAndWait = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    auto deadline = std::chrono::steady_clock::now() + 10 * kMaxMeanPartDuration;
+    for (; bytes.size() > kPartBytes && std::chrono::steady_clock::now() < deadline; deadline += kMaxMeanPartDuration) {
+      if (auto written = write(offset, std::array{bytes.substr(0, kPartBytes)}); !written) return written;
+      if (::sync_file_range(descriptor_.get(), offset, kPartBytes, kWriteAndWait) != 0)
+        return make_errno_error("write", path_);
+      bytes.remove_prefix(kPartBytes);
+      offset += kPartBytes;
+    }
+    return write(offset, {&bytes, 1});
   }
 
   Result<void> sync() override {

@@ -92,7 +92,7 @@ class DirectoryObjectStore final : public ObjectStore {
   Result<void> write_file(const std::string& path, std::string_view content) {
     const Result<std::shared_ptr<File>> file = file_system_.open_file(path, OpenMode::kTruncate);
     if (!file) return file.error();
-    Result<void> result = (*file)->write(0, {&content, 1});
+    Result<void> result = (*file)->write_paced(0, content);
     if (result) result = (*file)->sync();
     return result ? verify_content(**file, path, content) : result;
   }
