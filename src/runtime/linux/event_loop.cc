@@ -14,8 +14,13 @@
 namespace storylog::io {
 namespace {
 
-// A poll that finds this many events shows that they arrive concurrently.
-constexpr size_t kMinBusyEventCount = 3;
+// The more events a poll finds, the more wakeups a delay of the next one saves.
+int count_poll_intervals(size_t event_count) {
+  constexpr size_t kConcurrentEventCount = 3;
+  constexpr size_t kHighLoadEventCount = 10;
+  if (event_count >= kHighLoadEventCount) return 2;
+  return event_count >= kConcurrentEventCount ? 1 : 0;
+}
 
 FileDescriptor require_descriptor(int value) {
   if (value < 0) throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
@@ -77,7 +82,7 @@ void EventLoop::run() {
     delay_poll();
     poll_time_ = wait_for_events();
     const bool has_backlog = undelivered_events_.size() == kMaxEventCount;
-    if (undelivered_events_.size() >= kMinBusyEventCount && !has_backlog) next_poll_time_ = poll_time_ + poll_interval_;
+    if (!has_backlog) next_poll_time_ = poll_time_ + count_poll_intervals(undelivered_events_.size()) * poll_interval_;
     dispatch_events();
     if (has_backlog) dispatch_priority_events();
     run_timers(poll_time_);

@@ -22,7 +22,7 @@ class LinuxRuntime final : public Runtime {
   void post_from_any_thread(Task task);
 
   // While events arrive concurrently, polls at most once per `interval`, which saves a wakeup per event.
-  // Timers may then be late by as much.
+  // Under high load the interval doubles. Timers may be late by as much.
   void set_poll_interval(Duration interval);
   // Runs `task` on each SIGTERM and SIGINT. Call it at most once, while worker pools own all other threads.
   void handle_termination_signals(Task task);
