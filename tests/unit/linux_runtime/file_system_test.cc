@@ -28,6 +28,13 @@ TEST_F(FileSystemTest, WritesMoreBuffersThanOneSystemCallAccepts) {
   EXPECT_EQ(*read_file(file_system, path), '\0' + std::string(6000, 'a'));
 }
 
+TEST_F(FileSystemTest, PacedWriteStoresEveryPartAtItsOffset) {
+  std::string content;
+  for (int number = 0; number < 200'000; ++number) content += std::to_string(number);
+  ASSERT_TRUE((*file_system.open_file(path, OpenMode::kReadWrite))->write_paced(1, content));
+  EXPECT_TRUE(*read_file(file_system, path) == '\0' + content);
+}
+
 TEST_F(FileSystemTest, DistinguishesMissingPathsFromShortFiles) {
   EXPECT_EQ(read_file(file_system, path).error().code, ErrorCode::kNotFound);
   EXPECT_EQ(file_system.list_directory(path).error().code, ErrorCode::kNotFound);
