@@ -42,7 +42,8 @@ The disk's bandwidth would allow about 450,000 events/s without compression. Tha
 
 - **Three copies.** Two-member epochs, with a third keeper joining on a failure, save 5-11% of the CPU time. But each commit
   then waits for both disks, and ack p99 rose by a third. A paused follower would also stop commits until it is replaced.
-- **The client compresses large batches.** For small appends, compression in the leader stays as a setting: at 300,000
+- **The client compresses large batches**, now with zstd ([bulk-path.md](bulk-path.md)).
+  For small appends, compression in the leader stays as a setting: at 300,000
   events/s it cut disk writes from 1,020 to 545 MiB/s and raised the keepers' CPU time by up to 10%.
 - **epoll.** The io_uring variant keeps epoll for readiness, and submits an iteration's receives in one call and its sends
   in another. It gained nothing, because the time goes to TCP itself and not to entering the kernel. Multishot receives

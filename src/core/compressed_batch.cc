@@ -21,7 +21,8 @@ Result<std::string> interleave_records(RecordFrames contents, std::string_view f
     records.append(content.substr(0, record_size));
     content.remove_prefix(record_size);
   }
-  if (contents != RecordFrames()) return Error{ErrorCode::kDataLoss, "a frame has bytes after its last record"};
+  if (!contents[0].empty() || !contents[1].empty())
+    return Error{ErrorCode::kDataLoss, "a frame has bytes after its last record"};
   return records;
 }
 

@@ -148,6 +148,20 @@ TEST_F(StoryWriterTest, SplitsLargeEventsOverRequestsAndReportsBacklog) {
   EXPECT_EQ(requests.back().backlog_event_count, 0);
 }
 
+TEST_F(StoryWriterTest, KeepsOrderWhileOverloadSplitsBatchesThatAreBeingCompressed) {
+  reject_request = [this](const AppendRequest& /*request*/) {
+    return requests.size() % 23 == 0 ? std::optional(Rejection{RejectionReason::kOverloaded}) : std::nullopt;
+  };
+  id_suffix = std::string(100, 'x');
+  for (int burst = 0; burst < 20; ++burst) {
+    append_numbered_events(6000);
+    simulator.run_for(2ms);
+  }
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  EXPECT_GT(std::ranges::count_if(requests, &AppendRequest::is_compressed), 50);
+}
+
 TEST_F(StoryWriterTest, GeneratesIdsFromClusterTimeAndRaisesMinTimestamp) {
   const Acknowledgement first = *append_and_wait({"first"});
   EXPECT_LE(first.timestamp - parse_generated_id(first.operation_id).value().time, 5ms);

@@ -190,30 +190,20 @@ TEST_F(KeeperAppendTest, RejectsAFailedLookupAndEverythingBehindIt) {
   EXPECT_THAT(wait_for_reply(response), IsRejected(RejectionReason::kUnavailable));
 }
 
-TEST_F(KeeperAppendTest, TrustsASlowLookupIfOnlyOtherIdsWereTrimmed) {
+TEST_F(KeeperAppendTest, DistrustsASlowLookupOnlyIfItsIdWasTrimmedMeanwhile) {
   id_runs_.lookup_delay = 1s;
   id_runs_.has_false_positives = true;
   AppendRequest slow_request = make_append_request();
   slow_request.writer = WriterId{2};
-  const auto slow_response = send_append(slow_request, {{"a"}});
-  simulator_.run_for(5ms);
-  id_runs_.has_false_positives = false;
-  append_events({{"b"}});
-  trim_story(kFirstPartition, publish_events());
-  EXPECT_THAT(list_outcomes(*wait_for_reply(slow_response)), ElementsAre(Pair(kStored, _)));
-}
-
-TEST_F(KeeperAppendTest, DistrustsALookupThatATrimHasOvertaken) {
-  id_runs_.lookup_delay = 1s;
-  id_runs_.has_false_positives = true;
-  AppendRequest slow_request = make_append_request();
-  slow_request.writer = WriterId{2};
-  const auto slow_response = send_append(slow_request, {{"a"}});
+  const auto same_id_response = send_append(slow_request, {{"a"}});
+  slow_request.writer = WriterId{3};
+  const auto other_id_response = send_append(slow_request, {{"b"}});
   simulator_.run_for(5ms);
   id_runs_.has_false_positives = false;
   EXPECT_THAT(append_events({{"a"}}), ElementsAre(Pair(kStored, _)));
   trim_story(kFirstPartition, publish_events());
-  EXPECT_THAT(wait_for_reply(slow_response), IsRejected(RejectionReason::kUnavailable));
+  EXPECT_THAT(wait_for_reply(same_id_response), IsRejected(RejectionReason::kUnavailable));
+  EXPECT_THAT(list_outcomes(*wait_for_reply(other_id_response)), ElementsAre(Pair(kStored, _)));
 }
 
 }  // namespace
