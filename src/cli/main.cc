@@ -2,6 +2,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "cli/command.h"
 
 namespace {
@@ -12,6 +14,14 @@ void raise_file_descriptor_limit() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Each doubling of the descriptor table blocks a process with several threads for an RCU grace period, about 30 ms.
+// A keeper would pay that several times when a split or a failover brings it many clients at once.
+void grow_file_descriptor_table() {
+  constexpr long kMaxDescriptorCount = 32768;
+  const long highest_descriptor = std::min(::sysconf(_SC_OPEN_MAX), kMaxDescriptorCount) - 1;
+  ::close(::fcntl(STDIN_FILENO, F_DUPFD, highest_descriptor));
 }
 
 // Otherwise a file or socket would get the number of a closed standard stream, and be used in its place.
@@ -26,5 +36,6 @@ void open_closed_standard_streams() {
 int main(int argument_count, char** arguments) {
   open_closed_standard_streams();
   raise_file_descriptor_limit();
+  grow_file_descriptor_table();
   return static_cast<int>(storylog::cli::Command::run_program(argument_count, arguments));
 }
