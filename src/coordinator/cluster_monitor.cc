@@ -23,10 +23,22 @@ double get_utilization(const KeeperLoad& load) {
              : load.loop_utilization;
 }
 
+uint64_t sum_offered_rates(const KeeperLoad& load) {
+  uint64_t offered_rate = 0;
+  for (const PartitionLoad& partition : load.partitions) offered_rate += partition.load.offered_events_per_second;
+  return offered_rate;
+}
+
+// One high report may be a stall of the host, so it counts only if a surge of the offered rate explains it.
+double estimate_utilization(const KeeperLoad& previous, const KeeperLoad& current) {
+  const bool is_surge = 2 * sum_offered_rates(current) > 3 * sum_offered_rates(previous);
+  return is_surge ? get_utilization(current) : std::min(get_utilization(previous), get_utilization(current));
+}
+
 // Each overload returns whether the node answered.
 bool apply_reply(NodeView& node, Result<KeeperLoad> load) {
   const bool has_answered = load.has_value();
-  node.utilization = has_answered ? std::min(get_utilization(node.load), get_utilization(*load)) : 0;
+  node.utilization = has_answered ? estimate_utilization(node.load, *load) : 0;
   node.load = has_answered ? std::move(*load) : KeeperLoad{};
   return has_answered;
 }
