@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "core/units.h"
+
 namespace storylog {
 
 Result<std::string> read_file(FileSystem& file_system, const std::string& path) {
@@ -12,6 +14,15 @@ Result<std::string> read_file(FileSystem& file_system, const std::string& path) 
   std::string content(*size_bytes, '\0');
   if (auto result = (*file)->read(0, content); !result) return result.error();
   return content;
+}
+
+Result<void> write_in_synced_pieces(File& file, uint64_t offset, std::string_view content) {
+  constexpr size_t kPieceBytes = 2 * kMiB;
+  for (size_t start = 0; start == 0 || start < content.size(); start += kPieceBytes) {
+    if (auto result = file.write_paced(offset + start, content.substr(start, kPieceBytes)); !result) return result;
+    if (auto result = file.sync(); !result) return result;
+  }
+  return {};
 }
 
 Result<void> write_file_atomically(FileSystem& file_system, const std::string& path, std::string_view content) {

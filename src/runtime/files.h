@@ -1,4 +1,4 @@
-// Whole-file operations for small files. They block, as FileSystem does.
+// Compound file operations. They block, as FileSystem does.
 #pragma once
 
 #include <string>
@@ -10,6 +10,10 @@ namespace storylog {
 
 // Returns kNotFound if `path` does not exist.
 Result<std::string> read_file(FileSystem& file_system, const std::string& path);
+
+// Writes and syncs `content` piece by piece. That bounds the unsynced bytes also on a saturated disk, where a large
+// sync would take nearly all the bandwidth from a WAL for seconds.
+Result<void> write_in_synced_pieces(File& file, uint64_t offset, std::string_view content);
 
 // Replaces `path` durably; a crash leaves either the old or the new content, and possibly the file `path`.tmp.
 // Calls for one path must not overlap.

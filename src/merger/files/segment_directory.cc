@@ -1,6 +1,7 @@
 #include "merger/files/segment_directory.h"
 
 #include "core/logging.h"
+#include "runtime/files.h"
 
 namespace storylog {
 namespace {
@@ -54,14 +55,13 @@ Result<void> SegmentDirectory::write_part(SegmentFileId file, uint64_t offset, s
   if (offset != *size_bytes) {
     return make_error(ErrorCode::kUnavailable, "file part has offset={}, expected {}", offset, *size_bytes);
   }
-  return (*handle)->write_paced(offset, bytes);
+  return write_in_synced_pieces(**handle, offset, bytes);
 }
 
 Result<SegmentFileTable> SegmentDirectory::commit_file(SegmentFileId file) const {
   const std::string temporary_path = get_temporary_path(file);
   const Result<std::shared_ptr<File>> handle = file_system_.open_file(temporary_path, OpenMode::kReadWrite);
   if (!handle) return handle.error();
-  if (auto synced = (*handle)->sync(); !synced) return synced.error();
   Result<SegmentFileTable> table = read_verified_table(file, **handle);
   if (!table) return table;
   if (auto renamed = file_system_.rename_file(temporary_path, get_file_path(file)); !renamed) return renamed.error();

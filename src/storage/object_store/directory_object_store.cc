@@ -5,6 +5,7 @@
 
 #include "core/format.h"
 #include "core/units.h"
+#include "runtime/files.h"
 
 namespace storylog {
 namespace {
@@ -92,8 +93,7 @@ class DirectoryObjectStore final : public ObjectStore {
   Result<void> write_file(const std::string& path, std::string_view content) {
     const Result<std::shared_ptr<File>> file = file_system_.open_file(path, OpenMode::kTruncate);
     if (!file) return file.error();
-    Result<void> result = (*file)->write_paced(0, content);
-    if (result) result = (*file)->sync();
+    const Result<void> result = write_in_synced_pieces(**file, 0, content);
     return result ? verify_content(**file, path, content) : result;
   }
 
