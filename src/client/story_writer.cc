@@ -22,8 +22,11 @@ using client::ShardSender;
 namespace {
 
 // An event reuses the previous event's deadline, and so can share its request, if that shortens its timeout by at
-// most one part in this many.
-constexpr int kDeadlineResolution = 64;
+// most this much. A short timeout loses a larger fraction, or a backlog would be sent in many small requests.
+Duration get_deadline_resolution(Duration timeout) {
+  return std::max(timeout / 64, std::min<Duration>(timeout / 16, 100ms));
+}
+
 constexpr Duration kFutureTimestampRetryDelay = 100ms;
 constexpr Duration kLayoutWaitInterval = 50ms;
 constexpr Duration kLayoutRefreshTimeout = 2s;
@@ -82,7 +85,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     if (local_deadline < deadline_.local_time || local_deadline > deadline_reuse_limit_) {
       const Duration timeout = local_deadline - runtime_.get_monotonic_time();
       deadline_ = {local_deadline, session_.convert_to_cluster_time(local_deadline)};
-      deadline_reuse_limit_ = local_deadline + timeout / kDeadlineResolution;
+      deadline_reuse_limit_ = local_deadline + get_deadline_resolution(timeout);
     }
     if (options_.is_ordered && append.is_keeper_stamped) append.run = compute_hash64(event.run_id);
     const ShardDescriptor& shard = find_shard(event.operation_id);
