@@ -18,10 +18,12 @@ class CongestionWindow {
   size_t get_size_bytes() const { return size_bytes_; }
 
   // Doubles the window in each round trip in which it is the limit, unless the latency shows that requests queue.
-  // `latency` must exclude the commit: a slow disk needs a larger window, and the keeper bounds its own backlog.
-  void handle_acknowledgement(size_t acknowledged_bytes, Duration latency, bool is_window_limited) {
-    min_latency_ = std::min(min_latency_, latency);
-    if (latency > min_latency_ + kMaxQueueDelay) {
+  // The request's own commit is no queueing, nor is the wait for the previous one: a slow disk needs a larger window.
+  void handle_acknowledgement(size_t acknowledged_bytes, Duration latency, Duration commit_latency,
+                              bool is_window_limited) {
+    commit_latency = std::clamp(commit_latency, 0ns, latency);
+    min_latency_ = std::min(min_latency_, latency - commit_latency);
+    if (latency > min_latency_ + 2 * commit_latency + kMaxQueueDelay) {
       size_bytes_ -= std::min(acknowledged_bytes / 2, size_bytes_ - kMinBytes);
     } else if (is_window_limited) {
       size_bytes_ = std::min(size_bytes_ + acknowledged_bytes, kMaxBytes);
@@ -43,7 +45,7 @@ class CongestionWindow {
   static constexpr Duration kMaxQueueDelay = 100ms;
 
   size_t size_bytes_ = 64 * kKiB;
-  Duration min_latency_ = Duration::max();
+  Duration min_latency_ = Duration::max();  // Without the commit.
 };
 
 }  // namespace storylog::client

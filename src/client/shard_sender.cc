@@ -220,8 +220,8 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
     --batch->delivery.unanswered_attempt_count;
     window_size_ = std::min(window_size_ + 1, kMaxInFlightCount);
     const Duration latency = last_progress_time_ - attempt.send_time;
-    congestion_window_.handle_acknowledgement(
-        batch->sent_records.size(), latency - std::clamp(reply->commit_latency, 0ns, latency), is_window_limited_);
+    congestion_window_.handle_acknowledgement(batch->sent_records.size(), latency, reply->commit_latency,
+                                              is_window_limited_);
     backoff_ = {};
     next_layout_refresh_time_.reset();
     if (!is_recovering_) last_error_.reset();
