@@ -7,7 +7,12 @@
 namespace storylog::keeper {
 namespace {
 
-constexpr size_t kCostPerIteration = 2 * kMiB;
+// About half a millisecond. Writers wait for their replies, so a short slice moves an overload out of the sockets and
+// into the stories' queues, where quiet stories can overtake it.
+constexpr size_t kCostPerIteration = 256 * kKiB;
+constexpr size_t kNetworkCostPerCall = 7 * kKiB;
+constexpr size_t kQuietBudgetFactor = 16;
+constexpr Duration kOverloadDelay = 80ms;  // Below the delay at which writers stop adding to a queue.
 constexpr size_t kCreditPerRound = 32 * kKiB;
 constexpr size_t kBypassCostPerInterval = 32 * kKiB;
 constexpr Duration kBypassInterval = 50ms;
@@ -39,7 +44,8 @@ bool AppendScheduler::try_bypass_queues(const AppendSink& sink, StoryId story, s
   if (flows_.empty() && has_capacity(sink)) return true;
   const bool is_quiet = (interval_costs_[story] += cost) <= kBypassCostPerInterval;
   // Busy stories keep both limits exhausted, so a quiet one may exceed them.
-  return is_quiet && budget_.is_available(2) && sink.get_backlog_bytes() < 2 * options_.commit_backlog_bytes;
+  return is_quiet && budget_.is_available(kQuietBudgetFactor) &&
+         sink.get_backlog_bytes() < 2 * options_.commit_backlog_bytes;
 }
 
 bool AppendScheduler::has_queue_space(size_t flow_cost, size_t call_cost) const {
@@ -49,7 +55,7 @@ bool AppendScheduler::has_queue_space(size_t flow_cost, size_t call_cost) const 
   return queued_cost_ + call_cost <= (exceeds_share ? shared_bytes : options_.append_queue_bytes);
 }
 
-bool AppendScheduler::try_submit_call(AppendSink& sink, StoryId story, AppendCall& call) {
+Admission AppendScheduler::submit_call(AppendSink& sink, StoryId story, AppendCall& call) {
   const MonotonicTime now = runtime_.get_monotonic_time();
   if (now - interval_start_ >= kBypassInterval) start_interval(now);
   const size_t cost = call.get_cost();
@@ -57,15 +63,14 @@ bool AppendScheduler::try_submit_call(AppendSink& sink, StoryId story, AppendCal
   auto flow = flows_.find(key);
   const bool is_new = flow == flows_.end();
   if (try_bypass_queues(sink, story, cost) && is_new) {
-    budget_.consume_cost(cost);
-    sink.process_append(std::move(call));
-    return true;
+    process_call(sink, std::move(call));
+    return Admission::kAccepted;
   }
 
-  const bool is_delayed = !is_new && now - flow->second.calls.front().arrival_time > options_.max_queue_delay;
-  if (is_delayed || !has_queue_space(is_new ? 0 : flow->second.queued_cost, cost)) {
+  const Duration queue_delay = is_new ? 0ms : now - flow->second.calls.front().arrival_time;
+  if (queue_delay > options_.max_queue_delay || !has_queue_space(is_new ? 0 : flow->second.queued_cost, cost)) {
     STORYLOG_COVER("keeper.append_shed");
-    return false;
+    return Admission::kShed;
   }
   if (is_new) {
     if (flows_.empty() && budget_.is_available()) budget_.schedule_renewal(kBacklogPollInterval);
@@ -75,7 +80,12 @@ bool AppendScheduler::try_submit_call(AppendSink& sink, StoryId story, AppendCal
   flow->second.calls.push_back({std::move(call), now});
   flow->second.queued_cost += cost;
   queued_cost_ += cost;
-  return true;
+  return queue_delay > kOverloadDelay ? Admission::kDelayed : Admission::kAccepted;
+}
+
+void AppendScheduler::process_call(AppendSink& sink, AppendCall call) {
+  budget_.consume_cost(call.get_cost() + kNetworkCostPerCall);
+  sink.process_append(std::move(call));
 }
 
 void AppendScheduler::serve_flow(Flow& flow) {
@@ -87,8 +97,7 @@ void AppendScheduler::serve_flow(Flow& flow) {
     flow.credit -= cost;
     flow.queued_cost -= cost;
     queued_cost_ -= cost;
-    budget_.consume_cost(cost);
-    flow.sink->process_append(std::move(call));
+    process_call(*flow.sink, std::move(call));
   }
 }
 

@@ -37,6 +37,12 @@ class AppendSink {
   virtual void process_append(AppendCall call) = 0;
 };
 
+enum class Admission {
+  kAccepted,
+  kDelayed,  // Accepted behind calls that have waited long enough to show an overload.
+  kShed,
+};
+
 // Admission control for all appends of a keeper.
 //
 // A call is processed at once unless the event loop's budget or its partition's commit backlog is exhausted. It then
@@ -46,8 +52,8 @@ class AppendScheduler {
  public:
   AppendScheduler(Runtime& runtime, const KeeperOptions& options);
 
-  // Moves from `call` and returns true, or returns false if the call must be shed.
-  bool try_submit_call(AppendSink& sink, StoryId story, AppendCall& call);
+  // Moves from `call`, unless the result is kShed.
+  Admission submit_call(AppendSink& sink, StoryId story, AppendCall& call);
   // Removes the calls that wait for a partition. Required before its sink is destroyed.
   std::vector<AppendCall> take_calls(PartitionId partition);
 
@@ -69,6 +75,7 @@ class AppendScheduler {
   bool has_capacity(const AppendSink& sink) const;
   bool try_bypass_queues(const AppendSink& sink, StoryId story, size_t cost);
   bool has_queue_space(size_t flow_cost, size_t call_cost) const;
+  void process_call(AppendSink& sink, AppendCall call);
   void serve_flow(Flow& flow);
   void serve_flows();
 

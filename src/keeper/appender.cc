@@ -38,7 +38,9 @@ void Appender::submit_append(AppendCall call) {
   const StoredShard* shard = require_open_shard(call);
   if (shard == nullptr) return;
   load_meter_.count_request(call.request);
-  if (partition_.keeper.append_scheduler.try_submit_call(*this, shard->record.story.id, call)) return;
+  const Admission admission = partition_.keeper.append_scheduler.submit_call(*this, shard->record.story.id, call);
+  if (admission == Admission::kDelayed) load_meter_.count_delayed_request(shard->record.shard.id);
+  if (admission != Admission::kShed) return;
   load_meter_.count_shed_request(call.request.shard);
   send_rejection(call.responder, make_overload_rejection("the story's append queue on the keeper is full"));
 }

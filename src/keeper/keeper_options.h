@@ -24,7 +24,7 @@ struct KeeperOptions {
   uint64_t min_compressed_page_bytes = 16 * kMiB;
   Duration page_interval = 10ms;
   uint64_t shard_pages_per_second = 5000;
-  Duration max_queue_delay = 100ms;
+  Duration max_queue_delay = 400ms;  // Writers slow down by themselves at 100 ms, which is cheaper than shedding.
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
   Duration tombstone_retention = 1h;

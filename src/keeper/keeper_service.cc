@@ -29,12 +29,6 @@ Result<size_t> validate_append_framing(const AppendCall& call) {
   return event_count;
 }
 
-bool has_overloaded_shard(const KeeperLoad& report) {
-  return std::ranges::any_of(report.partitions, [](const PartitionLoad& partition) {
-    return std::ranges::any_of(partition.busiest_shards, &ShardLoad::is_overloaded);
-  });
-}
-
 }  // namespace
 
 KeeperService::KeeperService(const NodeContext& node, const KeeperOptions& options, Session& session,
@@ -100,8 +94,8 @@ void KeeperService::register_handlers() {
   server.register_handler<BackPressureNotice>([this](const BackPressureNotice& notice) {
     if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice.cause);
   });
-  server.register_handler<GetKeeperLoadRequest>([this](GetKeeperLoadRequest request, Responder<KeeperLoad> responder) {
-    handle_load_poll(request, std::move(responder));
+  server.register_handler<GetKeeperLoadRequest>([this](GetKeeperLoadRequest, const Responder<KeeperLoad>& responder) {
+    responder.send_reply(make_load_report());
   });
 }
 
@@ -131,41 +125,22 @@ void KeeperService::handle_append(AppendCall call) {
   replica->handle_append(std::move(call));
 }
 
-void KeeperService::handle_load_poll(const GetKeeperLoadRequest& request, Responder<KeeperLoad> responder) {
-  constexpr size_t kMaxPollCount = 16;
-  if (request.max_wait <= 0ns || load_polls_.size() >= kMaxPollCount) {
-    return responder.send_reply(make_load_report(request.max_shard_events_per_second));
-  }
-  const MonotonicTime deadline = context_.node.runtime.get_monotonic_time() + std::min(request.max_wait, kMaxReadWait);
-  load_polls_.push_back({request.max_shard_events_per_second, deadline, std::move(responder)});
-}
-
 size_t KeeperService::compute_index_bytes() const {
   size_t index_bytes = 0;
   for (const auto& [partition, replica] : replicas_) index_bytes += replica.get_index_bytes();
   return index_bytes;
 }
 
-KeeperLoad KeeperService::make_load_report(uint64_t max_shard_events_per_second) const {
+KeeperLoad KeeperService::make_load_report() const {
   KeeperLoad report{.loop_utilization = resource_monitor_.get_loop_utilization(),
                     .wal_bytes = get_wal_bytes_(),
                     .index_bytes = compute_index_bytes(),
                     .back_pressure_cause = back_pressure_cause_,
                     .clock_error = context_.node.clock.get_error_bound()};
   for (const auto& [partition, replica] : replicas_) {
-    report.partitions.push_back(replica.make_load_report(max_shard_events_per_second));
+    report.partitions.push_back(replica.make_load_report());
   }
   return report;
-}
-
-void KeeperService::answer_load_polls() {
-  const MonotonicTime next_run_time = context_.node.runtime.get_monotonic_time() + kMaintenanceInterval;
-  std::erase_if(load_polls_, [&](const LoadPoll& poll) {
-    const KeeperLoad report = make_load_report(poll.max_shard_events_per_second);
-    const bool is_due = poll.deadline < next_run_time || has_overloaded_shard(report);
-    if (is_due) poll.responder.send_reply(report);
-    return is_due;
-  });
 }
 
 void KeeperService::update_back_pressure() {
@@ -182,7 +157,6 @@ void KeeperService::run_maintenance() {
   const Duration interval = resource_monitor_.take_sample();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
   update_back_pressure();
-  answer_load_polls();
 }
 
 }  // namespace storylog::keeper

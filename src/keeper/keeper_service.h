@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <vector>
 
 #include "keeper/partition_replica.h"
 #include "keeper/resource_monitor.h"
@@ -21,12 +20,6 @@ class KeeperService final : public StateMachineHost {
   void remove_state_machine(PartitionId partition) override;
 
  private:
-  struct LoadPoll {
-    uint64_t max_shard_events_per_second = 0;
-    MonotonicTime deadline;
-    Responder<KeeperLoad> responder;
-  };
-
   // `get_partition` maps a request to its PartitionId.
   template <typename Request, typename Function = PartitionId Request::*>
   void register_partition_handler(Function get_partition = &Request::partition);
@@ -35,11 +28,9 @@ class KeeperService final : public StateMachineHost {
   PartitionReplica* find_replica(PartitionId partition);
   Rejection make_no_replica_rejection(PartitionId partition) const;
   void handle_append(AppendCall call);
-  void handle_load_poll(const GetKeeperLoadRequest& request, Responder<KeeperLoad> responder);
 
   size_t compute_index_bytes() const;
-  KeeperLoad make_load_report(uint64_t max_shard_events_per_second) const;
-  void answer_load_polls();
+  KeeperLoad make_load_report() const;
   void update_back_pressure();
   void run_maintenance();
 
@@ -48,7 +39,6 @@ class KeeperService final : public StateMachineHost {
   std::function<uint64_t()> get_wal_bytes_;
   ResourceMonitor resource_monitor_;
   std::map<PartitionId, PartitionReplica> replicas_;
-  std::vector<LoadPoll> load_polls_;
   std::string back_pressure_cause_;
   PeriodicTimer maintenance_timer_;
   CallbackScope scope_;

@@ -36,7 +36,7 @@ void LoadMeter::finish_interval(Duration interval) {
     }
     meter.backlog_event_count = 0;
     for (const auto& [writer, event_count] : meter.writer_backlogs) meter.backlog_event_count += event_count;
-    meter.has_shed_recently = meter.counts[kShedRequests] > 0;
+    meter.is_overloaded = meter.counts[kShedRequests] + meter.counts[kDelayedRequests] > 0;
     meter.counts = {};
     meter.writer_backlogs.clear();
   }
@@ -54,8 +54,7 @@ AppendLoad LoadMeter::make_append_load(const Quantities& rates, uint64_t backlog
           .unsplittable_events_per_second = get_rate(kUnsplittableEvents)};
 }
 
-void LoadMeter::fill_report(const PartitionState& state, uint64_t max_shard_events_per_second,
-                            PartitionLoad& report) const {
+void LoadMeter::fill_report(const PartitionState& state, PartitionLoad& report) const {
   constexpr size_t kMaxReportedShardCount = 32;
   Quantities total_rates{};
   uint64_t total_backlog = 0;
@@ -75,8 +74,7 @@ void LoadMeter::fill_report(const PartitionState& state, uint64_t max_shard_even
     if (shard == nullptr || !shard->record.is_open()) continue;
     const ShardMeter& meter = shards_.at(candidates.back().second);
     const AppendLoad load = make_append_load(meter.rates, meter.backlog_event_count);
-    const bool is_overloaded = meter.has_shed_recently || load.offered_events_per_second > max_shard_events_per_second;
-    report.busiest_shards.push_back({shard->record.story.id, shard->record.shard, load, is_overloaded});
+    report.busiest_shards.push_back({shard->record.story.id, shard->record.shard, load, meter.is_overloaded});
   }
 }
 

@@ -12,6 +12,7 @@ namespace storylog::keeper {
 class LoadMeter {
  public:
   void count_request(const AppendRequest& request);
+  void count_delayed_request(ShardId shard) { ++shards_[shard].counts[kDelayedRequests]; }
   void count_shed_request(ShardId shard) { ++shards_[shard].counts[kShedRequests]; }
   void count_stored_events(ShardId shard, size_t event_count, size_t size_bytes);
 
@@ -19,10 +20,19 @@ class LoadMeter {
   void finish_interval(Duration interval);
 
   // Sets the `load` and `busiest_shards` of `report`.
-  void fill_report(const PartitionState& state, uint64_t max_shard_events_per_second, PartitionLoad& report) const;
+  void fill_report(const PartitionState& state, PartitionLoad& report) const;
 
  private:
-  enum Quantity { kEvents, kBytes, kRequests, kOfferedEvents, kShedRequests, kUnsplittableEvents, kQuantityCount };
+  enum Quantity {
+    kEvents,
+    kBytes,
+    kRequests,
+    kOfferedEvents,
+    kDelayedRequests,
+    kShedRequests,
+    kUnsplittableEvents,
+    kQuantityCount
+  };
   using Quantities = std::array<double, kQuantityCount>;
 
   struct ShardMeter {
@@ -30,7 +40,7 @@ class LoadMeter {
     Quantities rates{};
     std::map<WriterId, uint32_t> writer_backlogs;  // Reported in the current interval.
     uint64_t backlog_event_count = 0;
-    bool has_shed_recently = false;
+    bool is_overloaded = false;
   };
 
   static AppendLoad make_append_load(const Quantities& rates, uint64_t backlog_event_count);

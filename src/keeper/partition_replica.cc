@@ -156,7 +156,7 @@ void PartitionReplica::run_maintenance(Duration interval) {
   leadership_->proposer.maintain_snapshots();
 }
 
-PartitionLoad PartitionReplica::make_load_report(uint64_t max_shard_events_per_second) const {
+PartitionLoad PartitionReplica::make_load_report() const {
   PartitionLoad report{.partition = partition_.id,
                        .epoch = get_route().epoch,
                        .is_leader = leadership_ != nullptr,
@@ -164,7 +164,7 @@ PartitionLoad PartitionReplica::make_load_report(uint64_t max_shard_events_per_s
                        .shard_count = partition_.state.get_shards().size()};
   report.committed_through = partition_.state.get_clock();
   report.commit_lag = std::max<Duration>(partition_.keeper.node.clock.get_time() - report.committed_through, 0s);
-  if (leadership_) leadership_->load_meter.fill_report(partition_.state, max_shard_events_per_second, report);
+  if (leadership_) leadership_->load_meter.fill_report(partition_.state, report);
   return report;
 }
 

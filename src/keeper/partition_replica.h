@@ -54,7 +54,7 @@ class PartitionReplica final : public StateMachine {
   void abandon_requests();
 
   size_t get_index_bytes() const { return partition_.state.get_index_bytes(); }
-  PartitionLoad make_load_report(uint64_t max_shard_events_per_second) const;
+  PartitionLoad make_load_report() const;
 
  private:
   struct Leadership {

@@ -149,7 +149,7 @@ struct ShardLoad {
   StoryId story;
   ShardDescriptor shard;
   AppendLoad load;
-  bool is_overloaded = false;  // Its offered rate exceeds the request's limit, or admission control sheds its load.
+  bool is_overloaded = false;  // Admission control delays or sheds its appends.
 };
 
 struct PartitionLoad {
@@ -173,14 +173,9 @@ struct KeeperLoad {
   Duration clock_error{};
 };
 
-// A long poll that the balancer keeps open to each keeper. The reply is sent after `max_wait`, or at the end of the
-// first 100 ms measurement interval in which a shard is overloaded.
 struct GetKeeperLoadRequest {
   static constexpr MethodId kMethod = 57;
   using Reply = KeeperLoad;
-
-  Duration max_wait{};
-  uint64_t max_shard_events_per_second = UINT64_MAX;
 };
 
 }  // namespace storylog

@@ -19,6 +19,7 @@ class SegmentDirectory {
   // A damaged table is kDataLoss.
   Result<SegmentFileTable> load_table(SegmentFileId file) const;
 
+  // Writes and syncs the next part of a temporary file.
   Result<void> write_part(SegmentFileId file, uint64_t offset, std::string_view bytes) const;
   // Verifies the written parts, and makes them durable under the file's name.
   Result<SegmentFileTable> commit_file(SegmentFileId file) const;

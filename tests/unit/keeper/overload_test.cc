@@ -32,7 +32,7 @@ class AppendSchedulerTest : public testing::Test {
  protected:
   bool submit_call(uint64_t story, size_t size_bytes) {
     AppendCall call{{.shard = ShardId{story}, .sequence = ++last_sequence_}, bytes_.substr(0, size_bytes), 1};
-    return scheduler_.try_submit_call(sink_, StoryId{story}, call);
+    return scheduler_.submit_call(sink_, StoryId{story}, call) != Admission::kShed;
   }
 
   Simulator simulator_;
@@ -74,6 +74,15 @@ TEST_F(AppendSchedulerTest, ShortensTheBacklogOnlyForQuietStoriesOnASaturatedLoo
   EXPECT_GT(measure_backlog_bytes(1, false), options_.commit_backlog_bytes * 9 / 10);
 }
 
+TEST_F(AppendSchedulerTest, LetsAQuietStoryOvertakeABurstOfSmallRequests) {
+  for (int count = 0; count < 1000; ++count) submit_call(1, 1000);
+  submit_call(2, 1000);
+  EXPECT_LT(sink_.get_processed_bytes(1), 50 * 1000);
+  EXPECT_EQ(sink_.get_processed_bytes(2), 1000);
+  simulator_.run_for(100ms);
+  EXPECT_EQ(sink_.get_processed_bytes(1), 1000 * 1000);
+}
+
 TEST_F(AppendSchedulerTest, BoundsQueuedBytesAndKeepsRoomForOtherStories) {
   size_t accepted_count = 0;
   while (accepted_count < 1000 && submit_call(1, kMiB)) ++accepted_count;
@@ -84,21 +93,33 @@ TEST_F(AppendSchedulerTest, BoundsQueuedBytesAndKeepsRoomForOtherStories) {
   EXPECT_LE(queued_bytes, options_.append_queue_bytes);
 }
 
-using KeeperLoadTest = KeeperFixture;
+class KeeperLoadTest : public KeeperFixture {
+ protected:
+  // Returns the response to the last append, which is queued.
+  PendingResponse<AppendReply> fill_commit_backlog() {
+    partitions_[kFirstPartition].is_commit_paused = true;
+    PendingResponse<AppendReply> queued_response;
+    for (TestEvent& event : make_events("a", 8)) {
+      event.payload.resize(kMaxPayloadBytes);
+      queued_response = send_append(make_append_request(), {event});
+    }
+    return queued_response;
+  }
+};
 
-TEST_F(KeeperLoadTest, ReportsAnOverloadedShardWithoutWaiting) {
+TEST_F(KeeperLoadTest, ReportsAShardWithDelayedAppendsAsOverloaded) {
   const ShardDescriptor quiet_shard = create_story(2);
-  const auto response = send_request(0, GetKeeperLoadRequest{5s, 10'000});
   append_events({{"a"}}, quiet_shard);
-  simulator_.run_for(150ms);
-  EXPECT_FALSE(response->result);
-
-  AppendRequest request = make_append_request();
-  request.offered_event_count = 5000;
-  request.backlog_event_count = 4990;
-  send_append(request, make_events("a", 10));
-  simulator_.run_for(150ms);
-  const PartitionLoad partition = response->result.value()->partitions.at(0);
+  fill_commit_backlog();
+  for (const TestEvent& event : make_events("b", 30)) {
+    AppendRequest request = make_append_request();
+    request.offered_event_count = 5000;
+    request.backlog_event_count = 4990;
+    send_append(request, {event});
+    simulator_.run_for(10ms);
+  }
+  const PartitionLoad partition = wait_for_reply(send_request(0, GetKeeperLoadRequest()))->partitions.at(0);
+  EXPECT_EQ(partition.load.shed_requests_per_second, 0);
   EXPECT_TRUE(partition.is_leader && partition.is_caught_up);
   ASSERT_EQ(partition.busiest_shards.size(), 2);
   EXPECT_EQ(partition.busiest_shards[0].shard, kShard);
@@ -108,12 +129,7 @@ TEST_F(KeeperLoadTest, ReportsAnOverloadedShardWithoutWaiting) {
 }
 
 TEST_F(KeeperLoadTest, ShedsAppendsWhileCommitsStallAndRejectsTheQueueWhenDeposed) {
-  partitions_[kFirstPartition].is_commit_paused = true;
-  PendingResponse<AppendReply> queued_response;
-  for (TestEvent& event : make_events("a", 8)) {
-    event.payload.resize(kMaxPayloadBytes);
-    queued_response = send_append(make_append_request(), {event});
-  }
+  const PendingResponse<AppendReply> queued_response = fill_commit_backlog();
   simulator_.run_for(1s);
   EXPECT_THAT(try_append({{"b"}}), IsRejected(RejectionReason::kOverloaded));
   change_leader(kFirstPartition, 1);
