@@ -16,10 +16,10 @@ constexpr double kMinShardWorkRate = 2000;
 // A destination's leader must be this much less busy than the source's.
 constexpr double kMinUtilizationGap = 0.15;
 constexpr double kMaxDemandFactor = 8;
-// The reports are half a second old, and the rate of a story that has just overloaded its only shard is still rising.
-constexpr double kFirstSplitFactor = 2;
+// The rate of a story that has just overloaded its only shard is still rising, and later splits give unequal shards.
+constexpr double kFirstSplitFactor = 4;
 // Ends the splitting of a story whose load has few routing keys.
-constexpr double kMaxShardSurplusFactor = 3;
+constexpr double kMaxShardSurplusFactor = 4;
 
 size_t count_required_shards(double demand) { return static_cast<size_t>(std::ceil(demand / kTargetShardCost)); }
 
