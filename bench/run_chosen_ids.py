@@ -17,7 +17,7 @@ from run_scenarios import format_figures
 LOAD_OPTIONS = ("--shape=bulk", "--saturate", "--stories=1", "--readers=1", "--reader-threads=1", "--idle-stories=0")
 FILL_OPTIONS = ("--ids=untagged", "--payload-bytes=128", "--warmup=0s", "--duration=16s")
 # Lets the mergers and the disk finish the work of the previous run.
-PAUSE_SECONDS = 15
+PAUSE_SECONDS = 12
 
 
 def get_resident_mib(pid: int) -> int:
@@ -26,7 +26,7 @@ def get_resident_mib(pid: int) -> int:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("id_kinds", nargs="+", choices=["generated", "tagged", "untagged"], help="one run for each")
+    parser.add_argument("runs", nargs="+", help="a kind of id, optionally with more options: 'untagged --writers=64'")
     parser.add_argument("--stored-ids", type=int, default=100_000_000)
     parser.add_argument("--keepers", type=int, default=8)
     parser.add_argument("--mergers", type=int, default=4)
@@ -41,10 +41,10 @@ def main() -> None:
             summary = run_storylog(*command, *FILL_OPTIONS)
             stored_count += summary["events_checked_by_digest"]
             print(f"{stored_count:,} ids: {format_figures(summary)}", flush=True)
-        for id_kind in arguments.id_kinds:
+        for run in arguments.runs:
             time.sleep(PAUSE_SECONDS)
-            summary = run_storylog(*command, f"--ids={id_kind}", "--warmup=1s", "--duration=8s")
-            print(f"{id_kind}: {format_figures(summary)}", flush=True)
+            summary = run_storylog(*command, "--ids", *run.split(), "--warmup=1s", "--duration=8s")
+            print(f"{run}: {format_figures(summary)}", flush=True)
         print(json.dumps({"resident_mib": {name: get_resident_mib(pid) for name, pid in pids.items()}}))
 
 
