@@ -15,6 +15,7 @@ PYTEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
 SEED ?= $(shell date +%s)
 SIMULATION_COUNT ?= 100000
 SANITIZED_SIMULATION_COUNT ?= 1000
+SMALL_LIMITS_SIMULATION_COUNT ?= 2000
 FUZZ_SECONDS ?= 600
 CAMPAIGN_SECONDS ?= 3600
 
@@ -86,9 +87,10 @@ fuzz: build-address
 
 soak: tools fault-tools build-address build-thread
 	$(PYTHON) -m pytest -m soak tests/packaging
+	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) simulation_runner
 	$(BUILD_DIRECTORY)/test_bin/simulation_runner --seed $(SEED) --count $(SIMULATION_COUNT) --jobs $(JOBS)
 	build/address/test_bin/simulation_runner --seed $(SEED) --count $(SANITIZED_SIMULATION_COUNT) --jobs $(JOBS)
-	$(PYTHON) tests/mutation/run.py small-limits --jobs $(JOBS)
+	$(PYTHON) tests/mutation/run.py small-limits --count $(SMALL_LIMITS_SIMULATION_COUNT) --jobs $(JOBS)
 	$(PYTHON) tests/mutation/run.py bugs --jobs $(JOBS)
 	scripts/run-fuzzers $(JOBS) build/fuzz/soak -seed=$(SEED) -max_total_time=$(FUZZ_SECONDS)
 	STORYLOG_TEST_BUILD=build/address $(PYTEST) $(SOAK_PYTHON_TESTS)
