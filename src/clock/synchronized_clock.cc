@@ -209,6 +209,11 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
     ignored_wall_offset_ = {};
     return step_forward(now, compute_majority_lead(readings));
   }
+  // With fixed peers, two groups of nodes could each see a majority for their own time forever.
+  const auto is_far_off = [&](const ClockReading& reading) {
+    return std::chrono::abs(reading.offset) > options_.max_offset;
+  };
+  if (std::ranges::any_of(readings, is_far_off)) sampler_.replace_random_peer();
   readings.push_back(read_own_clock(now));
   if (const Duration lead = compute_majority_lead(readings); lead > kMinStep) {
     if (readings.size() >= kMinVoterCount) step_forward(now, lead);

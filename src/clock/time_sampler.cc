@@ -20,6 +20,21 @@ void TimeSampler::offer_sources(const std::vector<TimeSourceAddress>& candidates
   for (const TimeSourceAddress& candidate : candidates) offer_source(candidate);
 }
 
+void TimeSampler::replace_random_peer() {
+  std::vector<Address> peers;
+  std::vector<Address> candidates;
+  for (const auto& [address, source] : sources_) {
+    if (!source.is_reference) peers.push_back(address);
+    if (!source.last_reply) continue;
+    for (const TimeSourceAddress& known : source.last_reply->known_sources) {
+      if (!known.is_reference && is_new_source(known.address)) candidates.push_back(known.address);
+    }
+  }
+  if (candidates.empty()) return;
+  if (std::ssize(peers) >= kMaxPeerCount) sources_.erase(peers[runtime_.generate_random() % peers.size()]);
+  offer_source({candidates[runtime_.generate_random() % candidates.size()]});
+}
+
 std::vector<TimeSourceAddress> TimeSampler::list_known_sources() const {
   std::vector<TimeSourceAddress> known_sources = {self_};
   for (const auto& [address, source] : sources_) {
@@ -69,7 +84,7 @@ std::vector<ClockReading> TimeSampler::list_readings(MonotonicTime now, Timestam
 }
 
 void TimeSampler::offer_source(const TimeSourceAddress& candidate) {
-  if (candidate.address == self_.address || sources_.contains(candidate.address)) return;
+  if (!is_new_source(candidate.address)) return;
   const auto has_same_kind = [&](const auto& entry) { return entry.second.is_reference == candidate.is_reference; };
   if (std::ranges::count_if(sources_, has_same_kind) >= (candidate.is_reference ? kMaxReferenceCount : kMaxPeerCount)) {
     const auto failed_source = std::ranges::find_if(sources_, [&](const auto& entry) {

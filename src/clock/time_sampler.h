@@ -20,6 +20,8 @@ class TimeSampler {
 
   // Adds each candidate for which there is a free slot, or a source that has stopped answering.
   void offer_sources(const std::vector<TimeSourceAddress>& candidates);
+  // Adds a random peer that a source knows, and drops a random one if there is no free slot.
+  void replace_random_peer();
   // Returns this node and the sources that answer it, for other nodes to offer to their samplers.
   std::vector<TimeSourceAddress> list_known_sources() const;
   // Includes this node if it is a reference, and references that do not answer.
@@ -50,6 +52,7 @@ class TimeSampler {
     Sample best_sample;
   };
 
+  bool is_new_source(const Address& address) const { return address != self_.address && !sources_.contains(address); }
   void offer_source(const TimeSourceAddress& candidate);
   void add_missing_sources(const std::vector<TimeSourceAddress>& candidates);
   void record_reply(Source& source, MonotonicTime send_time, Result<GetTimeReply> reply);

@@ -188,5 +188,22 @@ TEST_F(SynchronizedClockTest, EveryNodeOfASimultaneousStartRecoversFromAFrozenCl
   }
 }
 
+TEST_F(SynchronizedClockTest, AnyTwoGroupsOfNodesAgreeAgain) {
+  start_nodes({"keeper-3", "keeper-4", "keeper-5", "keeper-6", "keeper-7"});
+  SeededRandom& random = simulator.get_random();
+  for (int round = 0; round < 500; ++round) {
+    const std::string restarted_name = random.draw_element(clocks).first;  // It selects other peers.
+    stop_node(restarted_name);
+    start_nodes({restarted_name});
+    for (const auto& [name, clock] : clocks) get_host_clock(name).set_rate(random.draw_choice({1, 600}));
+    simulator.run_for(1ms);
+    for (const auto& [name, clock] : clocks) get_host_clock(name).set_rate(1);
+    const auto do_clocks_agree = [&] {
+      return measure_error_ms(clocks.at("keeper-0")->get_time() - simulator.get_time()) < 10;
+    };
+    ASSERT_TRUE(simulator.run_until(do_clocks_agree, 90s)) << "round=" << round;
+  }
+}
+
 }  // namespace
 }  // namespace storylog
