@@ -90,12 +90,14 @@ its handoff time to "now", which is one acceptance window below its last stamp. 
 deleted shard has none. The reply for an ended shard now carries its `min_stamp`.
 Test: `ResolvesNowAboveTheLastStampOfADeletedShard`.
 
-## Failures to recover in the third run
+## The third run and later ones
 
 | Symptom | Cause | Fix and test |
 |---|---|---|
 | A keeper whose clock froze once never joined an epoch again (2 seeds) | It had found only one coordinator registered at its start. Nodes learned of further time sources from requests, and nobody sampled this one. One source cannot outvote the local clock, so the lag stayed | Learn from replies too: every coordinator, and a peer only while there are fewer than two sources, because all such nodes get the same reply. `EveryNodeOfASimultaneousStartRecoversFromAFrozenClock` |
 | A merger's drain did not finish (1) | Readers kept 500-1,000 fetches queued on a slow disk, so the mover's 8 got fewer than 100 of 1,178 segments in 130 s | Idle scans stop reading ahead while the fetcher is saturated. `MergerDrainsWhileReadersSaturateItsSlowDisk` takes 24 simulated seconds, and timed out at 60 before |
 | A partition never got a leader after a keeper's removal (1 of a later 5,000) | An epoch was claimed while the keeper was a home, and activated 4 ms after the keeper was removed as drained. The leader then restarted, and the fence waited for the removed node | Activation requires that the record still names every member, a spare is not drained, and a removed node counts as lost. `KeeperThatIsDrainedAfterTheClaimJoinsNoEpoch`, `RestartedClusterDoesNotWaitForARemovedMember` |
+| Two groups of nodes stayed 586 ms apart, so no epoch had three members (1 of a later 10,000) | Each node sampled four fixed peers, and every node saw a majority for its own group's time | While a reading is beyond the maximum offset, a node replaces one random peer a round. `AnyTwoGroupsOfNodesAgreeAgain` failed in its 30th random split before; 2,000 splits now converge within 10 s each |
+| Final events above the verdict's `complete_through` (1 of those) | The range preceded the creation of one of two stories. Its unreachable shard did not hold back the other story's events, but then froze the verdict at 0 | The time before a story's creation counts as closed. `NeedsNoKeeperForARangeBeforeTheCreationOfAStory` |
 
-The wrong answers of that run are in [expiring-ids.md](expiring-ids.md) and [corrupted-log-end.md](corrupted-log-end.md).
+The other wrong answers are in [expiring-ids.md](expiring-ids.md) and [corrupted-log-end.md](corrupted-log-end.md).

@@ -46,8 +46,10 @@ void StoryReader::add_shard(const ShardDescriptor& shard, Timestamp handoff_time
   ShardSource::Observer& observer = *this;
   shard_sources_.push_back(std::make_unique<ShardSource>(context_, story_, observer, shard,
                                                          std::max(position_, {trimmed_through_, {}}), handoff_time));
-  // The shard adds nothing to a trimmed or expired range, so its lag must not lower complete_through there.
-  const Timestamp skipped_through = std::min(story_.layout.expired_through, position_.timestamp);
+  // The shard adds nothing to a trimmed or expired range, or to one before the story's creation, so its lag must not
+  // lower complete_through there.
+  const Timestamp retained_start = std::max(story_.layout.expired_through, story_.layout.story.created_at);
+  const Timestamp skipped_through = std::min(retained_start, position_.timestamp);
   shard_sources_.back()->skip_to(std::max(trimmed_through_, skipped_through));
 }
 

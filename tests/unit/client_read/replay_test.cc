@@ -86,6 +86,16 @@ TEST_F(ReplayTest, RejectsInvalidArguments) {
   EXPECT_EQ(run_replay({}, {"c/s", "c/missing"})->get_error_code(), ErrorCode::kNotFound);
 }
 
+TEST_F(ReplayTest, NeedsNoKeeperForARangeBeforeTheCreationOfAStory) {
+  const Timestamp end = simulator.get_time();
+  simulator.run_for(1s);
+  model.create_story("c/later");
+  for (FakeNode& keeper : cluster.keepers) keeper.process->pause();
+  const auto read = run_replay({.start = end - 1ms, .end = end, .wait = 20ms}, {"c/later"});
+  ASSERT_TRUE(read->verdict);
+  EXPECT_EQ(read->verdict->complete_through, end);
+}
+
 TEST_F(ReplayTest, NamesTheLeaderOfAStalledPartition) {
   append_events(5);
   cluster.stall_log();
