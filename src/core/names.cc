@@ -4,12 +4,13 @@
 
 #include "core/bytes.h"
 #include "core/format.h"
+#include "core/repeat_byte.h"
 #include "storylog/event.h"
 
 namespace storylog {
 
 bool is_valid_utf8(std::string_view text) {
-  constexpr uint64_t kNonAsciiBits = 0x8080808080808080;
+  constexpr uint64_t kNonAsciiBits = repeat_byte(0x80);
   while (text.size() >= sizeof(uint64_t) && (load_value<uint64_t>(text.data()) & kNonAsciiBits) == 0) {
     text.remove_prefix(sizeof(uint64_t));
   }

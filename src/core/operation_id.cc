@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/bytes.h"
+#include "core/repeat_byte.h"
 
 namespace storylog {
 namespace {
@@ -13,8 +14,6 @@ constexpr size_t kCounterOffset = 33;
 constexpr size_t kGeneratedIdBytes = 41;
 
 constexpr size_t kDigitsPerWord = sizeof(uint64_t);
-
-constexpr uint64_t repeat_byte(uint8_t byte) { return byte * uint64_t{0x0101010101010101}; }
 
 // Leaders and mergers parse every id. Random digits defeat branch prediction, so eight are handled at once instead.
 uint64_t convert_digits_to_nibbles(uint64_t digits) {

@@ -5,6 +5,7 @@
 
 #include "core/bytes.h"
 #include "core/names.h"
+#include "core/repeat_byte.h"
 #include "core/units.h"
 
 namespace storylog {
@@ -20,8 +21,6 @@ constexpr CharacterTable make_table(std::string_view keys, std::string_view valu
 
 constexpr CharacterTable kEscapeLetters = make_table("\"\\\b\f\n\r\t", "\"\\bfnrt");
 constexpr CharacterTable kEscapedCharacters = make_table("\"\\bfnrt/", "\"\\\b\f\n\r\t/");
-
-constexpr uint64_t repeat_byte(uint8_t byte) { return UINT64_MAX / UINT8_MAX * byte; }
 
 // Sets the high bit of the first byte of `word` that is below `limit`, and possibly of later bytes.
 uint64_t mark_bytes_below(uint64_t word, uint8_t limit) {
