@@ -14,7 +14,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 
-NODE_COUNT = 1000
+WITNESS_COUNT = 1000
 STORY_COUNT = 20_000
 THREAD_COUNT = 48
 Message = dict[str, object]
@@ -33,7 +33,7 @@ def make_put(key: str, size_bytes: int) -> Message:
 
 
 def add_guard(operation: Message) -> Message:
-    witness_key = f"witnesses/{random.randrange(NODE_COUNT)}"
+    witness_key = f"witnesses/{random.randrange(WITNESS_COUNT)}"
     witness_puts = [make_put(witness_key, 0)] if "request_txn" in operation else []
     conditions = [make_condition(key) for key in ("cluster", "rolled_back", witness_key)]
     return {"compare": conditions, "success": [operation, *witness_puts]}
