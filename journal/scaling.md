@@ -34,6 +34,42 @@ With Zipf traffic and a hot story on 660 keepers, p99 was twice that. The balanc
 | The follower of that story fell behind at 199 MiB/s | Uncompressed pages | LZ4 pages: 79 MiB/s |
 | 100 filtered followers saturated 120 keepers | Each follower polls every shard | A page rate per shard, and at most 64 automatic shards. It costs those followers about 100 ms. A relay for wide follows was not built |
 
-**Open.** On 960 machines, two followers fell behind and never caught up (docs/scaling.md). Reading a story's lower tiers
-from several mergers at once, with compressed pages, is the likely fix. There was one run at that size. In it, the paused keeper's own log was not
-collected, so the pause is inferred from the freezes at 57 s and 87 s.
+## The start of the 960-machine run
+
+3,236 appends failed 10 s after the load started, on most load hosts. Story creation was the first guess, but the benchmark creates its stories
+before the load. The timeline lacks 41,500 acknowledgements in its first second and has 365,000 extra ones two seconds later. The busiest story was offered
+40,600 events/s from the first instant, so that is 9 s of its backlog. No server log of those seconds was kept.
+
+A step from 744 writers on a CPU-starved host also collapsed, with the servers timing out on each other. A writer without a reply for 60 ms sent about ten route
+requests a second, and after 400 ms resent through a follower. Both timeouts now grow by three times the smoothed reply latency, and coordinators are
+polled an eighth as often unless a keeper fails. The evidence for a gain is weak:
+
+| Step | Without | With |
+|---|---|---|
+| 2,000 events/s on the starved host: failed operations, two runs | 25,500 and 34,300 | 2,300 and 33,100 |
+| 20,000 events/s on seven one-core keepers, one run: failures; backlog; longest freeze | 0; 5 s; 400 ms | 0; 4 s; 359 ms |
+| Busy cores of the coordinator's machine in that run | 0.32 | 0.18 |
+
+The 924 ms freeze belongs to the same seconds. Neither it nor the failures recurred on 14 machines, where no first packet is delayed.
+
+## The 648 ms freeze with an empty disk
+
+Not reproduced. Five kills with an empty disk on 14 machines froze a story for 246-272 ms, two of them with 30-50 s of log to copy. In 72 simulated runs, the time
+of the return (0-3 s) made no difference: at most 195 ms, or 353-505 ms with an etcd that takes 100-200 ms per request. etcd was 60% busy at that point of the large run,
+so a slow claim or activation is the likeliest cause. See [etcd-load.md](etcd-load.md).
+
+## Replacing the seven settings
+
+p99 time-to-final on seven one-core keepers, in two alternating passes on new clusters. The idea was that an entry should wait for the previous commit, up to
+`replication.max_batch_interval`, so that slow machines choose longer intervals by themselves.
+
+| Variant | 450 events/s per keeper | 1,800 |
+|---|---|---|
+| Defaults (7b768ff) | 59, 49 ms | 92, 81 ms |
+| Wait up to 8 ms | 59, 59 ms | 151, 89 ms |
+| The same, with pages of 5 ms | 59, 47 ms | 105, 117 ms |
+| Wait up to 12 ms, with pages of 5 ms | 53, 51 ms | 66, 72 ms |
+| The seven settings | 49, 42 ms | 73, 76 ms |
+
+The wait was dropped: at 450 events/s the machines stayed 58-63% busy, against 51% with the settings, and the differences are within the noise. Pages of 5 ms gain about 2 ms at p50 for
+twice the pages. No variant reaches 50 ms at 1,800 events/s; the acknowledgement alone has a p99 of 48-95 ms, while the host steals up to 25% of a keeper's time.

@@ -42,6 +42,21 @@ Five minutes of `storylog bench --stories 20000 --rate 30000` on a local cluster
 The history would approach etcd's default quota of 2 GB as records lengthen, so the quota is now 8 GB. The scheduler
 scanned every story five times per tick, a seventh of a merger's CPU time in that run; it now scans once.
 
+## Long records
+
+Only archived extents become manifest pages, so without an archive a story stopped at the limit of 4,096 extents. Pages on mergers were rejected: a repair changes
+merged extents, and the pages would need repair themselves. A long record is instead stored as a head and chunks in etcd, under the head's compare-and-swap, so
+no edit or lookup had to change. etcd then grows with the mergers' disks, and each update still copies the whole record in memory.
+
+## Deleted stories
+
+Moving the other stories out of a shared archive object would rewrite a path of manifest pages and a record for each of up to 16,384 entries. Overwriting the object
+with zeros would free nothing and break the rule that a key never changes. The object is instead repacked under a key that readers find when the original is gone,
+and the catalog does not change. After 8,400 stories were written and deleted on a local cluster, the archive held 0.8 MB, about the size of their registries.
+
+The three etcd keys of a deleted story stay. Without `stories/`, a late writer would revive the name. Without `catalog/`, a paused merger's first publication would succeed again. Without
+`story_paths/`, deleting a file would rest on a missing key instead of positive evidence.
+
 ## Bugs that tests found
 
 - A complete replay returned events twice under a fault campaign. A scan had read to the end of a segment, archiving

@@ -1,0 +1,52 @@
+# Load on etcd
+
+**Problem.** On 960 machines etcd used 60% of three two-core machines with only 1,200 stories. Its samples show 0.47 process cores before the catalog had much
+traffic, so most of the load came from the nodes. That run had no tokens, whose revocation poll would have been the largest source.
+
+Rates are for 1,000 nodes and 20,000 active stories. Catalog rates are from the simulator (the old one with 100 nodes), and the others follow from their intervals. Costs are cores per
+member from `bench/cluster/etcd_load.py`, in one run each on a busy host, with the rollback guard and 1,500-byte records.
+
+| Source | Before | Cost | Change | After |
+|---|---|---|---|---|
+| Catalog records | 4,900-5,200/s, 1.9-3.4 MB/s and rising | 0.60 | A cluster-wide budget of segments | 340-700/s, 0.03-0.08 MB/s |
+| Revocation polls | 1,000/s | 0.35 | A watch | 0 |
+| Witness writes | 200/s | 0.18 | Keepers write a twelfth as often while etcd is busy | 55/s |
+| Watch probes | 410/s | 0.10 | Every 10 s except on coordinators | 190/s |
+| Collector reads | One per object; with retention, one per story in it | Not measured | Cached records prove that a segment is live, and only due segments are checked for expiry | 23-39/s |
+
+The old sources add up to 1.2 cores, and the new ones cost 0.26-0.29 together.
+
+## Segment budget
+
+| Option | Outcome |
+|---|---|
+| A longer `tiers.merge_after` | Rejected: a busy keeper would retain gigabytes of log |
+| One etcd key per file | Rejected: a story's compare-and-swap is what makes racing mergers safe |
+| A delay per partition, from its share of 300 segments a second and bounded by 64 MiB of log (chosen) | Needs no coordination, and changes nothing for a few stories |
+
+A delayed slice may join a file `tiers.merge_after` before it is due. Otherwise each story would become due alone and get its own file and transaction.
+The price is more log to copy after a lost disk; two such recoveries with 30-50 s of log caused no longer freeze.
+
+A hot story's record had hundreds of extents, and was written after every slice. [Chunks](tier-catalog.md#long-records) shrink each write, and an owner
+publishes at most twice a second. Those two were not measured.
+
+## Costs of the other changes
+
+A node whose etcd member hangs learns of a revocation or a new assignment after up to 13 s instead of 1-4 s. A keeper alone may miss a rollback of the last
+minute that lacks none of its own writes; coordinators and mergers still detect it after 5 s.
+
+## Spreading over members
+
+Nodes already started with a random member, but stayed with whichever answered a hedged request. After the leader's pause, its connections fell from 2,400 to 1,100 and did not return.
+A node now probes its own member every 15 s. The first version made the member that answered last the preferred one, so a request in flight undid the return; the test found that.
+
+## Memory
+
+In a 30-minute run, memory was still rising on keepers and etcd. No leak was found.
+
+| Process | Finding |
+|---|---|
+| etcd | It keeps 100,000 Raft entries in memory by default. `--snapshot-count=5000` is now recommended and used locally |
+| Keeper, 45 minutes and 27 M events with mixed ids | With `keeper.id_filter_bytes=4MiB` it stayed at 110-120 MiB for 25 minutes and then stepped once to 151 MiB, of which 48 MiB were in use at the end. By default the filters grow to 512 MiB |
+| Merger, the same run | 248 MiB, of which 73 MiB were in use; its id cache may hold 64 MiB. The rest was free memory that tcmalloc keeps |
+| Creating and deleting 5,000 stories | A keeper's heap levelled at 47 MiB. A merger's grew by 1.7 KB per story, in line with its bounded caches, and a coordinator's by 0.3 KB, which it keeps |
