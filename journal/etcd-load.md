@@ -25,7 +25,7 @@ The old sources add up to 1.2 cores, and the new ones cost 0.26-0.29 together.
 | A delay per partition, from its share of 300 segments a second and bounded by 64 MiB of log (chosen) | Needs no coordination, and changes nothing for a few stories |
 
 A delayed slice may join a file `tiers.merge_after` before it is due. Otherwise each story would become due alone and get its own file and transaction.
-The price is more log to copy after a lost disk; two such recoveries with 30-50 s of log caused no longer freeze.
+The price is more log to copy after a lost disk; two such recoveries with up to 50 s of log caused no longer freeze.
 
 A hot story's record had hundreds of extents, and was written after every slice. [Chunks](tier-catalog.md#long-records) shrink each write, and an owner
 publishes at most twice a second. Those two were not measured.

@@ -48,13 +48,13 @@ polled an eighth as often unless a keeper fails. The evidence for a gain is weak
 |---|---|---|
 | 2,000 events/s on the starved host: failed operations, two runs | 25,500 and 34,300 | 2,300 and 33,100 |
 | 20,000 events/s on seven one-core keepers, one run: failures; backlog; longest freeze | 0; 5 s; 400 ms | 0; 4 s; 359 ms |
-| Busy cores of the coordinator's machine in that run | 0.32 | 0.18 |
+| Busy cores in that run of the machine with the coordinator, etcd and MinIO | 0.32 | 0.18 |
 
 The 924 ms freeze belongs to the same seconds. Neither it nor the failures recurred on 14 machines, where no first packet is delayed.
 
 ## The 648 ms freeze with an empty disk
 
-Not reproduced. Five kills with an empty disk on 14 machines froze a story for 246-272 ms, two of them with 30-50 s of log to copy. In 72 simulated runs, the time
+Not reproduced. Five kills with an empty disk on 14 machines froze a story for 234-272 ms, two of them with up to 50 s of log to copy. In 72 simulated runs, the time
 of the return (0-3 s) made no difference: at most 195 ms, or 353-505 ms with an etcd that takes 100-200 ms per request. etcd was 60% busy at that point of the large run,
 so a slow claim or activation is the likeliest cause. See [etcd-load.md](etcd-load.md).
 
