@@ -44,7 +44,8 @@ The disk's bandwidth would allow about 450,000 events/s without compression. Tha
   then waits for both disks, and ack p99 rose by a third. A paused follower would also stop commits until it is replaced.
 - **The client compresses large batches**, now with zstd ([bulk-path.md](bulk-path.md)).
   For small appends, compression in the leader stays as a setting: at 300,000
-  events/s it cut disk writes from 1,020 to 545 MiB/s and raised the keepers' CPU time by up to 10%.
+  events/s it cut disk writes from 1,020 to 545 MiB/s and raised the keepers' CPU time by up to 10%. It later became the
+  default ([fleet-speed.md](fleet-speed.md)).
 - **epoll.** The io_uring variant keeps epoll for readiness, and submits an iteration's receives in one call and its sends
   in another. It gained nothing, because the time goes to TCP itself and not to entering the kernel. Multishot receives
   were not tried.
