@@ -123,6 +123,7 @@ void NowResolver::advance_listing() {
   bool is_listed = true;
   for (const auto& registry : registries_) {
     registry->advance_registry();
+    registry->request_pages();
     is_listed = is_listed && registry->get_frontier() == Timestamp::max();
   }
   const ReadOutcome& outcome = listing_context_->get_outcome();

@@ -51,6 +51,7 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   const Progress progress = collect_progress();
   std::optional<EventBatch> batch = takes_batch ? take_batch(progress) : std::nullopt;
   context_.set_merge_progress(progress.frontier.timestamp, find_oldest_event(progress.buffers));
+  for (const auto& registry : registries_) registry->request_pages();
   for (const auto& story : stories_) story->request_pages();
   std::erase_if(stories_, [](const auto& story) { return story->is_exhausted(); });
   if (!batch) return std::nullopt;

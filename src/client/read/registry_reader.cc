@@ -15,7 +15,6 @@ RegistryReader::RegistryReader(ReadContext& context, StoryLayout registry_layout
 
 void RegistryReader::advance_registry() {
   apply_entries();
-  registry_.request_pages();
   // Until then, a later entry may show that a story was deleted before the range.
   if (registry_.get_frontier().timestamp > context_.get_parameters().start.timestamp) request_layouts();
 }

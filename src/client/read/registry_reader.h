@@ -14,8 +14,11 @@ class RegistryReader {
  public:
   RegistryReader(ReadContext& context, StoryLayout registry_layout, std::function<void(StoryLayout)> on_story);
 
-  // Consumes the fetched registry entries and sends the next requests.
+  // Consumes the fetched registry entries and requests their stories' layouts.
   void advance_registry();
+  // Must follow advance_registry and the update of the merge's frontier, on which the refetch of evicted entries
+  // depends.
+  void request_pages() { registry_.request_pages(); }
 
   // Every story with an event below this time was passed to `on_story` or skipped. Timestamp::max() at the end.
   Timestamp get_frontier() const;
