@@ -10,7 +10,6 @@ namespace {
 // About half a millisecond. Writers wait for their replies, so a short slice moves an overload out of the sockets and
 // into the stories' queues, where quiet stories can overtake it.
 constexpr size_t kCostPerIteration = 256 * kKiB;
-constexpr size_t kNetworkCostPerCall = 7 * kKiB;
 constexpr size_t kQuietBudgetFactor = 16;
 constexpr Duration kOverloadDelay = 80ms;  // Below the delay at which writers stop adding to a queue.
 constexpr size_t kCreditPerRound = 32 * kKiB;
@@ -31,7 +30,9 @@ void AppendScheduler::start_interval(MonotonicTime now) {
   const Duration busy_time = total_busy_time - std::exchange(busy_time_at_interval_start_, total_busy_time);
   const Duration elapsed_time = now - std::exchange(interval_start_, now);
   const auto is_quiet = [](const auto& entry) { return entry.second <= kBypassCostPerInterval; };
-  const bool delays_quiet_stories = !flows_.empty() && std::ranges::any_of(interval_costs_, is_quiet);
+  const auto has_standing_queue = [now](const auto& entry) { return entry.second.get_delay(now) > kOverloadDelay / 2; };
+  const bool delays_quiet_stories =
+      std::ranges::any_of(flows_, has_standing_queue) && std::ranges::any_of(interval_costs_, is_quiet);
   backlog_limit_.adjust_limit(1.0 * busy_time / elapsed_time, delays_quiet_stories);
   interval_costs_.clear();
 }
@@ -67,7 +68,7 @@ Admission AppendScheduler::submit_call(AppendSink& sink, StoryId story, AppendCa
     return Admission::kAccepted;
   }
 
-  const Duration queue_delay = is_new ? 0ms : now - flow->second.calls.front().arrival_time;
+  const Duration queue_delay = is_new ? 0ms : flow->second.get_delay(now);
   if (queue_delay > options_.max_queue_delay || !has_queue_space(is_new ? 0 : flow->second.queued_cost, cost)) {
     STORYLOG_COVER("keeper.append_shed");
     return Admission::kShed;
@@ -84,7 +85,7 @@ Admission AppendScheduler::submit_call(AppendSink& sink, StoryId story, AppendCa
 }
 
 void AppendScheduler::process_call(AppendSink& sink, AppendCall call) {
-  budget_.consume_cost(call.get_cost() + kNetworkCostPerCall);
+  budget_.consume_cost(call.get_cost());
   sink.process_append(std::move(call));
 }
 

@@ -68,6 +68,8 @@ class AppendScheduler {
     std::deque<QueuedCall> calls;
     size_t queued_cost = 0;
     size_t credit = 0;
+
+    Duration get_delay(MonotonicTime now) const { return now - calls.front().arrival_time; }
   };
   using FlowMap = std::map<std::pair<PartitionId, StoryId>, Flow>;
 

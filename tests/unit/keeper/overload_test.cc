@@ -77,7 +77,7 @@ TEST_F(AppendSchedulerTest, ShortensTheBacklogOnlyForQuietStoriesOnASaturatedLoo
 TEST_F(AppendSchedulerTest, LetsAQuietStoryOvertakeABurstOfSmallRequests) {
   for (int count = 0; count < 1000; ++count) submit_call(1, 1000);
   submit_call(2, 1000);
-  EXPECT_LT(sink_.get_processed_bytes(1), 50 * 1000);
+  EXPECT_LT(sink_.get_processed_bytes(1), 150 * 1000);
   EXPECT_EQ(sink_.get_processed_bytes(2), 1000);
   simulator_.run_for(100ms);
   EXPECT_EQ(sink_.get_processed_bytes(1), 1000 * 1000);
