@@ -51,7 +51,7 @@ SCENARIOS = {
     ),
     "overload": Scenario(
         3,
-        "--rate=1000 --writers=100 --hot-rate=600000 --hot-start=1s --hot-ramp-duration=8s --hot-stop=14s"
+        "--rate=1000 --writers=100 --hot-rate=900000 --hot-start=1s --hot-ramp-duration=8s --hot-stop=14s"
         " --hot-followers=1 --hot-filtered-followers=0 --append-timeout=1s --duration=18s --threads=16",
     ),
     "idle-stories": Scenario(

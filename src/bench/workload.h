@@ -44,6 +44,7 @@ struct Workload {
   IdKind id_kind = IdKind::kGenerated;
   uint64_t payload_bytes = 1024;
   bool is_incompressible = false;
+  bool is_unordered = false;
 
   RateRamp hot_ramp{.duration = 2s};  // Of the hot story, which starts at rate zero.
   uint64_t hot_writer_count = 1000;

@@ -12,8 +12,7 @@ namespace {
 
 class StorySink final : public EventSink {
  public:
-  StorySink(Session& session, const std::string& path, Duration timeout)
-      : writer_(session, path, {.timeout = timeout}) {}
+  StorySink(Session& session, const std::string& path, StoryWriterOptions options) : writer_(session, path, options) {}
 
   void append_event(const NewEvent& event, std::function<void(AppendResult)> callback) override {
     writer_.append_event(event, std::move(callback));
@@ -37,13 +36,14 @@ class StorySource final : public EventSource {
 class ClusterClient final : public LogClient {
  public:
   ClusterClient(ThreadContext& context, const std::vector<Address>& coordinators)
-      : session_(context.runtime, coordinators), append_timeout_(context.workload.append_timeout) {}
+      : session_(context.runtime, coordinators),
+        writer_options_{.is_ordered = !context.workload.is_unordered, .timeout = context.workload.append_timeout} {}
 
   void open_story(const std::string& path, Callback<void> callback) override {
     bench::open_story(session_, path, std::move(callback));
   }
   std::unique_ptr<EventSink> create_sink(const std::string& path) override {
-    return std::make_unique<StorySink>(session_, path, append_timeout_);
+    return std::make_unique<StorySink>(session_, path, writer_options_);
   }
   std::unique_ptr<EventSource> create_source(const std::string& path, const EventFilter& filter) override {
     return std::make_unique<StorySource>(session_, path, filter);
@@ -51,7 +51,7 @@ class ClusterClient final : public LogClient {
 
  private:
   Session session_;
-  const Duration append_timeout_;
+  const StoryWriterOptions writer_options_;
 };
 
 // Samples every registered node, including those that join during the run.

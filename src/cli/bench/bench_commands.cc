@@ -119,6 +119,7 @@ void add_cluster_options(Command& command, LoadArguments& arguments) {
   bench::Workload& workload = arguments.workload;
   command.add_option("--chronicle", workload.chronicle, "Chronicle of all stories; a new one by default");
   command.add_option("--ids", arguments.id_kind, "Operation ids: generated, tagged, untagged, random or mixed");
+  command.add_flag("--unordered", workload.is_unordered, "Writers do not keep the order of a run across shards");
   command.add_option("--append-timeout", workload.append_timeout, "Timeout of each append");
   command.add_option("--hot-rate", workload.hot_ramp.rate,
                      "Add a story that ramps from 0 to this many events per second");
