@@ -51,5 +51,26 @@ TEST_F(ChronicleTest, RefetchesEventsThatExceedTheMemoryBudget) {
   EXPECT_LT(sent_bytes, 3 * kStoryCount * kMiB);
 }
 
+TEST_F(ChronicleTest, RefetchesEvictedRegistryEntriesAfterAnEmptyPage) {
+  constexpr size_t kStoryCount = 100;
+  model.replace_shards("c/", 0, 1, 2);
+  simulator.run_for(50ms);
+  for (size_t index = 0; index < kStoryCount; ++index) model.create_story(fmt::format("c/{}", index));
+  simulator.run_for(50ms);
+  run_replay({.wait = 1s}, {"c"});  // Caches the registry's layout.
+  model.replace_shards("c/", 0, 1, 1, 1s);   // Keeps the next entries in the buffer of the registry's other shard.
+  model.replace_shards("c/s", 0, 1, 1, 3s);  // Its empty page later moves the frontier to those entries.
+  simulator.run_for(50ms);
+  for (size_t index = 0; index < 10; ++index) model.create_story(fmt::format("c/late-{}", index));
+  for (size_t index = 0; index < kStoryCount; ++index) {
+    simulator.run_for(1ms);
+    model.append_event(fmt::format("c/{}", index), "large", std::string(kMaxPayloadBytes, 'x'));
+  }
+  simulator.run_for(100ms);
+  const Timestamp end = simulator.get_time() + 100ms;
+  expect_complete(*run_replay({.end = end, .wait = 20s}, {"c"}), "c/");
+  EXPECT_LT(simulator.get_time(), end + 4s);
+}
+
 }  // namespace
 }  // namespace storylog
