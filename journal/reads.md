@@ -29,6 +29,24 @@ An idle follow of 500 stories in 3 partitions sends at most 48 requests a second
 follow of 3,001 idle stories used 0.5 CPU-seconds in 5 s including its start, and a replay took 0.22, 0.22 and 0.29 s.
 Each update in the client still visits every story, and a read's start costs a few requests per story.
 
+## Many separate follows
+
+Each read had its own watches, and a narrow one had none. The watches now belong to the session. With 20,000 separate idle
+follows of 2,000 stories in one client, and three keepers, in three alternating runs:
+
+| Client | Marks per follow and second | Keeper cores |
+|---|---|---|
+| A long poll per follow | 4.2-5.0, because the client's thread is saturated | 0.30-0.50 |
+| Shared watches | 9.6-11.3 | 0.38-0.47, and 0.58-0.60 in two later runs |
+| One follow only, in those later runs | 11.7 | 0.35-0.43 |
+
+In the simulator, 300 follows send at most 36 requests a second. Two costs remain. Any waiting reader makes its partition
+write frequent empty entries, which is most of the keepers' time above. And a mark costs the client about 4 µs, so 20,000
+follows still fill its thread.
+
+A watch by chronicle would wake a quiet follow for every event of a busy neighbor, so a request names up to 128 shards.
+A joining shard replaces the pending request only until the reply is due; otherwise steady joins would discard every reply.
+
 ## Throughput
 
 500,000 events of 1 KB from keepers, three alternating runs:
@@ -39,7 +57,7 @@ Each update in the client still visits every story, and a read's start costs a f
 | That, an ASCII check before UTF-8 validation, and 64 KiB writes (`replay` as JSON; not measured apart) | 192-253 k/s | 279-289 k/s |
 
 The first row misses the target of 1 M events/s. A source has one request in flight, because the next position is in
-the reply. Fetching several time slices at once is the untried next step.
+the reply. The lower tiers are now [read in concurrent slices](tier-reads.md).
 
 ## JSON input
 
