@@ -57,7 +57,7 @@ TEST_F(ChronicleTest, RefetchesEvictedRegistryEntriesAfterAnEmptyPage) {
   simulator.run_for(50ms);
   for (size_t index = 0; index < kStoryCount; ++index) model.create_story(fmt::format("c/{}", index));
   simulator.run_for(50ms);
-  run_replay({.wait = 1s}, {"c"});  // Caches the registry's layout.
+  run_replay({.wait = 1s}, {"c"});           // Caches the registry's layout.
   model.replace_shards("c/", 0, 1, 1, 1s);   // Keeps the next entries in the buffer of the registry's other shard.
   model.replace_shards("c/s", 0, 1, 1, 3s);  // Its empty page later moves the frontier to those entries.
   simulator.run_for(50ms);
