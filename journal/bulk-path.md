@@ -28,6 +28,10 @@ Rare kinds have a frame of their own; otherwise a filter on one would decompress
 | Frames and digests | 1,422,000 | 100,000 | 4.2 | 5.6 | 7,012 |
 | With the changes below | 1,229,000 | 93,000 | 4.6 | 6.2 | 147 |
 
+A 60 s run of the second version averaged 807,000 events/s at 92,000 per CPU-second. It alternated between 1.2-1.5 million and
+under 300,000, as the host cut the disk from 1.5 to 0.5 GB/s. A run in which the hypervisor withheld 77 CPU-seconds reached
+947,000 at 85,000. NATS fell from about 570,000 in 4 s runs to 347,000 in one 25 s run, which lost 26 CPU-seconds.
+
 ## What it cost, and what recovered it
 
 | Figure | Before | With frames | Fix | After |

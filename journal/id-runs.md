@@ -38,3 +38,17 @@ The guess that concurrency was the limit in the third case was wrong: the decode
 The failing seeds showed a fourth cause, 831 and 1,992 times. A lookup was discarded whenever a trim passed its start, so
 none succeeded while lookups took longer than `tiers.merge_after`. It is now discarded only if a filter over the newly
 trimmed range matches.
+
+## A story with 100 million ids
+
+The expected limits were filter probes and lookups of false positives. They were not: 128-byte events went in at 1.16-1.35
+million a second from the first id to the 121 millionth. Caller-chosen ids cost the keepers about 2 µs more, mostly in cache
+misses of the id table and the filters. Three changes came from that profile and from reading the code, and were not timed alone:
+
+- Each trim nearly emptied the table, which then removed and rebuilt its buckets. It now keeps 128 buckets per entry.
+- Trimmed ids enter their filter in prefetched batches.
+- A merge of runs briefly doubles their filters. A filter that spilled then stayed on disk; it now returns to memory.
+
+With 16 ordered writers, untagged ids reach 55% of the rate with generated ids, and tagged ids 82% (means). The same number of
+pending events spread over 64 writers also reaches 82%, so the limit is each writer's round trip per block of 1,000 ids.
+Larger blocks would hide that, but would send writers that share a counter to one shard for longer.
