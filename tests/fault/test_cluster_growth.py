@@ -15,7 +15,8 @@ def run_added_keeper(cluster):
         command = cluster.get_command_line("keeper-0")
         command += ["--set", f"node.name={ADDED_KEEPER}", "--set", f"node.listen_address=127.0.0.1:{port}"]
         command += ["--set", f"node.data_directory={cluster.directory}/keeper-3"]
-        with subprocess.Popen(command) as process:
+        # Linux divides CPU time among sessions, and each of the other nodes has its own.
+        with subprocess.Popen(command, start_new_session=True) as process:
             try:
                 yield
             finally:
@@ -27,11 +28,18 @@ def is_added_keeper_leading(cluster):
     return any(node["name"] == ADDED_KEEPER and node["led_partition_count"] for node in nodes)
 
 
+def is_added_keeper_least_busy(cluster):
+    nodes = cluster.run_client_command("node", "list").records
+    utilizations = {node["name"]: node["utilization_percent"] for node in nodes if node["role"] == "keeper"}
+    return utilizations[ADDED_KEEPER] == min(utilizations.values())
+
+
 def test_added_keeper_leads_a_partition_and_takes_shards(run_under_load):
     with contextlib.ExitStack() as stack, run_under_load() as (cluster, load):
         stack.enter_context(run_added_keeper(cluster))
         wait_until(lambda: is_added_keeper_leading(cluster), RECOVERY_TIMEOUT_SECONDS)
         cluster.wait_until_healthy()
+        wait_until(lambda: is_added_keeper_least_busy(cluster))  # Placement avoids it while it catches up.
 
         stories = [f"growth/story-{index}" for index in range(40)]
         for story in stories:
