@@ -27,8 +27,9 @@ CTEST = ctest -j$(JOBS) --output-on-failure --progress --no-tests=error
 PYTEST = $(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
 CREATE_ENVIRONMENT := micromamba create --quiet --yes --channel conda-forge --prefix
 SANITIZED_PYTHON_TESTS := tests/integration/test_all_tiers_under_load.py
+# The clock test preloads libfaketime, which deadlocks in a sanitizer's allocator.
 SOAK_PYTHON_TESTS := $(SANITIZED_PYTHON_TESTS) $(patsubst %,tests/integration/test_%.py,*_command* published_ids tiers) \
-  tests/integration/http_api
+  tests/integration/http_api --deselect=tests/integration/test_clock_command.py
 
 export PATH := $(CURDIR)/$(BUILD_DIRECTORY)/bin:$(PATH):$(TOOLS_DIRECTORY)/bin:$(PEER_TOOLS_DIRECTORY)/bin
 export UBSAN_OPTIONS := print_stacktrace=1

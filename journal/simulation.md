@@ -101,3 +101,18 @@ Test: `ResolvesNowAboveTheLastStampOfADeletedShard`.
 | Final events above the verdict's `complete_through` (1 of those) | The range preceded the creation of one of two stories. Its unreachable shard did not hold back the other story's events, but then froze the verdict at 0 | The time before a story's creation counts as closed. `NeedsNoKeeperForARangeBeforeTheCreationOfAStory` |
 
 The other wrong answers are in [expiring-ids.md](expiring-ids.md) and [corrupted-log-end.md](corrupted-log-end.md).
+
+## Speed
+
+Seeds 1-100 on a busy machine, one run each. The product changed in between, and with it each seed's schedule, so these
+figures are rough.
+
+| Change | CPU-seconds a seed |
+|---|---|
+| None. The allocator took about 20% and the task heap 7% | 1.09 |
+| tcmalloc; two small heaps, for near and far tasks; no sum of file sizes for each write; the checker stops after a read's range | 0.73 |
+| Also LTO, PGO and `-march=native` (not kept) | 0.69 |
+| mimalloc, or jemalloc with huge pages, instead of tcmalloc (not kept) | 5-11% more |
+
+The rest is the product's own code, in which no function takes more than 3%. A seed's limit is now CPU time: with a limit
+on wall time, 8 of 300 seeds failed at idle priority.
