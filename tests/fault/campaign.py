@@ -18,10 +18,11 @@ from fault.network import PrivateNetwork, can_filter_packets
 from fault.recorded_load import run_checked_load
 
 SETTING_CHOICES = {
-    "tiers.merge_after": ["200ms", "1s", "5s"],
+    "tiers.merge_after": ["50ms", "200ms", "1s", "5s"],
     "tiers.archive_after": ["1s", "3s", "8s"],
     "tiers.repair_after": ["2s", "30s"],
     "tiers.scrub_interval": ["5s", "1h"],
+    "merger.read_slice_bytes": ["16KiB", "1MiB"],
     "keeper.id_run_interval": ["1s", "10s", "10m"],
     "keeper.snapshot_interval": ["500ms", "10s"],
     "balancer.replace_after": ["3s", "45s"],
@@ -49,7 +50,7 @@ class RandomFaults:
         weights = {
             self.overlap_faults: 10,
             self.damage_disk: 3,
-            self.reshard_story: 3,
+            self.reshard_stories: 3,
             self.step_clock: 2,
             self.restart_gracefully: 1,
             self.fail_all_nodes: 1,
@@ -76,7 +77,7 @@ class RandomFaults:
             stacks = {fault: all_faults.enter_context(contextlib.ExitStack()) for fault in faults}
             for (keep_fault, *arguments), stack in stacks.items():
                 if self.generator.random() < 0.3:
-                    self.reshard_story()
+                    self.reshard_stories()
                 print_step(keep_fault.__name__, *arguments)
                 stack.enter_context(keep_fault(*arguments))
                 self.sleep_randomly()
@@ -121,11 +122,12 @@ class RandomFaults:
                 (flip_bit if damage == "flip_bit" else truncate_file)(path, offset_fraction)
         self.load.wait_for_recovery()
 
-    def reshard_story(self):
-        """Only starts the change, so that it races the next fault."""
-        story, shard_count = f"fault/shared-{self.generator.randrange(3)}", self.generator.choice([1, 2, 3, 8, 20])
-        print_step("reshard", story, shard_count)
-        self.cluster.start_change("story", "reshard", story, f"--shards={shard_count}")
+    def reshard_stories(self):
+        """Only starts the changes, so that they race the next fault."""
+        for prefix in ["fault/quiet", "fault/shared"]:
+            story, shard_count = f"{prefix}-{self.generator.randrange(3)}", self.generator.choice([1, 2, 3, 8, 20])
+            print_step("reshard", story, shard_count)
+            self.cluster.start_change("story", "reshard", story, f"--shards={shard_count}")
 
     def step_clock(self):
         name = self.generator.choice(self.servers)
@@ -158,7 +160,7 @@ def run_round(directory, seed, duration_seconds, events_per_second, network):
     with run_fault_cluster(directory, settings, **node_counts) as cluster:
         if network:
             network.attach_cluster(cluster)
-        with run_checked_load(cluster, events_per_second) as load:
+        with run_checked_load(cluster, events_per_second, recorder_options=["--extended"]) as load:
             faults = RandomFaults(generator, load, network)
             deadline = time.monotonic() + duration_seconds
             while time.monotonic() < deadline:

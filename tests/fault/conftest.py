@@ -13,11 +13,11 @@ def run_under_load(tmp_path):
     """A context manager that yields a cluster and its load, and checks recovery and every promise on exit."""
 
     @contextlib.contextmanager
-    def run_cluster_under_load(network=None, checker_options=(), **cluster_options):
+    def run_cluster_under_load(network=None, checker_options=(), recorder_options=(), **cluster_options):
         with run_fault_cluster(tmp_path, **cluster_options) as cluster:
             if network:
                 network.attach_cluster(cluster)
-            with run_checked_load(cluster, checker_options=checker_options) as load:
+            with run_checked_load(cluster, checker_options=checker_options, recorder_options=recorder_options) as load:
                 yield cluster, load
         shutil.rmtree(tmp_path / "archive")
 

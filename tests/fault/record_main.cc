@@ -17,6 +17,7 @@ struct RecorderOptions {
   int64_t events_per_second = 2000;
   std::string output_path;
   std::string chronicle = "fault";
+  bool is_extended = false;
 };
 
 Client connect_or_throw(const std::string& endpoint) {
@@ -41,6 +42,20 @@ sigset_t block_stop_signal() {
   return signals;
 }
 
+void run_extended_workload(const std::stop_token& stop, Workload& workload, const Client& follow_connection,
+                           const Client& idle_connection) {
+  constexpr int kIdleFollowCount = 20;
+  RecordingClient follow_client(follow_connection, workload.recording);
+  RecordingClient idle_client(idle_connection, workload.recording);
+  std::deque<std::jthread> threads;
+  for (auto* run : {run_bulk_appends, run_quiet_appends, run_deletions})
+    threads.emplace_back(run, stop, std::ref(workload));
+  for (int count = 0; count < kIdleFollowCount; ++count) {
+    threads.emplace_back(run_idle_follows, stop, std::ref(workload), std::ref(follow_client));
+  }
+  run_idle_client(stop, workload, idle_client);
+}
+
 // Returns after `duration` or SIGTERM, once all calls have ended.
 void run_workload(const RecorderOptions& options, Duration duration, Recording& recording) {
   const sigset_t stop_signals = block_stop_signal();
@@ -50,6 +65,11 @@ void run_workload(const RecorderOptions& options, Duration duration, Recording& 
   create_stories(workload);
 
   std::vector<std::jthread> threads;
+  if (options.is_extended) {
+    create_quiet_stories(workload);
+    threads.emplace_back(run_extended_workload, std::ref(workload), connect_or_throw(options.endpoint),
+                         connect_or_throw(options.endpoint));
+  }
   threads.emplace_back(run_writers, std::ref(workload), options.events_per_second);
   threads.emplace_back(run_short_lived_clients, std::ref(workload), options.endpoint);
   for (auto* run : {run_special_appends, run_replays, run_replays, run_tier_replays, run_follows, run_follows}) {
@@ -87,6 +107,7 @@ int main(int argc, char** argv) {
   app.add_option("--rate", options.events_per_second, "Events per second")->check(CLI::PositiveNumber);
   app.add_option("--output", options.output_path, "History file to write")->required();
   app.add_option("--chronicle", options.chronicle, "Chronicle that only the recorders of this run use");
+  app.add_flag("--extended", options.is_extended, "Add bulk appends, idle follows, an idle client and story deletions");
   CLI11_PARSE(app, argc, argv);
   try {
     storylog::fault::record_history(options);

@@ -18,12 +18,12 @@ def run_checker(*arguments):
 
 
 class Recorder:
-    def __init__(self, endpoint, history_path, events_per_second):
+    def __init__(self, endpoint, history_path, options):
         self.history_path = history_path
         self.progress_path = history_path.with_suffix(".progress")
         command = [BUILD_DIRECTORY / "test_bin/storylog_record", f"--endpoint={endpoint}", f"--output={history_path}"]
         with self.progress_path.open("w") as output:
-            self.process = subprocess.Popen([*command, f"--rate={events_per_second}", "--duration=2h"], stdout=output)
+            self.process = subprocess.Popen([*command, *options, "--duration=2h"], stdout=output)
 
     def read_progress(self):
         """Returns the latest progress line, or None before the first."""
@@ -76,13 +76,14 @@ class RecordedLoad:
 
 
 @contextlib.contextmanager
-def run_checked_load(cluster, events_per_second=1000, checker_options=()):
+def run_checked_load(cluster, events_per_second=1000, checker_options=(), recorder_options=()):
     """Records load during the block. Then requires that the cluster recovers and that the histories pass."""
     with contextlib.ExitStack() as stack:
         load = RecordedLoad(cluster, [])
         for index in range(RECORDER_COUNT):
             history_path = cluster.directory / f"recorder{index}.history"
-            recorder = Recorder(cluster.endpoint, history_path, events_per_second // RECORDER_COUNT)
+            options = [f"--rate={events_per_second // RECORDER_COUNT}", *recorder_options]
+            recorder = Recorder(cluster.endpoint, history_path, options)
             stack.enter_context(recorder.process)
             stack.callback(recorder.process.kill)
             load.recorders.append(recorder)

@@ -1,8 +1,11 @@
+import fnmatch
 import time
 
 import pytest
 
+from fault.fault_cluster import RECOVERY_TIMEOUT_SECONDS
 from fault.recorded_load import BUSIEST_STORY
+from support.etcd import EtcdOperator
 from support.waiting import wait_until
 
 
@@ -40,6 +43,18 @@ def test_events_wait_on_mergers_while_archive_is_unmounted(run_under_load):
             time.sleep(5)
             load.wait_for_progress()
             cluster.wait_for_watermark(BUSIEST_STORY, "merged_through")
+
+
+def test_restarted_mergers_load_chunked_catalog_records_under_extended_load(run_under_load):
+    settings = {"tiers.merge_after": "50ms", "merger.read_slice_bytes": "16KiB"}
+    with run_under_load(settings=settings, recorder_options=["--extended"]) as (cluster, load):
+        etcd = EtcdOperator(cluster)
+        with cluster.keep_archive_unmounted():
+            wait_until(lambda: fnmatch.filter(etcd.list_keys(), "*/catalog/*/*"), 2 * RECOVERY_TIMEOUT_SECONDS)
+            leader = cluster.list_members(BUSIEST_STORY)[0]
+            with cluster.keep_killed(leader, *cluster.list_node_names("merger")):
+                time.sleep(0.5)
+            load.wait_for_progress()
 
 
 def test_expiring_range_is_whole_or_expired_across_restarts(run_under_load):

@@ -20,6 +20,7 @@ constexpr ContentId make_content_id(int64_t recorder_id, int64_t call_index, boo
   return recorder_id << 40 | call_index << 3 | int64_t{has_supplied_timestamp} << 2 | run_index;
 }
 constexpr int64_t get_recorder_id(ContentId content_id) { return content_id >> 40; }
+constexpr int64_t get_call_index(ContentId content_id) { return (content_id & ((int64_t{1} << 40) - 1)) >> 3; }
 constexpr bool is_keeper_stamped(ContentId content_id) { return (content_id & 4) == 0; }
 // Returns a nonzero number that is equal for contents with equal run ids.
 constexpr int64_t get_run_key(ContentId content_id) { return get_recorder_id(content_id) << 2 | (content_id & 3); }

@@ -8,9 +8,9 @@
 namespace storylog::fault {
 namespace {
 
-constexpr std::array kAppendTypeNames = {"generated_id",     "chosen_id",    "short_timeout", "near_window",
-                                         "outside_window",   "stored_retry", "unknown_retry", "conflict",
-                                         "refused_id_reuse", "claim"};
+constexpr std::array kAppendTypeNames = {"generated_id", "chosen_id",        "short_timeout", "after_idle_period",
+                                         "near_window",  "outside_window",   "stored_retry",  "unknown_retry",
+                                         "conflict",     "refused_id_reuse", "claim"};
 constexpr std::array kReadTypeNames = {"replay", "follow", "resumed_follow", "final"};
 constexpr std::array kTierSuffixes = {"", "_keeper", "_merged", "_archive"};
 

@@ -20,6 +20,7 @@ enum class AppendType : uint8_t {
   kGeneratedId,
   kChosenId,
   kShortTimeout,
+  kAfterIdlePeriod,
   kNearWindow,      // Supplies a timestamp that may be inside the acceptance window.
   kOutsideWindow,   // Supplies a timestamp that is far outside it.
   kStoredRetry,     // Repeats an event that a read returned.

@@ -9,7 +9,7 @@
 namespace storylog::fault {
 namespace {
 
-constexpr std::string_view kVersionLine = "storylog history 1\n";
+constexpr std::string_view kVersionLine = "storylog history 2\n";
 constexpr std::string_view kEndMarker = "end of history\n";
 constexpr size_t kRowsPerBlock = 1 << 15;
 
@@ -125,7 +125,7 @@ History load_history(const std::string& path) {
   const std::string bytes(std::istreambuf_iterator<char>(file), {});
   std::string_view input = bytes;
   if (!input.starts_with(kVersionLine) || !input.ends_with(kEndMarker)) {
-    throw std::runtime_error(path + " is not a version 1 history, or its recorder did not finish");
+    throw std::runtime_error(path + " is not a version 2 history, or its recorder did not finish");
   }
   input.remove_prefix(kVersionLine.size());
   input.remove_suffix(kEndMarker.size());

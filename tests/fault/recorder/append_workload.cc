@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "fault/recorder/workload.h"
+#include "storylog/admin.h"
 
 namespace storylog::fault {
 namespace {
@@ -12,6 +13,14 @@ namespace {
 constexpr Duration kAppendTimeout = 45s;
 // Every recorder reads the shared stories in full at the end, so their rate is limited.
 constexpr int64_t kMaxSharedEventsPerSecond = 2000;
+
+// Consecutive ids of run 0 belong to different shards, those of run 1 change their shard every 100 calls, and those of
+// the other runs never do.
+std::string format_chosen_id(ContentId content_id, int64_t run_index) {
+  if (run_index == 0) return fmt::format("{:x}/é", content_id);
+  if (run_index == 1) return fmt::format("{:x}/step-{}", get_recorder_id(content_id), get_call_index(content_id) * 10);
+  return fmt::format("{{{:x}}}/{:x}", get_run_key(content_id), content_id);
+}
 
 AppendRecord make_append(Workload& workload, AppendType type, std::string story,
                          Timestamp supplied_timestamp = kNoTimestamp, int64_t run_index = draw_below(kRunCount)) {
@@ -22,10 +31,7 @@ AppendRecord make_append(Workload& workload, AppendType type, std::string story,
       .supplied_timestamp = supplied_timestamp,
   };
   if (type == AppendType::kGeneratedId || (type != AppendType::kChosenId && draw_one_in(2))) return append;
-  // The ids of run 0 have neither a tag nor a trailing counter, so its consecutive events belong to different shards.
-  append.operation_id = run_index == 0
-                            ? fmt::format("{:x}/é", append.content_id)
-                            : fmt::format("{{{:x}}}/{:x}", get_run_key(append.content_id), append.content_id);
+  append.operation_id = format_chosen_id(append.content_id, run_index);
   return append;
 }
 
@@ -127,7 +133,7 @@ class StoryWriters {
     const Writer& writer = writers_[client_index];
     for (; event_count > 0 && writer.has_capacity(); --event_count) {
       AppendRecord append = make_append(workload_, type, workload_.stories[story_index_], kNoTimestamp, run_index);
-      if (client_index > 0) append.ordered_writer_id = story_index_ * kClientCount + client_index;
+      if (client_index > 0) append.ordered_writer_id = first_writer_id_ + client_index;
       workload_.clients[client_index].start_append(writer, std::move(append),
                                                    &workload_.acknowledged_counts[story_index_]);
     }
@@ -136,22 +142,32 @@ class StoryWriters {
  private:
   Workload& workload_;
   size_t story_index_;
+  int64_t first_writer_id_ = workload_.writer_count.fetch_add(kClientCount);
   std::vector<Writer> writers_;
 };
+
+void create_story(Workload& workload, const std::string& story) {
+  std::atomic<int64_t> acknowledged_count = 0;
+  for (RecordingClient& client : workload.clients) {
+    const Writer writer = client.get_client().story(story).writer();
+    client.start_append(writer, make_append(workload, AppendType::kChosenId, story), &acknowledged_count);
+    std::ignore = writer.flush();  // Only the append's callback learns of a failure.
+  }
+  if (acknowledged_count != kClientCount) throw std::runtime_error("cannot append to " + story);
+}
 
 }  // namespace
 
 void create_stories(Workload& workload) {
   for (size_t index = 0; index < kStoryCount; ++index) {
     const std::string owner = index < kSharedStoryCount ? "shared" : fmt::format("{:x}", workload.recording.get_id());
-    const std::string& story = workload.stories.emplace_back(fmt::format("{}/{}-{}", workload.chronicle, owner, index));
-    for (RecordingClient& client : workload.clients) {
-      const Writer writer = client.get_client().story(story).writer();
-      client.start_append(writer, make_append(workload, AppendType::kChosenId, story),
-                          &workload.acknowledged_counts[index]);
-      std::ignore = writer.flush();  // Only the append's callback learns of a failure.
-    }
-    if (workload.acknowledged_counts[index] != kClientCount) throw std::runtime_error("cannot append to " + story);
+    create_story(workload, workload.stories.emplace_back(fmt::format("{}/{}-{}", workload.chronicle, owner, index)));
+  }
+}
+
+void create_quiet_stories(Workload& workload) {
+  for (size_t index = 0; index < kQuietStoryCount; ++index) {
+    create_story(workload, workload.quiet_stories.emplace_back(fmt::format("{}/quiet-{}", workload.chronicle, index)));
   }
 }
 
@@ -196,6 +212,40 @@ void run_short_lived_clients(const std::stop_token& stop, Workload& workload, co
       std::this_thread::sleep_for(draw_duration(50us, 20ms));
     }
     std::ignore = connection->close(0s);
+  }
+}
+
+void run_bulk_appends(const std::stop_token& stop, Workload& workload) {
+  constexpr int64_t kMaxBurstSize = 800;
+  while (sleep_unless_stopped(stop, 1s)) {
+    StoryWriters writers(workload, draw_below(kStoryCount));
+    writers.append_burst(1 + draw_below(kMaxBurstSize));
+  }
+}
+
+void run_quiet_appends(const std::stop_token& stop, Workload& workload) {
+  while (sleep_unless_stopped(stop, draw_duration(5ms, 1s))) {
+    start_single_append(workload, make_append(workload, AppendType::kChosenId, workload.draw_quiet_story()));
+  }
+}
+
+void run_idle_client(const std::stop_token& stop, Workload& workload, RecordingClient& client) {
+  constexpr Duration kIdleDuration = 125s;
+  do {
+    for (const std::string& story : workload.stories) {
+      const Writer writer = client.get_client().story(story).writer({.timeout = kAppendTimeout});
+      client.start_append(writer, make_append(workload, AppendType::kAfterIdlePeriod, story));
+    }
+  } while (sleep_unless_stopped(stop, kIdleDuration));
+}
+
+void run_deletions(const std::stop_token& stop, Workload& workload) {
+  const Client& client = workload.draw_client().get_client();
+  for (int64_t index = 0; !stop.stop_requested(); ++index) {
+    const std::string story = fmt::format("{}-deleted/{:x}-{}", workload.chronicle, workload.recording.get_id(), index);
+    std::ignore = client.story(story).append({.payload = story}, 3s);
+    sleep_unless_stopped(stop, draw_duration(200ms, 10s));
+    std::ignore = Admin(client, 3s).delete_story(story);
   }
 }
 

@@ -142,6 +142,18 @@ void run_follows(const std::stop_token& stop, Workload& workload) {
   }
 }
 
+void run_idle_follows(const std::stop_token& stop, Workload& workload, RecordingClient& client) {
+  while (sleep_unless_stopped(stop, kReadInterval)) {
+    const ReadRequest request{.type = ReadType::kFollow,
+                              .paths = workload.draw_quiet_story(),
+                              .start = workload.draw_client().get_observed_timestamp()};
+    const Reader reader = client.get_client().story(request.paths).follow({.start = request.start});
+    const std::stop_callback cancel_on_stop(stop, [&] { reader.cancel(); });
+    const auto deadline = Clock::now() + draw_duration(1s, 60s);
+    std::ignore = client.record_read(request, reader, [&](const EventBatch&) { return Clock::now() < deadline; });
+  }
+}
+
 void read_written_stories(RecordingClient& client, const Recording& recording) {
   constexpr Duration kTimeout = 120s;
   for (const std::string& story : recording.list_written_stories()) {

@@ -3,7 +3,9 @@
 
 #include <array>
 #include <atomic>
+#include <condition_variable>
 #include <deque>
+#include <mutex>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -19,18 +21,29 @@ using std::chrono_literals::operator""s;
 constexpr size_t kClientCount = 3;
 constexpr size_t kSharedStoryCount = 3;  // Written by all recorders.
 constexpr size_t kStoryCount = 6;
+constexpr size_t kQuietStoryCount = 8;
 
 struct Workload {
   Recording& recording;
   std::string chronicle;
   std::vector<std::string> stories;  // The shared ones, then those that only this recorder adds events to.
-  std::array<std::atomic<int64_t>, kStoryCount> acknowledged_counts{};  // Of run_writers, by story.
+  std::vector<std::string> quiet_stories;
+  std::atomic<int64_t> writer_count = 0;
+  std::array<std::atomic<int64_t>, kStoryCount> acknowledged_counts{};  // Of bursts, by story.
   std::atomic<int64_t> complete_replay_count = 0;
   std::deque<RecordingClient> clients;
 
   RecordingClient& draw_client() { return clients[draw_below(kClientCount)]; }
   const std::string& draw_story() const { return stories[draw_below(kStoryCount)]; }
+  const std::string& draw_quiet_story() const { return quiet_stories[draw_below(kQuietStoryCount)]; }
 };
+
+// Returns false as soon as `stop` is requested, and otherwise true after `duration`.
+inline bool sleep_unless_stopped(const std::stop_token& stop, Duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  return !std::condition_variable_any().wait_for(lock, stop, duration, [&] { return stop.stop_requested(); });
+}
 
 // Fills in `stories`, and appends to each from each client, so that they exist and each client has observed the
 // cluster's time. Throws if that does not succeed.
@@ -47,6 +60,19 @@ void run_replays(const std::stop_token& stop, Workload& workload);
 // Replays single tiers, and ranges that start or end within a nanosecond of a tier boundary.
 void run_tier_replays(const std::stop_token& stop, Workload& workload);
 void run_follows(const std::stop_token& stop, Workload& workload);
+
+// The remaining run_ functions form the extended workload, which needs `quiet_stories`.
+void create_quiet_stories(Workload& workload);
+// Appends bursts that fill several batches, which the client compresses in the background and pipelines.
+void run_bulk_appends(const std::stop_token& stop, Workload& workload);
+void run_quiet_appends(const std::stop_token& stop, Workload& workload);
+// Follows one quiet story at a time. From 16 concurrent follows, `client` advances them through shared watches.
+void run_idle_follows(const std::stop_token& stop, Workload& workload, RecordingClient& client);
+// Appends so rarely that `client` closes all of its connections in between.
+void run_idle_client(const std::stop_token& stop, Workload& workload, RecordingClient& client);
+// Deletes unrecorded stories of another chronicle, so that mergers rewrite the files that they share with recorded
+// ones.
+void run_deletions(const std::stop_token& stop, Workload& workload);
 
 // Reads every story that the recording has appended to. Gives up after two minutes without a complete story.
 void read_written_stories(RecordingClient& client, const Recording& recording);
