@@ -29,7 +29,8 @@ Rare kinds have a frame of their own; otherwise a filter on one would decompress
 | With the changes below | 1,229,000 | 93,000 | 4.6 | 6.2 | 147 |
 
 A 60 s run of the second version averaged 807,000 events/s at 92,000 per CPU-second. It alternated between 1.2-1.5 million and
-under 300,000, as the host cut the disk from 1.5 to 0.5 GB/s. A run in which the hypervisor withheld 77 CPU-seconds reached
+under 300,000, as the host cut the disk from 1.5 to 0.5 GB/s. The final version averaged 732,000 at 88,000 on another machine,
+with a time-to-final p99 of 145 ms instead of 10 s. A run in which the hypervisor withheld 77 CPU-seconds reached
 947,000 at 85,000. NATS fell from about 570,000 in 4 s runs to 347,000 in one 25 s run, which lost 26 CPU-seconds.
 
 ## What it cost, and what recovered it
