@@ -70,7 +70,8 @@ Result<void> StoryFollower::record_batch(const EventBatch& batch) {
 void StoryFollower::record_event(const Event& event, const PayloadHeader& header, Duration now) {
   EventDigest& digest = history_.buckets[context_.workload.get_bucket_index(header.send_time)];
   digest.add_event(event.timestamp, event.operation_id, header.checksum);
-  if (std::exchange(last_sequences_by_writer_[header.writer_index], header.sequence) >= header.sequence) {
+  if (!context_.workload.is_unordered &&
+      std::exchange(last_sequences_by_writer_[header.writer_index], header.sequence) >= header.sequence) {
     history_.reordered_sequences_by_writer.try_emplace(header.writer_index, header.sequence);
   }
   const Duration latency = now - header.send_time;
