@@ -18,8 +18,8 @@ The test offers a sink of 100 KB/ms one story with 250 KB/ms in large requests a
 
 ## Load reports are pulled
 
-The first plan had leaders push overload reports. The balancer instead keeps a long poll open to each keeper, which returns
-at the end of the first 100 ms interval with an overloaded shard. Keepers then need not know which coordinator balances.
+The first plan had leaders push overload reports. The balancer polls instead, so keepers need not know which coordinator
+balances. Keepers also offered a long poll, which was removed because nothing called it.
 
 ## Followers report their own limits
 
@@ -50,3 +50,24 @@ The three changes of the second row were not measured separately. In it, the qui
 The fixed limit was not chosen, because it caps a partition at 512 KiB per commit latency even with an idle CPU: 25 MB/s
 at 20 ms. Whether the adaptive limit's lower throughput is its own cost or a slower host is not known; the three runs got
 slower one after another, as did the Python measurements between them.
+
+## Where an overload queues
+
+With a budget of 2 MiB per iteration, the per-story queues stayed nearly empty. The overload waited in the sockets, where a
+quiet story's request has no priority. Each writer waits for its reply, so a small budget moves the backlog into the queues.
+One `overload` run per row, up to 600,000 events/s; the host withheld some CPU time in the first four.
+
+| Change | Events/s at the highest load | Quiet stories' p99 time-to-final |
+|---|---|---|
+| 2 MiB; shedding at 100 ms | 268,000-323,000 | 57-174 ms |
+| 512 KiB; shedding at 400 ms (untagged ids) | 234,000-257,000 | 49-123 ms |
+| 256 KiB; shedding at 400 ms | 287,000-325,000 | 37-93 ms |
+| The same with a fixed backlog of 4 MiB | 278,000-386,000 | 42-100 ms |
+| Row 3, with coarser deadlines and a [larger descriptor table](automatic-sharding.md#the-first-split) | 428,000-459,000 | 34-47 ms |
+
+With a 1 s timeout, only 16 ms of events shared a deadline and therefore a request. That is why goodput seemed to grow with the
+offered load. A short timeout now loses up to 1/16 instead of 1/64.
+
+These runs also charged 7 KiB per request, and shortened the backlog whenever any call was queued. Both were suspected of
+raising the hot story's latency in `ramp`, and were removed. That guess was not confirmed: `ramp` did not improve, and quiet
+stories under overload then had 39-59 ms, at 900,000 events/s offered.

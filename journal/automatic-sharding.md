@@ -44,3 +44,40 @@ The guess that the 100 filtered followers cause the miss was wrong. Time-to-fina
 33 ms, of which the window is 15, the page interval 10 and the close interval 4. Only removing the shared disk shortened
 that tail enough. With untagged ids, the rate stops near 100 events/s per writer, which fits one round trip per event
 of an ordered run; a run with unordered writers was not made.
+
+## The first split
+
+| Change | Effect in `ramp` |
+|---|---|
+| Act on one report if the offered rate rose by half | The split comes about 250 ms earlier. The hot story's worst second fell from 266 ms to 91-166 ms in most runs |
+| Grow the descriptor table at start-up | Quiet stories' p99 in the second of the split fell from 118-120 ms to 34-39 ms. Each doubling of the table waits 30-36 ms for an RCU grace period, inside `accept` |
+| Split for four times the current demand instead of twice | 12 equal shards at once in most runs. No measurable gain in latency |
+
+The steady p99 did not improve. It was 51-71 ms before these changes and those in [fleet-speed.md](fleet-speed.md), and
+mostly 55-90 ms afterwards, on other virtual machines; the two versions were not run alternately. On tmpfs it went from 44-47 ms to
+35-46 ms, so the loss is in the syncs of 12 WALs on one disk. Single runs, in which the defaults gave 53-99 ms:
+
+| Variant | p99 time-to-final |
+|---|---|
+| `keeper.page_interval=5ms` | 69-80 ms |
+| `keeper.shard_pages_per_second=2500` | 63-91 ms |
+| `keeper.poll_interval=100us` | 61-87 ms |
+| `replication.batch_interval` and `max_batch_interval` of 4 ms | 56-62 ms |
+| Cold pages of at most 256 KiB | 57-87 ms |
+| No merging | 55-62 ms; the split came late and froze the story for 154 ms |
+| 16 keepers | 56-60 ms |
+
+## Ordered runs with untagged ids
+
+An id must select its shard, or a retry would miss its original. A run's next event cannot go to another shard before its
+predecessor commits, because after a failover the predecessor could no longer be stamped below it.
+
+| Option | Outcome |
+|---|---|
+| Route by `run_id` | Rejected: the same id with another run would be stored twice |
+| Client-proposed stamps, or replies before the commit | Rejected: an event that misses its window must fail once its successor is stored, so a failover would fail appends |
+| Reserve the id on its shard, then append on the run's shard | Not built. It works for every id, but takes two commits and more requests, and changes deduplication, handoff and the filters |
+| Route without the last three digits of a trailing counter | Chosen. At most 1,111 ids share a key, so a global counter still spreads. `ramp` went from 150,000 events/s to the full 210,000 |
+
+Random ids gain nothing: `ramp --ids=random` stored 115,000-124,000 events/s. A single fast run with such ids would drop to
+one event per round trip after a split, so writers report that case, and the balancer keeps the shard whole.

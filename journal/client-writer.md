@@ -8,7 +8,7 @@ A request has one deadline, but each append has its own. Three options were cons
 |---|---|
 | Send the latest deadline | An old event could be stored after its caller was told that it had failed |
 | Send the earliest, and retry the fresh events of a refused request | A refusal is an outcome, not a rejection, so the request pipelined behind it is stored first, which breaks call order |
-| Give consecutive events the same deadline, and batch only equal deadlines | An event loses up to 1/64 of its timeout |
+| Give consecutive events the same deadline, and batch only equal deadlines | An event loses up to 1/64 of its timeout, or 1/16 of a [short one](admission-control.md#where-an-overload-queues) |
 
 With equal deadlines, the count of unanswered attempts is a property of the batch too. An error is `OUTCOME_UNKNOWN`
 exactly if that count is not zero. A batch with such an attempt is retried for 250 ms past its deadline, because a

@@ -36,7 +36,7 @@ cores each and one disk, which raises every tail. Differences of one unit in the
 | Direct WAL | 900,000 | 72,000 | 1,296 | 68 |
 | Two copies | 1,051,000 | 74,000 | 1,240 | 63 |
 
-The disk's bandwidth would allow about 450,000 events/s without compression. That run's lower rate is unexplained.
+The disk's bandwidth would allow about 450,000 events/s without compression. That run probably had a [congestion collapse](congestion-collapse.md).
 
 ## Decisions
 
