@@ -50,7 +50,7 @@ of an ordered run; a run with unordered writers was not made.
 | Change | Effect in `ramp` |
 |---|---|
 | Act on one report if the offered rate rose by half | The split comes about 250 ms earlier. The hot story's worst second fell from 266 ms to 91-166 ms in most runs |
-| Grow the descriptor table at start-up | Quiet stories' p99 in the second of the split fell from 118-120 ms to 34-39 ms. Each doubling of the table waits 30-36 ms for an RCU grace period, inside `accept` |
+| Grow the descriptor table at start-up | Quiet stories' p99 in the second of the split fell from 118-120 ms to 34-39 ms (40-84 ms in later runs). Each doubling of the table waits 30-36 ms for an RCU grace period, inside `accept` |
 | Split for four times the current demand instead of twice | 12 equal shards at once in most runs. No measurable gain in latency |
 
 The steady p99 did not improve. It was 51-71 ms before these changes and those in [fleet-speed.md](fleet-speed.md), and
@@ -79,5 +79,6 @@ predecessor commits, because after a failover the predecessor could no longer be
 | Reserve the id on its shard, then append on the run's shard | Not built. It works for every id, but takes two commits and more requests, and changes deduplication, handoff and the filters |
 | Route without the last three digits of a trailing counter | Chosen. At most 1,111 ids share a key, so a global counter still spreads. `ramp` went from 150,000 events/s to the full 210,000 |
 
-Random ids gain nothing: `ramp --ids=random` stored 115,000-124,000 events/s. A single fast run with such ids would drop to
+Random ids gain nothing: `ramp --ids=random` stored 115,000-124,000 events/s, before the scheduler was final.
+A single fast run with such ids would drop to
 one event per round trip after a split, so writers report that case, and the balancer keeps the shard whole.
