@@ -99,6 +99,7 @@ Test: `ResolvesNowAboveTheLastStampOfADeletedShard`.
 | A partition never got a leader after a keeper's removal (1 of a later 5,000) | An epoch was claimed while the keeper was a home, and activated 4 ms after the keeper was removed as drained. The leader then restarted, and the fence waited for the removed node | Activation requires that the record still names every member, a spare is not drained, and a removed node counts as lost. `KeeperThatIsDrainedAfterTheClaimJoinsNoEpoch`, `RestartedClusterDoesNotWaitForARemovedMember` |
 | Two groups of nodes stayed 586 ms apart, so no epoch had three members (1 of a later 10,000) | Each node sampled four fixed peers, and every node saw a majority for its own group's time | While a reading is beyond the maximum offset, a node replaces one random peer a round. `AnyTwoGroupsOfNodesAgreeAgain` failed in its 30th random split before; 2,000 splits now converge within 10 s each |
 | Final events above the verdict's `complete_through` (1 of those) | The range preceded the creation of one of two stories. Its unreachable shard did not hold back the other story's events, but then froze the verdict at 0 | The time before a story's creation counts as closed. `NeedsNoKeeperForARangeBeforeTheCreationOfAStory` |
+| A merger's drain did not finish (1 of a later 20,000) | It held a copy whose publication had failed. Such a copy stays pending while the catalog names its source, and the source was healthy | A repair moves the source of a pending copy. Publishing the copy instead could race with its writer discarding it. `EmptiesAMergerThatHoldsAnUnpublishedCopy` |
 
 The other wrong answers are in [expiring-ids.md](expiring-ids.md) and [corrupted-log-end.md](corrupted-log-end.md).
 

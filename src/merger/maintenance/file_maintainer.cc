@@ -19,6 +19,15 @@ SegmentState get_state(const SegmentFileEntry& entry, const CatalogRecords& reco
   return classify_segment(entry, *record->second, record->second->extents);
 }
 
+// Returns the merged segment that the pending `copy` would replace, if there is one.
+std::optional<SegmentFileEntry> find_source(const SegmentFileEntry& copy, const CatalogRecords& records) {
+  if (!records.contains(copy.story)) return std::nullopt;
+  const CatalogRecord& record = *records.at(copy.story);
+  const std::span<const Extent> extents = find_extents_from(record.extents, get_lookup_timestamp(copy, record));
+  if (extents.empty() || extents.front().file != copy.source_file || extents.front().is_archived()) return std::nullopt;
+  return SegmentFileEntry{copy.story, extents.front()};
+}
+
 bool has_live_segment(const LocalFile& file, const CatalogRecords& records) {
   return std::ranges::any_of(file.table.entries,
                              [&](const auto& entry) { return get_state(entry, records) == SegmentState::kLive; });
@@ -98,12 +107,17 @@ std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batc
                                                     const Retentions& retentions) {
   SegmentFileTable table{.merged_at = context_.clock.get_time()};
   std::map<int, std::vector<SegmentFileEntry>> sources_by_retention;
+  std::set<std::pair<StoryId, Timestamp>> planned_starts;
   for (const LocalFile* file : find_files(batch)) {
     table.merged_at = std::min(table.merged_at, file->table.merged_at);
     table.compaction_count = std::max(table.compaction_count, file->table.compaction_count + 1);
     for (const SegmentFileEntry& entry : file->table.entries) {
-      if (get_state(entry, records) != SegmentState::kLive) continue;
-      sources_by_retention[get_retention_class(retentions, entry.story)].push_back(entry);
+      const bool is_live = get_state(entry, records) == SegmentState::kLive;
+      if (!is_live && !policy_.needs_repair(*file)) continue;
+      // An unpublished copy would block a drain until its source moves.
+      const std::optional<SegmentFileEntry> source = is_live ? entry : find_source(entry, records);
+      if (source && planned_starts.emplace(source->story, source->extent.start).second)
+        sources_by_retention[get_retention_class(retentions, entry.story)].push_back(*source);
     }
   }
   std::vector<SegmentMove> moves;

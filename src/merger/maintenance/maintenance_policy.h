@@ -25,12 +25,13 @@ class MaintenancePolicy {
 
   // The batch has no files if nothing is due.
   MaintenanceBatch select_batch() const;
+  // Returns whether a copy of `file` is damaged, or on a merger that is draining or gone.
+  bool needs_repair(const LocalFile& file) const;
 
  private:
   using Files = std::vector<const LocalFile*>;  // The oldest is first.
 
   bool is_responsible(const LocalFile& file) const;
-  bool needs_repair(const LocalFile& file) const;
   Files select_for_archive(const Files& files) const;
   Files select_for_rewrite(const Files& files) const;
   Files select_for_compaction(const Files& files) const;

@@ -1,6 +1,7 @@
 #include "client/admin_operations.h"
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
+#include "schema/merger_peer_messages.h"
 #include "storage/segment/segment_file.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -112,6 +113,29 @@ TEST_F(Repair, EmptiesAMergerBeforeItIsRemoved) {
   }));
   EXPECT_EQ(std::ranges::count(list_holders(), holder), 0);
   EXPECT_EQ(list_holders().size(), 2);
+  expect_all_events();
+}
+
+TEST_F(Repair, EmptiesAMergerThatHoldsAnUnpublishedCopy) {
+  merge_events();
+  const Extent source = get_catalog_record().extents.front();
+  const auto listing = wait_for_result<ListMergersReply>(
+      [&](auto callback) { session_->call_coordinator(ListMergersRequest{}, 1s, callback); });
+  const NodeRecord merger = std::ranges::find_if(listing->mergers, [&](const NodeStatus& status) {
+                              return std::ranges::count(source.holders, status.node.disk) == 0;
+                            })->node;
+  SegmentFileDraft draft{
+      .table = {.entries = {{layout_.story.id, {.start = source.start, .end = source.end}, source.file}}}};
+  draft.finish_content();
+  SegmentFileTable& table = draft.table;
+  assign_location(table, SegmentFileId{1}, {merger.disk});
+  ASSERT_TRUE(wait_for_result<EmptyReply>([&](auto callback) {
+    session_->get_rpc_client().call(merger.address, WriteFilePartRequest{merger.disk, table.file, 0, true},
+                                    SharedBytes(encode_file_trailer(table)), 1s, callback);
+  }));
+  EXPECT_TRUE(wait_for_result<void>([&](auto callback) {
+    change_node(*session_, {merger.name, NodeChange::kRemove}, 1min, callback);
+  }));
   expect_all_events();
 }
 
