@@ -33,7 +33,7 @@ def test_events_of_a_verified_load_reach_the_archive(start_cluster):
 
 
 def test_threads_that_share_a_client_get_right_answers(start_cluster, tmp_path):
-    recorder = Recorder(start_cluster(settings=FAST_MAINTENANCE).endpoint, tmp_path / "history", events_per_second=200)
+    recorder = Recorder(start_cluster(settings=FAST_MAINTENANCE).endpoint, tmp_path / "history", ["--rate=200"])
     with recorder.process:
         try:
             wait_until(recorder.read_progress)
