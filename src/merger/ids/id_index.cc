@@ -9,6 +9,8 @@ namespace storylog {
 namespace {
 
 constexpr size_t kChainCacheBytes = 16 * kMiB;
+constexpr size_t kRunCacheBytes = 64 * kMiB;
+constexpr size_t kLoadedIdsPerSearch = 16384;  // Reading so many costs about as much as the two requests of a search.
 // After a restart of all keepers, every story with caller-chosen ids waits for an extension, which mostly waits for
 // I/O.
 constexpr size_t kMaxActiveExtensions = 16;
@@ -41,6 +43,7 @@ IdIndex::IdIndex(const MergerContext& context, const MergerDirectory& directory,
       local_store_(archive_store != nullptr ? nullptr : create_local_store(context)),
       store_(archive_store != nullptr ? *archive_store : *local_store_),
       chains_(kChainCacheBytes),
+      runs_(kRunCacheBytes),
       collect_timer_(context.runtime, 1s, [this] { collect_garbage(); }),
       read_pool_(context.runtime.create_worker_pool("id-read", kIoThreadCount)),
       search_pool_(context.runtime.create_worker_pool("id-search", kIoThreadCount)),
@@ -68,11 +71,34 @@ void IdIndex::load_chain(StoryId story, Timestamp expired_through, Timestamp thr
       });
 }
 
+IdLocationsPointer IdIndex::find_cached_run(const IdRun& run) {
+  if (run.parts.size() != 1) return nullptr;
+  const IdRunPartReference part = make_part_reference(run, 0);
+  const auto* entry = runs_.find(part);
+  const auto cached = entry != nullptr ? *entry : std::make_shared<CachedRun>();
+  if (entry == nullptr) runs_.insert(part, cached, kKiB + part.id_count * sizeof(IdLocation));
+  if (cached->search_count++ != 1 + part.id_count / kLoadedIdsPerSearch) return cached->locations;
+  run_job<std::vector<IdLocation>>(
+      *read_pool_, part.story, [this, part] { return store_.read_locations(part); },
+      [this, part, cached](Result<std::vector<IdLocation>> locations) {
+        if (!locations) return runs_.erase(part);
+        cached->locations = std::make_shared<std::vector<IdLocation>>(std::move(*locations));
+      });
+  return nullptr;
+}
+
 void IdIndex::find_keys(StoryId story, std::vector<IdRun> runs, std::vector<IdKey> keys,
                         const Callback<std::vector<IdLocation>>& callback) {
-  if (runs.empty()) return callback(std::vector<IdLocation>());
-  auto search_runs = [this, runs = std::move(runs), keys = std::move(keys)]() -> Result<std::vector<IdLocation>> {
-    std::vector<IdLocation> matches;
+  std::vector<IdLocation> cached_matches;
+  std::erase_if(runs, [&](const IdRun& run) {
+    const IdLocationsPointer locations = find_cached_run(run);
+    if (locations) select_id_locations(*locations, keys, cached_matches);
+    return locations != nullptr;
+  });
+  if (runs.empty()) return callback(std::move(cached_matches));
+  auto search_runs = [this, runs = std::move(runs), keys = std::move(keys),
+                      cached_matches]() -> Result<std::vector<IdLocation>> {
+    std::vector<IdLocation> matches = cached_matches;
     for (const IdRun& run : runs) {
       if (auto found = store_.find_keys(run, keys, matches); !found) return found.error();
     }

@@ -29,10 +29,17 @@ class IdIndex {
   void read_filter(const IdRunPartReference& part, const Callback<std::string>& callback);
 
  private:
+  struct CachedRun {
+    size_t search_count = 0;
+    IdLocationsPointer locations;  // Null until the run is loaded.
+  };
+
   // A failure also discards the cached chain of `story`.
   template <typename T, typename Job>
   void run_job(WorkerPool& pool, StoryId story, Job job, const Callback<T>& callback);
 
+  // Returns null if `run` is not in memory. Starts loading a run of one part once its searches have cost about as much.
+  IdLocationsPointer find_cached_run(const IdRun& run);
   void start_extensions();
   void add_run(StoryId story, const CatalogRecordPointer& record, const IdRunChain& chain);
   void finish_extension(StoryId story, const Result<IdRunChain>& chain);
@@ -48,6 +55,7 @@ class IdIndex {
   const std::unique_ptr<ObjectStore> local_store_;
   const IdRunStore store_;
   LruCache<StoryId, IdRunChain> chains_;
+  LruCache<IdRunPartReference, std::shared_ptr<CachedRun>> runs_;
   std::map<StoryId, std::vector<Callback<IdRunChain>>> extension_callbacks_;
   std::deque<StoryId> queued_extensions_;
   std::multimap<StoryId, Timestamp> merge_ends_;  // Of the merges in progress.

@@ -212,6 +212,12 @@ Result<void> IdRunStore::find_keys(const IdRun& run, std::span<const IdKey> keys
   return {};
 }
 
+Result<std::vector<IdLocation>> IdRunStore::read_locations(const IdRunPartReference& part) const {
+  auto locations = open_part(part).read_locations();
+  if (!locations) return handle_read_error(part, locations.error());
+  return locations;
+}
+
 Result<std::string> IdRunStore::read_filter(const IdRunPartReference& part) const {
   if (part.id_count > kMaxIdsPerPart) {
     return make_error(ErrorCode::kInvalidArgument, "id_count={} exceeds the limit of {} per part", part.id_count,

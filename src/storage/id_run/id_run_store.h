@@ -35,6 +35,7 @@ class IdRunStore {
 
   // Appends the locations whose key is in the sorted `keys`.
   Result<void> find_keys(const IdRun& run, std::span<const IdKey> keys, std::vector<IdLocation>& matches) const;
+  Result<std::vector<IdLocation>> read_locations(const IdRunPartReference& part) const;
   Result<std::string> read_filter(const IdRunPartReference& part) const;
 
   // Returns the stories that may have runs.
