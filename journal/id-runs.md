@@ -52,3 +52,21 @@ misses of the id table and the filters. Three changes came from that profile and
 With 16 ordered writers, untagged ids reach 55% of the rate with generated ids, and tagged ids 82% (means). The same number of
 pending events spread over 64 writers also reaches 82%, so the limit is each writer's round trip per block of 1,000 ids.
 Larger blocks would hide that, but would send writers that share a counter to one shard for longer.
+
+## Run searches overloaded the archive after a restart
+
+The 30-machine fault check on `df70c9b` found no wrong answer, but did not recover under load from the power loss of all
+servers. For the remaining 95 s, some appends waited for their whole timeout: 1.2% of the benchmark's failed, and 27% of those
+of the recorders' writers. The mergers answered `256 id lookups are pending`.
+
+A restart moves all old ids from cached id sections into runs, and each search of a run made two uncached requests to the
+one-core S3 server. With timers in the lookup, over 90% of its time went to those searches. The queue took about 6 s and the
+timeout is 3 s, so a merger answered 5 lookups a second in time. A writer waits for its lookup, so its later events waited too.
+
+Mergers now load a single-part run once its searches have cost about as much as reading it, and keep 64 MiB of them. In the same
+check, no benchmark append failed, the slowest took 13 s, and 0.1% of the recorders' writers' appends failed (one run each).
+Runs of several parts stay uncached, and the queue still executes searches whose caller has timed out.
+
+One diagnostic run ended in `DATA_LOSS` instead: a published object was missing in MinIO after the power loss. With `curl` alone,
+MinIO lost the last of three confirmed uploads on 6 of 6 machines, and on none of 6 with `chattr +D`, which the later runs used.
+Lookups that needed the lost object filled the queue, and `storylog status` stayed healthy.

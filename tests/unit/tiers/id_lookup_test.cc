@@ -94,6 +94,32 @@ TEST_F(IdLookup, AnswersRetriedLookupsThatTogetherExceedTheirTimeout) {
   EXPECT_TRUE(simulator_.run_until([&] { return found_count == ids.size(); }, 20s)) << found_count;
 }
 
+TEST_F(IdLookup, AnswersRepeatedSearchesOfARunFromMemory) {
+  constexpr Duration kJobLatency = 200ms;
+  constexpr size_t kIdCount = 50;
+  start_cluster();
+  for (size_t index = 0; index < kIdCount; ++index) {
+    writer_->append_event({.operation_id = std::to_string(index)}, [](const AppendResult&) {});
+  }
+  append_events();
+  wait_until_merged();
+  const auto call_merger = [&]<typename Request>(const Request& request) {
+    using Reply = typename Request::Reply;
+    return wait_for_result<Reply>([&](const Callback<Reply>& callback) {
+      session_->get_rpc_client().call(layout_.mergers.front().address, request, kIdRequestTimeout, callback);
+    });
+  };
+  ASSERT_EQ(call_merger(GetIdRunsRequest{layout_.story.id, end_})->runs.size(), 1);
+  set_merger_job_latency(kJobLatency);
+  const Timestamp start_time = simulator_.get_time();
+  for (size_t index = 0; index < 2 * kIdCount; ++index) {
+    const auto reply = call_merger(FindIdsRequest{layout_.story.id, {std::to_string(index)}, end_, {}, end_});
+    ASSERT_TRUE(reply);
+    EXPECT_EQ(reply->records.size(), index < kIdCount ? 1 : 0);
+  }
+  EXPECT_LT(simulator_.get_time() - start_time, 20 * kJobLatency);
+}
+
 TEST_F(IdLookup, RefusesExcessLookupsAndThenRecovers) {
   start_cluster();
   append_events();
