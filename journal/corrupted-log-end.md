@@ -19,3 +19,4 @@ seeds beyond the fault model already exclude, so they now spare each WAL file's 
 fault model still corrupt it.
 
 Test: `ReportsDataLossAfterOneDiskIsLostAndAnotherLogEndIsCorrupted`.
+20,000 short seeds that were all forced beyond the fault model passed.

@@ -22,3 +22,4 @@ an attempt is unanswered, even without retention, because one can be set at any 
 
 `ExpiringIdTest` has three cases that failed before. The checker's exemption is gone, and it now also rejects one call
 that stores its event twice with an expiry in between.
+4,000 seeds that were all forced to a retention of 1 s passed.
