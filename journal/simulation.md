@@ -117,3 +117,12 @@ figures are rough.
 
 The rest is the product's own code, in which no function takes more than 3%. A seed's limit is now CPU time: with a limit
 on wall time, 8 of 300 seeds failed at idle priority.
+
+## A removed node that restarts
+
+In seeds 52297 and 57945 on 2271962, the status names a node that does not answer, for ever. The node had crashed during its
+drain, and its new process registered after the removal had committed but before the operator had the reply and stopped it.
+The first guess was that a starting coordinator reports a removal too early, but a test of that passed without any change.
+
+Joining again is the documented behaviour, and no answer was wrong, so the seeds still fail. A fix would store the disk id
+with the removal and refuse that disk. `storylog local start` would then have to skip or wipe removed nodes.
