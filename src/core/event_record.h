@@ -91,6 +91,7 @@ uint64_t compute_content_checksum(const EventView& event);
 
 // Checks the values of `filter` and that each list has at most 1,024 of them.
 Result<void> validate_filter(const EventFilter& filter);
+inline bool is_empty_filter(const EventFilter& filter) { return filter.kinds.empty() && filter.run_ids.empty(); }
 bool matches_filter(const EventFilter& filter, std::string_view kind, std::string_view run_id);
 
 }  // namespace storylog

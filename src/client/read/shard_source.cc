@@ -29,7 +29,7 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
       replicas_(context.get_session(), shard.partition),
       is_caught_up_(handoff_time != Timestamp()) {
   // A story can have many filtered follows, which need all of its replicas.
-  if (context.is_follow() && story.filter.kinds.empty() && story.filter.run_ids.empty()) replicas_.prefer_leader();
+  if (context.is_follow() && is_empty_filter(story.filter)) replicas_.prefer_leader();
   ++context_.get_session().get_read_state().shard_source_count;
 }
 

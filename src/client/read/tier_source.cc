@@ -23,8 +23,7 @@ void TierSource::request_page() {
 }
 
 bool TierSource::can_read_ahead() const {
-  return story_.filter.kinds.empty() && story_.filter.run_ids.empty() &&
-         context_.get_parameters().page_bytes >= kMinReadAheadPageBytes &&
+  return is_empty_filter(story_.filter) && context_.get_parameters().page_bytes >= kMinReadAheadPageBytes &&
          SliceReadAhead::has_capacity(context_.get_session());
 }
 

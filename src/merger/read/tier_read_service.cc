@@ -15,7 +15,7 @@ Result<void> validate_request(const ReadTierRequest& request) {
   if (request.max_bytes > kMaxPageBytes) {
     return make_error(ErrorCode::kInvalidArgument, "max_bytes={} exceeds {}", request.max_bytes, kMaxPageBytes);
   }
-  if (request.requests_blocks && !(request.filter.kinds.empty() && request.filter.run_ids.empty())) {
+  if (request.requests_blocks && !is_empty_filter(request.filter)) {
     return Error{ErrorCode::kInvalidArgument, "requests_blocks requires an empty filter"};
   }
   return validate_filter(request.filter);
