@@ -22,4 +22,4 @@ def test_client_refuses_a_server_of_another_version_and_names_both():
             result = run_storylog("append", "a/b", "payload", endpoint, "--timeout=5m", expected_status=1)
         finally:
             server.shutdown()
-    assert b"protocol_version=1, expected 2" in result.stdout
+    assert b"protocol_version=1, expected 3" in result.stdout
