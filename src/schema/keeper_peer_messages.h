@@ -20,9 +20,10 @@ struct ShardInheritance {
   Timestamp highest_future_id_time;
   Timestamp lost_through;
   Timestamp accepted_loss_through;
+  Timestamp ids_expired_through;
 
   STORYLOG_FIELDS((1, predecessor), (2, floor), (3, min_stamp), (4, trimmed_through), (5, highest_future_id_time),
-                  (20, lost_through), (21, accepted_loss_through))
+                  (6, ids_expired_through), (20, lost_through), (21, accepted_loss_through))
 };
 
 // Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to

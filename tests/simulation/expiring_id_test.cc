@@ -1,6 +1,7 @@
 // Calls whose attempts are further apart than the story's retention.
 #include <gtest/gtest.h>
 
+#include "schema/admin_messages.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {
@@ -21,7 +22,8 @@ struct ExpiringIdTest : testing::Test {
   ExpiringIdTest() { EXPECT_TRUE(append_event({.operation_id = "first"})); }
 
   // Keepers receive the first attempt, but the writer receives no reply and retries after `retry_delay`.
-  AppendResult append_event(const NewEvent& event, Duration retry_delay = 0s) {
+  AppendResult append_event(
+      const NewEvent& event, Duration retry_delay = 0s, const Task& before_retry = [] {}) {
     std::optional<AppendResult> result;
     writer.append_event(event, [&](AppendResult appended) { result = std::move(appended); });
     SimulatedNetwork& network = simulator.get_network();
@@ -30,6 +32,7 @@ struct ExpiringIdTest : testing::Test {
     network.isolate_machine("writer");
     network.reset_connections("writer");
     simulator.run_for(retry_delay);
+    before_retry();
     network.heal_all();
     simulator.run_until([&] { return result.has_value(); });
     return result.value();
@@ -42,11 +45,35 @@ struct ExpiringIdTest : testing::Test {
     EXPECT_TRUE(append_event({.operation_id = "next"}));
   }
 
+  template <typename Request>
+  void call_coordinator(const Request& request) {
+    std::optional<Result<typename Request::Reply>> reply;
+    other_session.call_coordinator(request, 10s, [&](auto result) { reply = std::move(result); });
+    simulator.run_until([&] { return reply.has_value(); });
+    EXPECT_TRUE(reply.value()) << reply->error().message;
+  }
+
+  // Another writer stores other content under the id, after the event of the first attempt has expired.
+  void expect_no_conflict_after_reuse(const std::string& operation_id, const Task& after_reuse) {
+    const AppendResult result = append_event({.operation_id = operation_id}, 1200ms, [&] {
+      StoryWriter other_writer(other_session, kStory, {});
+      std::optional<AppendResult> reuse;
+      other_writer.append_event({.kind = "other", .operation_id = operation_id},
+                                [&](AppendResult appended) { reuse = std::move(appended); });
+      simulator.run_until([&] { return reuse.has_value(); });
+      EXPECT_TRUE(reuse.value());
+      after_reuse();
+    });
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kOutcomeUnknown) << result.error().message;
+  }
+
   Simulator simulator;
   const Scenario scenario = make_scenario();
   WorkloadState workload;
   SimulatedCluster cluster{simulator, scenario, workload};
   Session session{simulator.start_process("writer"), cluster.get_coordinators()};
+  Session other_session{simulator.start_process("other"), cluster.get_coordinators()};
   StoryWriter writer{session, kStory, {.timeout = 1min}};
 };
 
@@ -62,6 +89,18 @@ TEST_F(ExpiringIdTest, RetryWithinTheRetentionIsADuplicate) {
   const AppendResult result = append_event({.operation_id = "chosen"}, 800ms);
   ASSERT_TRUE(result) << result.error().message;
   EXPECT_TRUE(result->duplicate);
+}
+
+TEST_F(ExpiringIdTest, RetryDoesNotConflictWithAReusedChosenId) {
+  expect_no_conflict_after_reuse("chosen", [] {});
+}
+
+TEST_F(ExpiringIdTest, RetryDoesNotConflictWithAReusedGeneratedId) {
+  expect_no_conflict_after_reuse(format_generated_id({session.estimate_cluster_time(), WriterId{1}}), [] {});
+}
+
+TEST_F(ExpiringIdTest, RetryDoesNotConflictWithAnIdThatAPredecessorReused) {
+  expect_no_conflict_after_reuse("chosen", [this] { call_coordinator(ReshardStoryRequest{kStory, 3}); });
 }
 
 TEST_F(ExpiringIdTest, NewWriterStoresAnExpiredIdAgain) {

@@ -13,16 +13,11 @@ constexpr Duration kLookupPollInterval = 10ms;
 constexpr Duration kMinHoldDuration = 50us;
 constexpr Duration kBackPressureRetryDelay = 200ms;
 
-Timestamp get_expired_through(const CheckedAppend& append, const StoredShard& shard) {
-  return std::max(append.get_expired_through(),
-                  shard.ids->get_published_ids(shard.record.shard.id).get_expired_through());
-}
-
 // With a short retention, the horizon lies midway between its limits, so that it remains valid for a while.
 Duration compute_id_lookback(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) {
   const Timestamp closed_through = shard.record.get_closed_through(partition_clock);
   return partition_clock - closed_through +
-         std::min(kDefaultIdLookback, (closed_through - get_expired_through(append, shard)) / 2);
+         std::min(kDefaultIdLookback, (closed_through - append.get_min_id_horizon(shard)) / 2);
 }
 
 }  // namespace
@@ -82,8 +77,7 @@ bool Appender::require_sequence(const AppendCall& call, uint64_t last_sequence) 
 
 bool Appender::require_id_horizon(const CheckedAppend& append, const StoredShard& shard,
                                   Timestamp partition_clock) const {
-  const Result<void> valid = append.validate_id_horizon(shard, get_expired_through(append, shard),
-                                                        shard.record.get_closed_through(partition_clock));
+  const Result<void> valid = append.validate_id_horizon(shard, shard.record.get_closed_through(partition_clock));
   if (valid) return true;
   append.get_call().responder.send_reply(
       {.rejection = Rejection{RejectionReason::kInvalidIdHorizon, valid.error().message},

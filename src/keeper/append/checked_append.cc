@@ -25,10 +25,14 @@ bool is_newer_than_published_ids(const StoredShard& shard, Timestamp id_time) {
   return id_time > shard.record.highest_future_id_time && id_time - kMaxIdLead >= shard.ids->get_trim_point();
 }
 
-void raise_future_id_time(Proposer& proposer, ShardId shard, Timestamp id_time) {
-  if (id_time <= proposer.find_shard(shard)->highest_future_id_time) return;
-  ShardRecord record = *proposer.find_shard(shard);
-  record.highest_future_id_time = id_time;
+// Logs what later duplicate checks must know about the events in the same entry.
+void raise_id_times(Proposer& proposer, const StoredShard& shard, Timestamp future_id_time, Timestamp expired_through) {
+  const ShardRecord& proposed = *proposer.find_shard(shard.record.shard.id);
+  if (future_id_time <= proposed.highest_future_id_time && expired_through <= proposed.ids_expired_through) return;
+  ShardRecord record = proposed;
+  record.highest_future_id_time = std::max(record.highest_future_id_time, future_id_time);
+  record.ids_expired_through = std::max(record.ids_expired_through, expired_through);
+  shard.ids->raise_expired_through(expired_through);
   proposer.update_shard(std::move(record));
 }
 
@@ -117,15 +121,20 @@ Result<void> CheckedAppend::confirm_duplicate_check(const StoredShard& shard) co
   return Error{ErrorCode::kUnavailable, "the story was trimmed past the start of the request's duplicate check"};
 }
 
-Result<void> CheckedAppend::validate_id_horizon(const StoredShard& shard, Timestamp expired_through,
-                                                Timestamp closed_through) const {
+Timestamp CheckedAppend::get_min_id_horizon(const StoredShard& shard) const {
+  return std::max({get_expired_through(), shard.ids->get_expired_through(),
+                   shard.ids->get_published_ids(shard.record.shard.id).get_expired_through()});
+}
+
+Result<void> CheckedAppend::validate_id_horizon(const StoredShard& shard, Timestamp closed_through) const {
+  const Timestamp expired_through = get_min_id_horizon(shard);
   const Timestamp horizon = call_.request.id_horizon;
   if (horizon > closed_through)
     return make_error(ErrorCode::kUnavailable, "id_horizon={} is above closed_through={}", horizon, closed_through);
   const auto may_have_expired = [&](const CheckedEvent& event) {
-    if (is_newer_than_published_ids(shard, event.id_time)) return false;
     const IdRecord* original = find_original(shard, event);
-    return original == nullptr || original->content_checksum != compute_content_checksum(event.view);
+    if (original == nullptr) return !is_newer_than_published_ids(shard, event.id_time);
+    return original->content_checksum != compute_content_checksum(event.view);
   };
   if (horizon >= expired_through ||
       (horizon >= get_expired_through() && std::ranges::none_of(events_, may_have_expired)))
@@ -257,7 +266,7 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
     }
   }
   propose_run();
-  raise_future_id_time(proposer, shard.record.shard.id, future_id_time);
+  if (decision.stored_count > 0) raise_id_times(proposer, shard, future_id_time, get_min_id_horizon(shard));
   return decision;
 }
 

@@ -43,8 +43,10 @@ class CheckedAppend {
   // Fails if the lookup failed, or if an original could have been stored and trimmed since the check started.
   Result<void> confirm_duplicate_check(const StoredShard& shard) const;
 
+  // Returns the time below which this or an earlier duplicate check may have ignored expired events.
+  Timestamp get_min_id_horizon(const StoredShard& shard) const;
   // Checks AppendRequest::id_horizon. `closed_through` is the shard's.
-  Result<void> validate_id_horizon(const StoredShard& shard, Timestamp expired_through, Timestamp closed_through) const;
+  Result<void> validate_id_horizon(const StoredShard& shard, Timestamp closed_through) const;
 
   // Return whether an event that is not stored yet exists, and whether one needs a keeper stamp.
   bool has_new_event(const StoredShard& shard) const;

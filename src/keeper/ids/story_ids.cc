@@ -26,6 +26,7 @@ void StoryIds::drop_reservations() {
 }
 
 void StoryIds::apply_shard_record(const ShardRecord& record, const PublishedIdsFactory& create_published_ids) {
+  raise_expired_through(record.ids_expired_through);
   if (record.has_ended()) {
     remove_shard(record.shard.id);
   } else if (Range& range = ranges_[record.shard.id]; range.published_ids) {

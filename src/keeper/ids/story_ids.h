@@ -30,6 +30,10 @@ class StoryIds {
   // Requires that the shard has not ended.
   PublishedIds& get_published_ids(ShardId shard) const { return *ranges_.at(shard).published_ids; }
 
+  // The highest ShardRecord::ids_expired_through. The leader raises it with its reservations, before they commit.
+  Timestamp get_expired_through() const { return expired_through_; }
+  void raise_expired_through(Timestamp time) { expired_through_ = std::max(expired_through_, time); }
+
   // The leader reserves ids in the order in which it logs them.
   void reserve_id(const IdEntry& entry);
   void drop_reservations();
@@ -64,6 +68,7 @@ class StoryIds {
   IdTable table_;
   size_t reservation_count_ = 0;
   Timestamp trim_point_;
+  Timestamp expired_through_;
   std::map<ShardId, Range> ranges_;  // Of the importing and open shards.
 };
 

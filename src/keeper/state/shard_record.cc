@@ -32,8 +32,14 @@ void ShardRecord::check_transition(const ShardRecord& next) const {
 
 ShardInheritance ShardRecord::get_inheritance() const {
   STORYLOG_CHECK(has_ended(), "shard={}", shard.id);
-  return {{shard, highest_timestamp}, floor, min_stamp, trimmed_through, highest_future_id_time, lost_through,
-          accepted_loss_through};
+  return {{shard, highest_timestamp},
+          floor,
+          min_stamp,
+          trimmed_through,
+          highest_future_id_time,
+          lost_through,
+          accepted_loss_through,
+          ids_expired_through};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
@@ -45,6 +51,7 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   highest_future_id_time = std::max(highest_future_id_time, inheritance.highest_future_id_time);
   lost_through = std::max(lost_through, inheritance.lost_through);
   accepted_loss_through = std::max(accepted_loss_through, inheritance.accepted_loss_through);
+  ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
   predecessors.push_back(inheritance.predecessor);
   remove_trimmed_predecessors(*this);
 }

@@ -32,6 +32,8 @@ struct ShardRecord {
   std::vector<ShardDescriptor> successors;
   // Over the generated ids of its own and its ancestors' events whose time is more than kMaxIdLead after the event's.
   Timestamp highest_future_id_time;
+  // An id may have been stored again because its event below this time had expired.
+  Timestamp ids_expired_through;
   bool is_suspended = false;  // In state kImporting: the log has lost entries, and the shard is not restored yet.
   TimeRange lost_range;       // The last range in which this shard may lack events.
   Timestamp lost_through;  // The shard may lack ids below it, so it refuses new claims until the next field reaches it.
@@ -60,8 +62,8 @@ struct ShardRecord {
 
   STORYLOG_FIELDS((1, story), (2, shard), (3, state), (4, floor), (5, min_stamp), (6, highest_timestamp),
                   (7, trimmed_through), (8, skipped_ids_through), (9, prefetched_ids_through), (10, changed_at),
-                  (11, predecessors), (12, successors), (13, highest_future_id_time), (20, is_suspended),
-                  (21, lost_range), (22, lost_through), (23, accepted_loss_through))
+                  (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
+                  (20, is_suspended), (21, lost_range), (22, lost_through), (23, accepted_loss_through))
 };
 
 }  // namespace storylog::keeper
