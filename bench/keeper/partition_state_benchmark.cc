@@ -28,7 +28,7 @@ struct NullPublishedIds final : PublishedIds {
   }
   void find_ids(std::vector<std::string> /*operation_ids*/, Timestamp /*start*/,
                 Callback<std::vector<std::optional<IdRecord>>> /*callback*/) override {}
-  void check_expiry(Timestamp /*timestamp*/, Callback<Timestamp> /*callback*/) override {}
+  void check_expiry(Timestamp /*timestamp*/, Callback<ExpiryStatus> /*callback*/) override {}
 };
 
 // Unlike wall time, it does not count the time for which a busy machine runs other threads.

@@ -35,8 +35,9 @@ struct CreateShardRequest {
   // kShardOpenTimeout after a cluster time at which the creation was known to be unfinished. A later request is
   // rejected with kUnavailable, so that it cannot revive a removed shard.
   Timestamp deadline = Timestamp::max();
+  Duration min_retention = Duration::max();  // The story's retention, if it has one.
 
-  STORYLOG_FIELDS((1, story), (2, shard), (3, deadline))
+  STORYLOG_FIELDS((1, story), (2, shard), (3, deadline), (4, min_retention))
 };
 
 enum class ShardState : uint8_t {
@@ -171,6 +172,18 @@ struct AcceptShardLossRequest {
   ShardId shard;
 
   STORYLOG_FIELDS((1, partition), (2, shard))
+};
+
+// Tells an open shard that its story is about to get this retention.
+struct LowerMinRetentionRequest {
+  static constexpr MethodId kMethod = 49;
+  using Reply = ControlReply;
+
+  PartitionId partition;
+  ShardId shard;
+  Duration min_retention{};
+
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, min_retention))
 };
 
 // Measured at the leader over the last few hundred milliseconds.

@@ -21,9 +21,10 @@ struct ShardInheritance {
   Timestamp lost_through;
   Timestamp accepted_loss_through;
   Timestamp ids_expired_through;
+  std::optional<Duration> min_retention;
 
   STORYLOG_FIELDS((1, predecessor), (2, floor), (3, min_stamp), (4, trimmed_through), (5, highest_future_id_time),
-                  (6, ids_expired_through), (20, lost_through), (21, accepted_loss_through))
+                  (6, ids_expired_through), (7, min_retention), (20, lost_through), (21, accepted_loss_through))
 };
 
 // Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to

@@ -113,5 +113,43 @@ TEST_F(ExpiringIdTest, NewWriterStoresAnExpiredIdAgain) {
   EXPECT_FALSE(result.value()->duplicate);
 }
 
+struct UnexpiredIdTest : ExpiringIdTest, testing::WithParamInterface<Duration> {
+  static constexpr const char* kPath = "chronicle/retained";
+
+  UnexpiredIdTest() {
+    call_coordinator(CreateStoryRequest{kPath, {.retention = GetParam()}});
+    EXPECT_FALSE(append_id("old").duplicate);
+    call_coordinator(ReshardStoryRequest{kPath, 3});
+    simulator.run_for(5s);
+  }
+
+  Acknowledgement append_id(std::string_view operation_id) {
+    std::optional<AppendResult> result;
+    retained_writer.append_event({.operation_id = operation_id},
+                                 [&](AppendResult appended) { result = std::move(appended); });
+    simulator.run_until([&] { return result.has_value(); });
+    EXPECT_TRUE(result.value()) << result->error().message;
+    return **result;
+  }
+
+  StoryWriter retained_writer{session, kPath, {}};
+};
+
+TEST_P(UnexpiredIdTest, RetryDoesNotWaitForACoordinator) {
+  EXPECT_TRUE(append_id("old").duplicate);
+  simulator.get_network().isolate_machine("coordinator-0");
+  const Timestamp start = simulator.get_time();
+  EXPECT_TRUE(append_id("old").duplicate);
+  EXPECT_LT(simulator.get_time() - start, 100ms);
+}
+
+TEST_P(UnexpiredIdTest, ShorterRetentionFreesTheIdAtOnce) {
+  call_coordinator(SetRetentionRequest{kPath, 2s});
+  call_coordinator(ReshardStoryRequest{kPath, 1});
+  EXPECT_FALSE(append_id("old").duplicate);
+}
+
+INSTANTIATE_TEST_SUITE_P(Retentions, UnexpiredIdTest, testing::Values(0s, 1h));
+
 }  // namespace
 }  // namespace storylog::simulation

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/stories/open_shard_calls.h"
 #include "coordinator/stories/story_record.h"
 #include "metadata/keys.h"
 #include "metadata/merger_ranking.h"
@@ -9,7 +10,6 @@
 namespace storylog {
 namespace {
 
-constexpr Duration kKeeperTimeout = 3s;
 constexpr Duration kMergerTimeout = 20s;
 // A failover that needs no operator has finished by then.
 constexpr Duration kFailoverDuration = 1s;
@@ -120,17 +120,10 @@ void LossAdminService::allow_claims(const std::string& path, const Responder<Emp
   driver_.read_story(path, StoryDriver::Wait::kUntilSettled, [this, responder](const Result<StoryRecord>& record) {
     if (!record) return responder.send_error(record.error());
     if (!is_active(*record)) return responder.send_error(make_missing_story_error(record->story.path, &*record));
-    const auto remaining_count = std::make_shared<size_t>(record->shards.size());
-    const auto on_reply = [remaining_count, responder](const Result<ControlReply>& reply) {
-      if (*remaining_count == 0) return;
-      if (reply && !reply->rejection) return --*remaining_count == 0 ? responder.send_reply({}) : void();
-      *remaining_count = 0;
-      responder.send_error({ErrorCode::kUnavailable, reply ? reply->rejection->message : reply.error().message});
-    };
-    for (const ShardDescriptor& shard : record->shards) {
-      context_.session.call_leader(shard.partition, AcceptShardLossRequest{shard.partition, shard.id}, kKeeperTimeout,
-                                   on_reply);
-    }
+    call_open_shards(context_.session, record->shards, AcceptShardLossRequest(),
+                     [responder](const Result<void>& result) {
+                       result ? responder.send_reply({}) : responder.send_error(result.error());
+                     });
   });
 }
 

@@ -1,5 +1,6 @@
 #include "coordinator/stories/story_admin_service.h"
 
+#include "coordinator/stories/open_shard_calls.h"
 #include "coordinator/stories/story_layout.h"
 #include "coordinator/stories/story_record.h"
 #include "core/names.h"
@@ -166,14 +167,28 @@ void StoryAdminService::reshard_story(const ReshardStoryRequest& request, const 
 void StoryAdminService::set_retention(const SetRetentionRequest& request, const Responder<StorySummary>& responder) {
   if (auto valid = validate_settings({.retention = request.retention}); !valid)
     return responder.send_error(valid.error());
-  const auto change_retention = [this, retention = request.retention](StoryRecord& record) {
-    if (record.retention.value_or(0s) == retention) return false;
+  driver_.read_story(request.path, Wait::kUntilCreated, [=, this](const Result<StoryRecord>& record) {
+    if (!record || !is_active(*record)) return make_summary_sender(responder)(record);
+    if (request.retention == 0s || request.retention >= record->retention.value_or(Duration::max()))
+      return store_retention(request, record->story.id, responder);
+    call_open_shards(context_.session, record->shards, LowerMinRetentionRequest{.min_retention = request.retention},
+                     [=, this](const Result<void>& result) {
+                       result ? store_retention(request, record->story.id, responder)
+                              : responder.send_error(result.error());
+                     });
+  });
+}
+
+void StoryAdminService::store_retention(const SetRetentionRequest& request, StoryId story,
+                                        const Responder<StorySummary>& responder) {
+  const auto change_retention = [this, story, retention = request.retention](StoryRecord& record) {
+    if (record.story.id != story || !is_active(record) || record.retention.value_or(0s) == retention) return false;
     record.expired_through = get_expired_through(record, context_.node.clock);
     record.retention = retention == 0s ? std::nullopt : std::optional(retention);
     return true;
   };
-  change_active_story(request.path, change_retention, Wait::kUntilCreated,
-                      std::bind_front(&StoryAdminService::announce_change, this, make_summary_sender(responder)));
+  driver_.change_story(request.path, change_retention, Wait::kUntilCreated,
+                       std::bind_front(&StoryAdminService::announce_change, this, make_summary_sender(responder)));
 }
 
 void StoryAdminService::announce_change(const Callback<StoryRecord>& callback, const Result<StoryRecord>& record) {

@@ -44,8 +44,9 @@ void StoryOperation::create_shards(Timestamp created_at) {
   });
   for (const ShardDescriptor& shard : record_.shards) {
     context_.session.call_leader(shard.partition,
-                                 CreateShardRequest{record_.story, shard, read_time_ + kShardOpenTimeout}, kStepTimeout,
-                                 on_reply);
+                                 CreateShardRequest{record_.story, shard, read_time_ + kShardOpenTimeout,
+                                                    record_.retention.value_or(Duration::max())},
+                                 kStepTimeout, on_reply);
   }
 }
 

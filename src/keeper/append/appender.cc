@@ -20,6 +20,15 @@ Duration compute_id_lookback(const CheckedAppend& append, const StoredShard& sha
          std::min(kDefaultIdLookback, (closed_through - append.get_min_id_horizon(shard)) / 2);
 }
 
+// Only an unknown value is replaced, since a coordinator lowers it before its replies name the shorter retention.
+void initialize_min_retention(Proposer& proposer, ShardId shard, Duration min_retention) {
+  ShardRecord record = *proposer.find_shard(shard);
+  if (record.min_retention || !record.is_open()) return;
+  record.min_retention = min_retention;
+  proposer.update_shard(std::move(record));
+  proposer.request_entry();
+}
+
 }  // namespace
 
 Appender::Appender(PartitionContext& partition, Proposer& proposer, LoadMeter& load_meter)
@@ -132,7 +141,8 @@ std::optional<Timestamp> Appender::find_expirable_original(const CheckedAppend& 
   const std::optional<Timestamp> timestamp = append.find_unchecked_original();
   if (!timestamp || is_registry_path(shard.record.story.path)) return std::nullopt;
   ClusterClock& clock = partition_.keeper.node.clock;
-  return *timestamp + kMinRetention < clock.get_time() + clock.get_max_offset() ? timestamp : std::nullopt;
+  const Duration max_age = clock.get_time() + clock.get_max_offset() - *timestamp;
+  return max_age > shard.record.min_retention.value_or(kMinRetention) ? timestamp : std::nullopt;
 }
 
 void Appender::continue_duplicate_check(HeldAppend& append, const StoredShard& shard,
@@ -149,8 +159,9 @@ void Appender::continue_duplicate_check(HeldAppend& append, const StoredShard& s
     };
     published_ids.find_ids(std::move(lookup_ids), append.get_expired_through(), append.scope.bind(on_found));
   } else if (const std::optional<Timestamp> timestamp = find_expirable_original(append, shard)) {
-    const auto on_checked = [this, key, &append](const Result<Timestamp>& expired_through) {
-      if (append.finish_expiry_check(expired_through)) {
+    const auto on_checked = [this, key, &append](const Result<ExpiryStatus>& status) {
+      if (status && status->min_retention) initialize_min_retention(proposer_, key.first, *status->min_retention);
+      if (append.finish_expiry_check(status)) {
         const StoredShard& current = *partition_.state.find_shard(key.first);
         continue_duplicate_check(append, current, append.start_duplicate_check(current, partition_.state.get_clock()));
       }

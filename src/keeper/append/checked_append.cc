@@ -101,12 +101,11 @@ std::optional<Timestamp> CheckedAppend::find_unchecked_original() const {
   return oldest;
 }
 
-bool CheckedAppend::finish_expiry_check(const Result<Timestamp>& expired_through) {
+bool CheckedAppend::finish_expiry_check(const Result<ExpiryStatus>& status) {
   is_checking_expiry_ = false;
-  expired_through_ = expired_through ? *expired_through : Timestamp();
-  if (!expired_through) {
-    lookup_result_ =
-        make_error(ErrorCode::kUnavailable, "cannot reuse an operation id: {}", expired_through.error().message);
+  expired_through_ = status ? status->expired_through : Timestamp();
+  if (!status) {
+    lookup_result_ = make_error(ErrorCode::kUnavailable, "cannot reuse an operation id: {}", status.error().message);
   }
   return expired_through_ != Timestamp();
 }

@@ -36,7 +36,7 @@ class CheckedAppend {
   std::optional<Timestamp> find_unchecked_original() const;
   void start_expiry_check() { is_checking_expiry_ = true; }
   // Takes the result of PublishedIds::check_expiry. Returns whether the duplicate check must be started again.
-  bool finish_expiry_check(const Result<Timestamp>& expired_through);
+  bool finish_expiry_check(const Result<ExpiryStatus>& status);
   // The duplicate check ignores the events below it.
   Timestamp get_expired_through() const { return expired_through_.value_or(Timestamp()); }
 

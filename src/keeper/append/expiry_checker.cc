@@ -9,16 +9,20 @@ constexpr Duration kStatusTimeout = 500ms;
 
 }  // namespace
 
-void ExpiryChecker::check_expiry(StoryId story, Timestamp timestamp, Callback<Timestamp> callback) {
-  fetch_status(cached_queue_, story, [=, this, callback = std::move(callback)](std::optional<Timestamp> cached) {
-    if (!cached || *cached <= timestamp) return callback(Timestamp());
-    fetch_status(current_queue_, story, [=](std::optional<Timestamp> current) {
-      if (!current)
-        return callback(Error{ErrorCode::kUnavailable, "no coordinator confirms that its event has expired"});
-      if (*current > timestamp) STORYLOG_COVER("ids.original_expired");
-      callback(*current > timestamp ? *current : Timestamp());
-    });
-  });
+void ExpiryChecker::check_expiry(StoryId story, Timestamp timestamp, Callback<ExpiryStatus> callback) {
+  fetch_status(
+      cached_queue_, story, [=, this, callback = std::move(callback)](const std::optional<StoryStatus>& cached) {
+        if (cached && cached->expired_through == Timestamp())
+          return callback(ExpiryStatus{.min_retention = cached->retention.value_or(Duration::max())});
+        if (!cached || cached->expired_through <= timestamp) return callback(ExpiryStatus());
+        fetch_status(current_queue_, story, [=](const std::optional<StoryStatus>& current) {
+          if (!current)
+            return callback(Error{ErrorCode::kUnavailable, "no coordinator confirms that its event has expired"});
+          if (current->expired_through <= timestamp) return callback(ExpiryStatus());
+          STORYLOG_COVER("ids.original_expired");
+          callback(ExpiryStatus{current->expired_through});
+        });
+      });
 }
 
 void ExpiryChecker::fetch_status(Queue& queue, StoryId story, StatusCallback callback) {
@@ -35,12 +39,12 @@ void ExpiryChecker::send_request(Queue& queue) {
     waiters.insert(queue.waiters.extract(queue.waiters.begin()));
   }
   const auto on_reply = [this, &queue, waiters = std::move(waiters)](const Result<GetStoryStatusesReply>& reply) {
-    std::map<StoryId, std::optional<Timestamp>> expiry_times;
+    std::map<StoryId, std::optional<StoryStatus>> statuses;
     if (reply) {
-      for (const StoryStatus& status : reply->statuses) expiry_times[status.story] = status.expired_through;
+      for (const StoryStatus& status : reply->statuses) statuses[status.story] = status;
     }
     for (const auto& [story, callbacks] : waiters) {
-      for (const StatusCallback& callback : callbacks) callback(expiry_times[story]);
+      for (const StatusCallback& callback : callbacks) callback(statuses[story]);
     }
     queue.has_request = false;
     send_request(queue);

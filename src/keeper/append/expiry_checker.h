@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/session.h"
+#include "keeper/ids/published_ids.h"
 
 namespace storylog::keeper {
 
@@ -16,10 +17,10 @@ class ExpiryChecker {
 
   // If the event at `timestamp` has expired, yields a later time below which the story's events are expired for good,
   // or an error if the metadata store cannot record that. Otherwise, and if no coordinator answers, yields the epoch.
-  void check_expiry(StoryId story, Timestamp timestamp, Callback<Timestamp> callback);
+  void check_expiry(StoryId story, Timestamp timestamp, Callback<ExpiryStatus> callback);
 
  private:
-  using StatusCallback = std::function<void(std::optional<Timestamp> expired_through)>;
+  using StatusCallback = std::function<void(const std::optional<StoryStatus>&)>;
   using Waiters = std::map<StoryId, std::vector<StatusCallback>>;
 
   struct Queue {

@@ -97,7 +97,7 @@ class ShardPublishedIds final : public PublishedIds {
     probe_filters(lookup);
   }
 
-  void check_expiry(Timestamp timestamp, Callback<Timestamp> callback) override {
+  void check_expiry(Timestamp timestamp, Callback<ExpiryStatus> callback) override {
     shared_.expiry_checker.check_expiry(story_, timestamp, scope_.bind(std::move(callback)));
   }
 

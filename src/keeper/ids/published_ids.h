@@ -14,6 +14,11 @@ namespace storylog {
 
 class Session;
 
+struct ExpiryStatus {
+  Timestamp expired_through;              // The epoch unless the event in question has expired.
+  std::optional<Duration> min_retention;  // As in ShardRecord, if the coordinator's reply proves one.
+};
+
 // The ids of one shard's hash range whose events lie below the trim point, which starts at the epoch.
 class PublishedIds {
  public:
@@ -40,7 +45,7 @@ class PublishedIds {
                         Callback<std::vector<std::optional<IdRecord>>> callback) = 0;
 
   // Runs ExpiryChecker::check_expiry for the story.
-  virtual void check_expiry(Timestamp timestamp, Callback<Timestamp> callback) = 0;
+  virtual void check_expiry(Timestamp timestamp, Callback<ExpiryStatus> callback) = 0;
 };
 
 // Shares connections and a memory quota between the PublishedIds of one keeper, and outlives them.

@@ -126,7 +126,8 @@ Result<ControlReply> ShardCommands::execute_request(const CreateShardRequest& re
                           .shard = request.shard,
                           .state = ShardState::kOpen,
                           .floor = request.story.created_at,
-                          .min_stamp = request.story.created_at});
+                          .min_stamp = request.story.created_at,
+                          .min_retention = request.min_retention});
   return ControlReply();
 }
 
@@ -319,6 +320,17 @@ Result<ControlReply> ShardCommands::execute_request(const AcceptShardLossRequest
   ShardRecord record = *current_record;
   // A lost range of another shard may reach this one only with a later watermark.
   record.accepted_loss_through = std::max(record.lost_through, partition_.log.advance_clock());
+  proposer_.update_shard(std::move(record));
+  return ControlReply();
+}
+
+Result<ControlReply> ShardCommands::execute_request(const LowerMinRetentionRequest& request) {
+  const ShardRecord* current_record = proposer_.find_shard(request.shard);
+  if (current_record == nullptr || current_record->state == ShardState::kImporting)
+    return ControlReply{make_not_open_rejection(request.shard)};
+  if (current_record->has_ended()) return ControlReply{make_ended_rejection(*current_record)};
+  ShardRecord record = *current_record;
+  record.min_retention = std::min(record.min_retention.value_or(kMinRetention), request.min_retention);
   proposer_.update_shard(std::move(record));
   return ControlReply();
 }

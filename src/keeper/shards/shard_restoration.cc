@@ -40,6 +40,7 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
   // The floor of an ended shard bounds the events of its successors, which may have opened in the lost range.
   record.floor = request.state == ShardState::kOpen ? std::max(start, end) : start;
   record.min_stamp = std::max({record.min_stamp, clock_limit, end, record.floor});
+  record.min_retention.reset();  // A lost entry may have lowered it.
   record.state = request.state;
   record.successors = request.successors;
   record.is_suspended = false;

@@ -39,10 +39,12 @@ ShardInheritance ShardRecord::get_inheritance() const {
           highest_future_id_time,
           lost_through,
           accepted_loss_through,
-          ids_expired_through};
+          ids_expired_through,
+          min_retention};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
+  min_retention = is_open() ? std::min(min_retention, inheritance.min_retention) : inheritance.min_retention;
   state = ShardState::kOpen;
   floor = std::max(floor, inheritance.floor);
   min_stamp = std::max(min_stamp, inheritance.min_stamp);

@@ -38,6 +38,8 @@ struct ShardRecord {
   TimeRange lost_range;       // The last range in which this shard may lack events.
   Timestamp lost_through;  // The shard may lack ids below it, so it refuses new claims until the next field reaches it.
   Timestamp accepted_loss_through;
+  // No younger event has expired. Absent if unknown, as in a restored shard or one that an earlier release logged.
+  std::optional<Duration> min_retention;
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
@@ -63,7 +65,8 @@ struct ShardRecord {
   STORYLOG_FIELDS((1, story), (2, shard), (3, state), (4, floor), (5, min_stamp), (6, highest_timestamp),
                   (7, trimmed_through), (8, skipped_ids_through), (9, prefetched_ids_through), (10, changed_at),
                   (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
-                  (20, is_suspended), (21, lost_range), (22, lost_through), (23, accepted_loss_through))
+                  (20, is_suspended), (21, lost_range), (22, lost_through), (23, accepted_loss_through),
+                  (24, min_retention))
 };
 
 }  // namespace storylog::keeper

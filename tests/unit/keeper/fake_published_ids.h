@@ -46,8 +46,8 @@ class FakePublishedIds final : public PublishedIds {
     });
   }
 
-  void check_expiry(Timestamp /*timestamp*/, Callback<Timestamp> callback) override {
-    timers_.emplace_back(runtime_.create_timer())->start(0ms, [callback] { callback(Timestamp()); });
+  void check_expiry(Timestamp /*timestamp*/, Callback<ExpiryStatus> callback) override {
+    timers_.emplace_back(runtime_.create_timer())->start(0ms, [callback] { callback(ExpiryStatus()); });
   }
 
  private:
