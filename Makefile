@@ -75,9 +75,14 @@ test-python: fault-tools
 	$(PYTEST)
 
 # The Python package's optional dependencies are not in Debian 12.
-test-extras: build tools
-	"$(TOOLS_DIRECTORY)/bin/pytest" $(patsubst %,tests/integration/python/test_%.py,export labelled_payloads mcp_server) \
-	  tests/integration/test_archive_replay.py::test_exports_to_parquet
+test-extras: build tools build/oldest-extras/bin/pytest
+	"$(TOOLS_DIRECTORY)/bin/pytest" $(EXPORT_TESTS) $(patsubst %,tests/integration/python/test_%.py,labelled_payloads mcp_server)
+	build/oldest-extras/bin/pytest $(EXPORT_TESTS) tests/integration/python/test_termination.py
+test-extras: EXPORT_TESTS := tests/integration/python/test_export.py tests/integration/test_archive_replay.py::test_exports_to_parquet
+
+# The oldest pyarrow that pyproject.toml allows, and PyTorch for its DataLoader.
+build/oldest-extras/bin/pytest:
+	$(CREATE_ENVIRONMENT) "$(CURDIR)/build/oldest-extras" python=3.11 pyarrow=17 pytorch-cpu pandas tqdm pytest pytest-timeout
 
 test-sanitizers: fault-tools build-address build-thread
 	$(CTEST) --test-dir build/address --label-exclude '^simulation$$'

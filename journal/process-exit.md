@@ -16,12 +16,24 @@ discarded the finalizer of a client that its main module had opened on import.
 | A native handler that flushes | Rejected: the interrupted thread may hold the buffer's lock or the allocator's |
 | A native handler that wakes a thread | Chosen. It serves C++ programs too |
 
-The handler is installed only over `SIG_DFL`, and does nothing if a later handler calls it as its predecessor.
-
 A program that keeps running during the flush would see its client closed, print tracebacks, or exit with status 0. So
 the handler holds the interrupted thread for 100 ms, and another thread takes the GIL and never releases it. The exit
 path waits for a pending signal. A second `SIGTERM` does not shorten the flush, since `timeout` and many schedulers signal
 both a process and its group.
+
+## Second version: three signals, one meaning
+
+The first handler covered eight signals, did nothing when a later handler called it, and was installed again by appends
+every 10 ms. It took signals from `sigwait`, discarded a chained `SIGTERM`, and crashed after `dlclose`. It also lost events:
+21 of 101 were stored after a Python handler had restored `SIG_DFL`, and 52-55 of 100 in a `DataLoader` worker.
+
+The handler now means "the default action, after a flush", whoever calls it. A writer's first append installs it, because a
+spawned worker imports its modules before PyTorch sets its handler. The client's threads block all signals.
+
+| Case | Rejected | Chosen |
+|---|---|---|
+| Python restores `SIG_DFL`, which `signal.signal` had reported in place of the native handler | A visible Python handler: frameworks call the previous handler before they save a checkpoint, which would end them. Checking at each append: the usual handler restores and raises with no append in between | Wrap `signal.signal`, and install again after it |
+| PyTorch's native handler calls `_exit` | Flushing before every foreign handler: closing the clients would break a program that continues | Replace only a handler in `libtorch_python.so`, and call it after the flush |
 
 ## Exit
 

@@ -34,6 +34,8 @@ struct ClientOptions {
   // operation continues in the background.
   std::function<void()> check_interrupt;
   Credentials credentials;
+  // Lets each writer's first append install handlers that flush before SIGTERM, SIGINT or SIGHUP ends the process.
+  bool flush_on_signal = true;
 };
 
 struct WriterOptions {

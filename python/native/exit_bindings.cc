@@ -22,7 +22,7 @@ void stop_interpreter() {
 }
 
 void flush_clients() {
-  client::install_exit_handlers();  // SIGINT has its default action by now.
+  client::restore_signal_handlers();  // SIGINT has its default action by now.
   client::flush_all_clients(exit_timeout);
 }
 
@@ -37,6 +37,7 @@ void flush_after_finalization(const std::vector<Client>& clients, std::optional<
 
 void bind_exit(py::module_& module) {
   client::set_termination_hook(stop_interpreter);
+  module.def("restore_signal_handlers", &client::restore_signal_handlers);
   module.def("flush_clients", &flush_clients);
   module.def("flush_after_finalization", &flush_after_finalization);
 }

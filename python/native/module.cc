@@ -170,8 +170,8 @@ void bind_client(py::module_& module) {
         return run_blocking_call([&] { return client.close(std::optional<Duration>(timeout_ns)); });
       });
   module.def("connect", [](const std::string& endpoint, int64_t timeout_ns, const std::string& ca_file,
-                           const std::string& token, const std::string& token_file) {
-    const ClientOptions options{Duration(timeout_ns), check_signals, {ca_file, token, token_file}};
+                           const std::string& token, const std::string& token_file, bool flush_on_signal) {
+    const ClientOptions options{Duration(timeout_ns), check_signals, {ca_file, token, token_file}, flush_on_signal};
     return run_blocking_call([&] { return connect(endpoint, options); });
   });
 }

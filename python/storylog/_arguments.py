@@ -32,12 +32,9 @@ def _convert_label(label: object) -> str:
 def _convert_container(value: Any) -> object:
     """Convert a labelled container, such as a pandas Series, to a dict, and a scalar or array to numbers and lists."""
     if hasattr(value, "items"):
-        members = {}
-        for label, member in value.items():
-            if (name := _convert_label(label)) in members:
-                raise InvalidArgumentError(f"payload contains a {type(value).__name__} that repeats the label {name!r}")
-            members[name] = member
-        return members
+        pairs = [(_convert_label(label), member) for label, member in value.items()]
+        members = dict(pairs)
+        return members if len(members) == len(pairs) else pairs  # A dict would drop the values of a repeated label.
     if field_names := getattr(getattr(value, "dtype", None), "names", None):  # A structured array or one of its rows.
         return list(value) if value.ndim else {name: value[name] for name in field_names}
     if hasattr(value, "tolist"):

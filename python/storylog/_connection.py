@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import functools
 import multiprocessing.util
 import os
 import signal
@@ -29,7 +30,9 @@ class Credentials:
 class Connection:
     """Owns a C++ client. Everything made from the client refers to it, so that it is not closed while in use."""
 
-    def __init__(self, endpoint: str | None, timeout: Duration, credentials: Credentials) -> None:
+    def __init__(
+        self, endpoint: str | None, timeout: Duration, credentials: Credentials, flush_on_signal: bool
+    ) -> None:
         endpoint = os.environ.get("STORYLOG_ENDPOINT") if endpoint is None else endpoint
         if endpoint is None:
             raise InvalidArgumentError("no endpoint was given, and STORYLOG_ENDPOINT is not set")
@@ -40,7 +43,10 @@ class Connection:
             os.fsencode(credentials.ca_file or ""),
             os.fsencode(credentials.token or ""),
             os.fsencode(credentials.token_file or ""),
+            bool(flush_on_signal),
         )
+        if flush_on_signal:
+            _wrap_signal_function()
         _connections.add(self)
         weakref.finalize(self, _close_and_print_failures, self.client, None).atexit = False  # type: ignore[misc]
 
@@ -63,6 +69,21 @@ def _close_and_print_failures(client: _native.Client, timeout_ns: int | None) ->
     except KeyboardInterrupt:
         _close_and_print_failures(client, 0)
         raise
+
+
+@functools.cache
+def _wrap_signal_function() -> None:
+    """Keep the native handlers when the program sets SIG_DFL, which is what Python reports in their place."""
+    signal_module = sys.modules["_signal"]
+    set_handler = signal_module.signal
+
+    @functools.wraps(set_handler)
+    def set_handler_and_restore(signal_number: int, handler: object) -> object:
+        previous_handler = set_handler(signal_number, handler)
+        _native.restore_signal_handlers()
+        return previous_handler
+
+    signal_module.signal = set_handler_and_restore  # type: ignore[attr-defined]
 
 
 def _schedule_final_flush() -> None:

@@ -236,16 +236,16 @@ class Client:
 
 
 class _PendingClient:
-    def __init__(self, endpoint: str | None, timeout: Duration, credentials: Credentials) -> None:
-        self._endpoint = endpoint
-        self._credentials = credentials
-        self._timeout = timeout
+    def __init__(
+        self, endpoint: str | None, timeout: Duration, credentials: Credentials, flush_on_signal: bool
+    ) -> None:
+        self._arguments = (endpoint, timeout, credentials, flush_on_signal)
 
     def __await__(self) -> Generator[Any, None, Client]:
         return self.__aenter__().__await__()
 
     async def __aenter__(self) -> Client:
-        self._client = Client(await asyncio.to_thread(Connection, self._endpoint, self._timeout, self._credentials))
+        self._client = Client(await asyncio.to_thread(Connection, *self._arguments))
         return self._client
 
     async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
@@ -259,6 +259,7 @@ def connect(
     ca_file: FilePath | None = None,
     token: str | None = None,
     token_file: FilePath | None = None,
+    flush_on_signal: bool = True,
 ) -> _PendingClient:
     """Connect to a cluster. Use it as `async with connect(...) as client` or `client = await connect(...)`."""
-    return _PendingClient(endpoint, timeout, Credentials(ca_file, token, token_file))
+    return _PendingClient(endpoint, timeout, Credentials(ca_file, token, token_file), flush_on_signal)

@@ -201,10 +201,11 @@ def connect(
     ca_file: FilePath | None = None,
     token: str | None = None,
     token_file: FilePath | None = None,
+    flush_on_signal: bool = True,
 ) -> Client:
     """Connect to the coordinators "HOST:PORT[,HOST:PORT...]", by default those in STORYLOG_ENDPOINT.
 
     A cluster with TLS needs `ca_file` (default: STORYLOG_CA_FILE), and `token` or `token_file`
-    (default: STORYLOG_TOKEN).
+    (default: STORYLOG_TOKEN). With `flush_on_signal=False`, the client installs no signal handlers.
     """
-    return Client(Connection(endpoint, timeout, Credentials(ca_file, token, token_file)))
+    return Client(Connection(endpoint, timeout, Credentials(ca_file, token, token_file), flush_on_signal))

@@ -171,11 +171,12 @@ def _replace_on_success(path: Path) -> Iterator[pyarrow.NativeFile]:
     # Readers of a directory of Parquet files skip names that start with a dot.
     temporary_path = path.with_name(f".storylog-export-{uuid.uuid4().hex}.tmp")
     try:
-        with pyarrow.OSFile(str(temporary_path), "wb") as sink:
+        # OSFile.fileno fails in pyarrow 17 to 24.
+        with temporary_path.open("xb") as file, pyarrow.OSFile(str(temporary_path), "wb") as sink:
             if path.exists():
                 shutil.copymode(path, temporary_path)
             yield sink
-            os.fsync(sink.fileno())
+            os.fsync(file.fileno())
         temporary_path.replace(path)
         directory_descriptor = os.open(path.parent, os.O_RDONLY)
         try:

@@ -1,13 +1,15 @@
 #include "client/threaded/client_thread.h"
 
 #include "client/threaded/process_exit.h"
+#include "runtime/linux/background_thread.h"
 
 namespace storylog {
 
 ClientThread::ClientThread(std::vector<Address> coordinators, const NetworkDecorator& decorator, ClientOptions options)
     : options_(std::move(options)),
       loop_(std::make_shared<client::ClientLoop>(std::move(coordinators), decorator)),
-      thread_(std::make_unique<std::thread>([loop = loop_] { loop->run_until_closed(); })) {
+      thread_(
+          std::make_unique<std::thread>(io::start_background_thread([loop = loop_] { loop->run_until_closed(); }))) {
   client::register_client(loop_);
 }
 

@@ -23,6 +23,7 @@ class ClientThread {
   ClientThread(std::vector<Address> coordinators, const NetworkDecorator& decorator, ClientOptions options);
   ~ClientThread();
 
+  const ClientOptions& get_options() const { return options_; }
   const std::shared_ptr<client::ClientLoop>& get_loop() const { return loop_; }
 
   // Runs `operation` on the loop. `callback` runs once: with kUnavailable if the operation discards it.

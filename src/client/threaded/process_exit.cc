@@ -1,5 +1,6 @@
 #include "client/threaded/process_exit.h"
 
+#include <dlfcn.h>
 #include <poll.h>
 #include <semaphore.h>
 #include <unistd.h>
@@ -7,17 +8,16 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
-#include <ctime>
 #include <future>
 #include <latch>
-#include <thread>
+#include <string_view>
+
+#include "runtime/linux/background_thread.h"
 
 namespace storylog::client {
 namespace {
 
-// Those with which terminals, pipelines, timers, schedulers and resource limits end a job.
-constexpr std::array kTerminatingSignals = {SIGHUP, SIGINT, SIGPIPE, SIGALRM, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
-constexpr Duration kHandlerCheckInterval = 10ms;
+constexpr std::array kTerminatingSignals = {SIGHUP, SIGINT, SIGTERM};
 constexpr std::chrono::milliseconds kProgramStopTimeout = 100ms;
 
 // Never destroyed, since it is used during exit. A forked child makes its own, because it inherits no threads.
@@ -35,6 +35,8 @@ struct ProcessState {
 
 std::atomic<ProcessState*> current_state = nullptr;
 std::atomic<void (*)()> termination_hook = nullptr;
+std::atomic<void (*)(int, siginfo_t*, void*)> data_loader_handler = nullptr;
+siginfo_t data_loader_signal{};
 
 ProcessState& get_state() {
   ProcessState* state = current_state;
@@ -44,7 +46,10 @@ ProcessState& get_state() {
 }
 
 // Async-signal-safe.
-[[noreturn]] void raise_with_default_action(int signal_number) {
+[[noreturn]] void end_process(int signal_number) {
+  // The worker's parent raises an error unless the worker ends through this handler.
+  if (data_loader_signal.si_signo == signal_number)
+    data_loader_handler.load()(signal_number, &data_loader_signal, nullptr);
   std::signal(signal_number, SIG_DFL);
   sigset_t signals;
   ::sigemptyset(&signals);
@@ -54,17 +59,9 @@ ProcessState& get_state() {
   ::_exit(128 + signal_number);  // The first process of a container ignores default actions.
 }
 
-bool has_handler(int signal_number, void (*handler)(int)) {
-  struct sigaction action {};
-  ::sigaction(signal_number, nullptr, &action);
-  return action.sa_handler == handler;
-}
-
 void handle_signal(int signal_number) {
-  // A handler that the program installed later may call the previous one, and expects to find none.
-  if (!has_handler(signal_number, handle_signal)) return;
   ProcessState& state = *current_state;
-  if (state.process_id != ::getpid() || !state.has_signal_thread) raise_with_default_action(signal_number);
+  if (state.process_id != ::getpid() || !state.has_signal_thread) end_process(signal_number);
   int no_signal = 0;
   if (!state.pending_signal.compare_exchange_strong(no_signal, signal_number)) return;
   const int saved_errno = errno;
@@ -74,18 +71,30 @@ void handle_signal(int signal_number) {
   errno = saved_errno;
 }
 
-void install_signal_handlers() {
+void handle_data_loader_signal(int signal_number, siginfo_t* information, void*) {
+  data_loader_signal = *information;
+  handle_signal(signal_number);
+}
+
+// Returns the path of the loaded file that contains `handler`, or an empty string.
+const char* find_library_path(void (*handler)(int)) {
+  Dl_info library{};
+  return ::dladdr(reinterpret_cast<void*>(handler), &library) != 0 ? library.dli_fname : "";
+}
+
+void replace_terminating_action(int signal_number) {
   struct sigaction action {};
-  action.sa_handler = handle_signal;
-  action.sa_flags = SA_RESTART;
-  for (const int signal_number : kTerminatingSignals) {
-    if (!has_handler(signal_number, SIG_DFL)) continue;
-    struct sigaction previous {};
-    ::sigaction(signal_number, &action, &previous);
-    // Another thread has set a handler since the check.
-    if (previous.sa_handler != SIG_DFL && previous.sa_handler != handle_signal)
-      ::sigaction(signal_number, &previous, nullptr);
+  ::sigaction(signal_number, nullptr, &action);
+  if (action.sa_handler == SIG_DFL) {
+    action.sa_handler = handle_signal;
+    action.sa_flags = SA_RESTART;
+  } else if (std::string_view(find_library_path(action.sa_handler)).ends_with("/libtorch_python.so")) {
+    data_loader_handler = std::exchange(action.sa_sigaction, handle_data_loader_signal);
+    action.sa_flags = SA_RESTART | SA_SIGINFO;
+  } else {
+    return;
   }
+  ::sigaction(signal_number, &action, nullptr);
 }
 
 void flush_clients(std::optional<Duration> timeout) {
@@ -115,7 +124,7 @@ void flush_clients(std::optional<Duration> timeout) {
   stopped.wait_for(kProgramStopTimeout / 2);
   const auto closed = std::async(std::launch::async, flush_clients, kTerminationTimeout);
   closed.wait_for(kTerminationTimeout + 1s);
-  raise_with_default_action(state.pending_signal);
+  end_process(state.pending_signal);
 }
 
 }  // namespace
@@ -127,24 +136,23 @@ void register_client(const std::shared_ptr<ClientLoop>& loop) {
   state.loops.push_back(loop);
 }
 
-void install_exit_handlers() {
+void install_exit_handler() {
+  [[maybe_unused]] static const int kRegistration = std::atexit([] { flush_all_clients(std::nullopt); });
+}
+
+void install_signal_handlers() {
   ProcessState& state = get_state();
   std::call_once(state.installation, [&state] {
-    std::thread(wait_for_signal, std::ref(state)).detach();
+    ::dlopen(find_library_path(handle_signal), RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
+    io::start_background_thread([&state] { wait_for_signal(state); }).detach();
     state.has_signal_thread = true;
-    std::atexit([] { flush_all_clients(std::nullopt); });
   });
-  install_signal_handlers();
+  restore_signal_handlers();
 }
 
 void restore_signal_handlers() {
-  static std::atomic<Duration> next_check_time{};
-  timespec coarse_time{};
-  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &coarse_time);
-  const Duration now = std::chrono::seconds(coarse_time.tv_sec) + Duration(coarse_time.tv_nsec);
-  if (now < next_check_time.load(std::memory_order_relaxed)) return;
-  next_check_time = now + kHandlerCheckInterval;
-  install_signal_handlers();
+  if (!get_state().has_signal_thread) return;
+  for (const int signal_number : kTerminatingSignals) replace_terminating_action(signal_number);
 }
 
 void flush_all_clients(std::optional<Duration> timeout) {

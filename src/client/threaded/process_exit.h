@@ -1,7 +1,7 @@
 // Keeps the end of the process from dropping buffered events. Thread-safe.
 //
 // At exit, the process waits for the pending appends of all clients. The clients stay open, because other threads and
-// exit handlers may still use them. On a terminating signal that the program neither handles nor ignores, the clients
+// exit handlers may still use them. On SIGTERM, SIGINT or SIGHUP with the default action, the clients
 // are closed within kTerminationTimeout, and the signal's default action follows. Failures go to standard error.
 #pragma once
 
@@ -16,10 +16,12 @@ constexpr Duration kTerminationTimeout = 3s;
 
 void register_client(const std::shared_ptr<ClientLoop>& loop);
 
-// Installs the exit handler, and a handler for each terminating signal that has its default action.
-void install_exit_handlers();
-// Installs the signal handlers again where the program has removed a handler of its own, which leaves the default
-// action. It checks at most every 10 ms, so that each append can call it. Requires install_exit_handlers.
+void install_exit_handler();
+// Replaces the actions that end the process at once: the default action, and the SIGTERM handler of a PyTorch
+// DataLoader worker. The new handler stands for the replaced action, so it also ends the process if another handler
+// calls it. The library that contains the client stays loaded from then on.
+void install_signal_handlers();
+// Repeats install_signal_handlers if this process has called it.
 void restore_signal_handlers();
 
 // Waits for the appends that are pending in any client, and prints the failures that no writer has returned.

@@ -48,7 +48,7 @@ void Story::claim(std::string operation_id, std::string owner, Duration timeout,
 }
 
 Writer Story::writer(const WriterOptions& options) const {
-  client::install_exit_handlers();
+  client::install_exit_handler();
   return {thread_, std::make_shared<WriteBuffer>(thread_->get_loop(), paths_.front(), options)};
 }
 

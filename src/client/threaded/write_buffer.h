@@ -24,6 +24,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   ~WriteBuffer();
 
   const WriterOptions& get_options() const { return options_; }
+  // Returns true for the first call only.
+  bool record_first_use() { return !is_used_.test() && !is_used_.test_and_set(); }
 
   // Buffers `event` regardless of capacity. Moves from `receiver` only on success.
   Result<void> add_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver);
@@ -63,6 +65,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   const uint64_t id_;
   const std::string story_path_;
   const WriterOptions options_;
+  std::atomic_flag is_used_;
 
   std::mutex mutex_;
   std::list<Submission> submissions_;

@@ -7,6 +7,11 @@
 namespace storylog {
 namespace {
 
+// By its first append, a program has usually set its own handlers.
+void install_signal_handlers_once(const ClientThread& thread, WriteBuffer& buffer) {
+  if (thread.get_options().flush_on_signal && buffer.record_first_use()) client::install_signal_handlers();
+}
+
 Result<void> wait_for_capacity(ClientThread& thread, WriteBuffer& buffer) {
   if (buffer.has_capacity()) return {};
   return thread.wait_for_notification([&](Task task) { buffer.notify_on_capacity(std::move(task)); });
@@ -42,7 +47,7 @@ Writer::Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<WriteBuffer
     : thread_(std::move(thread)), buffer_(std::move(buffer)) {}
 
 Result<AppendFuture, WriterError> Writer::append(const NewEvent& event) const {
-  client::restore_signal_handlers();
+  install_signal_handlers_once(*thread_, *buffer_);
   Result<void> added = wait_for_capacity(*thread_, *buffer_);
   if (auto earlier_result = take_failures(); !earlier_result) return earlier_result.error();
   auto completion = std::make_shared<Completion<AppendResult>>();
@@ -55,7 +60,7 @@ Result<AppendFuture, WriterError> Writer::append(const NewEvent& event) const {
 }
 
 void Writer::append(const NewEvent& event, AppendCallback callback) const {
-  client::restore_signal_handlers();
+  install_signal_handlers_once(*thread_, *buffer_);
   if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready) return callback(make_refusal(event, ready.error()));
   buffer_->add_event(event, buffer_->get_options().timeout, std::move(callback));
 }

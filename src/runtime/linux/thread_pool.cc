@@ -2,8 +2,9 @@
 
 #include <pthread.h>
 
-#include <csignal>
 #include <tuple>
+
+#include "runtime/linux/background_thread.h"
 
 namespace storylog::io {
 
@@ -13,16 +14,10 @@ ThreadPool::ThreadPool(EventLoop& loop, std::string_view name, size_t thread_cou
   // The first use of a scope modifies it. Later ones only read it, so the threads can bind completions concurrently.
   std::ignore = completion_scope_.create_observer();
   threads_.reserve(thread_count);
-  // The threads inherit a full signal mask, which leaves the process's signals to the threads that expect them.
-  sigset_t all_signals;
-  sigset_t previous_mask;
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
   while (threads_.size() < thread_count) {
-    std::thread& thread = threads_.emplace_back([this] { run_jobs(); });
+    std::thread& thread = threads_.emplace_back(start_background_thread([this] { run_jobs(); }));
     ::pthread_setname_np(thread.native_handle(), thread_name.c_str());
   }
-  ::pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 }
 
 ThreadPool::~ThreadPool() {

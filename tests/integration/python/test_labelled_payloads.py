@@ -1,7 +1,5 @@
 import pytest
 
-import storylog
-
 pandas = pytest.importorskip("pandas", reason="`make test-extras` provides pandas")
 numpy = pytest.importorskip("numpy")
 
@@ -15,14 +13,11 @@ numpy = pytest.importorskip("numpy")
         (pandas.Series({("train", 1): 0.5}), {'["train",1]': 0.5}),
         (pandas.DataFrame({"loss": [0.5]}, index=["run-42"]), {"loss": {"run-42": 0.5}}),
         (numpy.array([(1, 0.5)], dtype=[("step", "i4"), ("loss", "f4")]), [{"step": 1, "loss": 0.5}]),
+        (pandas.Series([1, 2, 3], index=["loss", "step", "loss"]), [["loss", 1], ["step", 2], ["loss", 3]]),
+        (pandas.concat([pandas.DataFrame({"loss": [0.5]})] * 2), {"loss": [["0", 0.5], ["0", 0.5]]}),
         (numpy.array([[1, 2]]), [[1, 2]]),
     ],
 )
 def test_labels_are_stored(story, payload, expected_value):
     story.append(payload)
     assert story.replay().events[0].json() == expected_value
-
-
-def test_repeated_label_is_refused(story):
-    with pytest.raises(storylog.InvalidArgumentError, match="Series that repeats the label 'loss'"):
-        story.append(pandas.Series([1, 2], index=["loss", "loss"]))

@@ -1,5 +1,6 @@
 """Runs programs whose writers still have buffered events when the process ends."""
 
+import importlib.util
 import os
 import signal
 import subprocess
@@ -15,10 +16,10 @@ START_METHODS = ["fork", "forkserver", "spawn"]
 PREAMBLE = """
 import atexit, multiprocessing, os, signal, sys, threading, time
 
-def open_writer():
+def open_writer(**options):
     import storylog
     global writer
-    writer = storylog.connect().story(os.environ["STORY"]).writer()
+    writer = storylog.connect(**options).story(os.environ["STORY"]).writer()
 
 def log_events(_=None):
     for index in range(100):
@@ -128,9 +129,7 @@ def test_daemon_thread_can_log_until_the_end(count_stored_events):
     assert count_stored_events(source) >= 100
 
 
-@pytest.mark.parametrize(
-    "signal_number", [signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGALRM, signal.SIGPIPE]
-)
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP, signal.SIGINT])
 def test_unhandled_signal_flushes_and_then_ends_the_process(count_stored_events, signal_number):
     source = f"""
         signal.signal({signal_number}, signal.SIG_DFL)
@@ -184,11 +183,73 @@ def test_signal_flushes_after_the_program_has_removed_its_handler(count_stored_e
         open_writer()
         writer.append("").result()
         {steps}
-        time.sleep(0.05)
         log_events()
         os.kill(os.getpid(), signal.SIGTERM)
     """
     assert count_stored_events(source, -signal.SIGTERM) == 101
+
+
+def test_handler_can_restore_its_predecessor_and_raise_the_signal_again(count_stored_events):
+    source = """
+        def handle_signal(*_):
+            log_events()
+            signal.signal(signal.SIGTERM, previous_handler)
+            signal.raise_signal(signal.SIGTERM)
+
+        open_writer()
+        writer.append("").result()
+        previous_handler = signal.signal(signal.SIGTERM, handle_signal)
+        signal.raise_signal(signal.SIGTERM)
+    """
+    assert count_stored_events(source, -signal.SIGTERM) == 101
+
+
+def test_client_without_flush_on_signal_installs_no_handler_and_flushes_at_exit(count_stored_events):
+    source = """
+        def read_handled_signals():
+            with open("/proc/self/status") as status:
+                return [line for line in status if line.startswith("SigCgt")], sys.modules["_signal"].signal
+
+        threading.Thread().start()  # The C library installs a handler for its first thread.
+        expected_signals = read_handled_signals()
+        open_writer(flush_on_signal=False)
+        log_events()
+        assert read_handled_signals() == expected_signals
+    """
+    assert count_stored_events(source) == 100
+
+
+@pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="PyTorch is not installed")
+@pytest.mark.parametrize("start_method", START_METHODS)
+def test_terminated_data_loader_worker_flushes(count_stored_events, start_method):
+    source = f"""
+        import torch.utils.data
+
+        class Dataset(torch.utils.data.IterableDataset):
+            def __init__(self, has_logged):
+                self.has_logged = has_logged
+
+            def __iter__(self):
+                if __name__ == "__main__":
+                    open_writer()
+                log_events()
+                self.has_logged.set()
+                time.sleep(60)
+
+        if __name__ == "__main__":
+            context = multiprocessing.get_context({start_method!r})
+            dataset = Dataset(context.Event())
+            batches = iter(torch.utils.data.DataLoader(dataset, num_workers=1, multiprocessing_context=context))
+            dataset.has_logged.wait()
+            [worker] = multiprocessing.active_children()
+            worker.terminate()
+            worker.join()
+            # PyTorch exits with status 0 only if the signal comes from the parent process.
+            assert worker.exitcode == {-signal.SIGTERM if start_method == "forkserver" else 0}
+        else:
+            open_writer()
+    """
+    assert count_stored_events(source) == 100
 
 
 @pytest.mark.parametrize("start_method", START_METHODS)

@@ -1,27 +1,37 @@
-#include <arpa/inet.h>
+#include <dlfcn.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <csignal>
 
-#include "client/threaded/client_thread.h"
-#include "client/threaded/endpoint.h"
+#include "unreachable_client.h"
 
 namespace storylog {
 namespace {
 
-// Buffers an event that fails after `timeout`, because its coordinator's socket never listens.
-Writer buffer_failing_event(Duration timeout) {
-  const int descriptor = ::socket(AF_INET, SOCK_STREAM, 0);
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size_bytes = sizeof(address);
-  EXPECT_EQ(::bind(descriptor, reinterpret_cast<sockaddr*>(&address), size_bytes), 0);
-  ::getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size_bytes);
-  const Client client(std::make_shared<ClientThread>(
-      *parse_endpoint("127.0.0.1:" + std::to_string(ntohs(address.sin_port))), NetworkDecorator(), ClientOptions()));
-  Writer writer = client.story("chronicle/story").writer({.timeout = timeout});
+// Buffers an event that fails after `timeout`.
+Writer buffer_failing_event(Duration timeout, ClientOptions options = {}) {
+  Writer writer = create_unreachable_client(std::move(options)).story("chronicle/story").writer({.timeout = timeout});
   EXPECT_TRUE(writer.append({"buffered"}));
   return writer;
+}
+
+// Loads the library at `path`, calls its function run_plugin, and returns its handle.
+void* load_plugin(const char* path) {
+  void* library = ::dlopen(path, RTLD_NOW);
+  STORYLOG_CHECK(library != nullptr, "{}", ::dlerror());
+  reinterpret_cast<void (*)()>(::dlsym(library, "run_plugin"))();
+  return library;
+}
+
+// Returns the signals that had a handler.
+std::vector<int> reset_signal_actions() {
+  std::vector<int> signal_numbers;
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM, SIGPIPE, SIGALRM, SIGUSR1, SIGUSR2, SIGXCPU}) {
+    const auto handler = std::signal(signal_number, SIG_DFL);
+    if (handler != SIG_DFL && handler != SIG_IGN) signal_numbers.push_back(signal_number);
+  }
+  return signal_numbers;
 }
 
 TEST(ProcessExitDeathTest, ExitWaitsForTheResultsOfBufferedEvents) {
@@ -39,6 +49,61 @@ TEST(ProcessExitDeathTest, UnhandledSignalEndsTheProcessAfterABoundedFlush) {
     std::exit(0);
   };
   EXPECT_EXIT(run_program(), testing::KilledBySignal(SIGTERM), "a buffered append failed: UNAVAILABLE");
+}
+
+TEST(ProcessExitDeathTest, BlockedSignalIsLeftToSigwait) {
+  const auto run_program = [] {
+    const Writer writer = buffer_failing_event(100ms);
+    sigset_t signals;
+    ::sigemptyset(&signals);
+    ::sigaddset(&signals, SIGTERM);
+    ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    ::kill(::getpid(), SIGTERM);
+    std::ignore = writer.flush();  // A thread of the client that accepted the signal has received it by now.
+    const timespec no_wait{};
+    std::exit(::sigtimedwait(&signals, nullptr, &no_wait));
+  };
+  EXPECT_EXIT(run_program(), testing::ExitedWithCode(SIGTERM), "");
+}
+
+TEST(ProcessExitDeathTest, HandlerThatCallsItsPredecessorEndsTheProcessAfterAFlush) {
+  const auto run_program = [] {
+    const Writer writer = buffer_failing_event(100ms);
+    static void (*previous_handler)(int) = nullptr;
+    previous_handler = std::signal(SIGTERM, [](int signal_number) { previous_handler(signal_number); });
+    std::raise(SIGTERM);
+    std::exit(0);
+  };
+  EXPECT_EXIT(run_program(), testing::KilledBySignal(SIGTERM), "a buffered append failed: UNAVAILABLE");
+}
+
+TEST(ProcessExitDeathTest, FlushPrecedesTheHandlerOfADataLoaderWorker) {
+  const auto run_program = [] {
+    load_plugin(FAKE_TORCH_PATH);
+    const Writer writer = buffer_failing_event(100ms);
+    std::raise(SIGTERM);
+    std::exit(0);
+  };
+  EXPECT_EXIT(run_program(), testing::ExitedWithCode(5), "a buffered append failed: UNAVAILABLE");
+}
+
+TEST(ProcessExitDeathTest, SignalAfterDlcloseEndsTheProcessWithoutACrash) {
+  const auto run_program = [] {
+    ::dlclose(load_plugin(WRITER_PLUGIN_PATH));
+    std::raise(SIGTERM);
+    std::exit(0);
+  };
+  EXPECT_EXIT(run_program(), testing::KilledBySignal(SIGTERM), "");
+}
+
+TEST(ProcessExitDeathTest, HandlesOnlyTerminationRequestsAndOnlyWithFlushOnSignal) {
+  const auto run_program = [](bool flush_on_signal, const std::vector<int>& expected_signals) {
+    reset_signal_actions();
+    const Writer writer = buffer_failing_event(100ms, {.flush_on_signal = flush_on_signal});
+    std::exit(reset_signal_actions() == expected_signals ? 0 : 1);
+  };
+  EXPECT_EXIT(run_program(true, {SIGHUP, SIGINT, SIGTERM}), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(run_program(false, {}), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
