@@ -1,6 +1,7 @@
 #include "client/route_table.h"
 
 #include "client/session.h"
+#include "schema/route_messages.h"
 
 namespace storylog::client {
 namespace {

@@ -10,11 +10,12 @@
 #include "client/route_table.h"
 #include "client/session_call.h"
 #include "client/task_scheduler.h"
+#include "core/public_fields.h"
 #include "rpc/rpc_client.h"
 #include "runtime/callback_scope.h"
 #include "runtime/request_coalescer.h"
 #include "schema/coordinator_messages.h"
-#include "schema/keeper_messages.h"
+#include "schema/rejection.h"
 
 namespace storylog {
 

@@ -6,7 +6,7 @@
 
 #include "rpc/rpc_client.h"
 #include "runtime/retried_call.h"
-#include "schema/keeper_messages.h"
+#include "schema/rejection.h"
 
 namespace storylog {
 

@@ -25,17 +25,6 @@ uint64_t convert_nibbles_to_digits(uint64_t nibbles) {
   return nibbles + repeat_byte('0') + ('a' - '0' - 10) * is_letter;
 }
 
-bool is_generated_id(std::string_view operation_id) {
-  // A first digit above 7 would be a negative time.
-  if (operation_id.size() != kGeneratedIdBytes || operation_id[0] != '~' || operation_id[kTimeOffset] > '7')
-    return false;
-  for (size_t offset = kTimeOffset; offset < kGeneratedIdBytes; offset += kDigitsPerWord) {
-    const auto digits = load_value<uint64_t>(&operation_id[offset]);
-    if (convert_nibbles_to_digits(convert_digits_to_nibbles(digits)) != digits) return false;
-  }
-  return true;
-}
-
 template <typename Integer>
 Integer parse_field(std::string_view operation_id, size_t offset) {
   uint64_t value = 0;
@@ -88,6 +77,17 @@ std::string format_generated_id(const GeneratedId& id) {
   return text;
 }
 
+bool is_generated_id(std::string_view operation_id) {
+  // A first digit above 7 would be a negative time.
+  if (operation_id.size() != kGeneratedIdBytes || operation_id[0] != '~' || operation_id[kTimeOffset] > '7')
+    return false;
+  for (size_t offset = kTimeOffset; offset < kGeneratedIdBytes; offset += kDigitsPerWord) {
+    const auto digits = load_value<uint64_t>(&operation_id[offset]);
+    if (convert_nibbles_to_digits(convert_digits_to_nibbles(digits)) != digits) return false;
+  }
+  return true;
+}
+
 std::optional<GeneratedId> parse_generated_id(std::string_view operation_id) {
   if (!is_generated_id(operation_id)) return std::nullopt;
   return GeneratedId{make_timestamp(parse_field<int64_t>(operation_id, kTimeOffset)),
@@ -97,6 +97,10 @@ std::optional<GeneratedId> parse_generated_id(std::string_view operation_id) {
 
 RoutingHash compute_routing_hash(std::string_view operation_id) {
   return compute_hash32(get_routing_key(operation_id));
+}
+
+RoutingHash compute_writer_hash(WriterId writer) {
+  return compute_routing_hash(format_generated_id({.writer = writer}));
 }
 
 // The lowest bits select a hash table's bucket. They are consecutive for the ids that one writer generates within a

@@ -21,6 +21,7 @@ struct GeneratedId {
 };
 
 std::string format_generated_id(const GeneratedId& id);
+bool is_generated_id(std::string_view operation_id);
 std::optional<GeneratedId> parse_generated_id(std::string_view operation_id);
 
 // Selects the shard of an event.
@@ -30,6 +31,8 @@ using RoutingHash = uint32_t;
 // not empty; otherwise the id without up to three trailing decimal digits. Ids that end in a counter therefore change
 // their shard, which costs an ordered writer a round trip, only once in 1,000 events.
 RoutingHash compute_routing_hash(std::string_view operation_id);
+// Equals the routing hash of the ids that `writer` generates.
+RoutingHash compute_writer_hash(WriterId writer);
 
 // Identifies an id within its story: 32 bits of routing hash, then 96 bits of a hash of the whole id.
 // Fingerprints therefore sort by routing hash.

@@ -8,7 +8,7 @@
 namespace storylog {
 
 // The role that stamps, replicates and closes events, and serves them until a lower tier has published them.
-// It handles the requests of schema/keeper_messages.h and schema/keeper_control_messages.h.
+// It handles the append, read, route, watch and keeper control messages of schema/.
 class Keeper : public Role {
  public:
   Keeper(const NodeContext& node, const KeeperOptions& options);

@@ -11,7 +11,8 @@
 #include <vector>
 
 #include "core/fields.h"
-#include "schema/keeper_messages.h"
+#include "rpc/message.h"
+#include "schema/rejection.h"
 
 namespace storylog {
 

@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "schema/keeper_messages.h"
+#include "schema/read_messages.h"
 
 namespace storylog {
 

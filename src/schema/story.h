@@ -41,15 +41,28 @@ struct StoryDescriptor {
   STORYLOG_FIELDS((1, id), (2, path), (3, acceptance_window), (4, created_at))
 };
 
+struct ShardReference {
+  ShardId id;
+  PartitionId partition;
+
+  auto operator<=>(const ShardReference&) const = default;
+
+  STORYLOG_FIELDS((1, id), (2, partition))
+};
+
 // One hash range of one story, stored in one partition. Immutable.
 struct ShardDescriptor {
   ShardId id;
   PartitionId partition;
   HashRange hash_range;
+  // An event with a caller-chosen id belongs to the shard that contains the hash of its writer id. Otherwise the
+  // routing hash of the operation id decides, as it always does for a generated id. A story's open shards agree on it.
+  bool routes_by_writer = false;
 
+  ShardReference get_reference() const { return {id, partition}; }
   bool operator==(const ShardDescriptor&) const = default;
 
-  STORYLOG_FIELDS((1, id), (2, partition), (3, hash_range))
+  STORYLOG_FIELDS((1, id), (2, partition), (3, hash_range), (4, routes_by_writer))
 };
 
 // An ended shard from which a shard took over some of its hash range.

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/fields.h"
-#include "schema/keeper_messages.h"
+#include "schema/read_messages.h"
 
 namespace storylog {
 

@@ -2,9 +2,11 @@
 #include "client/read/range_reader.h"
 #include "fuzz/event_generation.h"
 #include "schema/admin_messages.h"
+#include "schema/append_messages.h"
 #include "schema/coordinator_messages.h"
-#include "schema/keeper_messages.h"
 #include "schema/merger_messages.h"
+#include "schema/read_messages.h"
+#include "schema/route_messages.h"
 #include "schema/watch_messages.h"
 #include "unit/tiers/tier_cluster.h"
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/read/registry_reader.h"
+#include "schema/read_messages.h"
 
 namespace storylog {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/coverage.h"
+#include "schema/read_messages.h"
 
 namespace storylog {
 namespace {

@@ -5,6 +5,7 @@
 #include "core/coverage.h"
 #include "core/format.h"
 #include "core/zstd_frame.h"
+#include "schema/append_messages.h"
 #include "schema/page_refinement.h"
 
 namespace storylog {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "client/session.h"
-#include "schema/keeper_messages.h"
+#include "schema/read_messages.h"
 
 namespace storylog {
 

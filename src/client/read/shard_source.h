@@ -2,6 +2,7 @@
 
 #include "client/read/page_source.h"
 #include "client/read/partition_watch.h"
+#include "schema/read_messages.h"
 
 namespace storylog {
 

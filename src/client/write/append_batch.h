@@ -8,6 +8,7 @@
 #include "core/event_record.h"
 #include "core/identifiers.h"
 #include "runtime/runtime.h"
+#include "schema/append_messages.h"
 
 namespace storylog::client {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/write/append_batch.h"
-#include "schema/keeper_messages.h"
+#include "schema/append_messages.h"
 
 namespace storylog::client {
 

@@ -1,5 +1,7 @@
 #include "client/write/append_target.h"
 
+#include "schema/route_messages.h"
+
 namespace storylog::client {
 namespace {
 

@@ -10,6 +10,7 @@
 #include "metadata/keys.h"
 #include "metadata/partition_route.h"
 #include "runtime/post_result.h"
+#include "schema/route_messages.h"
 
 namespace storylog {
 namespace {

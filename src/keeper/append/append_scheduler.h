@@ -10,7 +10,7 @@
 #include "keeper/keeper_options.h"
 #include "keeper/work_budget.h"
 #include "rpc/rpc_server.h"
-#include "schema/keeper_messages.h"
+#include "schema/append_messages.h"
 
 namespace storylog::keeper {
 

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "keeper/state/partition_state.h"
+#include "schema/append_messages.h"
 
 namespace storylog::keeper {
 

@@ -1,5 +1,7 @@
 #include "keeper/read/route_watchers.h"
 
+#include "schema/read_messages.h"
+
 namespace storylog::keeper {
 
 void RouteWatchers::update_route(PartitionRoute route) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/compressed_batch.h"
+#include "core/event_record.h"
 #include "keeper/ids/id_table.h"
 #include "keeper/state/shard_record.h"
 #include "replication/replicated_log.h"

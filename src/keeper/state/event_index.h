@@ -9,7 +9,7 @@
 #include "core/story_position.h"
 #include "keeper/state/block_deque.h"
 #include "replication/replicated_log.h"
-#include "schema/keeper_messages.h"
+#include "schema/read_messages.h"
 
 namespace storylog::keeper {
 

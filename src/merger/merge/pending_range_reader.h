@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/read/range_reader.h"
+#include "core/event_record.h"
 #include "schema/merger_peer_messages.h"
 
 namespace storylog {

@@ -1,6 +1,7 @@
 #include "merger/read/tier_read_service.h"
 
 #include "merger/catalog/catalog_edits.h"
+#include "schema/read_messages.h"
 
 namespace storylog {
 namespace {

@@ -1,0 +1,91 @@
+// The request by which a client appends events to a shard.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "rpc/message.h"
+#include "schema/rejection.h"
+
+namespace storylog {
+
+constexpr size_t kMaxAppendRequestBytes = 2 * kMiB;
+constexpr size_t kMaxAppendEventCount = 16384;
+constexpr Duration kMaxAppendTimeout = 5min;
+constexpr Duration kDefaultIdLookback = 2 * kMaxAppendTimeout;  // See AppendReply.
+
+enum class AppendStatus : uint8_t {
+  kStored = 1,
+  kDuplicate = 2,
+  kConflict = 3,
+  kTimestampTooEarly = 4,  // Excludes every other attempt with this timestamp too, since closed_through only rises.
+  kTimestampTooLate = 5,   // Does not exclude an unanswered earlier attempt whose deadline has not passed.
+  kDeadlinePassed = 6,     // Excludes every other attempt with this or an earlier deadline too.
+  kOriginalLost = 7,       // The id may belong to an event in a range that is unreadable.
+};
+
+// The outcome of `count` consecutive events. The timestamp of event i of the group is `timestamp` + i nanoseconds:
+// its own if stored, that of the original for a duplicate or conflict, and meaningless otherwise.
+struct AppendOutcome {
+  AppendStatus status = AppendStatus::kStored;
+  uint32_t count = 1;
+  Timestamp timestamp;
+
+  STORYLOG_FIELDS((1, status), (2, count), (3, timestamp))
+};
+
+// Outcomes are sent only after an entry that was created after they were decided has committed in the same epoch.
+// A leader that is deposed before then sends the error kOutcomeUnknown.
+struct AppendReply {
+  std::optional<Rejection> rejection;
+  std::vector<AppendOutcome> outcomes;  // In request order.
+  Timestamp window_start;               // The inclusive bounds on supplied timestamps when the request was processed.
+  Timestamp window_end;
+  Timestamp cluster_time;
+  Duration commit_latency{};  // From the decision of the outcomes until the reply.
+  // If not zero, how far the `id_horizon` of the writer's next events should lie behind cluster time.
+  Duration id_lookback{};
+
+  STORYLOG_FIELDS((1, rejection), (2, outcomes), (3, window_start), (4, window_end), (5, cluster_time),
+                  (6, commit_latency), (7, id_lookback))
+};
+
+// The attachment holds event records whose routing hashes lie in the shard's range.
+struct AppendRequest {
+  static constexpr MethodId kMethod = 40;
+  using Reply = AppendReply;
+
+  PartitionId partition;
+  ShardId shard;
+  WriterId writer;
+  uint64_t sequence = 0;  // Non-zero, and higher for each request of this writer, including each retry.
+  // The writer's preceding unanswered request to this shard, or 0. If it is set, the request is processed only
+  // directly after that one, so a rejection also rejects everything pipelined behind it.
+  uint64_t previous_sequence = 0;
+  Timestamp deadline;              // No event of the request is stored once the partition clock has passed it.
+  Timestamp min_timestamp;         // Keeper stamps are above it.
+  bool allows_forwarding = false;  // A keeper that is not the leader relays the request to the leader.
+  // For the balancer, since back-pressure hides the offered rate: the events that the application submitted for
+  // this shard since the writer's previous request to it, and those that still wait to be sent.
+  uint32_t offered_event_count = 0;
+  uint32_t backlog_event_count = 0;
+  bool is_compressed = false;  // The attachment is a compressed batch, which must be smaller than its records.
+  // No id of the request is stored below it, because the writer generated them and first sent them after it was closed.
+  Timestamp ids_absent_through;
+  // The same in all attempts to store an event. The request is rejected unless the shard is closed through it, and no
+  // id at or above it has expired that could decide an outcome. So each attempt finds what another one stored.
+  Timestamp id_horizon;
+  // For the balancer: on several shards, keeping the order of the offered events would lower their rate.
+  bool is_unsplittable = false;
+  // The story's shard that contains hash 0. Required if the request has a caller-chosen id, and `shard` is another
+  // shard with `routes_by_writer`.
+  std::optional<ShardReference> id_owner;
+
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
+                  (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
+                  (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (14, is_unsplittable),
+                  (15, id_owner))
+};
+
+}  // namespace storylog
