@@ -81,6 +81,12 @@ struct AppendBatch {
   bool is_compressing = false;     // A worker thread compresses `sent_records`.
 
   std::string_view get_records() const { return sent_records.empty() ? open_records : sent_records.view(); }
+  const SharedBytes& seal_records();
+  // Moves the events beyond `max_bytes`, except the first one, to a new batch. Neither batch is sealed afterwards.
+  AppendBatch take_tail(size_t max_bytes, uint64_t tail_id);
 };
+
+// The result is empty if compression saves too little.
+SharedBytes try_compress_records(const SharedBytes& records);
 
 }  // namespace storylog::client

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "core/compressed_batch.h"
 #include "core/logging.h"
 
 namespace storylog::client {
 namespace {
 
 constexpr size_t kMaxBatchBytes = 256 * kKiB;
-constexpr size_t kMinCompressedBatchBytes = 8 * kKiB;
 constexpr size_t kMinBackgroundCompressionBytes = kMaxBatchBytes / 2;
 constexpr size_t kMinPipelinedBatchBytes = 32 * kKiB;
 constexpr size_t kMaxInFlightCount = 64;
@@ -22,17 +20,6 @@ bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
     outcome_count += outcome.count;
   }
   return outcome_count == event_count;
-}
-
-// The result is empty if compression saves too little.
-SharedBytes try_compress_records(const SharedBytes& records) {
-  if (records.size() < kMinCompressedBatchBytes) return {};
-  SharedBytes compressed(compress_batch(records.view()));
-  return compressed.size() < records.size() / 8 * 7 ? compressed : SharedBytes();
-}
-
-const SharedBytes& seal_batch(AppendBatch& batch) {
-  return batch.sent_records = SharedBytes(std::exchange(batch.open_records, {}));
 }
 
 bool can_add_event(const AppendBatch& batch, const EventView& event, const DeliveryState& delivery) {
@@ -98,7 +85,8 @@ void ShardSender::send_batches() {
     if (batch->sequence != 0) continue;
     is_window_limited_ = in_flight_bytes_ + batch->get_records().size() > congestion_window_.get_size_bytes();
     if (in_flight_count_ > 0 && (is_window_limited_ || !can_pipeline_batch(*batch))) return;
-    split_batch(batch, congestion_window_.get_size_bytes());
+    if (batch->get_records().size() > congestion_window_.get_size_bytes() && batch->appends.size() > 1)
+      batches_.insert(std::next(batch), batch->take_tail(congestion_window_.get_size_bytes(), ++batch_count_));
     compress_in_background(*batch);
     if (batch->is_compressing) return;
     send_batch(*batch, now);
@@ -110,7 +98,7 @@ void ShardSender::compress_in_background(AppendBatch& batch) {
   const size_t size_bytes = batch.open_records.size();
   if (size_bytes < kMinBackgroundCompressionBytes || size_bytes > congestion_window_.get_size_bytes()) return;
   batch.is_compressing = true;
-  const SharedBytes records = seal_batch(batch);
+  const SharedBytes records = batch.seal_records();
   session_.get_compression_pool().compute_result(
       [records] { return try_compress_records(records); },
       scope_.bind([this, batch_id = batch.id, records](SharedBytes compressed_records) {
@@ -136,24 +124,6 @@ bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
   return in_flight_count_ < kMaxInFlightCount;
 }
 
-void ShardSender::split_batch(BatchIterator batch, size_t max_bytes) {
-  const std::string_view records = batch->get_records();
-  if (records.size() <= max_bytes || batch->appends.size() == 1) return;
-  size_t head_bytes = 0;
-  auto tail_start = batch->appends.begin();
-  for (const EventView event : EventRecords(records)) {
-    if (head_bytes > 0 && head_bytes + event.get_record_size() > max_bytes) break;
-    head_bytes += event.get_record_size();
-    ++tail_start;
-  }
-  batches_.insert(std::next(batch), {++batch_count_,
-                                     batch->delivery,
-                                     {std::move_iterator(tail_start), std::move_iterator(batch->appends.end())},
-                                     std::string(records.substr(head_bytes))});
-  batch->appends.erase(tail_start, batch->appends.end());
-  *batch = {batch->id, batch->delivery, std::move(batch->appends), std::string(records.substr(0, head_bytes))};
-}
-
 void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   STORYLOG_CHECK(batch.sequence == 0 && !is_recovering_ && !shard_end_, "batch={} cannot be sent in order", batch.id);
   AppendRequest request = owner_.create_request();
@@ -177,7 +147,7 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
     batch.delivery.id_horizon = session_.convert_to_cluster_time(now - id_lookback_);
   request.id_horizon = batch.delivery.id_horizon;
 
-  if (batch.sent_records.empty()) batch.compressed_records = try_compress_records(seal_batch(batch));
+  if (batch.sent_records.empty()) batch.compressed_records = try_compress_records(batch.seal_records());
   request.is_compressed = !batch.compressed_records.empty();
   batch.sequence = last_sequence_ = request.sequence;
   ++batch.delivery.unanswered_attempt_count;

@@ -55,8 +55,6 @@ class ShardSender {
   };
 
   bool can_pipeline_batch(const AppendBatch& batch) const;
-  // Moves the events beyond `max_bytes`, except the first one, to a new batch. `batch` must not be in flight.
-  void split_batch(BatchIterator batch, size_t max_bytes);
   void compress_in_background(AppendBatch& batch);
   void send_batch(AppendBatch& batch, MonotonicTime now);
   void handle_reply(const Attempt& attempt, const Result<AppendReply>& reply);

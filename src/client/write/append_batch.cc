@@ -1,0 +1,41 @@
+#include "client/write/append_batch.h"
+
+#include <utility>
+
+#include "core/compressed_batch.h"
+#include "core/units.h"
+
+namespace storylog::client {
+namespace {
+
+constexpr size_t kMinCompressedBatchBytes = 8 * kKiB;
+
+}  // namespace
+
+const SharedBytes& AppendBatch::seal_records() { return sent_records = SharedBytes(std::exchange(open_records, {})); }
+
+AppendBatch AppendBatch::take_tail(size_t max_bytes, uint64_t tail_id) {
+  const std::string_view records = get_records();
+  size_t head_bytes = 0;
+  auto tail_start = appends.begin();
+  for (const EventView event : EventRecords(records)) {
+    if (head_bytes > 0 && head_bytes + event.get_record_size() > max_bytes) break;
+    head_bytes += event.get_record_size();
+    ++tail_start;
+  }
+  AppendBatch tail{tail_id,
+                   delivery,
+                   {std::move_iterator(tail_start), std::move_iterator(appends.end())},
+                   std::string(records.substr(head_bytes))};
+  appends.erase(tail_start, appends.end());
+  *this = {id, delivery, std::move(appends), std::string(records.substr(0, head_bytes))};
+  return tail;
+}
+
+SharedBytes try_compress_records(const SharedBytes& records) {
+  if (records.size() < kMinCompressedBatchBytes) return {};
+  SharedBytes compressed(compress_batch(records.view()));
+  return compressed.size() < records.size() / 8 * 7 ? compressed : SharedBytes();
+}
+
+}  // namespace storylog::client
