@@ -224,14 +224,16 @@ void Node::start_role() {
   if (!clock_) return start_clock();
   STORYLOG_LOG(kInfo, "{} {} serves address={} in cluster={:016x}", get_role_name(self_.role), self_.name,
                self_.address, identity_.cluster);
-  if (self_.role == NodeRole::kCoordinator) {
-    mirrored_store_.emplace(runtime_, server_, metadata_, options_.data_directory, self_.address);
-  }
+  local_mirror_.emplace(runtime_, server_, metadata_, options_.data_directory, self_.incarnation);
+  // Without an archive, the mergers' mirrors stand in for the archive's.
+  if (self_.role == NodeRole::kCoordinator || (self_.role == NodeRole::kMerger && archive_ == nullptr))
+    local_mirror_->start_mirror();
+  if (self_.role == NodeRole::kCoordinator) mirrored_store_.emplace(runtime_, server_, metadata_, self_);
   MetadataStore& metadata = mirrored_store_ ? *mirrored_store_ : metadata_;
   context_ = std::make_unique<NodeContext>(NodeContext{runtime_, server_, metadata, *clock_, identity_.cluster, self_,
                                                        options_.data_directory, clock_->list_references()});
   health_service_.emplace(*context_);
-  if (mirrored_store_) mirrored_store_->add_health_check(*context_->health);
+  context_->health->add_check(std::bind_front(&LocalMirror::report_problems, &*local_mirror_));
   role_ = create_role(*context_, options_, archive_);
   if (on_started_) runtime_.post_task(startup_scope_.bind(on_started_));
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "clock/synchronized_clock.h"
+#include "metadata/mirror/local_mirror.h"
 #include "metadata/mirror/mirrored_store.h"
 #include "metadata/records.h"
 #include "node/data_directory.h"
@@ -94,6 +95,7 @@ class Node {
   RpcServer server_;
   RpcClient client_;
   std::unique_ptr<SynchronizedClock> clock_;
+  std::optional<LocalMirror> local_mirror_;
   std::optional<MirroredStore> mirrored_store_;  // Of a coordinator.
   std::unique_ptr<NodeContext> context_;
   std::optional<HealthService> health_service_;

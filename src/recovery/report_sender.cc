@@ -2,7 +2,7 @@
 
 #include "core/logging.h"
 #include "merger/files/segment_directory.h"
-#include "metadata/mirror/mirrored_store.h"
+#include "metadata/mirror/local_mirror.h"
 #include "replication/epoch_file.h"
 #include "storage/segment/sealed_record.h"
 

@@ -1,4 +1,4 @@
-// Requests to coordinators, each of which keeps a mirror of the metadata on its disk.
+// Requests about the mirrors of the metadata on the nodes' disks.
 #pragma once
 
 #include "core/fields.h"
@@ -7,18 +7,19 @@
 
 namespace storylog {
 
-// Replies once this coordinator's own mirror has every change through `revision`.
+// Replies once this node's own mirror has every change through `revision`.
 struct WaitForMirrorRequest {
   static constexpr MethodId kMethod = 110;
   using Reply = EmptyReply;
 
-  Revision revision;       // Of a write of one of the cluster's keys.
-  bool is_urgent = false;  // Otherwise the reply waits for the next periodic write.
+  Revision revision;          // Of a write of one of the cluster's keys.
+  bool is_urgent = false;     // Otherwise the reply waits for the next periodic write.
+  IncarnationId incarnation;  // A node with another one refuses, because it may run on another machine.
 
-  STORYLOG_FIELDS((1, revision), (2, is_urgent))
+  STORYLOG_FIELDS((1, revision), (2, is_urgent), (3, incarnation))
 };
 
-// Replies once every change through `revision` would survive the loss of etcd; see MirroredStore.
+// A coordinator replies once every change through `revision` would survive the loss of etcd; see MirroredStore.
 struct ProtectRevisionRequest {
   static constexpr MethodId kMethod = 111;
   using Reply = EmptyReply;

@@ -1,6 +1,7 @@
 """`storylog recover` rebuilds an etcd whose every member was destroyed."""
 
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
@@ -49,6 +50,19 @@ def write_config(cluster, path):
     settings = [argument.partition("=") for argument in arguments if "=" in argument]
     path.write_text("".join(f'{key} = "{value}"\n' for key, _, value in settings))
     return path
+
+
+def copy_objects(source_directory, destination_directory):
+    """Copies the objects that are not at the destination yet, while a cluster may delete some. Returns their count."""
+    copied_count = 0
+    for directory, _, names in os.walk(source_directory):
+        output_directory = destination_directory / Path(directory).relative_to(source_directory)
+        output_directory.mkdir(parents=True, exist_ok=True)
+        for name in set(names) - set(os.listdir(output_directory)):
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(Path(directory, name), output_directory)
+                copied_count += 1
+    return copied_count
 
 
 def replace_etcd(cluster):
@@ -102,6 +116,38 @@ def test_local_recover_keeps_every_confirmed_change(start_cluster, archive_setti
     secure.run_command(kept_token["token"], "replay", "c/kept")
     refusal = secure.run_command(revoked_token["token"], "replay", "c/kept", expected_status=1)
     assert refusal.record["error"] == "UNAUTHENTICATED"
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True], ids=["lost", "rolled_back"])
+def test_keeps_the_newest_stories_without_etcd_and_the_only_coordinators_disk(start_cluster, tmp_path, is_rolled_back):
+    cluster = start_cluster(settings=SETTINGS, coordinators=1)
+    coordinator_directory = cluster.get_node("coordinator-0")["data_directory"]
+    archived_metadata = cluster.directory / "archive" / "metadata"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        events = {"c/old": append_events(client, "c/old")}
+        wait_until_archived(client, "c/old", events["c/old"])
+        cluster.kill_node("coordinator-0")
+        shutil.copytree(coordinator_directory, tmp_path / "coordinator")
+        copy_objects(archived_metadata, tmp_path / "metadata")
+        cluster.restart_node("coordinator-0")
+        events |= {f"c/new-{index}": append_events(client, f"c/new-{index}") for index in range(3)}
+        for merger in cluster.list_nodes("merger"):
+            cluster.kill_node(merger["name"])
+        events["c/unmerged"] = append_events(client, "c/unmerged")
+    kill_all_nodes(cluster)
+    cluster.wipe_node("etcd-0")
+    cluster.wipe_node("coordinator-0")
+    if is_rolled_back:
+        shutil.move(tmp_path / "coordinator", coordinator_directory)
+    shutil.rmtree(archived_metadata)
+    shutil.move(tmp_path / "metadata", archived_metadata)
+
+    cluster.run_local_command("recover")
+    cluster.start_nodes()
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        assert {path: replay_events(client, path) for path in events} == events
+        assert len(client.stories(["c"]).replay(wait=60).events) == 50
+        assert client.story("c/later").claim("launch", "first").won
 
 
 def test_running_nodes_join_by_themselves_and_then_refuse_the_old_etcd(start_cluster, tmp_path):

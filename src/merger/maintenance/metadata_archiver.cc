@@ -1,6 +1,5 @@
 #include "merger/maintenance/metadata_archiver.h"
 
-#include "metadata/mirror/mirrored_store.h"
 #include "metadata/records.h"
 
 namespace storylog {
@@ -18,8 +17,6 @@ MirrorTiming make_mirror_timing(Duration archive_grace) {
 
 MetadataArchiver::MetadataArchiver(Tiers& tiers)
     : tiers_(tiers),
-      local_store_(open_local_mirror(tiers.runtime, tiers.data_directory)),
-      destination_(tiers.archive_store != nullptr ? *tiers.archive_store : *local_store_),
       timer_(tiers.runtime, 100ms,
              [this] {
                check_for_takeover();
@@ -45,7 +42,7 @@ void MetadataArchiver::check_for_takeover() {
   }
   const std::string key = make_superseded_marker_key(*last_recovery_);
   worker_->compute_result(
-      [this, key] { return destination_.read_object(key, 0, 1); },
+      [this, key] { return tiers_.archive_store->read_object(key, 0, 1); },
       [this, key](const Result<std::string>& marker) {
         is_checking_ = false;
         next_check_time_ = tiers_.get_monotonic_time() + tiers_.options.collect_interval / 2;
@@ -58,10 +55,10 @@ void MetadataArchiver::check_for_takeover() {
 
 // A mirror that has ended in an outage starts over with a snapshot, which replaces whatever the archive has lost.
 void MetadataArchiver::update_mirror() {
-  const bool is_responsible =
-      !tiers_.archive.is_configured() || (tiers_.directory.is_assigned_to_self(0) && tiers_.archive.get_status());
+  const bool is_responsible = tiers_.directory.is_assigned_to_self(0) && tiers_.archive.get_status();
   if (is_responsible && !mirror_) {
-    mirror_.emplace(tiers_.runtime, tiers_.metadata, destination_, make_mirror_timing(tiers_.options.archive_grace));
+    mirror_.emplace(tiers_.runtime, tiers_.metadata, *tiers_.archive_store,
+                    make_mirror_timing(tiers_.options.archive_grace));
   }
   // Destruction would block the event loop until the writes have ended.
   if (!is_responsible && mirror_ && mirror_->is_idle()) mirror_.reset();

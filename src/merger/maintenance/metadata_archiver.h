@@ -9,9 +9,8 @@
 
 namespace storylog {
 
-// Makes the first live merger mirror the metadata to the archive. Without one, every merger mirrors it to its own disk,
-// because any of them may share the only coordinator's machine. Nothing waits for these mirrors; they serve when the
-// coordinators' disks are lost too, and readers of the archive without a cluster.
+// Makes the first live merger mirror the metadata to the archive. Nothing waits for this mirror; it serves when the
+// nodes' mirrors are lost too, and readers of the archive without a cluster.
 //
 // It also ends the process if a recovery in which this merger took no part has taken over the archive.
 class MetadataArchiver {
@@ -23,8 +22,6 @@ class MetadataArchiver {
   void check_for_takeover();
 
   Tiers& tiers_;
-  const std::unique_ptr<ObjectStore> local_store_;
-  ObjectStore& destination_;
   std::optional<MetadataMirror> mirror_;
   std::optional<RecoveryId> last_recovery_;  // Absent until it has been read.
   bool is_checking_ = false;

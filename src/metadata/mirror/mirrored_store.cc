@@ -2,31 +2,34 @@
 
 #include <deque>
 
+#include "metadata/machine.h"
 #include "metadata/mirror/key_classes.h"
 #include "schema/mirror_messages.h"
-#include "storage/object_store/directory_object_store.h"
 
 namespace storylog {
 namespace {
 
-constexpr MirrorTiming kLocalTiming{.urgent_delay = 0s, .deferred_delay = 250ms, .grace_period = 0s};
-constexpr size_t kCopyCount = 2;
+// Bounds the mirrors that keepers and mergers start when all of them are slow.
+constexpr size_t kMaxCandidateCountPerRole = 3;
 constexpr Duration kPeerTimeout = 750ms;
-constexpr Duration kOwnTimeout = 5s;
+constexpr Duration kMaxTimeout = 5s;
 
-bool is_exempt(std::string_view key) { return classify_key(key) == KeyClass::kTransient || key == kPartitionPrefix; }
-
-Callback<void> make_reply_sender(const Responder<EmptyReply>& responder) {
-  return [responder](const Result<void>& result) {
-    result ? responder.send_reply({}) : responder.send_error(result.error());
-  };
+bool is_exempt(std::string_view key) {
+  return classify_key(key) == KeyClass::kTransient || key == kPartitionPrefix || key == kNodePrefix;
 }
 
 }  // namespace
 
-std::unique_ptr<ObjectStore> open_local_mirror(Runtime& runtime, const std::string& data_directory) {
-  return create_directory_object_store(runtime.get_file_system(), data_directory, runtime.generate_random());
-}
+struct MirroredStore::Round {
+  WaitForMirrorRequest request;
+  Callback<void> callback;  // Empty once it has run.
+  std::set<DiskId> asked_mirrors;
+  size_t pending_count = 0;
+  std::vector<MachineId> copies;
+  bool has_coordinator_copy = false;
+  bool needs_two_machines = false;
+  std::string last_error;
+};
 
 // Holds changes back until they are protected, and keeps their order.
 class MirroredStore::Watch final : public MetadataWatch {
@@ -70,58 +73,81 @@ class MirroredStore::Watch final : public MetadataWatch {
   CallbackScope scope_;
 };
 
-MirroredStore::MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store,
-                             const std::string& data_directory, Address own_address)
-    : store_(store),
-      own_address_(std::move(own_address)),
-      destination_(open_local_mirror(runtime, data_directory)),
-      mirror_(runtime, store, *destination_, kLocalTiming),
-      nodes_(runtime, store, kNodePrefix),
-      client_(runtime) {
-  server.register_handler<WaitForMirrorRequest>(
-      [this](const WaitForMirrorRequest& request, const Responder<EmptyReply>& responder) {
-        mirror_.wait_for_revision(request.revision, request.is_urgent, make_reply_sender(responder));
-      });
+MirroredStore::MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store, NodeRecord self)
+    : store_(store), self_(std::move(self)), nodes_(runtime, store, kNodePrefix), client_(runtime) {
   server.register_handler<ProtectRevisionRequest>(
       [this](const ProtectRevisionRequest& request, const Responder<EmptyReply>& responder) {
         if (is_protected(request.revision)) return responder.send_reply({});
-        protect_revision(request.revision, false, make_reply_sender(responder));
+        protect_revision(request.revision, false, [responder](const Result<void>& result) {
+          result ? responder.send_reply({}) : responder.send_error(result.error());
+        });
       });
 }
 
 void MirroredStore::protect_revision(Revision revision, bool is_urgent, const Callback<void>& callback) {
-  struct Round {
-    Callback<void> callback;  // Empty once it has run.
-    std::set<Address> pending_mirrors;
-    size_t copy_count = 0;
-  };
-  const auto round = std::make_shared<Round>(Round{callback, {own_address_}});
-  for (const auto& [key, node] : nodes_.get_entries()) {
-    if (node.record.role == NodeRole::kCoordinator) round->pending_mirrors.insert(node.record.address);
+  if (nodes_.is_loaded()) return request_copies(std::make_shared<Round>(Round{{revision, is_urgent}, callback}));
+  // This read takes about as long as the pending listing of the nodes, and fails if that does.
+  store_.get_key(kClusterKey, [=, this](const Result<std::optional<KeyValue>>& entry) {
+    entry ? protect_revision(revision, is_urgent, callback) : callback(entry.error());
+  });
+}
+
+// Returns all coordinators, then some mergers, then some keepers.
+std::vector<const NodeRecord*> MirroredStore::list_mirror_candidates() const {
+  std::vector<const NodeRecord*> candidates = {&self_};
+  for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kMerger, NodeRole::kKeeper}) {
+    std::vector<const NodeRecord*> selected = {&self_};
+    for (const auto& [key, entry] : nodes_.get_entries()) {
+      const NodeRecord& node = entry.record;
+      if (node.role != role || node.name == self_.name) continue;
+      const auto shares_machine = [&](const NodeRecord* other) { return is_same_machine(node, *other); };
+      if (role == NodeRole::kCoordinator ||
+          (selected.size() <= kMaxCandidateCountPerRole && std::ranges::none_of(selected, shares_machine)))
+        selected.push_back(&node);
+    }
+    candidates.insert(candidates.end(), selected.begin() + 1, selected.end());
   }
-  for (const Address& address : round->pending_mirrors) {
-    const auto on_reply = [this, round, address, revision](const Result<EmptyReply>& reply) {
-      round->pending_mirrors.erase(address);
-      if (reply) {
-        failed_mirrors_.erase(address);
-        ++round->copy_count;
-      } else {
-        failed_mirrors_.insert(address);
-      }
-      if (!round->callback) return;
-      const bool may_get_copy = !std::ranges::includes(failed_mirrors_, round->pending_mirrors);
-      if (round->copy_count >= (may_get_copy ? kCopyCount : 1)) {
-        protected_revision_ = std::max(protected_revision_, revision);
-        std::exchange(round->callback, nullptr)({});
-      } else if (round->pending_mirrors.empty()) {
-        std::exchange(round->callback,
-                      nullptr)(make_error(ErrorCode::kUnavailable, "no coordinator has saved metadata revision={}: {}",
-                                          revision, reply.error().message));
-      }
-    };
-    client_.call(address, WaitForMirrorRequest{revision, is_urgent},
-                 address == own_address_ ? kOwnTimeout : kPeerTimeout, on_reply);
+  return candidates;
+}
+
+// Asks every coordinator, and further candidates until those that have not failed span two machines.
+void MirroredStore::request_copies(const std::shared_ptr<Round>& round) {
+  std::vector<MachineId> expected_copies;
+  for (const NodeRecord* node : list_mirror_candidates()) {
+    if (node->role != NodeRole::kCoordinator && has_two_machines(expected_copies)) return;
+    const bool has_failed = failed_mirrors_.contains(node->disk);
+    if (!has_failed) expected_copies.push_back(get_machine_id(*node));
+    round->needs_two_machines |= !is_same_machine(*node, self_);
+    if (!round->asked_mirrors.insert(node->disk).second) continue;
+    ++round->pending_count;
+    round->request.incarnation = node->incarnation;
+    // Only a timeout that leads to a further candidate needs to be short.
+    client_.call(node->address, round->request, node == &self_ || has_failed ? kMaxTimeout : kPeerTimeout,
+                 std::bind_front(&MirroredStore::handle_copy, this, round, *node));
   }
+}
+
+void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeRecord& node,
+                                const Result<EmptyReply>& reply) {
+  --round->pending_count;
+  if (reply) {
+    failed_mirrors_.erase(node.disk);
+    round->copies.push_back(get_machine_id(node));
+    round->has_coordinator_copy |= node.role == NodeRole::kCoordinator;
+  } else {
+    failed_mirrors_.insert(node.disk);
+    round->last_error = fmt::format("{}: {}", node.name, reply.error().message);
+  }
+  if (!round->callback) return;
+  if (round->has_coordinator_copy && (!round->needs_two_machines || has_two_machines(round->copies))) {
+    protected_revision_ = std::max(protected_revision_, round->request.revision);
+    return std::exchange(round->callback, nullptr)({});
+  }
+  if (!reply) request_copies(round);
+  if (round->pending_count > 0) return;
+  std::exchange(round->callback, nullptr)(
+      make_error(ErrorCode::kUnavailable, "metadata revision={} is not saved by a coordinator and a second machine: {}",
+                 round->request.revision, round->last_error));
 }
 
 template <typename T>

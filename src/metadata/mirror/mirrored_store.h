@@ -3,7 +3,6 @@
 #include <memory>
 #include <set>
 
-#include "metadata/mirror/metadata_mirror.h"
 #include "metadata/record_cache.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -11,20 +10,17 @@
 
 namespace storylog {
 
-// Returns the destination of the mirror in a node's data directory.
-std::unique_ptr<ObjectStore> open_local_mirror(Runtime& runtime, const std::string& data_directory);
-
-// A coordinator's view of the metadata. It mirrors `store` to the coordinator's disk.
+// A coordinator's view of the metadata.
 //
-// Invariant: a value that a read, a watch or a confirmed transaction has reported is protected: the mirrors of two
-// coordinators have it, or that of one if no other answers. Hence nothing that a coordinator did or told a client rests
-// on a change that `storylog recover` cannot find. Transient keys are exempt, and so is the watch of the partitions:
-// keepers record the epochs themselves, and routes must not wait for a coordinator's disk.
+// Invariant: a value that a read, a watch or a confirmed transaction has reported is protected: LocalMirrors on two
+// machines have it, one of them a coordinator's. One suffices only while no other machine is registered. Hence nothing
+// that a coordinator did or told a client rests on a change that `storylog recover` cannot find after the loss of a
+// machine. Transient keys are exempt, and so are the watches of the nodes and the partitions: their owners record
+// them, and neither liveness nor routes may wait for a disk.
 class MirroredStore final : public MetadataStore {
  public:
   // The references must outlive the store.
-  MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store, const std::string& data_directory,
-                Address own_address);
+  MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store, NodeRecord self);
 
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override;
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override;
@@ -32,26 +28,24 @@ class MirroredStore final : public MetadataStore {
   std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                             Callback<std::vector<KeyChange>> callback) override;
 
-  void add_health_check(HealthChecks& checks) const {
-    checks.add_check([this](Problems& problems) { mirror_.report_problems(problems); });
-  }
-
  private:
   class Watch;
+  struct Round;
 
   bool is_protected(Revision revision) const { return revision <= protected_revision_; }
   void protect_revision(Revision revision, bool is_urgent, const Callback<void>& callback);
+  std::vector<const NodeRecord*> list_mirror_candidates() const;
+  void request_copies(const std::shared_ptr<Round>& round);
+  void handle_copy(const std::shared_ptr<Round>& round, const NodeRecord& node, const Result<EmptyReply>& reply);
   template <typename T>
   void deliver_when_protected(Revision revision, Result<T> result, const Callback<T>& callback);
 
   MetadataStore& store_;
-  const Address own_address_;
-  const std::unique_ptr<ObjectStore> destination_;
-  MetadataMirror mirror_;
+  const NodeRecord self_;
   RecordCache<NodeRecord> nodes_;
   RpcClient client_;
   Revision protected_revision_;
-  std::set<Address> failed_mirrors_;  // Their last request failed, so none waits for them while another answers.
+  std::set<DiskId> failed_mirrors_;  // Their last request failed, so a further candidate is asked too.
 };
 
 }  // namespace storylog

@@ -1,0 +1,33 @@
+#include "metadata/mirror/local_mirror.h"
+
+#include "schema/mirror_messages.h"
+#include "storage/object_store/directory_object_store.h"
+
+namespace storylog {
+
+std::unique_ptr<ObjectStore> open_local_mirror(Runtime& runtime, const std::string& data_directory) {
+  return create_directory_object_store(runtime.get_file_system(), data_directory, runtime.generate_random());
+}
+
+LocalMirror::LocalMirror(Runtime& runtime, RpcServer& server, MetadataStore& store, const std::string& data_directory,
+                         IncarnationId incarnation)
+    : runtime_(runtime), store_(store), destination_(open_local_mirror(runtime, data_directory)) {
+  server.register_handler<WaitForMirrorRequest>(
+      [this, incarnation](const WaitForMirrorRequest& request, const Responder<EmptyReply>& responder) {
+        if (request.incarnation != incarnation)
+          return responder.send_error({ErrorCode::kUnavailable, "the node has restarted"});
+        start_mirror();
+        mirror_.value().wait_for_revision(request.revision, request.is_urgent, [responder](const Result<void>& result) {
+          result ? responder.send_reply({}) : responder.send_error(result.error());
+        });
+      });
+  // An outdated mirror lacks the newer nodes, so a recovery that found it first would not wait for their mirrors.
+  if (runtime.get_file_system().list_directory(data_directory + "/metadata")) start_mirror();
+}
+
+void LocalMirror::start_mirror() {
+  constexpr MirrorTiming kTiming{.urgent_delay = 0s, .deferred_delay = 250ms, .grace_period = 0s};
+  if (!mirror_) mirror_.emplace(runtime_, store_, *destination_, kTiming);
+}
+
+}  // namespace storylog
