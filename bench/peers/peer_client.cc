@@ -96,7 +96,7 @@ class PeerClient final : public LogClient {
   std::unique_ptr<EventSink> create_sink(const std::string& path) override {
     return std::make_unique<MessageSink>(runtime_, *log_, path, events_per_message_);
   }
-  std::unique_ptr<EventSource> create_source(const std::string& path, const EventFilter& /*filter*/) override {
+  std::unique_ptr<EventSource> create_source(const std::string& path, const FollowOptions& /*options*/) override {
     return std::make_unique<MessageSource>(runtime_, *log_, path);
   }
 

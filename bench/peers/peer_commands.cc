@@ -92,6 +92,9 @@ cli::ExitStatus run_nats(const PeerArguments& arguments, cli::Output& output) {
 
 void add_peer_options(cli::Command& command, PeerArguments& arguments) {
   arguments.load.workload.idle_story_count = 0;  // Neither peer reports progress without events.
+  arguments.load.workload.duplicate_share = 0;   // Valkey does not deduplicate, and NATS only whole messages.
+  arguments.load.workload.creates_stories = true;
+  arguments.load.workload.ramps_existing_stories = true;
   command.add_required_option("--address", arguments.addresses, "A Valkey primary or a NATS server; repeatable");
   command.add_option("--server-pid", arguments.server_pids, "A process whose CPU time counts; repeatable");
   command.add_option("--events-per-message", arguments.events_per_message, "Pack up to this many events together");

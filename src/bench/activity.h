@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <string_view>
 #include <vector>
 
@@ -23,10 +24,18 @@ struct ThreadContext {
   bool is_measured(Duration time) const { return time >= run.get_measurement_start() && time < run.get_load_end(); }
 
   // Returns null unless `time` is measured. The pointer is valid until the next call.
-  TimelineEntry* find_timeline_entry(Duration time);
+  IntervalMeasurements* find_timeline_entry(Duration time);
+  // Returns null unless `time` is in a phase.
+  IntervalMeasurements* find_phase(Duration time);
+  // An event counts in the phase in which it was due, and in the second in which its outcome arrives. Either may be
+  // null.
+  std::array<IntervalMeasurements*, 2> find_intervals(Duration send_time, Duration now) {
+    return {find_phase(send_time), find_timeline_entry(now)};
+  }
   // Adds the time since `start_time` to a histogram, if `start_time` is measured.
   void record_latency(LatencyHistogram Measurements::*histogram, Duration start_time);
-  void count_error(std::string_view operation, std::string_view error_name, uint64_t count = 1);
+  void count_error(std::string_view operation, std::string_view error_name);
+  void count_failed_appends(std::string_view error_name, Duration send_time, uint64_t count);
 
   Runtime& runtime;
   RunState& run;

@@ -1,93 +1,97 @@
 #include "bench/load_writer.h"
 
 #include <algorithm>
-#include <iterator>
+#include <bit>
 
 #include "core/format.h"
 
 namespace storylog::bench {
 
-LoadWriter::LoadWriter(ThreadContext& context, std::unique_ptr<LogClient> client, uint32_t writer_index,
-                       std::function<void(LoadWriter&)> on_outcome)
+LoadWriter::LoadWriter(ThreadContext& context, std::unique_ptr<LogClient> client, EventSender& other_sender,
+                       uint32_t writer_index, std::function<void(LoadWriter&)> on_outcome)
     : context_(context),
-      client_(std::move(client)),
+      sender_(context, std::move(client)),
+      other_sender_(other_sender),
       writer_index_(writer_index),
-      first_story_index_(get_story_index(0)),
+      campaign_start_(context.workload.has_campaign() ? context.workload.get_campaign_start(writer_index)
+                                                      : Duration::max()),
       on_outcome_(std::move(on_outcome)) {}
 
 void LoadWriter::open_stories(Callback<void> callback) {
-  const auto open_story = [this](size_t offset, Callback<void> on_opened) {
-    const uint32_t story_index = first_story_index_ + offset;
-    const std::string path = context_.workload.get_story_path(story_index);
-    client_->open_story(path, [this, story_index, path, on_opened](Result<void> result) {
-      if (result) stories_.push_back({client_->create_sink(path), &context_.measurements.stories[story_index].appends});
-      on_opened(std::move(result));
-    });
+  const uint32_t first_index = context_.run.get_initial_story_index(writer_index_, 0);
+  const uint32_t last_index = context_.run.get_initial_story_index(writer_index_, 1);
+  const auto open_story = [this, first_index](size_t offset, Callback<void> on_opened) {
+    sender_.open_story(first_index + offset, std::move(on_opened));
   };
-  run_operations(context_.runtime, get_story_index(1) - first_story_index_ + 1, 1, open_story, std::move(callback));
+  run_operations(context_.runtime, last_index - first_index + 1, 1, open_story, std::move(callback));
 }
 
 void LoadWriter::append_batch(Duration send_time) {
-  const uint32_t story_index = get_story_index(context_.random.generate_fraction());
-  const StoryTarget& story = stories_[story_index - first_story_index_];
+  const uint32_t story_index = choose_story(send_time);
+  EventSink& sink = sender_.get_sink(story_index);
+  AppendHistory* history = &context_.measurements.stories[story_index].appends;
   for (uint32_t count = 0; count < context_.workload.batch_size; ++count) {
-    const PayloadHeader header{writer_index_, next_sequence_++,
-                               std::chrono::floor<std::chrono::microseconds>(send_time)};
-    GeneratedEvent generated = context_.generator.generate_event(story_index, header);
-    generated.event.operation_id = make_operation_id(generated.event.run_id, header.sequence);
-    const PendingAppend append{story.history, header.send_time, generated.checksum, generated.event.kind == kRareKind};
+    PayloadHeader header{writer_index_, next_sequence_++, std::chrono::floor<std::chrono::microseconds>(send_time)};
+    const GeneratedEvent generated = sender_.generate_event(story_index, header);
+    header.checksum = generated.checksum;
+    const PendingAppend append{history, header, story_index, generated.event.kind == kRareKind};
     ++pending_count_;
-    story.sink->append_event(generated.event, [this, append](const AppendResult& result) {
+    sink.append_event(generated.event, [this, append](const AppendResult& result) {
       result ? record_acknowledgement(append, *result) : record_failure(append, result.error().code);
       --pending_count_;
       on_outcome_(*this);
     });
+    if (generated.event.operation_id && context_.random.generate_fraction() < context_.workload.duplicate_share) {
+      append_random_duplicate();
+    }
   }
 }
 
-uint32_t LoadWriter::get_story_index(double fraction) const {
-  const Workload& workload = context_.workload;
-  if (writer_index_ >= workload.writer_count) return workload.get_hot_story_index();
-  return context_.run.story_distribution.get_story_index((writer_index_ + fraction) / workload.writer_count);
+uint32_t LoadWriter::choose_story(Duration send_time) {
+  const RunState& run = context_.run;
+  const double fraction = context_.random.generate_fraction();
+  return send_time - run.get_measurement_start() < campaign_start_
+             ? run.get_initial_story_index(writer_index_, fraction)
+             : run.get_campaign_story_index(writer_index_, fraction);
 }
 
-std::optional<std::string_view> LoadWriter::make_operation_id(std::string_view run_id, uint64_t sequence) {
-  IdKind kind = context_.workload.id_kind;
-  if (kind == IdKind::kMixed) kind = static_cast<IdKind>(writer_index_ % static_cast<uint32_t>(IdKind::kRandom));
-  if (kind == IdKind::kGenerated) return std::nullopt;
-  operation_id_ = run_id;
-  if (kind == IdKind::kTagged) operation_id_.insert(0, "{").append("}");
-  // The seed keeps ids distinct when runs share a chronicle.
-  fmt::format_to(std::back_inserter(operation_id_), "/{:x}/{}", context_.workload.seed, sequence);
-  if (kind == IdKind::kRandom)
-    fmt::format_to(std::back_inserter(operation_id_), "/{:x}", context_.random.generate_bits());
-  return operation_id_;
+void LoadWriter::append_random_duplicate() {
+  if (originals_.empty()) return;
+  EventSender& sender = context_.random.generate_index(2) == 0 ? sender_ : other_sender_;
+  sender.append_duplicate(originals_[context_.random.generate_index(originals_.size())]);
+}
+
+void LoadWriter::remember_original(const AcknowledgedEvent& event) {
+  const size_t index = std::countr_zero(++acknowledged_count_);
+  if (index == originals_.size()) originals_.emplace_back();
+  originals_[index] = event;
 }
 
 void LoadWriter::record_acknowledgement(const PendingAppend& append, const Acknowledgement& acknowledgement) {
+  const Duration send_time = append.header.send_time;
   EventDigest digest;
-  digest.add_event(acknowledgement.timestamp, acknowledgement.operation_id, append.checksum);
-  AppendBucket& bucket = append.history->buckets[context_.workload.get_bucket_index(append.send_time)];
+  digest.add_event(acknowledgement.timestamp, acknowledgement.operation_id, append.header.checksum);
+  AppendBucket& bucket = append.history->buckets[context_.workload.get_bucket_index(send_time)];
   bucket.acknowledged.add_digest(digest);
   if (append.is_rare) bucket.acknowledged_rare.add_digest(digest);
   append.history->highest_timestamp = std::max(append.history->highest_timestamp, acknowledgement.timestamp);
+  remember_original({append.story_index, append.header, acknowledgement.timestamp});
 
   const Duration now = context_.get_time();
-  const Duration latency = now - append.send_time;
-  if (context_.is_measured(append.send_time)) context_.measurements.acknowledgement_latency.add_sample(latency);
-  TimelineEntry* entry = context_.find_timeline_entry(now);
-  if (entry == nullptr) return;
-  entry->acknowledgement_latency.add_sample(latency);
-  if (context_.workload.has_hot_story() && writer_index_ < context_.workload.writer_count) {
-    entry->background_acknowledgement_latency.add_sample(latency);
+  const Duration latency = now - send_time;
+  if (context_.is_measured(send_time)) context_.measurements.acknowledgement_latency.add_sample(latency);
+  const bool is_hot = append.story_index == context_.workload.get_hot_story_index();
+  for (IntervalMeasurements* interval : context_.find_intervals(send_time, now)) {
+    if (interval == nullptr) continue;
+    (is_hot ? interval->hot_acknowledgement_latency : interval->background_acknowledgement_latency).add_sample(latency);
   }
 }
 
 void LoadWriter::record_failure(const PendingAppend& append, ErrorCode code) {
-  context_.count_error("append", get_error_name(code));
+  context_.count_failed_appends(get_error_name(code), append.header.send_time, 1);
   append.history->has_failures = true;
   if (code == ErrorCode::kOutcomeUnknown) {
-    ++append.history->buckets[context_.workload.get_bucket_index(append.send_time)].unknown_count;
+    ++append.history->buckets[context_.workload.get_bucket_index(append.header.send_time)].unknown_count;
     ++append.history->unknown_counts_by_writer[writer_index_];
   } else if (code == ErrorCode::kOperationIdConflict) {
     context_.measurements.add_violation(fmt::format("writer={} got a conflict for a new operation id", writer_index_));

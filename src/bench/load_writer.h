@@ -1,56 +1,54 @@
 #pragma once
 
 #include <memory>
-#include <string>
 #include <vector>
 
-#include "bench/activity.h"
-#include "bench/log_client.h"
+#include "bench/event_sender.h"
 
 namespace storylog::bench {
 
 // One independent writer, which records the outcome and latency of each of its appends.
-//
-// Writer i of n owns the quantiles [i / n, (i + 1) / n) of the story distribution. So all writers have the same rate,
-// and each writer of a large fleet appends to few stories. Indexes from Workload::writer_count write the hot story.
+// Indexes from Workload::writer_count write the hot story.
 class LoadWriter {
  public:
-  // `on_outcome` runs after each append has ended.
-  LoadWriter(ThreadContext& context, std::unique_ptr<LogClient> client, uint32_t writer_index,
-             std::function<void(LoadWriter&)> on_outcome);
+  // `other_sender` appends half of the writer's duplicates, as the successor of a preempted job would.
+  // `on_outcome` runs after each append of a new event has ended.
+  LoadWriter(ThreadContext& context, std::unique_ptr<LogClient> client, EventSender& other_sender,
+             uint32_t writer_index, std::function<void(LoadWriter&)> on_outcome);
 
+  // Creates the stories to which the writer appends before a campaign.
   void open_stories(Callback<void> callback);
 
   // Appends Workload::batch_size events to one story. Latencies count from `send_time`.
   void append_batch(Duration send_time);
 
+  // Excludes duplicates.
   size_t get_pending_count() const { return pending_count_; }
+  bool is_idle() const { return pending_count_ == 0 && !sender_.has_pending_duplicates(); }
 
  private:
-  struct StoryTarget {
-    std::unique_ptr<EventSink> sink;
-    AppendHistory* history;
-  };
-
   struct PendingAppend {
     AppendHistory* history;
-    Duration send_time;
-    uint32_t checksum;
+    PayloadHeader header;
+    uint32_t story_index;
     bool is_rare;
   };
 
-  uint32_t get_story_index(double fraction) const;
-  std::optional<std::string_view> make_operation_id(std::string_view run_id, uint64_t sequence);
+  uint32_t choose_story(Duration send_time);
+  void append_random_duplicate();
+  void remember_original(const AcknowledgedEvent& event);
   void record_acknowledgement(const PendingAppend& append, const Acknowledgement& acknowledgement);
   void record_failure(const PendingAppend& append, ErrorCode code);
 
   ThreadContext& context_;
-  const std::unique_ptr<LogClient> client_;
+  EventSender sender_;
+  EventSender& other_sender_;
   const uint32_t writer_index_;
-  const uint32_t first_story_index_;
+  const Duration campaign_start_;
   const std::function<void(LoadWriter&)> on_outcome_;
-  std::vector<StoryTarget> stories_;  // Consecutive, from first_story_index_.
-  std::string operation_id_;
+  // Element k is replaced at every 2^(k+1)-th acknowledgement, so the ages span the run on a logarithmic scale.
+  std::vector<AcknowledgedEvent> originals_;
+  uint64_t acknowledged_count_ = 0;
   uint64_t next_sequence_ = 1;
   size_t pending_count_ = 0;
 };

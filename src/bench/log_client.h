@@ -17,8 +17,8 @@ class EventSink {
   virtual void append_event(const NewEvent& event, std::function<void(AppendResult)> callback) = 0;
 };
 
-// Has the contract of a RangeReader that follows one story. Its first batch arrives promptly; every event appended
-// after that is delivered.
+// Has the contract of a RangeReader that follows one story. Its first batch arrives promptly, or kNotFound if the story
+// is missing; every event appended after that batch is delivered.
 class EventSource {
  public:
   virtual ~EventSource() = default;
@@ -30,10 +30,10 @@ class LogClient {
  public:
   virtual ~LogClient() = default;
 
-  // Creates the story if it is missing. It must succeed before a sink or source of that story is created.
+  // Creates the story if it is missing. A peer requires it before a sink or source of that story is created.
   virtual void open_story(const std::string& path, Callback<void> callback) = 0;
   virtual std::unique_ptr<EventSink> create_sink(const std::string& path) = 0;
-  virtual std::unique_ptr<EventSource> create_source(const std::string& path, const EventFilter& filter) = 0;
+  virtual std::unique_ptr<EventSource> create_source(const std::string& path, const FollowOptions& options) = 0;
 };
 
 }  // namespace storylog::bench

@@ -24,26 +24,51 @@ void combine_value(StoryMeasurements& total, const StoryMeasurements& other) {
   total.longest_freeze = std::max(total.longest_freeze, other.longest_freeze);
 }
 
-void combine_value(TimelineEntry& total, const TimelineEntry& other) {
-  total.offered_count += other.offered_count;
-  total.error_count += other.error_count;
-  total.acknowledgement_latency.add_histogram(other.acknowledgement_latency);
-  total.background_acknowledgement_latency.add_histogram(other.background_acknowledgement_latency);
-  total.background_followers.add_measurements(other.background_followers);
-  total.hot_followers.add_measurements(other.hot_followers);
-  total.filtered_followers.add_measurements(other.filtered_followers);
-}
-
 template <typename Map>
 void combine_map(Map& total, const Map& other) {
   for (const auto& [key, value] : other) combine_value(total[key], value);
 }
 
+void combine_intervals(std::vector<IntervalMeasurements>& totals, const std::vector<IntervalMeasurements>& others) {
+  totals.resize(std::max(totals.size(), others.size()));
+  for (size_t index = 0; index < others.size(); ++index) {
+    IntervalMeasurements& total = totals[index];
+    const IntervalMeasurements& other = others[index];
+    total.offered_count += other.offered_count;
+    combine_map(total.error_counts, other.error_counts);
+    total.hot_acknowledgement_latency.add_histogram(other.hot_acknowledgement_latency);
+    total.background_acknowledgement_latency.add_histogram(other.background_acknowledgement_latency);
+    total.background_followers.add_measurements(other.background_followers);
+    total.hot_followers.add_measurements(other.hot_followers);
+    total.filtered_followers.add_measurements(other.filtered_followers);
+    total.send_delay.add_histogram(other.send_delay);
+  }
+}
+
 }  // namespace
+
+void FollowerMeasurements::add_freeze(Duration freeze, uint32_t story_index) {
+  if (freeze <= longest_freeze) return;
+  longest_freeze = freeze;
+  frozen_story_index = story_index;
+}
 
 void FollowerMeasurements::add_measurements(const FollowerMeasurements& other) {
   time_to_final.add_histogram(other.time_to_final);
-  longest_freeze = std::max(longest_freeze, other.longest_freeze);
+  add_freeze(other.longest_freeze, other.frozen_story_index);
+}
+
+LatencyHistogram IntervalMeasurements::combine_acknowledgements() const {
+  LatencyHistogram total = background_acknowledgement_latency;
+  total.add_histogram(hot_acknowledgement_latency);
+  return total;
+}
+
+FollowerMeasurements IntervalMeasurements::combine_followers() const {
+  FollowerMeasurements total = background_followers;
+  total.add_measurements(hot_followers);
+  total.add_measurements(filtered_followers);
+  return total;
 }
 
 void Measurements::add_violation(std::string description) {
@@ -57,9 +82,10 @@ void Measurements::add_measurements(const Measurements& other) {
   first_append_latency.add_histogram(other.first_append_latency);
   idle_replay_latency.add_histogram(other.idle_replay_latency);
   combine_map(stories, other.stories);
-  timeline.resize(std::max(timeline.size(), other.timeline.size()));
-  for (size_t second = 0; second < other.timeline.size(); ++second)
-    combine_value(timeline[second], other.timeline[second]);
+  duplicate_latency.add_histogram(other.duplicate_latency);
+  checked_duplicate_count += other.checked_duplicate_count;
+  combine_intervals(timeline, other.timeline);
+  combine_intervals(phases, other.phases);
   combine_map(error_counts, other.error_counts);
   combine_map(usage_by_role, other.usage_by_role);
   repeated_replay_count += other.repeated_replay_count;

@@ -24,25 +24,31 @@ struct StoryMeasurements {
 struct FollowerMeasurements {
   LatencyHistogram time_to_final;
   Duration longest_freeze{};
+  uint32_t frozen_story_index = 0;  // Of longest_freeze.
 
+  void add_freeze(Duration freeze, uint32_t story_index);
   void add_measurements(const FollowerMeasurements& other);
 
-  STORYLOG_FIELDS((1, time_to_final), (2, longest_freeze))
+  STORYLOG_FIELDS((1, time_to_final), (2, longest_freeze), (3, frozen_story_index))
 };
 
-// What happened during one second after the warm-up. Latencies count in the second in which they end.
-struct TimelineEntry {
+// What happened in one second after the warm-up, or in one phase. The background is every story but the hot one.
+struct IntervalMeasurements {
   uint64_t offered_count = 0;
-  uint64_t error_count = 0;
-  LatencyHistogram acknowledgement_latency;
-  LatencyHistogram background_acknowledgement_latency;  // Its part for the Zipf stories, if there is a hot story.
-  FollowerMeasurements background_followers;            // Of the Zipf and idle stories.
+  std::map<std::string, uint64_t> error_counts;
+  LatencyHistogram hot_acknowledgement_latency;
+  LatencyHistogram background_acknowledgement_latency;
+  FollowerMeasurements background_followers;
   FollowerMeasurements hot_followers;
   FollowerMeasurements filtered_followers;
+  LatencyHistogram send_delay;  // Only of a phase.
 
-  STORYLOG_FIELDS((1, offered_count), (2, error_count), (3, acknowledgement_latency),
+  LatencyHistogram combine_acknowledgements() const;
+  FollowerMeasurements combine_followers() const;
+
+  STORYLOG_FIELDS((1, offered_count), (2, error_counts), (3, hot_acknowledgement_latency),
                   (4, background_acknowledgement_latency), (5, background_followers), (6, hot_followers),
-                  (7, filtered_followers))
+                  (7, filtered_followers), (8, send_delay))
 };
 
 struct RoleUsage {
@@ -58,11 +64,14 @@ struct Measurements {
   LatencyHistogram send_delay;  // From the intended to the actual start of an append: the benchmark's own lag.
   LatencyHistogram first_append_latency;
   LatencyHistogram idle_replay_latency;
+  LatencyHistogram duplicate_latency;
   std::map<uint32_t, StoryMeasurements> stories;
-  std::vector<TimelineEntry> timeline;
+  std::vector<IntervalMeasurements> timeline;
+  std::vector<IntervalMeasurements> phases;      // One for each of Workload::phases.
   std::map<std::string, uint64_t> error_counts;  // By name, such as "append_OVERLOADED".
   std::map<std::string, RoleUsage> usage_by_role;
   uint64_t repeated_replay_count = 0;
+  uint64_t checked_duplicate_count = 0;
   Duration clock_error_bound{};  // Of the least accurate process.
   uint64_t violation_count = 0;
   std::vector<std::string> violations;  // The first few.
@@ -72,12 +81,13 @@ struct Measurements {
 
   STORYLOG_FIELDS((1, acknowledgement_latency), (2, send_delay), (3, first_append_latency), (4, idle_replay_latency),
                   (5, stories), (6, timeline), (7, error_counts), (8, usage_by_role), (9, repeated_replay_count),
-                  (10, clock_error_bound), (11, violation_count), (12, violations))
+                  (10, clock_error_bound), (11, violation_count), (12, violations), (13, duplicate_latency),
+                  (14, phases), (15, checked_duplicate_count))
 };
 
 // The content of a result file.
 struct ProcessResult {
-  static constexpr uint8_t kFormatVersion = 1;
+  static constexpr uint8_t kFormatVersion = 2;
 
   Workload workload;
   Measurements measurements;

@@ -53,13 +53,19 @@ void add_server_figures(json::object& report, const Measurements& measurements, 
   if (cpu_time > 0s) report["events_per_server_cpu_second"] = compute_rate_per_second(event_count, cpu_time);
 }
 
+uint64_t count_errors(const std::map<std::string, uint64_t>& error_counts) {
+  uint64_t total = 0;
+  for (const auto& [name, count] : error_counts) total += count;
+  return total;
+}
+
+void add_error_figures(json::object& report, const std::map<std::string, uint64_t>& error_counts) {
+  for (const auto& [name, count] : error_counts) report["errors_" + name] = count;
+  report["error_count"] = count_errors(error_counts);
+}
+
 void add_verification_figures(json::object& report, const Measurements& measurements) {
-  uint64_t error_count = 0;
-  for (const auto& [name, count] : measurements.error_counts) {
-    report["errors_" + name] = count;
-    error_count += count;
-  }
-  report["error_count"] = error_count;
+  add_error_figures(report, measurements.error_counts);
   uint64_t digest_checked_count = 0;
   uint64_t count_checked_count = 0;
   for (const auto& [story_index, story] : measurements.stories) {
@@ -69,11 +75,12 @@ void add_verification_figures(json::object& report, const Measurements& measurem
   }
   report["events_checked_by_digest"] = digest_checked_count;
   if (count_checked_count > 0) report["events_checked_by_count"] = count_checked_count;
+  if (measurements.checked_duplicate_count > 0) report["duplicates_checked"] = measurements.checked_duplicate_count;
   if (measurements.repeated_replay_count > 0) report["repeated_replay_count"] = measurements.repeated_replay_count;
   report["violation_count"] = measurements.violation_count;
 }
 
-void add_hot_story_columns(json::object& row, const TimelineEntry& entry) {
+void add_hot_story_columns(json::object& row, const IntervalMeasurements& entry) {
   row["background_ack_p99_us"] = count_microseconds(entry.background_acknowledgement_latency.get_quantile(0.99));
   row["background_p99_us"] = count_microseconds(entry.background_followers.time_to_final.get_quantile(0.99));
   row["hot_p99_us"] = count_microseconds(entry.hot_followers.time_to_final.get_quantile(0.99));
@@ -90,9 +97,9 @@ int64_t compute_rate_per_second(uint64_t count, Duration duration) {
 json::object make_summary(const Workload& workload, const Measurements& measurements) {
   uint64_t offered_count = 0;
   uint64_t acknowledged_count = 0;
-  for (const TimelineEntry& entry : measurements.timeline) {
+  for (const IntervalMeasurements& entry : measurements.timeline) {
     offered_count += entry.offered_count;
-    acknowledged_count += entry.acknowledgement_latency.sample_count;
+    acknowledged_count += entry.combine_acknowledgements().sample_count;
   }
   json::object report;
   report["chronicle"] = workload.chronicle;
@@ -100,6 +107,7 @@ json::object make_summary(const Workload& workload, const Measurements& measurem
   report["goodput_per_second"] = compute_rate_per_second(acknowledged_count, workload.duration);
   add_latency(report, "ack", measurements.acknowledgement_latency);
   add_reader_figures(report, workload, measurements);
+  add_latency(report, "duplicate_ack", measurements.duplicate_latency);
   add_latency(report, "first_append", measurements.first_append_latency);
   add_latency(report, "idle_replay", measurements.idle_replay_latency);
   add_latency(report, "send_delay", measurements.send_delay);
@@ -112,21 +120,48 @@ json::object make_summary(const Workload& workload, const Measurements& measurem
 
 std::vector<json::object> make_timeline(const Workload& workload, const Measurements& measurements) {
   std::vector<json::object> rows;
-  for (const TimelineEntry& entry : measurements.timeline) {
-    FollowerMeasurements followers = entry.background_followers;
-    followers.add_measurements(entry.hot_followers);
-    followers.add_measurements(entry.filtered_followers);
+  for (const IntervalMeasurements& entry : measurements.timeline) {
+    const FollowerMeasurements followers = entry.combine_followers();
+    const LatencyHistogram acknowledgements = entry.combine_acknowledgements();
     rows.push_back({{"second", rows.size()},
                     {"offered", entry.offered_count},
-                    {"acknowledged", entry.acknowledgement_latency.sample_count},
+                    {"acknowledged", acknowledgements.sample_count},
                     {"read", followers.time_to_final.sample_count},
-                    {"errors", entry.error_count},
-                    {"ack_p99_us", count_microseconds(entry.acknowledgement_latency.get_quantile(0.99))},
+                    {"errors", count_errors(entry.error_counts)},
+                    {"ack_p99_us", count_microseconds(acknowledgements.get_quantile(0.99))},
                     {"time_to_final_p99_us", count_microseconds(followers.time_to_final.get_quantile(0.99))},
                     {"worst_freeze_us", count_microseconds(followers.longest_freeze)}});
     if (workload.has_hot_story()) add_hot_story_columns(rows.back(), entry);
   }
   return rows;
+}
+
+json::object make_phase_summary(const Workload& workload, const Measurements& measurements, size_t phase_index) {
+  const IntervalMeasurements& phase = measurements.phases.at(phase_index);
+  const auto get_start = [&](size_t index) -> Duration {
+    return index < workload.phases.size() ? std::chrono::seconds(workload.phases[index].start_second)
+                                          : workload.duration;
+  };
+  const Duration duration = get_start(phase_index + 1) - get_start(phase_index);
+  const LatencyHistogram acknowledgements = phase.combine_acknowledgements();
+  const FollowerMeasurements followers = phase.combine_followers();
+  json::object report;
+  report["phase"] = workload.phases[phase_index].name;
+  report["start_second"] = get_start(phase_index) / 1s;
+  report["end_second"] = get_start(phase_index + 1) / 1s;
+  report["offered_per_second"] = compute_rate_per_second(phase.offered_count, duration);
+  report["goodput_per_second"] = compute_rate_per_second(acknowledgements.sample_count, duration);
+  add_latency(report, "ack", acknowledgements);
+  add_latency(report, "hot_ack", phase.hot_acknowledgement_latency);
+  add_latency(report, "time_to_final", followers.time_to_final);
+  add_latency(report, "background_time_to_final", phase.background_followers.time_to_final);
+  add_latency(report, "hot_time_to_final", phase.hot_followers.time_to_final);
+  add_latency(report, "filtered_time_to_final", phase.filtered_followers.time_to_final);
+  add_latency(report, "send_delay", phase.send_delay);
+  report["worst_freeze_us"] = count_microseconds(followers.longest_freeze);
+  report["worst_freeze_story"] = workload.get_story_name(followers.frozen_story_index);
+  add_error_figures(report, phase.error_counts);
+  return report;
 }
 
 }  // namespace storylog::bench

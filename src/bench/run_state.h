@@ -32,8 +32,12 @@ class AppendProgress {
 //
 // Times are readings of the run's reference clock, which is the monotonic clock of one machine.
 struct RunState {
-  RunState(const Workload& workload, size_t thread_count)
-      : workload(workload), story_distribution(workload.story_count, workload.zipf_exponent), progress(thread_count) {}
+  RunState(const Workload& workload, size_t thread_count);
+
+  // Writer i of n owns the quantiles [i / n, (i + 1) / n) of the story distribution, of which `fraction` selects one.
+  // So all writers have the same rate, and each writer of a large fleet appends to few stories.
+  uint32_t get_initial_story_index(uint32_t writer_index, double fraction) const;
+  uint32_t get_campaign_story_index(uint32_t writer_index, double fraction) const;
 
   Duration get_measurement_start() const { return load_start + workload.warmup; }
   Duration get_load_end() const { return get_measurement_start() + workload.duration; }
@@ -44,6 +48,8 @@ struct RunState {
 
   const Workload& workload;
   const ZipfDistribution story_distribution;
+  // For each story of the campaign, when its first writer starts, counted from the end of the warm-up.
+  std::map<uint32_t, Duration> campaign_starts_by_story;
   std::atomic<Duration> reference_clock_offset{};  // From this machine's monotonic clock.
   Timestamp reference_clock_epoch;                 // The approximate cluster time at which that clock read zero.
   Duration load_start = Duration::max() / 2;       // In the far future until all clients are prepared.

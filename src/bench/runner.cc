@@ -17,6 +17,19 @@ constexpr Duration kDrainTimeout = 60s;
 // Saves wakeups on cores that the servers may share. The delay counts towards the measured latencies.
 constexpr Duration kPollInterval = 300us;
 
+// The processes of a run by their job, in the order of their indexes.
+struct ProcessCounts {
+  explicit ProcessCounts(const Workload& workload)
+      : shared_count(workload.process_count - workload.follower_process_count),
+        hot_follower_count(
+            workload.has_hot_story() ? std::min(workload.hot_follower_count, workload.follower_process_count) : 0),
+        reader_count(workload.follower_process_count - hot_follower_count) {}
+
+  uint64_t shared_count;        // They share the writers, the probes and the remaining readers.
+  uint64_t hot_follower_count;  // Each runs one unfiltered follower of the hot story.
+  uint64_t reader_count;        // Each runs the reader of one of the busiest Zipf stories.
+};
+
 // An event loop with its activities.
 class Worker {
  public:
@@ -31,26 +44,35 @@ class Worker {
 
   void add_writers(BenchTarget& target, const ThreadAssignment& assignment, size_t max_pending_count) {
     const Workload& workload = context_.workload;
+    const double initial_rate = workload.rate * (1.0 * workload.writer_count / workload.count_initial_writers());
     add_writer_group(target, assignment, 0,
-                     {workload.writer_count, workload.rate, workload.ramp, workload.is_saturating, max_pending_count});
+                     {workload.writer_count, initial_rate, workload.ramp, workload.is_saturating, max_pending_count});
     if (!workload.has_hot_story()) return;
-    add_writer_group(target, assignment, workload.writer_count,
-                     {workload.hot_writer_count, 0, workload.hot_ramp, false, max_pending_count});
+    add_writer_group(
+        target, assignment, workload.writer_count,
+        {workload.hot_writer_count, workload.rate - initial_rate, workload.hot_ramp, false, max_pending_count});
   }
 
   // Every Zipf story gets a follower and every reader gets a story, whichever of the two counts is higher.
+  void add_reader(BenchTarget& target, uint32_t reader_index) {
+    const Workload& workload = context_.workload;
+    const std::shared_ptr<LogClient> client = target.create_client(context_);
+    for (uint32_t rank = reader_index % workload.story_count; rank < workload.story_count;
+         rank += workload.reader_count) {
+      add_follower(client, rank, false);
+      if (workload.has_campaign()) add_follower(client, workload.get_campaign_story_index(rank), false);
+    }
+    const uint32_t idle_count = std::min(workload.idle_story_count, workload.followed_idle_story_count);
+    for (uint32_t index = reader_index; index < idle_count; index += workload.reader_count) {
+      add_follower(client, workload.get_idle_story_index(index), false);
+    }
+  }
+
+  // Adds the thread's share of the readers that have no process or thread of their own.
   void add_followers(BenchTarget& target, const ThreadAssignment& assignment) {
     const Workload& workload = context_.workload;
-    const uint32_t idle_count = std::min(workload.idle_story_count, workload.followed_idle_story_count);
     for (const uint32_t reader_index : assignment.list_indexes(workload.reader_count)) {
-      const std::shared_ptr<LogClient> client = target.create_client(context_);
-      const uint32_t first_index = reader_index % workload.story_count;
-      for (uint32_t index = first_index; index < workload.story_count; index += workload.reader_count) {
-        add_follower(client, index, false);
-      }
-      for (uint32_t index = reader_index; index < idle_count; index += workload.reader_count) {
-        add_follower(client, workload.get_idle_story_index(index), false);
-      }
+      if (reader_index >= ProcessCounts(workload).reader_count) add_reader(target, reader_index);
     }
     if (!workload.has_hot_story()) return;
     add_hot_followers(target, assignment.list_indexes(workload.hot_filtered_follower_count).size(), true);
@@ -84,7 +106,7 @@ class Worker {
  private:
   void add_writer_group(BenchTarget& target, const ThreadAssignment& assignment, uint32_t first_writer_index,
                         const WriterGroupOptions& options) {
-    auto group = std::make_unique<WriterGroup>(context_, options);
+    auto group = std::make_unique<WriterGroup>(context_, options, target.create_client(context_));
     for (const uint32_t index : assignment.list_indexes(options.total_writer_count)) {
       group->add_writer(target.create_client(context_), first_writer_index + index);
     }
@@ -128,7 +150,8 @@ void run_in_parallel(std::deque<Worker>& workers, void (Worker::*phase)()) {
 
 size_t compute_max_pending_count(const Workload& workload, const ProcessOptions& options) {
   const size_t writer_count = workload.writer_count + (workload.has_hot_story() ? workload.hot_writer_count : 0);
-  const size_t local_writer_count = (writer_count + workload.process_count - 1) / workload.process_count;
+  const size_t process_count = ProcessCounts(workload).shared_count;
+  const size_t local_writer_count = (writer_count + process_count - 1) / process_count;
   return std::max<size_t>(1, options.max_pending_mib * kMiB / workload.payload_bytes / local_writer_count);
 }
 
@@ -136,9 +159,30 @@ size_t compute_max_pending_count(const Workload& workload, const ProcessOptions&
 // They are assigned from the last process down, since the first ones follow the busiest Zipf stories.
 size_t count_hot_follower_threads(const Workload& workload, const ProcessOptions& options) {
   if (!workload.has_hot_story()) return 0;
-  const ThreadAssignment process{.process_index = workload.process_count - 1 - options.process_index,
-                                 .process_count = workload.process_count};
-  return process.list_indexes(workload.hot_follower_count).size();
+  const ProcessCounts counts(workload);
+  const ThreadAssignment process{.process_index = counts.shared_count - 1 - options.process_index,
+                                 .process_count = counts.shared_count};
+  return process.list_indexes(workload.hot_follower_count - counts.hot_follower_count).size();
+}
+
+void add_shared_workers(RunState& run, const ProcessOptions& options, BenchTarget& target,
+                        std::deque<Worker>& workers) {
+  const Workload& workload = run.workload;
+  const uint64_t process_count = ProcessCounts(workload).shared_count;
+  for (uint32_t thread_index = 0; thread_index < options.thread_count; ++thread_index) {
+    const ThreadAssignment assignment{options.process_index, process_count, thread_index, options.thread_count};
+    Worker& worker = workers.emplace_back(run, target);
+    worker.add_writers(target, assignment, compute_max_pending_count(workload, options));
+    if (options.reader_thread_count == 0) worker.add_followers(target, assignment);
+    worker.add_activities(target.create_probes(worker.get_context(), assignment));
+  }
+  for (uint32_t thread_index = 0; thread_index < options.reader_thread_count; ++thread_index) {
+    workers.emplace_back(run, target)
+        .add_followers(target, {options.process_index, process_count, thread_index, options.reader_thread_count});
+  }
+  for (size_t index = 0; index < count_hot_follower_threads(workload, options); ++index) {
+    workers.emplace_back(run, target).add_hot_followers(target, 1, false);
+  }
 }
 
 Result<Duration> choose_load_start(const RunState& run, Duration now) {
@@ -163,26 +207,21 @@ std::vector<uint32_t> ThreadAssignment::list_indexes(uint32_t count) const {
 }
 
 Result<Measurements> run_workload(const Workload& workload, const ProcessOptions& options, BenchTarget& target) {
-  const size_t follower_thread_count = count_hot_follower_threads(workload, options);
-  RunState run(workload, 1 + options.thread_count + options.reader_thread_count + follower_thread_count);
+  const ProcessCounts counts(workload);
+  const bool is_shared = options.process_index < counts.shared_count;
+  const size_t load_thread_count =
+      is_shared ? options.thread_count + options.reader_thread_count + count_hot_follower_threads(workload, options)
+                : 1;
+  RunState run(workload, 1 + load_thread_count);
   std::deque<Worker> workers;
   Worker& monitor = workers.emplace_back(run, target);
   monitor.add_activities(target.create_monitors(monitor.get_context(), options.process_index));
-  for (uint32_t thread_index = 0; thread_index < options.thread_count; ++thread_index) {
-    const ThreadAssignment assignment{options.process_index, workload.process_count, thread_index,
-                                      options.thread_count};
-    Worker& worker = workers.emplace_back(run, target);
-    worker.add_writers(target, assignment, compute_max_pending_count(workload, options));
-    if (options.reader_thread_count == 0) worker.add_followers(target, assignment);
-    worker.add_activities(target.create_probes(worker.get_context(), assignment));
-  }
-  for (uint32_t thread_index = 0; thread_index < options.reader_thread_count; ++thread_index) {
-    workers.emplace_back(run, target)
-        .add_followers(target,
-                       {options.process_index, workload.process_count, thread_index, options.reader_thread_count});
-  }
-  for (size_t index = 0; index < follower_thread_count; ++index) {
+  if (is_shared) {
+    add_shared_workers(run, options, target, workers);
+  } else if (const uint64_t index = options.process_index - counts.shared_count; index < counts.hot_follower_count) {
     workers.emplace_back(run, target).add_hot_followers(target, 1, false);
+  } else {
+    workers.emplace_back(run, target).add_reader(target, index - counts.hot_follower_count);
   }
 
   run_in_parallel(workers, &Worker::prepare_activities);

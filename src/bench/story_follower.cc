@@ -3,6 +3,13 @@
 #include "core/format.h"
 
 namespace storylog::bench {
+namespace {
+
+constexpr Duration kCreationPollInterval = 50ms;
+
+bool is_story_missing(const Result<EventBatch>& batch) { return !batch && batch.error().code == ErrorCode::kNotFound; }
+
+}  // namespace
 
 StoryFollower::StoryFollower(ThreadContext& context, std::shared_ptr<LogClient> client, uint32_t story_index,
                              bool is_filtered)
@@ -11,24 +18,41 @@ StoryFollower::StoryFollower(ThreadContext& context, std::shared_ptr<LogClient> 
       story_index_(story_index),
       path_(context.workload.get_story_path(story_index)),
       story_(context.measurements.stories[story_index]),
+      poll_timer_(context.runtime.create_timer()),
       history_{.is_filtered = is_filtered} {}
 
 void StoryFollower::prepare_run(Callback<void> callback) {
-  client_->open_story(path_, [this, callback](const Result<void>& result) {
+  const auto read_first_batch = [this, callback](const Result<void>& result) {
     if (!result) return callback(result);
-    source_ = client_->create_source(path_, history_.is_filtered ? make_rare_kind_filter() : EventFilter());
+    create_source(Now{});
     source_->read_batch([this, callback](const Result<EventBatch>& batch) {
+      if (is_story_missing(batch)) {
+        state_ = State::kAwaitingCreation;
+        return callback({});
+      }
       if (!batch) return callback(batch.error());
       status_ = record_batch(*batch);
       callback({});
     });
-  });
+  };
+  const bool creates_story =
+      context_.workload.creates_stories && !context_.run.campaign_starts_by_story.contains(story_index_);
+  creates_story ? client_->open_story(path_, read_first_batch) : read_first_batch({});
 }
 
-void StoryFollower::start_run() { read_next_batch(); }
+void StoryFollower::start_run() {
+  if (state_ == State::kFollowing) return read_next_batch();
+  const RunState& run = context_.run;
+  const auto campaign_start = run.campaign_starts_by_story.find(story_index_);
+  const Duration first_append_time = campaign_start == run.campaign_starts_by_story.end()
+                                         ? run.load_start
+                                         : run.get_measurement_start() + campaign_start->second;
+  poll_timer_->start(context_.get_delay_until(first_append_time + kCreationPollInterval),
+                     [this] { poll_missing_story(); });
+}
 
 bool StoryFollower::is_finished() {
-  if (!status_) return true;
+  if (!status_ || state_ == State::kNeverCreated) return true;
   const RunState& run = context_.run;
   const Timestamp complete_through = verifier_.get_complete_through();
   if (complete_through > run.reference_clock_epoch + run.get_last_deadline()) return true;
@@ -38,7 +62,7 @@ bool StoryFollower::is_finished() {
 }
 
 void StoryFollower::finish_run() {
-  record_freeze(context_.get_time());
+  if (state_ == State::kFollowing) record_freeze(context_.get_time());
   if (!status_) {
     context_.measurements.add_violation(fmt::format("story={}: follow failed: {}", path_, status_.error()));
   } else if (!is_finished()) {
@@ -47,6 +71,30 @@ void StoryFollower::finish_run() {
   } else {
     story_.reads.push_back(std::move(history_));
   }
+}
+
+void StoryFollower::create_source(std::optional<TimeBound> start) {
+  source_ = client_->create_source(
+      path_, {.start = start, .filter = history_.is_filtered ? make_rare_kind_filter() : EventFilter()});
+}
+
+void StoryFollower::poll_missing_story() {
+  last_advance_time_ = context_.get_time();
+  const bool have_appends_ended = last_advance_time_ > context_.run.get_last_deadline() ||
+                                  (context_.workload.process_count == 1 &&
+                                   context_.run.progress.get_highest_timestamp(story_index_) == Timestamp());
+  create_source(std::nullopt);
+  source_->read_batch([this, have_appends_ended](const Result<EventBatch>& batch) {
+    if (!is_story_missing(batch)) {
+      state_ = State::kFollowing;
+      status_ = batch ? record_batch(*batch) : batch.error();
+      read_next_batch();
+    } else if (have_appends_ended) {
+      state_ = State::kNeverCreated;
+    } else {
+      poll_timer_->start(kCreationPollInterval, [this] { poll_missing_story(); });
+    }
+  });
 }
 
 void StoryFollower::read_next_batch() {
@@ -76,11 +124,12 @@ void StoryFollower::record_event(const Event& event, const PayloadHeader& header
   }
   const Duration latency = now - header.send_time;
   if (context_.is_measured(header.send_time)) story_.time_to_final.add_sample(latency);
-  if (TimelineEntry* entry = context_.find_timeline_entry(now))
-    get_follower_group(*entry).time_to_final.add_sample(latency);
+  for (IntervalMeasurements* interval : context_.find_intervals(header.send_time, now)) {
+    if (interval != nullptr) get_follower_group(*interval).time_to_final.add_sample(latency);
+  }
 }
 
-FollowerMeasurements& StoryFollower::get_follower_group(TimelineEntry& entry) const {
+FollowerMeasurements& StoryFollower::get_follower_group(IntervalMeasurements& entry) const {
   if (history_.is_filtered) return entry.filtered_followers;
   return story_index_ == context_.workload.get_hot_story_index() ? entry.hot_followers : entry.background_followers;
 }
@@ -90,10 +139,11 @@ void StoryFollower::record_freeze(Duration now) {
   const Duration start = std::max(std::exchange(last_advance_time_, now), context_.run.get_measurement_start());
   const Duration end = std::min(now, context_.run.get_load_end() - 1ns);
   story_.longest_freeze = std::max(story_.longest_freeze, end - start);
-  // Each second that the interval overlaps gets the length that the interval had reached in that second.
+  // Each second and phase that the freeze overlaps gets the length that the freeze had reached in it.
   for (Duration time = end; time > start; time -= (time - context_.run.get_measurement_start()) % 1s + 1ns) {
-    Duration& longest_freeze = get_follower_group(*context_.find_timeline_entry(time)).longest_freeze;
-    longest_freeze = std::max(longest_freeze, time - start);
+    for (IntervalMeasurements* interval : context_.find_intervals(time, time)) {
+      if (interval != nullptr) get_follower_group(*interval).add_freeze(time - start, story_index_);
+    }
   }
 }
 

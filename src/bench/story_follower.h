@@ -12,6 +12,8 @@ namespace storylog::bench {
 
 // Follows one story for the whole run. It verifies the stream, records its history, and measures time-to-final and
 // freezes. Failing to read to the end is a violation, because the story then remains unverified.
+//
+// It polls for a missing story from the time at which the first append can be due, and then reads it from its start.
 class StoryFollower final : public Activity {
  public:
   StoryFollower(ThreadContext& context, std::shared_ptr<LogClient> client, uint32_t story_index, bool is_filtered);
@@ -22,10 +24,14 @@ class StoryFollower final : public Activity {
   void finish_run() override;
 
  private:
+  enum class State : uint8_t { kAwaitingCreation, kFollowing, kNeverCreated };
+
+  void create_source(std::optional<TimeBound> start);
+  void poll_missing_story();
   void read_next_batch();
   Result<void> record_batch(const EventBatch& batch);
   void record_event(const Event& event, const PayloadHeader& header, Duration now);
-  FollowerMeasurements& get_follower_group(TimelineEntry& entry) const;
+  FollowerMeasurements& get_follower_group(IntervalMeasurements& entry) const;
   void record_freeze(Duration now);
 
   ThreadContext& context_;
@@ -33,6 +39,8 @@ class StoryFollower final : public Activity {
   const uint32_t story_index_;
   const std::string path_;
   StoryMeasurements& story_;
+  const std::unique_ptr<Timer> poll_timer_;
+  State state_ = State::kFollowing;
   std::unique_ptr<EventSource> source_;
   StreamVerifier verifier_;
   ReadHistory history_;

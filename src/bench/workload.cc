@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
+#include <utility>
 
 #include "bench/events/event_generator.h"
 #include "core/format.h"
@@ -24,6 +26,9 @@ std::vector<OptionRange> list_option_ranges(const Workload& workload) {
   constexpr double kMaxRate = 100'000'000;
   static_assert(2 * kMaxCount < kMaxWriterCount);
   return {OptionRange("--process-count", workload.process_count, 1, kMaxCount),
+          OptionRange("--follower-processes", workload.follower_process_count, 0,
+                      std::min(workload.process_count - 1, workload.reader_count)),
+          OptionRange("--duplicate-share", workload.duplicate_share, 0, 1),
           OptionRange("--writers", workload.writer_count, 1, kMaxCount),
           OptionRange("--readers", workload.reader_count, 1, kMaxCount),
           OptionRange("--stories", workload.story_count, 1, kMaxCount),
@@ -50,9 +55,19 @@ double RateRamp::get_rate(double initial_rate, Duration elapsed) const {
   return std::lerp(initial_rate, rate, 1.0 * (elapsed - start) / duration);
 }
 
+Duration Workload::get_campaign_start(uint32_t writer_index) const {
+  const RateRamp& writer_ramp = writer_index < writer_count ? ramp : hot_ramp;
+  // Multiples of the golden ratio spread the consecutive writers of each story evenly over the ramp.
+  const double fraction = std::fmod(writer_index * std::numbers::phi, 1);
+  return writer_ramp.start + std::chrono::floor<Duration>(fraction * writer_ramp.duration);
+}
+
 std::string Workload::get_story_name(uint32_t story_index) const {
   if (story_index < story_count) return fmt::format("story-{}", story_index);
   if (story_index == get_hot_story_index()) return "hot";
+  if (story_index >= get_campaign_story_index(0)) {
+    return fmt::format("campaign-{}", story_index - get_campaign_story_index(0));
+  }
   return fmt::format("idle-{}", story_index - get_idle_story_index(0));
 }
 
@@ -68,6 +83,15 @@ Result<void> validate_workload(const Workload& workload) {
   }
   if (workload.duration < 1s || workload.duration > 24h) {
     return make_error(ErrorCode::kInvalidArgument, "--duration={} must be between 1s and 24h", workload.duration);
+  }
+  uint64_t min_start_second = 0;
+  for (const Phase& phase : workload.phases) {
+    if (phase.start_second < min_start_second || std::cmp_greater_equal(phase.start_second, workload.duration / 1s)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--phase={}:{} must start after the previous phase and before --duration={}",
+                        phase.start_second, phase.name, workload.duration);
+    }
+    min_start_second = phase.start_second + 1;
   }
   if (workload.process_count > 1 && !workload.start_time) {
     return make_error(ErrorCode::kInvalidArgument, "--process-count={} requires --start-time", workload.process_count);

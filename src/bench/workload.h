@@ -11,7 +11,7 @@
 
 namespace storylog::bench {
 
-enum class IdKind : uint8_t { kGenerated, kTagged, kUntagged, kRandom, kMixed };
+enum class IdKind : uint8_t { kGenerated, kTagged, kUntagged, kRandom, kMixed, kUuid };
 
 // A linear change to `rate` events per second. `start` and `stop` count from the end of the warm-up.
 struct RateRamp {
@@ -25,15 +25,25 @@ struct RateRamp {
   STORYLOG_FIELDS((1, rate), (2, start), (3, duration), (4, stop))
 };
 
+// A named part of the measured time, which lasts until the next one starts.
+struct Phase {
+  std::string name;
+  uint64_t start_second = 0;
+
+  STORYLOG_FIELDS((1, name), (2, start_second))
+};
+
 // The load that all processes of one run generate together. Counts and rates are totals over the processes.
 struct Workload {
   std::string chronicle;
   uint64_t seed = 0;
   uint64_t process_count = 1;
+  uint64_t follower_process_count = 0;  // The last processes, which run one unfiltered reader each and no writer.
   std::optional<Timestamp> start_time;  // Of the warm-up, in cluster time. If absent, as soon as clients are ready.
   Duration warmup = 2s;
   Duration duration = 10s;
   Duration append_timeout = 10s;
+  std::vector<Phase> phases;
 
   uint64_t writer_count = 1000;
   uint64_t reader_count = 100;
@@ -41,10 +51,13 @@ struct Workload {
   double zipf_exponent = 1;
   double rate = 50'000;
   RateRamp ramp{.duration = 5s};
-  uint64_t batch_size = 1;     // Events that a writer appends at once.
-  bool is_saturating = false;  // Replaces the rates with a closed loop of `pipeline_depth` events per writer.
+  bool ramps_existing_stories = false;
+  bool creates_stories = false;  // Before the load, except those of a campaign. Otherwise first appends do.
+  uint64_t batch_size = 1;       // Events that a writer appends at once.
+  bool is_saturating = false;    // Replaces the rates with a closed loop of `pipeline_depth` events per writer.
   uint64_t pipeline_depth = 1;
-  IdKind id_kind = IdKind::kGenerated;
+  IdKind id_kind = IdKind::kUuid;
+  double duplicate_share = 0.001;  // Additional appends of acknowledged events, per event with a caller-chosen id.
   uint64_t payload_bytes = 1024;
   bool is_incompressible = false;
   bool is_unordered = false;
@@ -60,10 +73,21 @@ struct Workload {
   uint64_t replayer_count = 0;
 
   bool has_hot_story() const { return hot_ramp.rate > 0; }
+  // In a campaign, the writers move to new stories one by one during the ramp. Those of the hot story share the
+  // initial rate until they move.
+  bool has_campaign() const { return ramp.rate > 0 && !ramps_existing_stories; }
+  // Returns the number of writers that share the initial rate.
+  uint64_t count_initial_writers() const {
+    return writer_count + (has_campaign() && has_hot_story() ? hot_writer_count : 0);
+  }
+  // Returns the time after the warm-up from which the writer appends to the stories of the campaign.
+  Duration get_campaign_start(uint32_t writer_index) const;
 
-  // Story indexes number the Zipf stories from the busiest, then the hot story, then the idle stories.
+  // Story indexes number the initial Zipf stories from the busiest, then the hot story, the idle stories and the Zipf
+  // stories of the campaign.
   uint32_t get_hot_story_index() const { return story_count; }
   uint32_t get_idle_story_index(uint32_t idle_index) const { return story_count + 1 + idle_index; }
+  uint32_t get_campaign_story_index(uint32_t rank) const { return get_idle_story_index(idle_story_count) + rank; }
   std::string get_story_name(uint32_t story_index) const;
   std::string get_story_path(uint32_t story_index) const { return chronicle + "/" + get_story_name(story_index); }
 
@@ -76,7 +100,8 @@ struct Workload {
                   (18, payload_bytes), (19, is_incompressible), (20, is_unordered), (21, hot_ramp),
                   (22, hot_writer_count), (23, hot_follower_count), (24, hot_filtered_follower_count),
                   (25, idle_story_count), (26, followed_idle_story_count), (27, story_creation_rate),
-                  (28, replayer_count))
+                  (28, replayer_count), (29, follower_process_count), (30, phases), (31, ramps_existing_stories),
+                  (32, creates_stories), (33, duplicate_share))
 };
 
 // The error message names the command-line option.

@@ -4,18 +4,22 @@
 
 namespace storylog::bench {
 
-WriterGroup::WriterGroup(ThreadContext& context, const WriterGroupOptions& options)
-    : context_(context), options_(options), start_timer_(context.runtime.create_timer()) {}
+WriterGroup::WriterGroup(ThreadContext& context, const WriterGroupOptions& options,
+                         std::unique_ptr<LogClient> duplicate_client)
+    : context_(context),
+      options_(options),
+      start_timer_(context.runtime.create_timer()),
+      duplicate_sender_(context, std::move(duplicate_client)) {}
 
 void WriterGroup::add_writer(std::unique_ptr<LogClient> client, uint32_t writer_index) {
-  writers_.emplace_back(context_, std::move(client), writer_index, [this](LoadWriter& writer) {
+  writers_.emplace_back(context_, std::move(client), duplicate_sender_, writer_index, [this](LoadWriter& writer) {
     if (options_.is_saturating) fill_pipeline(writer);
   });
 }
 
 void WriterGroup::prepare_run(Callback<void> callback) {
   run_operations(
-      context_.runtime, writers_.size(), kPreparationConcurrency,
+      context_.runtime, context_.workload.creates_stories ? writers_.size() : 0, kPreparationConcurrency,
       [this](size_t index, Callback<void> on_opened) { writers_[index].open_stories(std::move(on_opened)); },
       std::move(callback));
 }
@@ -34,8 +38,8 @@ void WriterGroup::start_run() {
 }
 
 bool WriterGroup::is_finished() {
-  return (!arrivals_ || arrivals_->is_finished()) &&
-         std::ranges::all_of(writers_, [](const LoadWriter& writer) { return writer.get_pending_count() == 0; });
+  return (!arrivals_ || arrivals_->is_finished()) && !duplicate_sender_.has_pending_duplicates() &&
+         std::ranges::all_of(writers_, &LoadWriter::is_idle);
 }
 
 void WriterGroup::handle_arrival(Duration due_time) {
@@ -43,8 +47,9 @@ void WriterGroup::handle_arrival(Duration due_time) {
   const Duration now = context_.get_time();
   count_offered_batch(due_time);
   context_.record_latency(&Measurements::send_delay, due_time);
+  if (IntervalMeasurements* phase = context_.find_phase(due_time)) phase->send_delay.add_sample(now - due_time);
   if (writer.get_pending_count() >= options_.max_pending_count || now > context_.run.get_last_send_time()) {
-    context_.count_error("append", "SKIPPED", context_.workload.batch_size);
+    context_.count_failed_appends("SKIPPED", due_time, context_.workload.batch_size);
   } else {
     writer.append_batch(due_time);
   }
@@ -60,8 +65,9 @@ void WriterGroup::fill_pipeline(LoadWriter& writer) {
 }
 
 void WriterGroup::count_offered_batch(Duration due_time) {
-  if (TimelineEntry* entry = context_.find_timeline_entry(due_time))
-    entry->offered_count += context_.workload.batch_size;
+  for (IntervalMeasurements* interval : context_.find_intervals(due_time, due_time)) {
+    if (interval != nullptr) interval->offered_count += context_.workload.batch_size;
+  }
 }
 
 }  // namespace storylog::bench

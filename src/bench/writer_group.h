@@ -19,7 +19,8 @@ struct WriterGroupOptions {
 // One thread's share of a set of writers, and the schedule of their appends.
 class WriterGroup final : public Activity {
  public:
-  WriterGroup(ThreadContext& context, const WriterGroupOptions& options);
+  // `duplicate_client` appends the duplicates that do not come from the writer of their original.
+  WriterGroup(ThreadContext& context, const WriterGroupOptions& options, std::unique_ptr<LogClient> duplicate_client);
 
   void add_writer(std::unique_ptr<LogClient> client, uint32_t writer_index);
 
@@ -35,6 +36,7 @@ class WriterGroup final : public Activity {
   ThreadContext& context_;
   const WriterGroupOptions options_;
   const std::unique_ptr<Timer> start_timer_;
+  EventSender duplicate_sender_;
   std::deque<LoadWriter> writers_;
   std::optional<ArrivalProcess> arrivals_;
 };

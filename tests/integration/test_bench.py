@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -45,6 +46,37 @@ def test_verified_event_count_matches_an_independent_replay(shared_cluster):
     assert replay["filter_match_count"] == sum(event["kind"] == "crash" for event in events)
 
 
+def test_default_ramp_moves_uuid_writers_to_new_stories(shared_cluster):
+    ramp = ["--ramp-rate=2000", "--ramp-start=1s", "--ramp-duration=1s", "--duplicate-share=0.1", "--replayers=1"]
+    hot_story = ["--hot-rate=1000", "--hot-start=1s", "--hot-ramp-duration=1s", "--hot-writers=5"]
+    phases = ["--warmup=0s", "--duration=3s", "--phase=0:normal", "--phase=1:ramp", "--phase=2:peak"]
+    normal, ramp, peak, summary = shared_cluster.run_client_command(
+        "bench", *SMALL_LOAD, *ramp, *hot_story, *phases, "--hot-filtered-followers=2", "--chronicle=bench-ramp"
+    ).records
+    assert (summary["error_count"], summary["violation_count"]) == (0, 0)
+    assert summary["duplicates_checked"] > 0
+    counts = [phase["goodput_per_second"] for phase in (normal, ramp, peak)]
+    assert counts == pytest.approx([1000, 2000, 3000], rel=0.2)
+
+    *events, _ = shared_cluster.run_client_command("replay", "bench-ramp").records
+    assert len({event["operation_id"] for event in events}) == len(events) == summary["events_checked_by_digest"]
+    assert {uuid.UUID(event["operation_id"]).version for event in events} == {4}
+    stories_by_run = {}
+    for event in events:
+        stories_by_run.setdefault(event["run_id"], []).append(event["story"].split("/")[-1].split("-")[0])
+    moves = sorted((stories[0], stories[-1]) for stories in stories_by_run.values())
+    assert moves == [("story", "campaign")] * 30 + [("story", "hot")] * 5
+
+
+def test_story_without_appends_is_never_created(shared_cluster):
+    options = ["--rate=0", "--stories=2", "--writers=2", "--readers=2", "--warmup=0s", "--duration=1s"]
+    assert (
+        shared_cluster.run_client_command("bench", *options, "--chronicle=bench-empty").record["violation_count"] == 0
+    )
+    result = shared_cluster.run_client_command("story", "describe", "bench-empty/story-0", expected_status=None)
+    assert result.record["error"] == "NOT_FOUND"
+
+
 def test_measures_first_appends_in_a_reused_chronicle(shared_cluster):
     for options in (["--shape=bulk"], ["--saturate", "--payload-bytes=128", "--incompressible"]):
         summary = shared_cluster.run_client_command(
@@ -65,28 +97,40 @@ def test_event_that_no_writer_sent_fails_the_run(shared_cluster):
 
 
 def test_merges_processes_that_share_a_workload(shared_cluster, tmp_path):
-    paths = [tmp_path / "first", tmp_path / "second"]
+    paths = [tmp_path / "first", tmp_path / "second", tmp_path / "follower"]
     start_time = time.time_ns() + 8 * 10**9
-    shared = ["--chronicle=bench-merged", "--process-count=2", "--append-timeout=3s", f"--start-time={start_time}"]
+    shared = ["--chronicle=bench-merged", "--process-count=3", "--append-timeout=3s", f"--start-time={start_time}"]
 
     def run_process(index):
-        options = [f"--process-index={index}", f"--result-file={paths[index]}"]
+        options = ["--follower-processes=1", f"--process-index={index}", f"--result-file={paths[index]}"]
         return shared_cluster.run_client_command("bench", *SHORT_RUN, *shared, *options).record["result_file"]
 
     with ThreadPoolExecutor() as executor:
-        summary = run_storylog("bench", "merge", *executor.map(run_process, range(2))).record
+        summary = run_storylog("bench", "merge", *executor.map(run_process, range(3))).record
     assert summary["offered_per_second"] == pytest.approx(1000, rel=0.15)
     assert summary["clock_error_bound_us"] > 0
     replay = shared_cluster.run_client_command("bench", "replay", "bench-merged").record
     assert replay["event_count"] == summary["events_checked_by_digest"]
 
-    assert "process_count=2" in run_storylog("bench", "merge", paths[0], expected_status=2).record["message"]
+    assert "process_count=3" in run_storylog("bench", "merge", paths[0], expected_status=2).record["message"]
     paths[1].write_bytes(paths[1].read_bytes()[:500])
     assert "not a result file" in run_storylog("bench", "merge", *paths, expected_status=2).record["message"]
 
 
 @pytest.mark.parametrize(
-    "option", ["--writers=0", "--rate=-1", "--shape=wide", "--ids=none", "--process-count=2", "--threads=0"]
+    "option",
+    [
+        "--writers=0",
+        "--rate=-1",
+        "--shape=wide",
+        "--ids=none",
+        "--process-count=2",
+        "--threads=0",
+        "--phase=peak",
+        "--phase=10:late",
+        "--duplicate-share=2",
+        "--follower-processes=1",
+    ],
 )
 def test_rejects_invalid_option(shared_cluster, option):
     assert option in shared_cluster.run_client_command("bench", option, expected_status=2).record["message"]

@@ -24,8 +24,8 @@ class StorySink final : public EventSink {
 
 class StorySource final : public EventSource {
  public:
-  StorySource(Session& session, const std::string& path, const EventFilter& filter)
-      : reader_(session, std::vector{path}, FollowOptions{.start = Now{}, .filter = filter}) {}
+  StorySource(Session& session, const std::string& path, const FollowOptions& options)
+      : reader_(session, std::vector{path}, options) {}
 
   void read_batch(Callback<EventBatch> callback) override { reader_.read_batch(std::move(callback)); }
 
@@ -45,8 +45,8 @@ class ClusterClient final : public LogClient {
   std::unique_ptr<EventSink> create_sink(const std::string& path) override {
     return std::make_unique<StorySink>(session_, path, writer_options_);
   }
-  std::unique_ptr<EventSource> create_source(const std::string& path, const EventFilter& filter) override {
-    return std::make_unique<StorySource>(session_, path, filter);
+  std::unique_ptr<EventSource> create_source(const std::string& path, const FollowOptions& options) override {
+    return std::make_unique<StorySource>(session_, path, options);
   }
 
  private:

@@ -111,9 +111,18 @@ class RepeatedReplayProbe final : public Probe {
   void replay_new_range() {
     const Workload& workload = context_.workload;
     const bool is_hot = workload.has_hot_story() && context_.random.generate_index(2) == 0;
-    const std::string path = workload.get_story_path(
-        is_hot ? workload.get_hot_story_index()
-               : context_.run.story_distribution.get_story_index(context_.random.generate_fraction()));
+    uint32_t story_index = context_.run.story_distribution.get_story_index(context_.random.generate_fraction());
+    if (workload.has_campaign() && context_.get_time() > context_.run.get_measurement_start() + workload.ramp.start) {
+      story_index = workload.get_campaign_story_index(story_index);
+    }
+    const std::string path = workload.get_story_path(is_hot ? workload.get_hot_story_index() : story_index);
+    session_.resolve_story({.path = path}, 10s, [this, path](const Result<StoryLayout>& layout) {
+      const bool awaits_first_append = !layout && layout.error().code == ErrorCode::kNotFound;
+      awaits_first_append ? schedule_replay(kReplayInterval) : replay_recent_range(path);
+    });
+  }
+
+  void replay_recent_range(const std::string& path) {
     replay_story(path, {.start = Now{-kRangeDuration}}, [this, path](const ReplayOutcome* outcome) {
       if (outcome != nullptr) remember_range({path, *outcome});
       schedule_replay(kReplayInterval);

@@ -60,7 +60,7 @@ void ReferenceClockMonitor::take_sample(Callback<void> callback) {
 
 // A session learns the cluster time by resolving a story.
 void ReferenceClockMonitor::read_cluster_time(Callback<void> callback) {
-  open_story(session_, context_.workload.get_story_path(0), [this, callback](const Result<void>& result) {
+  open_story(session_, context_.workload.chronicle + "/clock", [this, callback](const Result<void>& result) {
     if (result) context_.run.reference_clock_epoch = session_.estimate_cluster_time() - context_.get_time();
     callback(result);
   });

@@ -118,7 +118,15 @@ ExitStatus run_replay(const ReplayArguments& arguments, Output& output) {
 void add_cluster_options(Command& command, LoadArguments& arguments) {
   bench::Workload& workload = arguments.workload;
   command.add_option("--chronicle", workload.chronicle, "Chronicle of all stories; a new one by default");
-  command.add_option("--ids", arguments.id_kind, "Operation ids: generated, tagged, untagged, random or mixed");
+  command.add_option("--ids", arguments.id_kind, "Operation ids: uuid, generated, tagged, untagged, random or mixed");
+  command.add_option("--duplicate-share", workload.duplicate_share,
+                     "Duplicates of all ages per event with a caller-chosen id");
+  command.add_flag("--create-stories", workload.creates_stories,
+                   "Create the stories before the load, except the new ones of a ramp");
+  command.add_flag("--ramp-existing-stories", workload.ramps_existing_stories,
+                   "Writers keep their stories during the ramp");
+  command.add_option("--phase", arguments.phases,
+                     "SECOND:NAME; also summarize the events due from then until the next phase; repeatable");
   command.add_flag("--unordered", workload.is_unordered, "Writers do not keep the order of a run across shards");
   command.add_option("--append-timeout", workload.append_timeout, "Timeout of each append");
   command.add_option("--hot-rate", workload.hot_ramp.rate,
@@ -137,6 +145,8 @@ void add_cluster_options(Command& command, LoadArguments& arguments) {
   command.add_option("--story-creation-rate", workload.story_creation_rate, "First appends to new stories per second");
   command.add_option("--replayers", workload.replayer_count, "Readers that replay old ranges and compare digests");
   command.add_option("--process-count", workload.process_count, "Processes that share this workload");
+  command.add_option("--follower-processes", workload.follower_process_count,
+                     "The last processes each run only one follower of the hot story or a busiest story");
   command.add_option("--process-index", arguments.process.process_index, "Index of this process, from 0");
   command.add_option("--start-time", arguments.start_time, "Common start of the warm-up, in cluster time");
   command.add_option("--result-file", arguments.result_path, "Write the input of 'storylog bench merge' here");

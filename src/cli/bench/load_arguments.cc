@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <charconv>
 #include <fstream>
 #include <random>
 
@@ -29,6 +30,17 @@ uint64_t choose_thread_count() {
   return std::clamp(CPU_COUNT(&cores), 1, 8);
 }
 
+Result<bench::Phase> parse_phase(std::string_view text) {
+  bench::Phase phase;
+  const auto [number_end, error] = std::from_chars(text.begin(), text.end(), phase.start_second);
+  const std::string_view suffix(number_end, text.end());
+  if (error != std::errc() || suffix.size() < 2 || suffix.front() != ':') {
+    return make_error(ErrorCode::kInvalidArgument, "--phase={} must have the form SECOND:NAME", text);
+  }
+  phase.name = suffix.substr(1);
+  return phase;
+}
+
 Result<Workload> make_workload(const LoadArguments& arguments) {
   const Result<TrafficShape> shape =
       parse_choice<TrafficShape>("--shape", arguments.shape, {{"fleet", {1000, 1, 1}}, {"bulk", {16, 64, 32}}});
@@ -38,6 +50,7 @@ Result<Workload> make_workload(const LoadArguments& arguments) {
                                                        {"tagged", IdKind::kTagged},
                                                        {"untagged", IdKind::kUntagged},
                                                        {"random", IdKind::kRandom},
+                                                       {"uuid", IdKind::kUuid},
                                                        {"mixed", IdKind::kMixed}});
   if (!id_kind) return id_kind.error();
 
@@ -47,6 +60,11 @@ Result<Workload> make_workload(const LoadArguments& arguments) {
   workload.batch_size = arguments.batch_size.value_or(shape->batch_size);
   workload.pipeline_depth = arguments.pipeline_depth.value_or(shape->pipelined_batch_count * workload.batch_size);
   workload.seed = std::random_device()();
+  for (const std::string& text : arguments.phases) {
+    const Result<bench::Phase> phase = parse_phase(text);
+    if (!phase) return phase.error();
+    workload.phases.push_back(*phase);
+  }
   if (arguments.start_time) {
     const Result<Timestamp> start_time = parse_timestamp(*arguments.start_time);
     if (!start_time) return make_error(ErrorCode::kInvalidArgument, "--start-time: {}", start_time.error().message);
@@ -92,7 +110,8 @@ void add_load_options(Command& command, LoadArguments& arguments) {
   command.add_option("--warmup", workload.warmup, "Load before the measured time; verified but not measured");
   command.add_option("--rate", workload.rate, "Events per second over all Zipf stories");
   command.add_flag("--saturate", workload.is_saturating, "Find the peak rate: keep every writer's pipeline full");
-  command.add_option("--ramp-rate", workload.ramp.rate, "Change the rate linearly to this value");
+  command.add_option("--ramp-rate", workload.ramp.rate,
+                     "Change the rate linearly to this value, while the writers move to new stories");
   command.add_option("--ramp-start", workload.ramp.start, "Start of that change, after the warm-up");
   command.add_option("--ramp-duration", workload.ramp.duration, "Length of that change");
   command.add_option("--shape", arguments.shape, "fleet (1000 writers, single events) or bulk (16 writers, 64 events)");

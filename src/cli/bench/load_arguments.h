@@ -15,7 +15,8 @@ struct LoadArguments {
   bench::Workload workload;  // The fields below override some of its fields.
   bench::ProcessOptions process;
   std::string shape = "fleet";
-  std::string id_kind = "generated";
+  std::string id_kind = "uuid";
+  std::vector<std::string> phases;
   std::optional<uint64_t> writer_count;
   std::optional<uint64_t> batch_size;
   std::optional<uint64_t> pipeline_depth;

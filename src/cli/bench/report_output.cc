@@ -43,6 +43,9 @@ ExitStatus write_run_report(const bench::Workload& workload, bench::Measurements
                             Output& output) {
   verify_histories(workload, measurements);
   if (prints_timeline) write_timeline(make_timeline(workload, measurements), output);
+  for (size_t index = 0; index < workload.phases.size(); ++index) {
+    write_figures(make_phase_summary(workload, measurements, index), output);
+  }
   const ExitStatus status = write_violations(measurements, output);
   write_figures(make_summary(workload, measurements), output);
   return status;

@@ -1,6 +1,8 @@
 // Each test corrupts a correct run in one way, and expects the benchmark to report exactly that.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "bench/load_writer.h"
 #include "bench/story_follower.h"
 #include "core/serialization.h"
@@ -36,12 +38,12 @@ class ScriptedClient final : public LogClient, public EventSink, public EventSou
 
   void open_story(const std::string&, Callback<void> callback) override { callback({}); }
   std::unique_ptr<EventSink> create_sink(const std::string&) override { return std::make_unique<ScriptedClient>(log_); }
-  std::unique_ptr<EventSource> create_source(const std::string&, const EventFilter&) override {
+  std::unique_ptr<EventSource> create_source(const std::string&, const FollowOptions&) override {
     return std::make_unique<ScriptedClient>(log_);
   }
   void append_event(const NewEvent& event, std::function<void(AppendResult)> callback) override {
-    log_.last_event = {log_.last_event.timestamp + 10ns, "id", std::string(event.kind), std::string(event.run_id),
-                       std::string(event.payload)};
+    log_.last_event = {log_.last_event.timestamp + 10ns, std::string(*event.operation_id), std::string(event.kind),
+                       std::string(event.run_id), std::string(event.payload)};
     log_.append_callback = std::move(callback);
   }
   void read_batch(Callback<EventBatch> callback) override { log_.read_callback = std::move(callback); }
@@ -96,13 +98,15 @@ class VerificationTest : public testing::Test {
     return total.violations;
   }
 
-  const Workload workload_{.chronicle = "c", .process_count = 2, .writer_count = 1, .story_count = 1};
+  Workload workload_{.chronicle = "c", .process_count = 2, .writer_count = 1, .story_count = 1, .duplicate_share = 0};
   LinuxRuntime runtime_;
   RunState run_{workload_, 1};
   ThreadContext writer_context_{runtime_, run_};
   ThreadContext reader_context_{runtime_, run_};
   ScriptedLog log_;
-  LoadWriter writer_{writer_context_, std::make_unique<ScriptedClient>(log_), 0, [](LoadWriter&) {}};
+  ScriptedLog other_log_;
+  EventSender other_sender_{writer_context_, std::make_unique<ScriptedClient>(other_log_)};
+  LoadWriter writer_{writer_context_, std::make_unique<ScriptedClient>(log_), other_sender_, 0, [](LoadWriter&) {}};
   std::optional<StoryFollower> follower_;
 };
 
@@ -192,6 +196,41 @@ TEST_F(VerificationTest, DetectsStampsThatContradictCallOrder) {
   log_.last_event.timestamp = {};
   deliver_batch({append_event(), first});
   EXPECT_THAT(list_violations(), ElementsAre(HasSubstr("writer=0 sequence=1 is duplicated or out of order")));
+}
+
+TEST_F(VerificationTest, DetectsWrongAnswersToDuplicates) {
+  const AcknowledgedEvent original{.timestamp = make_timestamp(10)};
+  for (const AppendResult& result : std::vector<AppendResult>{
+           Acknowledgement{original.timestamp, "id", true}, AppendError{{ErrorCode::kOutcomeUnknown}},
+           Acknowledgement{original.timestamp + 1ns, "id", true}, Acknowledgement{original.timestamp, "id", false},
+           AppendError{{ErrorCode::kOperationIdConflict}}}) {
+    other_sender_.append_duplicate(original);
+    other_log_.append_callback(result);
+  }
+  deliver_batch({});
+  EXPECT_THAT(list_violations(),
+              ElementsAre(HasSubstr("duplicate=true"), HasSubstr("duplicate=false"), HasSubstr("got a conflict")));
+}
+
+TEST_F(VerificationTest, DuplicatesRepeatOldAndRecentEventsFromBothClients) {
+  std::vector<StoredEvent> originals(1000);
+  for (StoredEvent& original : originals) original = append_event();
+  workload_.duplicate_share = 1;
+  std::map<const ScriptedLog*, std::set<size_t>> ages_by_client;
+  for (int count = 0; count < 1000; ++count) {
+    other_log_ = {};
+    writer_.append_batch(3s);
+    const ScriptedLog& log = other_log_.append_callback ? other_log_ : log_;
+    const auto original = std::ranges::find(originals, log.last_event.operation_id, &StoredEvent::operation_id);
+    ASSERT_NE(original, originals.end());
+    EXPECT_EQ(log.last_event.payload, original->payload);
+    ages_by_client[&log].insert(originals.end() - original);
+  }
+  ASSERT_EQ(ages_by_client.size(), 2);
+  for (const auto& [client, ages] : ages_by_client) {
+    EXPECT_EQ(*ages.begin(), 1);
+    EXPECT_GT(*ages.rbegin(), 400);
+  }
 }
 
 TEST_F(VerificationTest, DetectsConflictForNewId) {
