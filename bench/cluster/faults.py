@@ -1,5 +1,6 @@
 """Faults that a host injects into itself. Every host calls each function, and only the targets act."""
 
+import argparse
 import ctypes
 import json
 import random
@@ -10,8 +11,7 @@ from collections.abc import Callable
 
 from host import PORTS, Host
 
-PAUSE_SECONDS = 30
-SELECTION_SECONDS = 10
+SELECTION_SECONDS = 3
 MAX_CLOCK_OFFSET_SECONDS = 0.005
 MAX_CLOCK_DRIFT_PPM = 50
 CLOCK_STEPS_SECONDS = (5, -5, 30)
@@ -22,7 +22,12 @@ def step_clock(seconds: float) -> None:
     time.clock_settime_ns(time.CLOCK_REALTIME, time.time_ns() + round(seconds * 1e9))
 
 
-def skew_clocks(host: Host, _chronicle: str) -> None:
+def skew_clock(host: Host) -> None:
+    """Offsets the clock and makes it drift. A marker file keeps the offsets of several calls from adding up."""
+    marker_path = host.log_directory / "clock-skewed"
+    if marker_path.exists():
+        return
+    marker_path.touch()
     generator = random.Random(host.name)
     step_clock(generator.choice((-1, 1)) * MAX_CLOCK_OFFSET_SECONDS)
     drift_ppm = generator.randint(-MAX_CLOCK_DRIFT_PPM, MAX_CLOCK_DRIFT_PPM)
@@ -31,7 +36,7 @@ def skew_clocks(host: Host, _chronicle: str) -> None:
         raise OSError(ctypes.get_errno(), f"adjtimex failed for drift_ppm={drift_ppm}")
 
 
-def step_clocks(host: Host, _chronicle: str) -> None:
+def step_clocks(host: Host, _options: argparse.Namespace) -> None:
     for role in ("keeper", "merger", "load", "recorder"):
         for name, seconds in zip(host.hosts[role], CLOCK_STEPS_SECONDS, strict=False):
             if name == host.name:
@@ -40,44 +45,43 @@ def step_clocks(host: Host, _chronicle: str) -> None:
         step_clock(CLOCK_STEPS_SECONDS[0])
 
 
-def pause_process(host: Host, role: str) -> None:
+def pause_process(host: Host, role: str, seconds: int) -> None:
     print(f"pausing {role} on {host.name}", flush=True)
     host.send_signal(role, signal.SIGSTOP)
-    time.sleep(PAUSE_SECONDS)
+    time.sleep(seconds)
     host.send_signal(role, signal.SIGCONT)
 
 
-def pause_keeper(host: Host, chronicle: str) -> None:
+def pause_keeper(host: Host, options: argparse.Namespace) -> None:
     """Pauses a leader of the hot story after SELECTION_SECONDS, over which the keepers spread their queries."""
     pause_time = time.monotonic() + SELECTION_SECONDS
-    selection_story = f"control/{chronicle}-pause"
+    control_story = f"control/{options.name}"
     if host.name == host.hosts["coordinator"][0]:
-        leader = host.run_storylog("story", "describe", f"{chronicle}/hot")["shards"][0]["leader"]
-        host.run_storylog("append", selection_story, f"--kind={leader}", "{}")
+        leader = host.run_storylog("story", "describe", f"{options.name}/hot")["shards"][0]["leader"]
+        host.run_storylog("append", control_story, "--kind=pause", leader)
     if not host.has_role("keeper"):
         return
-    time.sleep(SELECTION_SECONDS * random.uniform(0.4, 0.9))
-    if host.run_storylog("replay", selection_story)["kind"] == f"keeper-{host.name}":
+    time.sleep(SELECTION_SECONDS * random.uniform(0, 0.7))
+    if host.wait_for_events(control_story, "pause", 1)[0]["payload"] == f"keeper-{host.name}":
         time.sleep(max(0, pause_time - time.monotonic()))
-        pause_process(host, "keeper")
+        pause_process(host, "keeper", options.pause_seconds)
 
 
-def kill_merger(host: Host, _chronicle: str) -> None:
+def kill_merger(host: Host, _options: argparse.Namespace) -> None:
     if host.name == host.hosts["merger"][-1]:
         host.send_signal("merger", signal.SIGKILL)
 
 
-def pause_etcd_leader(host: Host, _chronicle: str) -> None:
+def pause_etcd_leader(host: Host, options: argparse.Namespace) -> None:
     if not host.has_role("etcd"):
         return
     command = ["etcdctl", f"--endpoints={host.name}:{PORTS['etcd']}", "--write-out=json", "endpoint", "status"]
     status = json.loads(subprocess.check_output(command))[0]["Status"]
     if status["leader"] == status["header"]["member_id"]:
-        pause_process(host, "etcd")
+        pause_process(host, "etcd", options.pause_seconds)
 
 
-FAULTS: dict[str, Callable[[Host, str], None]] = {
-    "skew-clocks": skew_clocks,
+FAULTS: dict[str, Callable[[Host, argparse.Namespace], None]] = {
     "step-clocks": step_clocks,
     "pause-keeper": pause_keeper,
     "kill-merger": kill_merger,

@@ -7,10 +7,11 @@ Use only disposable machines on a private network: the servers are unauthenticat
 import argparse
 from pathlib import Path
 
-from faults import FAULTS
+from campaign import DEFAULT_PHASE_SECONDS
+from faults import FAULTS, skew_clock
 from host import ROLES, Host, read_hosts
 from scenario import Scenario
-from servers import delete_servers, start_servers
+from servers import delete_servers, start_servers, wait_until_healthy
 
 
 def parse_fault(text: str) -> tuple[int, str]:
@@ -30,16 +31,20 @@ def parse_arguments() -> argparse.Namespace:
     actions = parser.add_subparsers(dest="action", required=True)
     start = actions.add_parser("start", help=start_servers.__doc__)
     start.add_argument("settings", nargs="*", metavar="KEY=VALUE")
+    start.add_argument("--skew-clocks", action="store_true", help="set the hosts' clocks 10 ms apart; needs root")
     actions.add_parser("delete", help=delete_servers.__doc__)
-    run = actions.add_parser("run", help="Runs the load, the recorders and the faults, and samples resource usage.")
-    run.add_argument("--seconds", type=int, default=20, help="measured time")
-    run.add_argument("--setup-seconds", type=int, default=10, help="time for all hosts to start and connect")
-    run.add_argument("--warmup-seconds", type=int, default=10)
-    run.add_argument("--sample-seconds", type=int, default=10, help="interval of the usage samples")
+    run = actions.add_parser("run", help="Runs a campaign start with faults, and samples resource usage.")
+    run.add_argument("--scale", type=float, help="share of the full load; by default, that of the keepers in 80")
+    run.add_argument("--setup-seconds", type=int, default=8, help="time for the clients to start and connect")
+    run.add_argument("--warmup-seconds", type=int, default=15)
+    for phase, seconds in DEFAULT_PHASE_SECONDS.items():
+        option = f"--{phase.rpartition('/')[2]}-seconds"
+        run.add_argument(option, dest=phase, metavar="SECONDS", type=int, default=seconds, help="0 omits this phase")
+    run.add_argument("--pause-seconds", type=int, default=6, help="how long a paused process stays paused")
     run.add_argument("--recorder-rate", type=int, default=2000, help="events per second of each recorder")
     run.add_argument("--fault", type=parse_fault, action="append", default=[], metavar="SECOND:" + "|".join(FAULTS))
     run.add_argument("name", help="a new name for this run and its chronicle")
-    run.add_argument("bench_arguments", nargs=argparse.REMAINDER, help="options of `storylog bench`")
+    run.add_argument("bench_arguments", nargs=argparse.REMAINDER, help="options of `storylog bench`, as --NAME=VALUE")
     return parser.parse_args()
 
 
@@ -52,11 +57,15 @@ def main() -> None:
     for directory in directories:
         directory.mkdir(parents=True, exist_ok=True)
     if options.action == "start":
+        if options.skew_clocks:
+            skew_clock(host)
         start_servers(host, options.settings)
+        if host.name == host.hosts["coordinator"][0]:
+            wait_until_healthy(host)
     elif options.action == "delete":
         delete_servers(host)
     else:
-        Scenario(host, options).run_tasks(options.bench_arguments)
+        Scenario(host, options).run_tasks()
 
 
 if __name__ == "__main__":

@@ -4,8 +4,9 @@ import shutil
 import signal
 import time
 
-from host import PORTS, SERVER_ROLES, Host
+from host import NODE_ROLES, PORTS, ROLES, SERVER_ROLES, Host
 
+START_TIMEOUT_SECONDS = 90
 ETCD_PEER_PORT = 2380
 BUCKET = "archive"
 ACCESS_KEY_ID = "benchmark-access-key"
@@ -19,9 +20,9 @@ def make_etcd_command(host: Host) -> list[str]:
         f"--name={host.name}",
         f"--data-dir={host.data_directory / 'etcd'}",
         f"--initial-cluster={members}",
-        f"--listen-peer-urls=http://0.0.0.0:{ETCD_PEER_PORT}",
+        f"--listen-peer-urls=http://{host.resolve_address()}:{ETCD_PEER_PORT}",
         f"--initial-advertise-peer-urls=http://{host.name}:{ETCD_PEER_PORT}",
-        f"--listen-client-urls=http://0.0.0.0:{PORTS['etcd']}",
+        f"--listen-client-urls=http://{host.resolve_address()}:{PORTS['etcd']}",
         f"--advertise-client-urls=http://{host.name}:{PORTS['etcd']}",
         "--heartbeat-interval=50",
         "--election-timeout=500",
@@ -36,7 +37,11 @@ def make_etcd_command(host: Host) -> list[str]:
 def make_archive_command(host: Host) -> list[str]:
     environment = [f"MINIO_ROOT_USER={ACCESS_KEY_ID}", f"MINIO_ROOT_PASSWORD={SECRET_ACCESS_KEY}"]
     environment += ["MINIO_UPDATE=off", "MINIO_BROWSER=off"]
-    options = ["--quiet", f"--address=:{PORTS['archive']}", str(host.data_directory / "archive")]
+    options = [
+        "--quiet",
+        f"--address={host.resolve_address()}:{PORTS['archive']}",
+        str(host.data_directory / "archive"),
+    ]
     return ["env", *environment, "minio", "server", *options]
 
 
@@ -45,7 +50,7 @@ def make_node_command(host: Host, role: str, extra_settings: list[str]) -> list[
         f"node.name={role}-{host.name}",
         f"node.machine={host.name}",
         f"node.data_directory={host.data_directory / role}",
-        f"node.listen_address=0.0.0.0:{PORTS[role]}",
+        f"node.listen_address={host.resolve_address()}:{PORTS[role]}",
         f"node.advertise_address={host.name}:{PORTS[role]}",
         f"etcd.endpoints={host.get_endpoints('etcd')}",
     ]
@@ -79,11 +84,27 @@ def start_servers(host: Host, settings: list[str]) -> None:
         host.start_process(role, command)
 
 
+def wait_until_healthy(host: Host) -> None:
+    """Waits until the cluster is healthy, has all of its nodes, and has a partition for each keeper."""
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while True:
+        status = host.run_storylog("status", check=False)
+        if (
+            status.get("healthy")
+            and all(status[f"{role}s"]["live"] == len(host.hosts[role]) for role in NODE_ROLES)
+            and status["partition_count"] >= len(host.hosts["keeper"])
+        ):
+            return
+        if time.monotonic() > deadline:
+            raise SystemExit(f"the cluster is not complete and healthy after {START_TIMEOUT_SECONDS} s: {status}")
+        time.sleep(0.5)
+
+
 def delete_servers(host: Host) -> None:
-    """Kills the host's servers, and deletes their data and logs."""
-    for role in SERVER_ROLES:
+    """Kills the host's processes, and deletes their data and logs."""
+    for role in ROLES:
         host.send_signal(role, signal.SIGKILL)
         while host.find_process(role):
             time.sleep(0.05)
         shutil.rmtree(host.data_directory / role, ignore_errors=True)
-        (host.log_directory / f"{role}.log").unlink(missing_ok=True)
+        host.get_log_path(role).unlink(missing_ok=True)

@@ -32,16 +32,7 @@ void combine_map(Map& total, const Map& other) {
 void combine_intervals(std::vector<IntervalMeasurements>& totals, const std::vector<IntervalMeasurements>& others) {
   totals.resize(std::max(totals.size(), others.size()));
   for (size_t index = 0; index < others.size(); ++index) {
-    IntervalMeasurements& total = totals[index];
-    const IntervalMeasurements& other = others[index];
-    total.offered_count += other.offered_count;
-    combine_map(total.error_counts, other.error_counts);
-    total.hot_acknowledgement_latency.add_histogram(other.hot_acknowledgement_latency);
-    total.background_acknowledgement_latency.add_histogram(other.background_acknowledgement_latency);
-    total.background_followers.add_measurements(other.background_followers);
-    total.hot_followers.add_measurements(other.hot_followers);
-    total.filtered_followers.add_measurements(other.filtered_followers);
-    total.send_delay.add_histogram(other.send_delay);
+    totals[index].add_measurements(others[index]);
   }
 }
 
@@ -56,6 +47,17 @@ void FollowerMeasurements::add_freeze(Duration freeze, uint32_t story_index) {
 void FollowerMeasurements::add_measurements(const FollowerMeasurements& other) {
   time_to_final.add_histogram(other.time_to_final);
   add_freeze(other.longest_freeze, other.frozen_story_index);
+}
+
+void IntervalMeasurements::add_measurements(const IntervalMeasurements& other) {
+  offered_count += other.offered_count;
+  combine_map(error_counts, other.error_counts);
+  hot_acknowledgement_latency.add_histogram(other.hot_acknowledgement_latency);
+  background_acknowledgement_latency.add_histogram(other.background_acknowledgement_latency);
+  background_followers.add_measurements(other.background_followers);
+  hot_followers.add_measurements(other.hot_followers);
+  filtered_followers.add_measurements(other.filtered_followers);
+  send_delay.add_histogram(other.send_delay);
 }
 
 LatencyHistogram IntervalMeasurements::combine_acknowledgements() const {

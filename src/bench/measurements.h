@@ -43,6 +43,7 @@ struct IntervalMeasurements {
   FollowerMeasurements filtered_followers;
   LatencyHistogram send_delay;  // Only of a phase.
 
+  void add_measurements(const IntervalMeasurements& other);
   LatencyHistogram combine_acknowledgements() const;
   FollowerMeasurements combine_followers() const;
 

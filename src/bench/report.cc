@@ -88,6 +88,29 @@ void add_hot_story_columns(json::object& row, const IntervalMeasurements& entry)
   row["hot_freeze_us"] = count_microseconds(entry.hot_followers.longest_freeze);
 }
 
+json::object make_phase_summary(const Workload& workload, std::string_view name, Duration start, Duration end,
+                                const IntervalMeasurements& phase) {
+  const LatencyHistogram acknowledgements = phase.combine_acknowledgements();
+  const FollowerMeasurements followers = phase.combine_followers();
+  json::object report;
+  report["phase"] = name;
+  report["start_second"] = start / 1s;
+  report["end_second"] = end / 1s;
+  report["offered_per_second"] = compute_rate_per_second(phase.offered_count, end - start);
+  report["goodput_per_second"] = compute_rate_per_second(acknowledgements.sample_count, end - start);
+  add_latency(report, "ack", acknowledgements);
+  add_latency(report, "hot_ack", phase.hot_acknowledgement_latency);
+  add_latency(report, "time_to_final", followers.time_to_final);
+  add_latency(report, "background_time_to_final", phase.background_followers.time_to_final);
+  add_latency(report, "hot_time_to_final", phase.hot_followers.time_to_final);
+  add_latency(report, "filtered_time_to_final", phase.filtered_followers.time_to_final);
+  add_latency(report, "send_delay", phase.send_delay);
+  report["worst_freeze_us"] = count_microseconds(followers.longest_freeze);
+  report["worst_freeze_story"] = workload.get_story_name(followers.frozen_story_index);
+  add_error_figures(report, phase.error_counts);
+  return report;
+}
+
 }  // namespace
 
 int64_t compute_rate_per_second(uint64_t count, Duration duration) {
@@ -136,32 +159,27 @@ std::vector<json::object> make_timeline(const Workload& workload, const Measurem
   return rows;
 }
 
-json::object make_phase_summary(const Workload& workload, const Measurements& measurements, size_t phase_index) {
-  const IntervalMeasurements& phase = measurements.phases.at(phase_index);
+std::vector<json::object> make_phase_summaries(const Workload& workload, const Measurements& measurements) {
+  const std::vector<Phase>& phases = workload.phases;
   const auto get_start = [&](size_t index) -> Duration {
-    return index < workload.phases.size() ? std::chrono::seconds(workload.phases[index].start_second)
-                                          : workload.duration;
+    return index < phases.size() ? std::chrono::seconds(phases[index].start_second) : workload.duration;
   };
-  const Duration duration = get_start(phase_index + 1) - get_start(phase_index);
-  const LatencyHistogram acknowledgements = phase.combine_acknowledgements();
-  const FollowerMeasurements followers = phase.combine_followers();
-  json::object report;
-  report["phase"] = workload.phases[phase_index].name;
-  report["start_second"] = get_start(phase_index) / 1s;
-  report["end_second"] = get_start(phase_index + 1) / 1s;
-  report["offered_per_second"] = compute_rate_per_second(phase.offered_count, duration);
-  report["goodput_per_second"] = compute_rate_per_second(acknowledgements.sample_count, duration);
-  add_latency(report, "ack", acknowledgements);
-  add_latency(report, "hot_ack", phase.hot_acknowledgement_latency);
-  add_latency(report, "time_to_final", followers.time_to_final);
-  add_latency(report, "background_time_to_final", phase.background_followers.time_to_final);
-  add_latency(report, "hot_time_to_final", phase.hot_followers.time_to_final);
-  add_latency(report, "filtered_time_to_final", phase.filtered_followers.time_to_final);
-  add_latency(report, "send_delay", phase.send_delay);
-  report["worst_freeze_us"] = count_microseconds(followers.longest_freeze);
-  report["worst_freeze_story"] = workload.get_story_name(followers.frozen_story_index);
-  add_error_figures(report, phase.error_counts);
-  return report;
+  const auto get_group_name = [&](size_t index) { return phases[index].name.substr(0, phases[index].name.find('/')); };
+  std::vector<json::object> summaries;
+  for (size_t index = 0; index < phases.size();) {
+    const size_t first_index = index;
+    const std::string group_name = get_group_name(first_index);
+    IntervalMeasurements group;
+    for (; index < phases.size() && get_group_name(index) == group_name; ++index) {
+      const IntervalMeasurements& phase = measurements.phases.at(index);
+      summaries.push_back(
+          make_phase_summary(workload, phases[index].name, get_start(index), get_start(index + 1), phase));
+      group.add_measurements(phase);
+    }
+    if (index == first_index + 1) continue;
+    summaries.push_back(make_phase_summary(workload, group_name, get_start(first_index), get_start(index), group));
+  }
+  return summaries;
 }
 
 }  // namespace storylog::bench

@@ -14,7 +14,8 @@ int64_t compute_rate_per_second(uint64_t count, Duration duration);
 
 // The fields are listed in docs/internals/benchmarks.md. Those of a latency without samples are omitted.
 json::object make_summary(const Workload& workload, const Measurements& measurements);
-json::object make_phase_summary(const Workload& workload, const Measurements& measurements, size_t phase_index);
+// Consecutive phases named GROUP/PART are followed by a summary of their group.
+std::vector<json::object> make_phase_summaries(const Workload& workload, const Measurements& measurements);
 std::vector<json::object> make_timeline(const Workload& workload, const Measurements& measurements);
 
 }  // namespace storylog::bench

@@ -49,14 +49,15 @@ def test_verified_event_count_matches_an_independent_replay(shared_cluster):
 def test_default_ramp_moves_uuid_writers_to_new_stories(shared_cluster):
     ramp = ["--ramp-rate=2000", "--ramp-start=1s", "--ramp-duration=1s", "--duplicate-share=0.1", "--replayers=1"]
     hot_story = ["--hot-rate=1000", "--hot-start=1s", "--hot-ramp-duration=1s", "--hot-writers=5"]
-    phases = ["--warmup=0s", "--duration=3s", "--phase=0:normal", "--phase=1:ramp", "--phase=2:peak"]
-    normal, ramp, peak, summary = shared_cluster.run_client_command(
+    phases = ["--warmup=0s", "--duration=3s", "--phase=0:normal", "--phase=1:campaign/ramp", "--phase=2:campaign/peak"]
+    normal, ramp, peak, campaign, summary = shared_cluster.run_client_command(
         "bench", *SMALL_LOAD, *ramp, *hot_story, *phases, "--hot-filtered-followers=2", "--chronicle=bench-ramp"
     ).records
     assert (summary["error_count"], summary["violation_count"]) == (0, 0)
     assert summary["duplicates_checked"] > 0
     counts = [phase["goodput_per_second"] for phase in (normal, ramp, peak)]
     assert counts == pytest.approx([1000, 2000, 3000], rel=0.2)
+    assert campaign["goodput_per_second"] == pytest.approx(sum(counts[1:]) / 2, abs=1)
 
     *events, _ = shared_cluster.run_client_command("replay", "bench-ramp").records
     assert len({event["operation_id"] for event in events}) == len(events) == summary["events_checked_by_digest"]

@@ -43,9 +43,7 @@ ExitStatus write_run_report(const bench::Workload& workload, bench::Measurements
                             Output& output) {
   verify_histories(workload, measurements);
   if (prints_timeline) write_timeline(make_timeline(workload, measurements), output);
-  for (size_t index = 0; index < workload.phases.size(); ++index) {
-    write_figures(make_phase_summary(workload, measurements, index), output);
-  }
+  for (const json::object& summary : make_phase_summaries(workload, measurements)) write_figures(summary, output);
   const ExitStatus status = write_violations(measurements, output);
   write_figures(make_summary(workload, measurements), output);
   return status;
