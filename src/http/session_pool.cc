@@ -23,6 +23,7 @@ class TokenRuntime final : public Runtime {
   MonotonicTime get_monotonic_time() override { return base_.get_monotonic_time(); }
   Timestamp get_wall_time() override { return base_.get_wall_time(); }
   Duration get_busy_time() override { return base_.get_busy_time(); }
+  MachineCpuTime read_machine_cpu_time() override { return base_.read_machine_cpu_time(); }
   uint64_t generate_random() override { return base_.generate_random(); }
   void post_task(Task task) override { base_.post_task(std::move(task)); }
   std::unique_ptr<Timer> create_timer() override { return base_.create_timer(); }

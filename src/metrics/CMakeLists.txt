@@ -1,1 +1,1 @@
-storylog_add_library(metrics storylog_rpc storylog_role)
+storylog_add_library(metrics storylog_rpc storylog_role storylog_linux_runtime)

@@ -1,9 +1,11 @@
 #pragma once
 
-#include <initializer_list>
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "core/duration_histogram.h"
 
 namespace storylog {
 
@@ -16,11 +18,15 @@ class MetricSet {
   };
 
   // The metric is a counter if `name` ends in "_total", and otherwise a gauge.
-  void add_sample(std::string_view name, std::string_view help, double value, std::initializer_list<Label> labels = {});
+  void add_sample(std::string_view name, std::string_view help, double value, const std::vector<Label>& labels = {});
+  void add_histogram(std::string_view name, std::string_view help, const DurationHistogram& histogram,
+                     const std::vector<Label>& labels = {});
 
   std::string format_text() const;
 
  private:
+  std::string& get_family(std::string_view name, std::string_view help, std::string_view type);
+
   std::map<std::string, std::string> families_;
 };
 

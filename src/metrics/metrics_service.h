@@ -3,16 +3,16 @@
 #include "metrics/metric_set.h"
 #include "role/node_context.h"
 #include "rpc/rpc_client.h"
+#include "runtime/linux/linux_runtime.h"
 #include "schema/metrics_messages.h"
 
 namespace storylog {
 
-// Answers GetMetricsRequest by asking its own node for the reports that the role already serves, so the roles keep no
-// state for metrics.
+// Answers GetMetricsRequest from the statistics of its own node, and the reports that the role already serves.
 class MetricsService {
  public:
-  // Registers the handler. `node` must outlive the service. Every reply includes `constant_metrics`.
-  MetricsService(const NodeContext& node, MetricSet constant_metrics);
+  // Registers the handler. `node` and its `runtime` must outlive the service. Every reply includes `constant_metrics`.
+  MetricsService(const NodeContext& node, const LinuxRuntime& runtime, MetricSet constant_metrics);
 
  private:
   void collect_metrics(const Responder<GetMetricsReply>& responder);
@@ -21,6 +21,7 @@ class MetricsService {
   void add_report(MetricSet metrics, const Responder<GetMetricsReply>& responder, Continuation on_added);
 
   const NodeContext& node_;
+  const LinuxRuntime& runtime_;
   const MetricSet constant_metrics_;
   RpcClient client_;
 };

@@ -1,9 +1,18 @@
 #include "metrics/report_metrics.h"
 
+#include <boost/core/demangle.hpp>
+
 namespace storylog {
 namespace {
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// Returns "Append" for storylog::AppendRequest.
+std::string get_method_name(const std::type_info& request_type) {
+  const std::string qualified_name = boost::core::demangle(request_type.name());
+  const std::string name = qualified_name.substr(qualified_name.rfind(':') + 1);
+  return name.substr(0, name.rfind("Request"));
+}
 
 void add_partition_metrics(MetricSet& metrics, const PartitionLoad& replica) {
   const std::string partition = std::to_string(replica.partition.value);
@@ -54,6 +63,22 @@ void add_node_metrics(MetricSet& metrics, const NodeRecord& node, Duration clock
 void add_report_metrics(MetricSet& metrics, const ProcessStatistics& statistics) {
   metrics.add_sample("process_cpu_seconds_total", "User and system CPU time.", convert_to_seconds(statistics.cpu_time));
   metrics.add_sample("storylog_peak_resident_bytes", "Peak resident memory.", statistics.peak_resident_bytes);
+}
+
+void add_report_metrics(MetricSet& metrics, const MethodStatistics& statistics) {
+  const std::string method = get_method_name(*statistics.request_type);
+  const MetricSet::Label label{"method", method};
+  metrics.add_sample("storylog_rpc_requests_total", "Requests received.", statistics.request_count, {label});
+  metrics.add_sample("storylog_rpc_request_bytes_total", "Size of the requests.", statistics.request_bytes, {label});
+  metrics.add_sample("storylog_rpc_reply_bytes_total", "Size of the replies.", statistics.reply_bytes, {label});
+  metrics.add_histogram("storylog_rpc_latency_seconds", "Time from reading a request until its reply.",
+                        statistics.reply_latency, {label});
+}
+
+void add_report_metrics(MetricSet& metrics, const KeeperStatistics& statistics) {
+  metrics.add_histogram("storylog_keeper_time_to_close_seconds",
+                        "Age of the oldest time that each entry of a leader closes, less the acceptance window.",
+                        statistics.time_to_close);
 }
 
 void add_report_metrics(MetricSet& metrics, const KeeperLoad& load) {

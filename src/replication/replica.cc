@@ -97,6 +97,8 @@ void Replica::apply_entries(const std::vector<LogEntry>& entries) {
     // A deposed leader can copy a successor's entries, which its state machine must not take for its own.
     if (leader_ && (is_skip || entry.index > state_.store.get_commit_index(leader_->get_epoch().number)))
       stop_leading();
+    if (const NodeContext& node = state_.context.node; leader_ && leader_->is_serving())
+      node.keeper_statistics->time_to_close.add_sample(std::max(node.clock.get_time() - state_.applied_clock, 0ns));
     state_.applied_index = entry.index;
     state_.applied_clock = entry.clock;
     if (is_skip) state_.store.trim_entries(entry.index);

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/duration_histogram.h"
 #include "metadata/metadata_store.h"
 #include "role/health_checks.h"
 #include "rpc/rpc_server.h"
@@ -12,6 +13,11 @@
 #include "schema/topology.h"
 
 namespace storylog {
+
+// What a keeper measures for its metrics alone.
+struct KeeperStatistics {
+  DurationHistogram time_to_close;  // For each entry that a leader applies, the age of the previous entry's clock.
+};
 
 // What a role gets from its process, in production and in the simulator. Everything outlives the role.
 // A role is constructed after the data directory is locked and verified, the clock is synchronized and `self` is
@@ -26,6 +32,7 @@ struct NodeContext {
   std::string data_directory;
   std::vector<Address> coordinators;  // Some of those known at start-up; at least one.
   std::shared_ptr<HealthChecks> health = std::make_shared<HealthChecks>();
+  std::shared_ptr<KeeperStatistics> keeper_statistics = std::make_shared<KeeperStatistics>();
 };
 
 // A keeper, merger or coordinator. It starts in its constructor, and is destroyed only when its event loop will

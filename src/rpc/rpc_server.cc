@@ -5,14 +5,23 @@
 
 namespace storylog {
 
+std::shared_ptr<ServerConnection> ReplyChannel::start_reply(size_t size_bytes) const {
+  auto connection = connection_.lock();
+  if (!connection || call_id_ == rpc::kNoCallId) return nullptr;
+  if (statistics_ != nullptr) {
+    statistics_->reply_bytes += size_bytes;
+    statistics_->reply_latency.add_sample(connection->get_monotonic_time() - dispatch_time_);
+  }
+  return connection;
+}
+
 void ReplyChannel::send_error(const Error& error) const {
-  const auto connection = connection_.lock();
-  if (connection && call_id_ != rpc::kNoCallId) connection->send_error(call_id_, error);
+  if (const auto connection = start_reply(error.message.size())) connection->send_error(call_id_, error);
 }
 
 void ReplyChannel::send_encoded(std::string_view body, SharedBytes attachment) const {
-  const auto connection = connection_.lock();
-  if (connection && call_id_ != rpc::kNoCallId) connection->send_reply(call_id_, body, std::move(attachment));
+  if (const auto connection = start_reply(body.size() + attachment.size()))
+    connection->send_reply(call_id_, body, std::move(attachment));
 }
 
 bool ReplyChannel::is_connected() const {
@@ -47,8 +56,16 @@ Result<Address> RpcServer::listen(const Address& address) {
   return listener_->get_address();
 }
 
-void RpcServer::register_encoded_handler(MethodId method, EncodedHandler handler) {
-  handlers_[method] = std::move(handler);
+void RpcServer::register_encoded_handler(MethodId method, const std::type_info& request_type, EncodedHandler handler) {
+  methods_[method] = {std::move(handler), {&request_type}};
+}
+
+std::vector<MethodStatistics> RpcServer::list_statistics() const {
+  std::vector<MethodStatistics> statistics;
+  for (const auto& [method_id, method] : methods_) {
+    if (method.statistics.request_count > 0) statistics.push_back(method.statistics);
+  }
+  return statistics;
 }
 
 void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
@@ -64,13 +81,18 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
 
 void RpcServer::dispatch_request(IncomingRequest&& request) {
   auto& [method, message, channel] = request;
-  const auto handler = handlers_.find(method);
-  if (handler == handlers_.end()) {
+  const auto found = methods_.find(method);
+  if (found == methods_.end()) {
     return channel.send_error(make_error(ErrorCode::kUnavailable,
                                          "node at {} does not serve method={}: it is starting, or has another role",
                                          listener_->get_address(), method));
   }
-  handler->second(std::move(message), std::move(channel));
+  auto& [handler, statistics] = found->second;
+  ++statistics.request_count;
+  statistics.request_bytes += message.body.size() + message.attachment.size();
+  channel.statistics_ = &statistics;
+  channel.dispatch_time_ = runtime_.get_monotonic_time();
+  handler(std::move(message), std::move(channel));
 }
 
 }  // namespace storylog

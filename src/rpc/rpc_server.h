@@ -4,8 +4,11 @@
 #include <map>
 #include <memory>
 #include <string_view>
+#include <typeinfo>
 #include <utility>
+#include <vector>
 
+#include "core/duration_histogram.h"
 #include "core/serialization.h"
 #include "rpc/message.h"
 #include "rpc/token_rights.h"
@@ -14,6 +17,15 @@
 namespace storylog {
 
 class ServerConnection;
+
+// The requests of one method since a server started. Sizes exclude the frame headers.
+struct MethodStatistics {
+  const std::type_info* request_type = nullptr;
+  uint64_t request_count = 0;
+  uint64_t request_bytes = 0;
+  uint64_t reply_bytes = 0;
+  DurationHistogram reply_latency;  // From the dispatch of a request until its reply or error.
+};
 
 // The destination of one request's reply. Copyable, and may outlive the connection and the server, in which case
 // sending does nothing. If no reply is sent, the caller times out.
@@ -42,9 +54,16 @@ class ReplyChannel {
   void send_encoded(std::string_view body, SharedBytes attachment) const;
 
  private:
+  friend class RpcServer;
+
+  // Returns the connection to send a reply on, or null if none is to be sent.
+  std::shared_ptr<ServerConnection> start_reply(size_t size_bytes) const;
+
   std::weak_ptr<ServerConnection> connection_;
   uint64_t call_id_ = 0;
   std::shared_ptr<const TokenRights> rights_;
+  MethodStatistics* statistics_ = nullptr;  // Outlives the connection.
+  MonotonicTime dispatch_time_;
 };
 
 template <typename Reply>
@@ -83,12 +102,16 @@ class RpcServer {
   void set_guard_factory(std::function<RequestHandler()> create_guard) { create_guard_ = std::move(create_guard); }
   void dispatch_request(IncomingRequest&& request);
 
+  // Omits the methods that have had no request.
+  std::vector<MethodStatistics> list_statistics() const;
+
   // `handler` takes (Request, Responder<Request::Reply>) or (Request, SharedBytes attachment, Responder<...>);
   // for a notification it takes (Request), and the reply is empty.
   template <typename Request, typename Handler>
   void register_handler(Handler handler) {
     register_encoded_handler(
-        Request::kMethod, [handler = std::move(handler)](EncodedMessage&& message, ReplyChannel&& channel) mutable {
+        Request::kMethod, typeid(Request),
+        [handler = std::move(handler)](EncodedMessage&& message, ReplyChannel&& channel) mutable {
           Result<Request> request = deserialize<Request>(message.body.view());
           if (!request) return channel.send_error(request.error());
           if constexpr (std::is_invocable_v<Handler, Request>) {
@@ -106,11 +129,16 @@ class RpcServer {
  private:
   using EncodedHandler = std::function<void(EncodedMessage&&, ReplyChannel&&)>;
 
-  void register_encoded_handler(MethodId method, EncodedHandler handler);
+  struct Method {
+    EncodedHandler handler;
+    MethodStatistics statistics;
+  };
+
+  void register_encoded_handler(MethodId method, const std::type_info& request_type, EncodedHandler handler);
   void accept_connection(std::unique_ptr<Connection> connection);
 
   Runtime& runtime_;
-  std::map<MethodId, EncodedHandler> handlers_;
+  std::map<MethodId, Method> methods_;
   std::function<RequestHandler()> create_guard_;
   uint64_t last_connection_id_ = 0;
   std::map<uint64_t, std::shared_ptr<ServerConnection>> connections_;

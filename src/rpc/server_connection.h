@@ -33,6 +33,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     if (connection_) connection_->raise_priority();
   }
 
+  MonotonicTime get_monotonic_time() const { return runtime_.get_monotonic_time(); }
   bool is_open() const { return connection_ && !close_timer_; }
   size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
 

@@ -19,6 +19,13 @@ namespace storylog {
 // Time since boot, including suspension. Not comparable between machines.
 using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
+// The time of a machine's CPUs since boot, summed over those on which this process may run.
+struct MachineCpuTime {
+  Duration busy{};    // In any process, or in the kernel.
+  Duration stolen{};  // A virtual CPU had work, but its host did not run it.
+  Duration idle{};
+};
+
 using Task = std::function<void()>;
 
 // The rule for completion callbacks on the event loop: one runs once, and never inside the call that received it, so a
@@ -68,6 +75,8 @@ class Runtime {
   virtual Timestamp get_wall_time() = 0;
   // Returns the total time for which the loop has not been sleeping.
   virtual Duration get_busy_time() = 0;
+  // Costs about 0.1 ms, and has a resolution of 10 ms per CPU. All fields are zero if the system does not report them.
+  virtual MachineCpuTime read_machine_cpu_time() = 0;
   // Returns a uniformly distributed, non-zero value. Distinct runtimes yield independent sequences.
   virtual uint64_t generate_random() = 0;
 

@@ -73,7 +73,7 @@ Result<bool> run_node(const ServerOptions& options, const NetworkDecorator& add_
   std::optional<MetricsService> metrics_service;
   Node node(runtime, **metadata, open_archive, options.node, [&] {
     register_process_handlers(*node.get_context());
-    metrics_service.emplace(*node.get_context(), collect_certificate_metrics(options));
+    metrics_service.emplace(*node.get_context(), runtime, collect_certificate_metrics(options));
     if (options.node.role == NodeRole::kCoordinator)
       token_service.emplace(*node.get_context(), options.tls.is_enabled());
   });

@@ -125,6 +125,10 @@ Duration SimulatedProcess::get_busy_time() {
   return busy_time_offset_ + std::chrono::duration_cast<Duration>(simulator_.get_elapsed_time() * utilization_);
 }
 
+MachineCpuTime SimulatedProcess::read_machine_cpu_time() {
+  return {.busy = get_busy_time(), .idle = simulator_.get_elapsed_time() - get_busy_time()};
+}
+
 void SimulatedProcess::set_utilization(double utilization) {
   const Duration busy_time = get_busy_time();
   utilization_ = utilization;

@@ -23,6 +23,7 @@ class SimulatedProcess final : public Runtime {
   MonotonicTime get_monotonic_time() override;
   Timestamp get_wall_time() override;
   Duration get_busy_time() override;
+  MachineCpuTime read_machine_cpu_time() override;
   uint64_t generate_random() override;
   void post_task(Task task) override;
   std::unique_ptr<Timer> create_timer() override;
@@ -47,7 +48,7 @@ class SimulatedProcess final : public Runtime {
   // Like SIGSTOP and SIGCONT.
   void pause() { loop_.is_paused = true; }
   void resume();
-  // Sets the fraction of time that get_busy_time counts from now on. It delays no task.
+  // Sets the fraction of time that the loop and the machine count as busy from now on. It delays no task.
   void set_utilization(double utilization);
 
   // Like SIGKILL: no further callback runs; connections, listeners and locks are released; unsynced writes survive.

@@ -83,6 +83,8 @@ class EventLoop {
   // Returns the time at which the current iteration polled.
   MonotonicTime get_poll_time() const { return poll_time_; }
   Duration get_busy_time() const { return read_monotonic_clock() - start_time_ - sleep_time_; }
+  void count_socket_send() { ++socket_send_count_; }
+  uint64_t get_socket_send_count() const { return socket_send_count_; }
 
  private:
   friend class LoopTimer;
@@ -119,6 +121,7 @@ class EventLoop {
 
   const MonotonicTime start_time_ = read_monotonic_clock();
   Duration sleep_time_{};
+  uint64_t socket_send_count_ = 0;
   Duration poll_interval_{};
   MonotonicTime poll_time_;
   MonotonicTime next_poll_time_;

@@ -8,6 +8,7 @@
 
 #include "core/logging.h"
 #include "runtime/linux/linux_file_system.h"
+#include "runtime/linux/machine_cpu_time.h"
 #include "runtime/linux/tcp_network.h"
 
 namespace storylog {
@@ -65,6 +66,8 @@ Timestamp LinuxRuntime::get_wall_time() { return std::chrono::system_clock::now(
 
 Duration LinuxRuntime::get_busy_time() { return state_->loop.get_busy_time(); }
 
+MachineCpuTime LinuxRuntime::read_machine_cpu_time() { return io::read_machine_cpu_time(); }
+
 uint64_t LinuxRuntime::generate_random() { return std::uniform_int_distribution<uint64_t>(1)(state_->random_engine); }
 
 void LinuxRuntime::post_task(Task task) { state_->loop.post_task(std::move(task)); }
@@ -82,6 +85,8 @@ Network& LinuxRuntime::get_network() {
 Network& LinuxRuntime::get_tcp_network() { return state_->network; }
 
 FileSystem& LinuxRuntime::get_file_system() { return state_->file_system; }
+
+uint64_t LinuxRuntime::get_socket_send_count() const { return state_->loop.get_socket_send_count(); }
 
 void LinuxRuntime::terminate_process(const Error& error) {
   write_log(LogLevel::kError, fmt::format("terminating: {}", error));

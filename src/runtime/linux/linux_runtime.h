@@ -29,10 +29,13 @@ class LinuxRuntime final : public Runtime {
 
   // Returns the network without the decorator.
   Network& get_tcp_network();
+  // Returns how often a connection has passed its queued bytes to the kernel, which makes at least one packet.
+  uint64_t get_socket_send_count() const;
 
   MonotonicTime get_monotonic_time() override;
   Timestamp get_wall_time() override;
   Duration get_busy_time() override;
+  MachineCpuTime read_machine_cpu_time() override;
   uint64_t generate_random() override;
   void post_task(Task task) override;
   std::unique_ptr<Timer> create_timer() override;

@@ -87,6 +87,7 @@ void TcpConnection::receive_bytes() {
 }
 
 void TcpConnection::flush_queue() {
+  if (send_queue_.get_size_bytes() > 0) loop_.count_socket_send();
   if (auto result = send_queue_.send_bytes(socket_); !result) return report_closure(result.error().message);
   // After this long without data to carry an ACK, Linux stops delaying ACKs, which costs a packet per exchange.
   constexpr Duration kDelayedAckTimeout = 40ms;

@@ -86,6 +86,30 @@ def test_metrics_have_the_expiry_time_of_the_certificate(shared_cluster):
     assert float(expiry_seconds) == ssl.cert_time_to_seconds(end_date.strip().removeprefix("notAfter="))
 
 
+def test_metrics_count_appends_and_their_latency(start_cluster):
+    cluster = start_cluster()
+    api = HttpClient(cluster)
+    api.send_request(make_story_url("lab", story="counted"), {"payload": ""})
+    leader = cluster.run_client_command("story", "describe", "lab/counted").record["shards"][0]["leader"]
+
+    def read_samples():
+        lines = [line for line in read_metrics(cluster, leader).splitlines() if not line.startswith("#")]
+        return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in lines)}
+
+    before = read_samples()
+    for _ in range(20):
+        api.send_request(make_story_url("lab", story="counted"), {"payload": "0123456789"})
+    increase = {name: value - before.get(name, 0) for name, value in read_samples().items()}
+
+    request_count = increase['storylog_rpc_requests_total{method="Append"}']
+    assert 20 <= request_count < 40
+    assert increase['storylog_rpc_request_bytes_total{method="Append"}'] > 200
+    assert increase['storylog_rpc_latency_seconds_bucket{method="Append",le="5"}'] >= 20
+    assert increase['storylog_rpc_latency_seconds_sum{method="Append"}'] > 0
+    assert increase["storylog_keeper_time_to_close_seconds_count"] >= 20
+    assert increase["storylog_socket_sends_total"] >= 40
+
+
 def test_alerts_and_documentation_name_existing_metrics(stuck_cluster):
     cluster, leader = stuck_cluster
     node_names = ("coordinator-0", "merger-0", "keeper-1" if leader == "keeper-0" else "keeper-0")

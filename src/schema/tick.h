@@ -1,0 +1,14 @@
+// The tick aligns the requests of asynchronous writers with the log entries of a partition.
+#pragma once
+
+#include "core/units.h"
+#include "storylog/timestamp.h"
+
+namespace storylog {
+
+// Returns the first multiple of `tick` since the epoch that is above `time`. Requires tick > 0.
+constexpr Timestamp compute_next_tick(Timestamp time, Duration tick) {
+  return time - time.time_since_epoch() % tick + tick;
+}
+
+}  // namespace storylog
