@@ -46,9 +46,11 @@ struct AppendReply {
   Duration commit_latency{};  // From the decision of the outcomes until the reply.
   // If not zero, how far the `id_horizon` of the writer's next events should lie behind cluster time.
   Duration id_lookback{};
+  // With outcomes. If not zero, an asynchronous writer should send only at its multiples in cluster time.
+  Duration tick{};
 
   STORYLOG_FIELDS((1, rejection), (2, outcomes), (3, window_start), (4, window_end), (5, cluster_time),
-                  (6, commit_latency), (7, id_lookback))
+                  (6, commit_latency), (7, id_lookback), (10, tick))
 };
 
 // The attachment holds event records whose routing hashes lie in the shard's range.
@@ -81,11 +83,13 @@ struct AppendRequest {
   // The story's shard that contains hash 0. Required if the request has a caller-chosen id, and `shard` is another
   // shard with `routes_by_writer`.
   std::optional<ShardReference> id_owner;
+  // The request was sent at a tick and no caller is blocked on it, so it may wait for the log entry of that tick.
+  bool waits_for_tick = false;
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
                   (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (14, is_unsplittable),
-                  (15, id_owner))
+                  (15, id_owner), (18, waits_for_tick))
 };
 
 }  // namespace storylog
