@@ -73,10 +73,11 @@ class Session {
   void refresh_route(PartitionId partition) { routes_.refresh_route(partition); }
 
   // Sends an idempotent request to any coordinator, retrying until `timeout`, when it reports kUnavailable.
+  // Lookups are hedged, and later calls prefer the coordinator that answered first.
   template <typename Request>
   void call_coordinator(Request request, Duration timeout, Callback<typename Request::Reply> callback) {
     client::start_coordinator_call(*this, coordinator_health_, {rpc_client_, std::move(request), std::move(callback)},
-                                   timeout);
+                                   timeout, client::get_coordinator_hedge_delay<Request>());
   }
 
   // Sends an idempotent request, whose reply has a `rejection` field, to the partition's leader. Follows failovers

@@ -14,7 +14,9 @@ class SessionCall : protected RetriedCall::Handler {
         id_(id),
         request_(std::move(request)) {}
 
-  void start_call() { call_.start_call({.timeout = session_.get_time_until(deadline_)}); }
+  void start_call(Duration hedge_delay = RetryPolicy::kNever) {
+    call_.start_call({.timeout = session_.get_time_until(deadline_), .hedge_delay = hedge_delay});
+  }
 
  protected:
   // Runs before an attempt is reported as failed.
@@ -58,12 +60,19 @@ class CoordinatorCall final : public SessionCall {
 
  private:
   std::vector<NodeEndpoint> list_nodes() override { return session_.get_coordinators(); }
-  void send_attempt(const NodeEndpoint& node) override { send_request(node, attempt_timeout_); }
+  void send_attempt(const NodeEndpoint& node) override {
+    ++pending_attempt_count_;
+    send_request(node, attempt_timeout_);
+  }
+  // If all coordinators are slow, hedging at most doubles their load.
+  bool admit_hedge() override { return pending_attempt_count_ < 2; }
   void handle_failure(const Error& error) override {
+    --pending_attempt_count_;
     if (error.code == ErrorCode::kOutcomeUnknown) attempt_timeout_ = std::min<Duration>(2 * attempt_timeout_, 1min);
   }
   void handle_call_failure(const Error& error) override { fail_call(error.code, "a coordinator"); }
 
+  int pending_attempt_count_ = 0;
   Duration attempt_timeout_ = 1s;  // Starts short to skip a paused coordinator, and grows to allow a slow request.
 };
 
@@ -114,8 +123,11 @@ class LeaderCall final : public SessionCall {
 
 }  // namespace
 
-void start_coordinator_call(Session& session, NodeHealth& health, ErasedRequest request, Duration timeout) {
-  session.get_scheduler().create_task<CoordinatorCall>(session, &health, std::move(request), timeout).start_call();
+void start_coordinator_call(Session& session, NodeHealth& health, ErasedRequest request, Duration timeout,
+                            Duration hedge_delay) {
+  session.get_scheduler()
+      .create_task<CoordinatorCall>(session, &health, std::move(request), timeout)
+      .start_call(hedge_delay);
 }
 
 void start_leader_call(Session& session, PartitionId partition, ErasedRequest request, Duration timeout) {

@@ -6,7 +6,9 @@
 
 #include "rpc/rpc_client.h"
 #include "runtime/retried_call.h"
+#include "schema/coordinator_messages.h"
 #include "schema/rejection.h"
+#include "schema/route_messages.h"
 
 namespace storylog {
 
@@ -17,6 +19,20 @@ namespace client {
 // A paused leader causes no error, so a request that is unanswered for this long starts a watch for a new leader.
 constexpr Duration kStallTimeout = 60ms;
 constexpr Duration kRouteWatchTimeout = 1s;
+
+// The time after which a second coordinator is asked too. Administrative changes are not hedged, because the slower
+// attempt could undo the caller's next change.
+template <typename Request>
+constexpr Duration get_coordinator_hedge_delay() {
+  if (std::is_same_v<Request, ResolveStoryRequest> || std::is_same_v<Request, GetStoryRequest> ||
+      std::is_same_v<Request, GetRouteRequest> || std::is_same_v<Request, ListMergersRequest>) {
+    return 20ms;  // These are usually answered from memory.
+  }
+  if (std::is_same_v<Request, GetStoryStatusesRequest> || std::is_same_v<Request, ListStoryRecordsRequest>) {
+    return 100ms;  // These wait for etcd.
+  }
+  return RetryPolicy::kNever;
+}
 
 inline Error convert_rejection(const Rejection& rejection) {
   return {rejection.reason == RejectionReason::kOverloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
@@ -50,7 +66,8 @@ struct ErasedRequest {
   std::function<void(Error)> report_error;
 };
 
-void start_coordinator_call(Session& session, NodeHealth& health, ErasedRequest request, Duration timeout);
+void start_coordinator_call(Session& session, NodeHealth& health, ErasedRequest request, Duration timeout,
+                            Duration hedge_delay);
 void start_leader_call(Session& session, PartitionId partition, ErasedRequest request, Duration timeout);
 
 }  // namespace client

@@ -67,6 +67,20 @@ TEST_F(SessionTest, SkipsUnresponsiveCoordinators) {
   }
 }
 
+TEST_F(SessionTest, HedgesALookupAndThenAvoidsThePausedCoordinator) {
+  keepers[0]->pause();
+  for (int index = 0; index < 10; ++index) {  // Each session starts with a random coordinator.
+    Session other_session(session.get_runtime(), {"keeper-0:1", "coordinator:1"});
+    for (const Duration timeout : {30ms, 10ms}) {
+      layouts[0].reset();
+      other_session.fetch_story_layout({"a/b"}, timeout, store_result(layouts[0]));
+      simulator.run_for(10s);
+      EXPECT_TRUE(layouts[0].value());
+    }
+  }
+  EXPECT_EQ(resolve_count, 20);
+}
+
 TEST_F(SessionTest, KeepsTheNewestRoute) {
   session.update_route({PartitionId{1}, Epoch{5}, {{"new"}}});
   session.update_route({PartitionId{1}, Epoch{4}, {{"old"}}});
