@@ -71,7 +71,7 @@ class MetadataStore {
   virtual void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) = 0;
 
   // Reports every change under `prefix` after `revision`, in order, and never splits a transaction between calls.
-  // An error (lost connection, compacted revision) ends the watch; the caller lists the keys again.
+  // An error ends the watch: kExpired if the store has compacted those changes, and otherwise kUnavailable.
   [[nodiscard]] virtual std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                                                   Callback<std::vector<KeyChange>> callback) = 0;
 };

@@ -18,23 +18,34 @@ PrefixWatcher::PrefixWatcher(Runtime& runtime, MetadataStore& store, std::string
 void PrefixWatcher::list_keys() {
   store_.list_keys(prefix_, scope_.bind([this](const Result<KeyListing>& listing) {
     if (!listing) return schedule_restart(listing.error());
-    watch_keys(listing->revision);
+    revision_ = listing->revision;
+    watch_keys();
     handlers_.on_listing(*listing);
   }));
 }
 
-void PrefixWatcher::watch_keys(Revision revision) {
-  watch_ = store_.watch_keys(prefix_, revision, [this](const Result<std::vector<KeyChange>>& changes) {
-    changes ? handlers_.on_changes(*changes) : schedule_restart(changes.error());
+void PrefixWatcher::watch_keys() {
+  watch_ = store_.watch_keys(prefix_, revision_, [this](const Result<std::vector<KeyChange>>& changes) {
+    if (!changes) return schedule_restart(changes.error());
+    revision_ = changes->back().revision;
+    handlers_.on_changes(*changes);
   });
+}
+
+// Unlike a watch, a read checks the store's guard, finds a working member and renews the authentication token.
+void PrefixWatcher::resume_watch() {
+  store_.get_key(prefix_, scope_.bind([this](const Result<std::optional<KeyValue>>& entry) {
+    entry ? watch_keys() : schedule_restart(entry.error());
+  }));
 }
 
 void PrefixWatcher::schedule_restart(const Error& error) {
   constexpr Duration kMinRestartDelay = 100ms;
-  STORYLOG_LOG(kDebug, "listing prefix={:?} again after {}", prefix_, error);
+  STORYLOG_LOG(kDebug, "watching prefix={:?} again after {}", prefix_, error);
+  if (error.code == ErrorCode::kExpired) revision_ = {};
   // The jitter keeps all nodes from listing at once after an outage of the store.
   const Duration jitter(runtime_.generate_random() % (2 * kMinRestartDelay).count());
-  restart_timer_->start(kMinRestartDelay + jitter, [this] { list_keys(); });
+  restart_timer_->start(kMinRestartDelay + jitter, [this] { revision_ ? resume_watch() : list_keys(); });
   watch_.reset();
 }
 

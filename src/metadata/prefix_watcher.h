@@ -10,8 +10,8 @@
 
 namespace storylog {
 
-// Lists the keys with one prefix and then watches them; after an error, it starts over. The handlers must not
-// destroy the watcher.
+// Lists the keys with one prefix and then watches them. After an error it resumes the watch, and lists the keys again
+// only if the missed changes are compacted. The handlers must not destroy the watcher.
 class PrefixWatcher {
  public:
   struct Handlers {
@@ -23,13 +23,15 @@ class PrefixWatcher {
 
  private:
   void list_keys();
-  void watch_keys(Revision revision);
+  void watch_keys();
+  void resume_watch();
   void schedule_restart(const Error& error);
 
   Runtime& runtime_;
   MetadataStore& store_;
   std::string prefix_;
   Handlers handlers_;
+  Revision revision_;  // Every change through it has been reported. Zero while a listing is required.
   std::unique_ptr<Timer> restart_timer_;
   std::unique_ptr<MetadataWatch> watch_;
   CallbackScope scope_;

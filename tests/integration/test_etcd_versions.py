@@ -15,6 +15,8 @@ import uuid
 
 import pytest
 
+from integration.test_recover import write_config
+from support.cli import run_storylog
 from support.etcd import EtcdOperator
 from support.waiting import wait_until
 
@@ -140,6 +142,29 @@ def test_signed_tokens_are_replaced_after_a_change_of_roles(start_cluster, user_
     assert try_story_creation(cluster)
     etcd.run_etcdctl("role", "add", "other", ROOT_OPTION)
     assert try_story_creation(cluster)
+
+
+def test_running_nodes_join_a_recovery_despite_their_old_tokens(start_cluster, user_settings, tmp_path):
+    cluster = start_cluster(settings=user_settings)
+    etcd = EtcdOperator(cluster)
+    # A token names the Raft index of its creation, which the new etcd must not reach by itself.
+    with connect_to_etcd(cluster) as connection:
+        for _ in range(2000):
+            connection.request("POST", "/v3/kv/put", json.dumps({"key": base64.b64encode(b"other").decode()}))
+            connection.getresponse().read()
+    enable_authentication(etcd)
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    assert try_story_creation(cluster)
+
+    cluster.kill_node("etcd-0")
+    cluster.wipe_node("etcd-0")
+    cluster.restart_node("etcd-0")
+    enable_authentication(etcd)
+    config = write_config(cluster, tmp_path / "merger.toml")
+    assert run_storylog("recover", "--config", config).record["finished"]
+    assert try_story_creation(cluster)
+    assert len(cluster.replay_events("lab", "--wait=60s")) == 2
 
 
 def test_node_without_a_user_names_the_settings(cluster):

@@ -47,8 +47,9 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
  private:
   void deliver_changes() {
     const auto callback = callback_;  // The callback may destroy the watch.
-    if (is_broken_ || revision_ < store_.compacted_revision_) {
-      return callback(Error{ErrorCode::kUnavailable, "the simulated watch was disconnected or compacted"});
+    if (is_broken_) return callback(Error{ErrorCode::kUnavailable, "the simulated watch was disconnected"});
+    if (revision_ < store_.compacted_revision_) {
+      return callback(Error{ErrorCode::kExpired, "the revision of the simulated watch is compacted"});
     }
     is_delivery_scheduled_ = false;
     if (store_.faults_.is_stalled || !store_.network_.is_reachable(kMachineName, loop_.machine_name)) {

@@ -34,7 +34,7 @@ class EtcdStore final : public GuardedStore {
   }
 
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
-    extend_listing(prefix, std::make_shared<KeyListing>(), std::move(callback));
+    extend_listing(prefix.size(), prefix, prefix, std::make_shared<KeyListing>(), std::move(callback));
   }
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
@@ -78,17 +78,29 @@ class EtcdStore final : public GuardedStore {
                  });
   }
 
-  // Every page is read at the revision of the first.
-  void extend_listing(const std::string& prefix, const std::shared_ptr<KeyListing>& listing,
-                      Callback<KeyListing> callback) {
-    const std::string first_key = listing->entries.empty() ? prefix : listing->entries.back().key + '\0';
-    read_range(codec_.encode_list_request(prefix, first_key, listing->revision),
-               [this, prefix, listing, callback = std::move(callback)](Result<etcd::RangePage> page) {
-                 if (!page) return callback(page.error());
-                 if (!listing->revision) listing->revision = page->listing.revision;
-                 std::ranges::move(page->listing.entries, std::back_inserter(listing->entries));
-                 page->has_more ? extend_listing(prefix, listing, callback) : callback(std::move(*listing));
-               });
+  // Reads the keys from `first_key` on that share the first `prefix_size` bytes of `page_prefix`. Every page is read at
+  // the revision of the first.
+  //
+  // etcd visits every key of a requested range, whatever the limit, so requesting the whole remainder each time would
+  // take quadratic time. A page covers only `page_prefix`: the common prefix of the last full page, which is shortened
+  // by one byte whenever it has no further keys.
+  void extend_listing(size_t prefix_size, const std::string& page_prefix, const std::string& first_key,
+                      const std::shared_ptr<KeyListing>& listing, Callback<KeyListing> callback) {
+    const auto on_page = [=, this, callback = std::move(callback)](Result<etcd::RangePage> page) {
+      if (!page) return callback(page.error());
+      if (!listing->revision) listing->revision = page->listing.revision;
+      std::vector<KeyValue>& entries = page->listing.entries;
+      const std::string next_key = entries.empty() ? first_key : entries.back().key + '\0';
+      std::string next_prefix = page_prefix.substr(0, page_prefix.size() - 1);
+      if (page->has_more && !entries.empty()) {
+        const std::string& key = entries.front().key;
+        next_prefix.assign(key.begin(), std::ranges::mismatch(key, entries.back().key).in1);
+      }
+      std::ranges::move(entries, std::back_inserter(listing->entries));
+      if (!page->has_more && page_prefix.size() == prefix_size) return callback(std::move(*listing));
+      extend_listing(prefix_size, next_prefix, next_key, listing, callback);
+    };
+    read_range(codec_.encode_list_request(page_prefix, first_key, listing->revision), on_page);
   }
 
   Runtime& runtime_;

@@ -42,7 +42,7 @@ void EtcdWatch::handle_line(std::string_view line) {
   const Result<json::object, GatewayError> reply = parse_reply(kHttpOk, line);
   if (!reply) return end_watch(reply.error().error.message);
   Result<std::vector<KeyChange>> changes = codec_.decode_watch_reply(*reply);
-  if (!changes) return end_watch(changes.error().message);
+  if (!changes) return end_watch(changes.error().message, changes.error().code);
   std::erase_if(*changes, [this](const KeyChange& change) { return change.revision <= start_revision_; });
   if (changes->empty()) return;
   const auto callback = callback_;  // The call may destroy the watch.
@@ -63,8 +63,8 @@ void EtcdWatch::send_probe() {
                                   });
 }
 
-void EtcdWatch::end_watch(std::string_view reason) {
-  const Error error = make_error(ErrorCode::kUnavailable, "etcd watch on {} ended: {}", endpoint_, reason);
+void EtcdWatch::end_watch(std::string_view reason, ErrorCode code) {
+  const Error error = make_error(code, "etcd watch on {} ended: {}", endpoint_, reason);
   stream_connection_.reset();
   probe_connection_.reset();
   probe_timer_->cancel();

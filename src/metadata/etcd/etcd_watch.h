@@ -19,7 +19,7 @@ class EtcdWatch final : public MetadataWatch {
   void handle_line(std::string_view line);
   void schedule_probe();
   void send_probe();
-  void end_watch(std::string_view reason);
+  void end_watch(std::string_view reason, ErrorCode code = ErrorCode::kUnavailable);
 
   const GatewayClient& client_;
   const Address endpoint_;

@@ -16,8 +16,14 @@ constexpr Duration kHedgeDelay = 100ms;  // Per outstanding attempt.
 constexpr size_t kMaxHedgeBurst = 16;
 constexpr size_t kHedgesPerCheck = 2;
 constexpr Duration kRetryDelay = 40ms;  // Once every member has been tried.
-// A password check costs a member about 100 ms of CPU time, so it is neither hedged nor repeated soon.
+// A password check costs a member about 100 ms of CPU time, even if the client has given up. All nodes authenticate
+// together after a restart of etcd, so each must wait for the checks of all others instead of repeating its own.
+constexpr Duration kAuthenticationTimeout = 60s;
+constexpr Duration kAuthenticationHedgeDelay = 10s;
 constexpr Duration kAuthenticationRetryDelay = 1s;
+// A simple token names a Raft index, and a member does not answer before it has applied that index. So a new etcd never
+// rejects the token of its predecessor. A timeout discards a token that has had no successful request for this long.
+constexpr Duration kMaxTokenSilence = 10s;
 constexpr Duration kConnectionCheckInterval = 1s;
 constexpr Duration kMemberProbeInterval = 15s;
 constexpr Duration kFailureLogInterval = 10s;
@@ -30,16 +36,18 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   Request(GatewayClient& client, std::string_view target, SharedBytes body, Callback<json::object> callback)
       : client(client), target(target), body(std::move(body)), callback(std::move(callback)) {}
 
+  bool is_authentication() const { return target == kAuthenticationTarget; }
+
   void start_call() {
     call.start_call({.timeout = deadline - client.runtime_.get_monotonic_time(),
-                     .hedge_delay = target == kAuthenticationTarget ? kAuthenticationRetryDelay : kHedgeDelay,
+                     .hedge_delay = is_authentication() ? kAuthenticationHedgeDelay : kHedgeDelay,
                      .repeats_pending_attempts = true,
                      .max_base_delay = kRetryDelay});
   }
 
   std::vector<NodeEndpoint> list_nodes() override {
-    if (client.is_authenticating_ && target != kAuthenticationTarget) return {};
-    if (starts_with_assigned_member && attempts.empty()) return {client.members_.front()};
+    if (client.is_authenticating_ && !is_authentication()) return {};
+    if (!first_member.empty() && attempts.empty()) return {{first_member, first_member}};
     return client.members_;
   }
 
@@ -68,27 +76,30 @@ struct GatewayClient::Request final : RetriedCall::Handler {
         response ? parse_reply(response->status, response->body) : GatewayError{response.error()};
     if (reply) {
       client.last_endpoint_ = member;
+      client.last_success_time_ = client.runtime_.get_monotonic_time();
       call.report_success(member);
       return finish_request(std::move(*reply));
     }
     std::string message = reply.error().error.message;
     if (!reply.error().is_retryable) {
-      if (target != kAuthenticationTarget)
+      if (!is_authentication())
         client.log_failure(fmt::format("etcd member {} rejected a request: {}", member, message));
       return finish_request(reply.error().error);
     }
     if (reply.error().is_misconfiguration) client.log_failure(fmt::format("etcd member {}: {}", member, message));
     if (reply.error().needs_token) {
-      if (token == client.token_) client.start_authentication();
+      if (token == client.token_) client.start_authentication(member);
       if (!client.authentication_failure_.empty()) message = client.authentication_failure_;
     }
+    const Duration retry_delay = is_authentication() ? kAuthenticationRetryDelay : kRetryDelay;
     call.report_failure(member, {ErrorCode::kUnavailable, message},
-                        attempts.size() < client.members_.size() ? 0ms : kRetryDelay);
+                        attempts.size() < client.members_.size() ? 0ms : retry_delay);
   }
 
   void handle_call_failure(const Error& error) override {
-    finish_request(make_error(error.code, "etcd request did not succeed within {}: {}", kRequestTimeout,
-                              call.get_last_failure().message));
+    if (client.runtime_.get_monotonic_time() - client.last_success_time_ >= kMaxTokenSilence) client.token_.clear();
+    finish_request(
+        make_error(error.code, "etcd request did not succeed within {}: {}", timeout, call.get_last_failure().message));
   }
 
   void finish_request(Result<json::object> result) {
@@ -103,8 +114,9 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   std::string_view target;
   SharedBytes body;
   Callback<json::object> callback;
-  MonotonicTime deadline = client.runtime_.get_monotonic_time() + kRequestTimeout;
-  bool starts_with_assigned_member = false;
+  Duration timeout = is_authentication() ? kAuthenticationTimeout : kRequestTimeout;
+  MonotonicTime deadline = client.runtime_.get_monotonic_time() + timeout;
+  Address first_member;                                   // Empty to start with the preferred one.
   std::vector<std::unique_ptr<HttpConnection>> attempts;  // An attempt that has ended is null.
   RetriedCall call{client.runtime_, *this, &client.health_};
 };
@@ -151,7 +163,7 @@ void GatewayClient::probe_assigned_member() {
   queued_requests_
       .emplace_back(*this, kRangeOperation.target, MessageCodec(options_.key_prefix).encode_probe_request(),
                     [](const Result<json::object>& /*reply*/) {})
-      .starts_with_assigned_member = true;
+      .first_member = members_.front().address;
   start_queued_requests();
 }
 
@@ -170,7 +182,7 @@ void GatewayClient::log_failure(std::string_view message) {
 }
 
 // The password is read each time, so that it can change without a restart.
-void GatewayClient::start_authentication() {
+void GatewayClient::start_authentication(const Address& responsive_member) {
   if (is_authenticating_ || runtime_.get_monotonic_time() < next_authentication_time_) return;
   token_.clear();
   if (options_.user.empty())
@@ -179,21 +191,22 @@ void GatewayClient::start_authentication() {
   if (!password) return finish_authentication(password.error());
   is_authenticating_ = true;
   // It bypasses the queue, because all active requests may be waiting for it.
-  active_requests_
-      .emplace_front(*this, kAuthenticationTarget,
-                     serialize_request({{"name", options_.user}, {"password", *password}}),
-                     std::bind_front(&GatewayClient::finish_authentication, this))
-      .start_call();
+  Request& request = active_requests_.emplace_front(
+      *this, kAuthenticationTarget, serialize_request({{"name", options_.user}, {"password", *password}}),
+      std::bind_front(&GatewayClient::finish_authentication, this));
+  request.first_member = responsive_member;
+  request.start_call();
 }
 
 void GatewayClient::finish_authentication(const Result<json::object>& reply) {
   is_authenticating_ = false;
+  // Also after a success, because a member that lags rejects a new token.
+  next_authentication_time_ = runtime_.get_monotonic_time() + kAuthenticationRetryDelay;
   const Result<std::string> token = reply ? decode_authentication_reply(*reply) : reply.error();
   if (token) {
     token_ = *token;
     return authentication_failure_.clear();
   }
-  next_authentication_time_ = runtime_.get_monotonic_time() + kAuthenticationRetryDelay;
   authentication_failure_ =
       fmt::format("cannot authenticate as etcd.user={:?}: {}", options_.user, token.error().message);
   log_failure(authentication_failure_);

@@ -41,7 +41,7 @@ class GatewayClient {
   void start_queued_requests();
   void log_failure(std::string_view message);
 
-  void start_authentication();
+  void start_authentication(const Address& responsive_member);
   void finish_authentication(const Result<json::object>& reply);
 
   std::unique_ptr<HttpConnection> acquire_connection(const Address& member);
@@ -59,6 +59,7 @@ class GatewayClient {
   std::list<Request> active_requests_;
   size_t recent_hedge_count_ = 0;
   MonotonicTime next_log_time_;
+  MonotonicTime last_success_time_;
   std::string token_;
   bool is_authenticating_ = false;
   MonotonicTime next_authentication_time_;

@@ -157,7 +157,7 @@ Result<std::optional<Revision>> MessageCodec::decode_transaction_reply(const jso
 Result<std::vector<KeyChange>> MessageCodec::decode_watch_reply(const json::object& reply) const try {
   const json::object& result = reply.at("result").as_object();
   if (const Revision compacted = get_revision(result, "compact_revision")) {
-    return make_error(ErrorCode::kUnavailable, "the history before revision={} is compacted", compacted);
+    return make_error(ErrorCode::kExpired, "the history before revision={} is compacted", compacted);
   }
   if (get_flag(result, "canceled")) {
     return make_error(ErrorCode::kUnavailable, "cancelled by the server: {}", get_text(result, "cancel_reason"));

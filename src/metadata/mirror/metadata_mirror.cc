@@ -112,8 +112,12 @@ void MetadataMirror::finish_write(MirrorObject object, const Result<ObjectInfo>&
   if (object.base_revision) {
     STORYLOG_CHECK(!snapshots_.empty(), "the changes after revision={} follow no snapshot", object.base_revision);
     change_bytes_ += written->size_bytes + kObjectOverheadBytes;
+    required_objects_.push_back(*written);
+    later_changes_.push_back(std::move(object));
     write_snapshot_if_due();
   } else {
+    last_snapshot_ = std::make_shared<MirrorObject>(std::move(object));
+    later_changes_.clear();
     record_snapshot(*written);
   }
   advance_state();
@@ -125,16 +129,15 @@ void MetadataMirror::write_snapshot_if_due() {
   const bool is_due = change_bytes_ >= std::max(kMinChangeBytes, last.object.size_bytes) ||
                       runtime_.get_monotonic_time() - last.write_time >= kMaxSnapshotAge;
   if (!is_due || std::exchange(is_writing_snapshot_, true)) return;
-  const auto on_written = [this](const Result<ObjectInfo>& written) {
-    is_writing_snapshot_ = false;
-    if (written) record_snapshot(*written);
-  };
-  store_.list_keys("", scope_.bind([this, on_written](Result<KeyListing> listing) {
-    if (!listing) return on_written(listing.error());
-    workers_->compute_result(
-        [this, listing = std::move(*listing)] { return write_mirror_object(destination_, make_snapshot(listing)); },
-        on_written);
-  }));
+  workers_->compute_result(
+      [this, snapshot = last_snapshot_, later_changes = std::exchange(later_changes_, {})] {
+        for (const MirrorObject& changes : later_changes) snapshot->apply_changes(changes);
+        return write_mirror_object(destination_, *snapshot);
+      },
+      [this](const Result<ObjectInfo>& written) {
+        is_writing_snapshot_ = false;
+        if (written) record_snapshot(*written);
+      });
 }
 
 void MetadataMirror::record_snapshot(const ObjectInfo& object) {
@@ -144,6 +147,9 @@ void MetadataMirror::record_snapshot(const ObjectInfo& object) {
     settled = snapshots_.front().object;
   }
   snapshots_.push_back({object, now});
+  // Keys sort by position.
+  std::erase_if(required_objects_, [&](const ObjectInfo& required) { return required.key <= object.key; });
+  required_objects_.push_back(object);
   change_bytes_ = 0;
   // The next snapshot repeats a failed deletion.
   if (!settled || std::exchange(is_deleting_, true)) return;

@@ -18,7 +18,7 @@ struct MirrorTiming {
 
 // Copies every metadata key to an object store: a snapshot, then the changes that a watch reports. Several mirrors may
 // share a destination. A new snapshot follows once the changes outweigh the last one, or after a few minutes, which
-// also repairs a destination that has lost objects.
+// also repairs a destination that has lost objects. It is computed from a copy in memory, without a request to etcd.
 //
 // Invariants:
 // - The copy is always a state that etcd had: each object of changes starts at the revision where the previous one
@@ -37,6 +37,8 @@ class MetadataMirror {
   void report_problems(Problems& problems) const {
     if (!status_) problems.push_back("cannot save a copy of the metadata: " + status_.error().message);
   }
+  // Returns the newest snapshot and the objects of changes that follow it.
+  const std::vector<ObjectInfo>& get_required_objects() const { return required_objects_; }
   // Returns whether no job uses the destination, so that destruction does not block.
   bool is_idle() const { return !is_writing_ && !is_writing_snapshot_ && !is_deleting_; }
 
@@ -72,7 +74,10 @@ class MetadataMirror {
   Revision durable_revision_;
   std::multimap<Revision, Waiter> waiters_;
   std::deque<Snapshot> snapshots_;
-  uint64_t change_bytes_ = 0;  // Written since the last snapshot.
+  std::vector<ObjectInfo> required_objects_;
+  std::shared_ptr<MirrorObject> last_snapshot_;  // Only the job that writes the next snapshot accesses the object.
+  std::vector<MirrorObject> later_changes_;      // Written, but not yet applied to `last_snapshot_`.
+  uint64_t change_bytes_ = 0;                    // Written since the last snapshot.
   std::unique_ptr<Timer> timer_;
   CallbackScope scope_;
   std::unique_ptr<WorkerPool> workers_;

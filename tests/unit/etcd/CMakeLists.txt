@@ -1,1 +1,1 @@
-storylog_add_test(etcd storylog_local)
+storylog_add_test(etcd storylog_local storylog_simulator)

@@ -76,6 +76,7 @@ struct EtcdTest : testing::Test {
       } else {
         watch.reset();
         watch_error = batch.error().message;
+        watch_error_code = batch.error().code;
       }
     });
   }
@@ -91,6 +92,7 @@ struct EtcdTest : testing::Test {
   std::unique_ptr<MetadataWatch> watch;
   std::vector<KeyChange> changes;
   std::string watch_error;
+  std::optional<ErrorCode> watch_error_code;
 };
 
 }  // namespace storylog

@@ -73,6 +73,7 @@ TEST_F(EtcdTest, WatchFailsInsteadOfMissingADeletionAtTheCompactedRevision) {
   start_watch("a/", revision);
   ASSERT_TRUE(run_until(runtime, [&] { return !watch; }));
   EXPECT_THAT(watch_error, HasSubstr("compacted"));
+  EXPECT_EQ(watch_error_code, ErrorCode::kExpired);
 }
 
 TEST_F(EtcdTest, SuspendedMemberFailsRequestsAndWatches) {

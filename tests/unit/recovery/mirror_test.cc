@@ -46,11 +46,30 @@ TEST_F(MirrorTest, LosesNoChangeInOutagesOfTheDestinationOrTheWatch) {
     const std::string key = fmt::format("key-{}", index % 37);
     metadata_.put_key(key, expected[key] = std::to_string(index));
     if (index % 50 == 0) metadata_.break_watches();
+    if (index % 100 == 0) metadata_.compact_history();
     simulator_.run_for(100ms);
   }
   destination_.set_error_probability(0);
   simulator_.run_for(2s);
   EXPECT_EQ(load_values(), expected);
+}
+
+TEST_F(MirrorTest, ReadsAnUnchangedKeyAgainOnlyAfterMissedChangesAreCompacted) {
+  const std::string large_value(kMiB, 'v');
+  const auto count_transfers = [&] { return metadata_.get_traffic().at("").sent_bytes / large_value.size(); };
+  put_and_wait("large", large_value);
+  for (int index = 0; index < 4; ++index) {
+    if (index % 2 == 0) metadata_.break_watches();
+    put_and_wait("small", std::to_string(index));
+    simulator_.run_for(6min);
+  }
+  EXPECT_EQ(count_transfers(), 1);
+  metadata_.break_watches();
+  metadata_.commit_transaction({.writes = {{"small", std::nullopt}}});
+  metadata_.compact_history();
+  simulator_.run_for(2s);
+  EXPECT_EQ(count_transfers(), 2);
+  EXPECT_TRUE(load_values() == (Values{{"large", large_value}}));
 }
 
 TEST_F(MirrorTest, BoundsItsObjectsAndSurvivesDamageToTheNewestSnapshot) {

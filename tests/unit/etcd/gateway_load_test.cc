@@ -1,0 +1,143 @@
+// Counts the work that requests cause in a simulated etcd member.
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <list>
+#include <set>
+
+#include "json/base64.h"
+#include "metadata/etcd/gateway_client.h"
+#include "simulator/simulator.h"
+#include "support/temporary_directory.h"
+
+namespace storylog {
+namespace {
+
+// Serves range requests and authentication. As in etcd, a range request visits all keys of its range, password checks
+// share one core and outlive their clients, and a request waits for the Raft index in its token.
+struct FakeMember {
+  static constexpr Duration kTickInterval = 10ms;
+
+  struct PasswordCheck {
+    Connection* connection;
+    Duration remaining_cpu_time = 100ms;
+  };
+
+  explicit FakeMember(Runtime& runtime) : timer(runtime, kTickInterval, [this] { advance_password_checks(); }) {
+    listener = *runtime.get_network().listen("member:1", [this](std::unique_ptr<Connection> accepted) {
+      Connection* connection = connections.emplace_back(std::move(accepted)).get();
+      const auto on_data = [this, connection, request = std::make_shared<std::string>()](std::string_view bytes) {
+        if (request->append(bytes).ends_with('}')) handle_request(*connection, std::exchange(*request, {}));
+      };
+      connection->set_handlers({.on_data = on_data});
+    });
+  }
+
+  static void send_reply(Connection& connection, int status, const json::object& reply) {
+    const SharedBytes body = etcd::serialize_request(reply);
+    connection.write(fmt::format("HTTP/1.1 {} \r\nContent-Length: {}\r\n\r\n", status, body.size()), body);
+  }
+
+  void handle_request(Connection& connection, const std::string& request) {
+    if (request.find(etcd::kAuthenticationTarget) != std::string::npos) {
+      ++password_check_count;
+      return password_checks.push_back({&connection});
+    }
+    if (request.find("Authorization: token.of-lost-etcd") != std::string::npos && token != "token.of-lost-etcd") return;
+    if (!token.empty() && request.find("Authorization: " + token) == std::string::npos) {
+      return send_reply(connection, 401, {{"code", 16}, {"message", "etcdserver: invalid auth token"}});
+    }
+    const json::object range = json::parse(request.substr(request.find('{'))).as_object();
+    json::object reply{{"header", {{"revision", "1"}}}, {"kvs", json::array()}};
+    if (range.contains("range_end")) {
+      auto key = keys.lower_bound(*decode_base64(range.at("key").as_string()));
+      const auto end = keys.lower_bound(*decode_base64(range.at("range_end").as_string()));
+      ++range_request_count;
+      visited_key_count += std::distance(key, end);
+      for (int64_t count = 0; key != end && count < range.at("limit").as_int64(); ++count, ++key) {
+        reply["kvs"].as_array().push_back(json::object{{"key", encode_base64(*key)}});
+      }
+      reply["more"] = key != end;
+    }
+    send_reply(connection, 200, reply);
+  }
+
+  void advance_password_checks() {
+    for (PasswordCheck& check : password_checks)
+      check.remaining_cpu_time -= kTickInterval / std::ssize(password_checks);
+    for (; !password_checks.empty() && password_checks.front().remaining_cpu_time <= 0ms; password_checks.pop_front()) {
+      send_reply(*password_checks.front().connection, 200, {{"token", token}});
+    }
+  }
+
+  std::set<std::string> keys;
+  std::string token;  // Empty without authentication.
+  size_t range_request_count = 0;
+  size_t visited_key_count = 0;
+  size_t password_check_count = 0;
+  std::list<PasswordCheck> password_checks;
+  std::vector<std::unique_ptr<Connection>> connections;
+  std::unique_ptr<Listener> listener;
+  PeriodicTimer timer;
+};
+
+class GatewayLoadTest : public testing::Test {
+ protected:
+  GatewayLoadTest() { std::ofstream(options_.password_file) << "password"; }
+
+  MetadataStore& start_client() {
+    SimulatedProcess& process = simulator_.start_process(fmt::format("client-{}", client_count_++));
+    return *process.emplace<std::unique_ptr<GuardedStore>>(
+        *create_etcd_store(process, process.get_network(), options_));
+  }
+
+  void read_until_success(MetadataStore& store) {
+    store.get_key("key", [this, &store](const Result<std::optional<KeyValue>>& entry) {
+      if (!entry) return read_until_success(store);
+      ++success_count_;
+    });
+  }
+
+  TemporaryDirectory directory_;
+  EtcdOptions options_{.endpoints = {"member:1"}, .user = "user", .password_file = directory_.get_path() + "/password"};
+  Simulator simulator_;
+  SimulatedProcess& member_process_ = simulator_.start_process("member");
+  FakeMember& member_ = member_process_.emplace<FakeMember>(member_process_);
+  size_t client_count_ = 0;
+  size_t success_count_ = 0;
+};
+
+TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
+  for (uint64_t index = 0; index < 100'000; ++index) {
+    member_.keys.insert(fmt::format("/storylog/stories/lab-{}/story-{}", index % 7, index));
+    member_.keys.insert(fmt::format("/storylog/story_paths/{:016x}", member_process_.generate_random()));
+  }
+  std::optional<KeyListing> listing;
+  start_client().list_keys("", [&](Result<KeyListing> result) { listing = std::move(*result); });
+  ASSERT_TRUE(simulator_.run_until([&] { return listing.has_value(); }));
+  EXPECT_TRUE(std::ranges::equal(listing.value().entries, member_.keys, {},
+                                 [](const KeyValue& entry) { return "/storylog/" + entry.key; }));
+  EXPECT_LT(member_.visited_key_count, 20 * member_.keys.size());
+  EXPECT_LT(member_.range_request_count, member_.keys.size() / 500);
+}
+
+TEST_F(GatewayLoadTest, ClientsThatAuthenticateTogetherCauseOnePasswordCheckEach) {
+  member_.token = "token.1";
+  while (client_count_ < 60) read_until_success(start_client());
+  EXPECT_TRUE(simulator_.run_until([&] { return success_count_ == client_count_; }, 1min));
+  EXPECT_EQ(member_.password_check_count, client_count_);
+}
+
+TEST_F(GatewayLoadTest, ReplacesATokenOnWhichANewEtcdBlocks) {
+  member_.token = "token.of-lost-etcd";
+  MetadataStore& store = start_client();
+  read_until_success(store);
+  ASSERT_TRUE(simulator_.run_until([&] { return success_count_ == 1; }));
+  member_.token = "token.1";
+  read_until_success(store);
+  EXPECT_TRUE(simulator_.run_until([&] { return success_count_ == 2; }, 15s));
+  EXPECT_EQ(member_.password_check_count, 2);
+}
+
+}  // namespace
+}  // namespace storylog
