@@ -222,6 +222,7 @@ void Node::register_node() {
 void Node::start_role() {
   is_registered_ = true;
   if (!clock_) return start_clock();
+  time_recorder_.emplace(runtime_, *clock_, options_.data_directory);
   STORYLOG_LOG(kInfo, "{} {} serves address={} in cluster={:016x}", get_role_name(self_.role), self_.name,
                self_.address, identity_.cluster);
   local_mirror_.emplace(runtime_, server_, metadata_, options_.data_directory, self_.incarnation);

@@ -13,6 +13,7 @@
 #include "node/rollback_detector.h"
 #include "recovery/recovery_driver.h"
 #include "recovery/report_sender.h"
+#include "recovery/time_recorder.h"
 #include "role/node_context.h"
 #include "storage/object_store.h"
 
@@ -96,6 +97,7 @@ class Node {
   RpcClient client_;
   std::unique_ptr<SynchronizedClock> clock_;
   std::optional<LocalMirror> local_mirror_;
+  std::optional<TimeRecorder> time_recorder_;
   std::optional<MirroredStore> mirrored_store_;  // Of a coordinator.
   std::unique_ptr<NodeContext> context_;
   std::optional<HealthService> health_service_;

@@ -38,6 +38,7 @@ class MetadataRebuild {
       for (const SegmentFileTable& table : std::exchange(report.files, {})) input_.files.add_file(table);
     }
     if (!lost_partitions_.empty()) advance_saved_time();
+    adopt_reported_time();
     add_newer_stories();
     for (const StoryRecord& story : image_.list_records<StoryRecord>(kStoryPrefix)) rebuild_catalog(story, logs);
     if (!image_.get_status()) return image_.get_status().error();
@@ -121,6 +122,17 @@ class MetadataRebuild {
     saved->gaps.push_back({saved->time, saved->time + kMaxSavedTimeLag});
     saved->time += kMaxSavedTimeLag;
     image_.put_record(kSavedTimeKey, *saved);
+  }
+
+  // Otherwise a cluster whose wall clocks are behind would restart in ranges that it closed while etcd was lost.
+  void adopt_reported_time() {
+    Timestamp reported_time;
+    for (const auto& [key, report] : input_.reports) reported_time = std::max(reported_time, report.cluster_time);
+    SavedTimeRecord saved = image_.find_record<SavedTimeRecord>(kSavedTimeKey).value_or(SavedTimeRecord{});
+    if (reported_time <= saved.time) return;
+    saved.gaps.push_back({saved.time, reported_time});
+    saved.time = reported_time;
+    image_.put_record(kSavedTimeKey, saved);
   }
 
   // Only a mirror that no coordinator supplied can lack a story that has segments.

@@ -40,8 +40,10 @@ struct NodeReport {
   std::optional<MirrorObject> mirror;
   std::vector<PartitionRecord> epochs;
   std::vector<SegmentFileTable> files;
+  Timestamp cluster_time;  // See TimeRecorder.
 
-  STORYLOG_FIELDS((1, name), (2, disk), (3, recoveries), (4, mirror), (5, epochs), (6, files), (7, archive_grace))
+  STORYLOG_FIELDS((1, name), (2, disk), (3, recoveries), (4, mirror), (5, epochs), (6, files), (7, archive_grace),
+                  (8, cluster_time))
 };
 
 // Written before the parts of a report, and again after them.

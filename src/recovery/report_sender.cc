@@ -3,6 +3,7 @@
 #include "core/logging.h"
 #include "merger/files/segment_directory.h"
 #include "metadata/mirror/local_mirror.h"
+#include "recovery/time_recorder.h"
 #include "replication/epoch_file.h"
 #include "storage/segment/sealed_record.h"
 
@@ -29,6 +30,7 @@ Result<std::string> read_sealed_report(FileSystem& file_system, const std::strin
                                        NodeReport report) {
   Result<std::optional<MirrorObject>> snapshot = load_mirror(mirror);
   if (!snapshot) return snapshot.error();
+  report.cluster_time = read_recorded_time(file_system, directory);
   report.mirror = std::move(*snapshot);
   const Result<RecordedEpochs> epochs = read_recorded_epochs(file_system, directory);
   if (!epochs) return epochs.error();

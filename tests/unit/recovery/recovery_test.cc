@@ -1,6 +1,7 @@
 // Destroys the etcd of a simulated cluster of production nodes.
 #include <gmock/gmock.h>
 
+#include "clock/saved_time.h"
 #include "metadata/keys.h"
 #include "schema/admin_messages.h"
 #include "simulation/harness/metadata_loss.h"
@@ -172,6 +173,20 @@ TEST_F(RecoveryTest, CreatesStoriesPromptlyWhileOneOfTwoCoordinatorsIsPaused) {
     }));
   }
   EXPECT_LT(simulator_.get_time() - start_time, 2s);
+}
+
+TEST_F(RecoveryTest, ResumesFromTheTimeThatPassedWithoutEtcdAlthoughWallClocksAreBehind) {
+  start_cluster();
+  for (Host& host : cluster_->get_hosts()) host.machine.get_clock().step_wall_time(-1h);
+  append_events();
+  simulator_.get_metadata().get_faults().is_stalled = true;
+  simulator_.run_for(3min);
+  append_events();
+  destroy_metadata();
+  simulator_.get_metadata().get_faults().is_stalled = false;
+  wait_until_recovered();
+  ASSERT_GE(get_record<SavedTimeRecord>(kSavedTimeKey).time + kMaxSaveDelay, end_);
+  expect_full_service();
 }
 
 TEST_F(RecoveryTest, WaitsForAMissingNodeUntilItIsDeclaredLost) {
