@@ -7,6 +7,8 @@ namespace {
 
 // Running nodes notice the recovery at their next request to etcd, which an idle one sends every 5 s.
 constexpr Duration kIdleTimeout = 6s;
+// With etcd.user, running nodes first have to find that the new etcd blocks on their tokens.
+constexpr Duration kAuthenticatedIdleTimeout = 20s;
 
 struct RecoverArguments {
   std::optional<std::string> config_path;
@@ -36,7 +38,8 @@ ExitStatus run_recover_command(const RecoverArguments& arguments, Output& output
   for (const std::string& name : arguments.lost_nodes.names) {
     if (auto valid = validate_name("--lost", name); !valid) return output.report_usage_error(valid.error().message);
   }
-  const Result<RecoveryOutcome> outcome = run_recovery(*options, {arguments.lost_nodes, kIdleTimeout});
+  const Duration idle_timeout = options->etcd.user.empty() ? kIdleTimeout : kAuthenticatedIdleTimeout;
+  const Result<RecoveryOutcome> outcome = run_recovery(*options, {arguments.lost_nodes, idle_timeout});
   if (!outcome) return output.report_error(outcome.error());
   const std::vector<std::string> missing_nodes = outcome->progress.value_or(RecoveryProgress{}).missing_nodes;
   output.write_result(
