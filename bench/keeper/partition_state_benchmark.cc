@@ -19,14 +19,12 @@ struct NullObserver final : ShardObserver {
 };
 
 struct NullPublishedIds final : PublishedIds {
-  void add_trimmed_id(IdFingerprint /*fingerprint*/, Timestamp /*timestamp*/) override {}
+  void add_trimmed_id(IdFingerprint /*fingerprint*/, TimeRange /*range*/) override {}
   void advance_trim_point(Timestamp /*published_through*/) override {}
   void skip_trim_point(Timestamp /*published_through*/) override {}
   Timestamp get_expired_through() const override { return {}; }
-  bool may_contain(std::string_view /*operation_id*/, IdFingerprint /*fingerprint*/, Timestamp /*start*/) override {
-    return true;
-  }
-  void find_ids(std::vector<std::string> /*operation_ids*/, Timestamp /*start*/,
+  bool may_contain(IdFingerprint /*fingerprint*/, Timestamp /*id_time*/, Timestamp /*start*/) override { return true; }
+  void find_ids(std::vector<QueriedId> /*ids*/, Timestamp /*start*/,
                 Callback<std::vector<std::optional<IdRecord>>> /*callback*/) override {}
   void check_expiry(Timestamp /*timestamp*/, Callback<ExpiryStatus> /*callback*/) override {}
 };

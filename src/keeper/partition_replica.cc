@@ -28,6 +28,7 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
                    entry.index, applied.error().message));
   }
   if (leadership_) leadership_->proposer.handle_applied_entry(entry.index);
+  if (leadership_ && partition_.state.has_ended_shard()) leadership_->appender.handle_shard_end();
   reader_.handle_applied_entry(previous_clock);
   change_watchers_.handle_applied_entry();
 }

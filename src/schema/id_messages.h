@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 #include <vector>
 
 #include "core/fields.h"
@@ -79,6 +78,13 @@ struct GetIdFilterRequest {
   STORYLOG_FIELDS((1, part))
 };
 
+struct SearchedId {
+  IdFingerprint fingerprint;
+  Timestamp id_time;  // The epoch unless the id is generated.
+
+  STORYLOG_FIELDS((1, fingerprint), (2, id_time))
+};
+
 struct FindIdsReply {
   std::vector<IdRecord> records;  // Of the ids that were found or may be lost. The last of an id counts.
   Timestamp expired_through;      // Events below it may have been ignored.
@@ -92,14 +98,14 @@ struct FindIdsRequest {
   using Reply = FindIdsReply;
 
   StoryId story;
-  std::vector<std::string> operation_ids;
+  std::vector<SearchedId> ids;
   Timestamp through;
   // The caller's filters exclude an indexed id outside [indexed_start, indexed_end).
   Timestamp indexed_start;
   Timestamp indexed_end;
   Timestamp start;  // The caller knows that the events below it have expired.
 
-  STORYLOG_FIELDS((1, story), (2, operation_ids), (3, through), (4, indexed_start), (5, indexed_end), (6, start))
+  STORYLOG_FIELDS((1, story), (2, ids), (3, through), (4, indexed_start), (5, indexed_end), (6, start))
 };
 
 }  // namespace storylog

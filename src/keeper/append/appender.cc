@@ -1,6 +1,7 @@
 #include "keeper/append/appender.h"
 
 #include "core/coverage.h"
+#include "core/logging.h"
 #include "core/names.h"
 #include "keeper/rejections.h"
 
@@ -8,8 +9,6 @@ namespace storylog::keeper {
 namespace {
 
 constexpr Duration kSequenceRetention = 2s;
-// The end of a shard cancels its lookups, which a held stream notices only by polling.
-constexpr Duration kLookupPollInterval = 10ms;
 constexpr Duration kMinHoldDuration = 50us;
 constexpr Duration kBackPressureRetryDelay = 200ms;
 
@@ -17,7 +16,7 @@ constexpr Duration kBackPressureRetryDelay = 200ms;
 Duration compute_id_lookback(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) {
   const Timestamp closed_through = shard.record.get_closed_through(partition_clock);
   return partition_clock - closed_through +
-         std::min(kDefaultIdLookback, (closed_through - append.get_min_id_horizon(shard)) / 2);
+         std::min(kDefaultIdLookback, (closed_through - append.get_id_check().get_min_id_horizon(shard)) / 2);
 }
 
 // Only an unknown value is replaced, since a coordinator lowers it before its replies name the shorter retention.
@@ -51,9 +50,18 @@ void Appender::submit_append(AppendCall call) {
   send_rejection(call.responder, make_overload_rejection("the story's append queue on the keeper is full"));
 }
 
+void Appender::handle_shard_end() {
+  partition_.keeper.node.runtime.post_task(scope_.bind([this] {
+    for (auto stream = held_streams_.begin(); stream != held_streams_.end();) {
+      const StreamKey key = (stream++)->first;
+      if (partition_.state.find_open_shard(key.first) == nullptr) resume_stream(key);
+    }
+  }));
+}
+
 void Appender::reject_waiting_appends(const Rejection& rejection) {
   for (const auto& [key, stream] : std::exchange(held_streams_, {})) {
-    for (const auto& append : stream.appends) send_rejection(append.get_call().responder, rejection);
+    for (const HeldAppend& held : stream.appends) send_rejection(held.append.get_call().responder, rejection);
   }
   held_cost_ = 0;
   for (const AppendCall& call : partition_.keeper.append_scheduler.take_calls(partition_.id)) {
@@ -109,19 +117,19 @@ void Appender::process_append(AppendCall call) {
   const auto stream = held_streams_.find(key);
   const bool is_behind_held_append = stream != held_streams_.end();
   const uint64_t last_sequence =
-      is_behind_held_append ? stream->second.appends.back().get_call().request.sequence : get_last_sequence(key);
+      is_behind_held_append ? stream->second.appends.back().append.get_call().request.sequence : get_last_sequence(key);
   if (!require_sequence(call, last_sequence)) return;
 
   CheckedAppend append(std::move(call));
   if (auto valid = append.validate_events(*shard); !valid) return append.get_call().responder.send_error(valid.error());
-  std::vector<std::string> lookup_ids = append.start_duplicate_check(*shard, partition_.state.get_clock());
-  if (is_behind_held_append || !lookup_ids.empty() || find_expirable_original(append, *shard) ||
-      try_finish_append(append, *shard) > 0ns) {
-    hold_append(std::move(append), *shard, std::move(lookup_ids));
+  const IdStep step = append.start_id_check(*shard);
+  if (is_behind_held_append || step != IdStep::kDone || find_expirable_original(append, *shard) ||
+      try_finish_append(append, *shard, partition_.log.advance_clock()) > 0ns) {
+    hold_append(std::move(append), *shard, step);
   }
 }
 
-void Appender::hold_append(CheckedAppend append, const StoredShard& shard, std::vector<std::string> lookup_ids) {
+void Appender::hold_append(CheckedAppend append, const StoredShard& shard, IdStep step) {
   const AppendCall& call = append.get_call();
   // Above half of the limit, a stream holds one request at a time, which leaves room for the other stories.
   const StreamKey key(call.request.shard, call.request.writer);
@@ -129,11 +137,9 @@ void Appender::hold_append(CheckedAppend append, const StoredShard& shard, std::
     return send_rejection(call.responder, make_overload_rejection("too many appends wait for id lookups or the clock"));
   }
   held_cost_ += call.get_cost();
-  HeldStream& stream = held_streams_[key];
-  continue_duplicate_check(stream.appends.emplace_back(std::move(append)), shard, std::move(lookup_ids));
-  if (stream.timer) return;
-  stream.timer = partition_.keeper.node.runtime.create_timer();
-  resume_stream(key);
+  std::list<HeldAppend>& appends = held_streams_[key].appends;
+  start_step(appends.emplace_back(std::move(append)), shard, step);
+  if (appends.size() == 1 && appends.front().state == HoldState::kChecked) resume_stream(key);
 }
 
 std::optional<Timestamp> Appender::find_expirable_original(const CheckedAppend& append,
@@ -145,62 +151,85 @@ std::optional<Timestamp> Appender::find_expirable_original(const CheckedAppend& 
   return max_age > shard.record.min_retention.value_or(kMinRetention) ? timestamp : std::nullopt;
 }
 
-void Appender::continue_duplicate_check(HeldAppend& append, const StoredShard& shard,
-                                        std::vector<std::string> lookup_ids) {
-  const StreamKey key(append.get_call().request.shard, append.get_call().request.writer);
-  // The end of the shard discards the callbacks.
-  PublishedIds& published_ids = shard.ids->get_published_ids(key.first);
-  if (!lookup_ids.empty()) {
+void Appender::start_step(HeldAppend& held, const StoredShard& shard, IdStep step) {
+  if (step != IdStep::kDone) {
     STORYLOG_COVER("keeper.append_held_for_lookup");
-    const auto on_found = [this, key, &append](const Result<std::vector<std::optional<IdRecord>>>& originals) {
-      append.finish_lookup(originals);
-      continue_duplicate_check(append, *partition_.state.find_shard(key.first), {});
-      resume_stream(key);
-    };
-    published_ids.find_ids(std::move(lookup_ids), append.get_expired_through(), append.scope.bind(on_found));
-  } else if (const std::optional<Timestamp> timestamp = find_expirable_original(append, shard)) {
-    const auto on_checked = [this, key, &append](const Result<ExpiryStatus>& status) {
-      if (status && status->min_retention) initialize_min_retention(proposer_, key.first, *status->min_retention);
-      if (append.finish_expiry_check(status)) {
-        const StoredShard& current = *partition_.state.find_shard(key.first);
-        continue_duplicate_check(append, current, append.start_duplicate_check(current, partition_.state.get_clock()));
-      }
-      resume_stream(key);
-    };
-    append.start_expiry_check();
-    published_ids.check_expiry(*timestamp, append.scope.bind(on_checked));
+    held.state = HoldState::kLookingUpIds;
+    held.lookup = std::make_unique<IdLookup>(partition_, shard, held.append.get_id_check(), step,
+                                             [this, &held](const Result<IdStep>& next) { finish_lookup(held, next); });
+  } else if (const std::optional<Timestamp> timestamp = find_expirable_original(held.append, shard)) {
+    held.state = HoldState::kCheckingExpiry;
+    const auto on_checked = [this, &held](const Result<ExpiryStatus>& status) { finish_expiry_check(held, status); };
+    shard.ids->get_published_ids(shard.record.shard.id).check_expiry(*timestamp, held.scope.bind(on_checked));
+  } else {
+    held.state = HoldState::kChecked;
   }
+}
+
+void Appender::finish_lookup(HeldAppend& held, const Result<IdStep>& step) {
+  STORYLOG_CHECK(held.state == HoldState::kLookingUpIds);
+  held.lookup.reset();
+  if (!step) return reject_held_append(held, make_unavailable_rejection(step.error().message));
+  const StreamKey key = held.get_stream_key();
+  start_step(held, *partition_.state.find_open_shard(key.first), *step);
+  resume_stream(key);
+}
+
+void Appender::finish_expiry_check(HeldAppend& held, const Result<ExpiryStatus>& status) {
+  STORYLOG_CHECK(held.state == HoldState::kCheckingExpiry);
+  if (!status) {
+    return reject_held_append(held,
+                              make_unavailable_rejection("cannot reuse an operation id: " + status.error().message));
+  }
+  const StreamKey key = held.get_stream_key();
+  if (const StoredShard* shard = partition_.state.find_open_shard(key.first)) {
+    if (status->min_retention) initialize_min_retention(proposer_, key.first, *status->min_retention);
+    held.append.set_expired_through(status->expired_through);
+    start_step(held, *shard,
+               status->expired_through == Timestamp() ? IdStep::kDone : held.append.start_id_check(*shard));
+  }
+  resume_stream(key);
+}
+
+void Appender::reject_held_append(HeldAppend& held, Rejection rejection) {
+  held.state = HoldState::kRejected;
+  held.rejection = std::make_unique<Rejection>(std::move(rejection));
+  resume_stream(held.get_stream_key());
 }
 
 void Appender::resume_stream(StreamKey key) {
-  HeldStream& stream = held_streams_.at(key);
-  for (; !stream.appends.empty(); stream.appends.pop_front()) {
-    const Duration delay = try_finish_held_append(stream.appends.front());
-    if (delay > 0ns) return stream.timer->start(delay, [this, key] { resume_stream(key); });
-    held_cost_ -= stream.appends.front().get_call().get_cost();
+  const auto stream = held_streams_.find(key);
+  for (std::list<HeldAppend>& appends = stream->second.appends; !appends.empty(); appends.pop_front()) {
+    if (!try_finish_first_append(stream->second)) return;
+    held_cost_ -= appends.front().append.get_call().get_cost();
   }
-  held_streams_.erase(key);
+  held_streams_.erase(stream);
 }
 
-Duration Appender::try_finish_held_append(const CheckedAppend& append) {
-  const AppendCall& call = append.get_call();
+bool Appender::try_finish_first_append(HeldStream& stream) {
+  HeldAppend& held = stream.appends.front();
+  const AppendCall& call = held.append.get_call();
+  const StreamKey key = held.get_stream_key();
   const StoredShard* shard = require_open_shard(call);
-  if (shard == nullptr || !require_sequence(call, get_last_sequence({call.request.shard, call.request.writer}))) {
-    return 0ns;
+  if (shard == nullptr || !require_sequence(call, get_last_sequence(key))) return true;
+  if (held.state == HoldState::kRejected) {
+    // With `window_start`, the writer's next request may need no lookup.
+    call.responder.send_reply({.rejection = std::move(*held.rejection),
+                               .window_start = shard->record.get_closed_through(partition_.state.get_clock())});
+    return true;
   }
-  if (append.is_waiting_for_lookup()) return kLookupPollInterval;
-  const Result<void> confirmed = append.confirm_duplicate_check(*shard);
-  if (confirmed) return try_finish_append(append, *shard);
-  // With `window_start`, the writer's next request may need no lookup.
-  call.responder.send_reply({.rejection = make_unavailable_rejection(confirmed.error().message),
-                             .window_start = shard->record.get_closed_through(partition_.state.get_clock())});
-  return 0ns;
+  if (held.state != HoldState::kChecked) return false;
+  const Timestamp partition_clock = partition_.log.advance_clock();
+  const Duration delay = try_finish_append(held.append, *shard, partition_clock);
+  if (delay == 0ns) return true;
+  if (!stream.clock_timer) stream.clock_timer = partition_.keeper.node.runtime.create_timer();
+  stream.clock_timer->start(delay, [this, key] { resume_stream(key); });
+  return false;
 }
 
-Duration Appender::try_finish_append(const CheckedAppend& append, const StoredShard& shard) {
+Duration Appender::try_finish_append(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) {
   const AppendCall& call = append.get_call();
   ClusterClock& cluster_clock = partition_.keeper.node.clock;
-  const Timestamp partition_clock = partition_.log.advance_clock();
   if (!require_id_horizon(append, shard, partition_clock)) return 0ns;
   const Timestamp required_clock = std::max(call.request.min_timestamp, shard.record.min_stamp - 1ns);
   const bool may_store = partition_clock <= call.request.deadline;

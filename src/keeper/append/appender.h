@@ -1,13 +1,14 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered_map.hpp>
 
-#include <deque>
-#include <map>
+#include <list>
 #include <memory>
 
 #include "keeper/append/checked_append.h"
 #include "keeper/append/load_meter.h"
+#include "keeper/ids/id_lookup.h"
 #include "keeper/partition_context.h"
 #include "runtime/callback_scope.h"
 #include "runtime/periodic_timer.h"
@@ -23,6 +24,8 @@ class Appender final : public AppendSink {
   Appender(PartitionContext& partition, Proposer& proposer, LoadMeter& load_meter);
 
   void submit_append(AppendCall call);
+  // Required after each entry that ends a shard. Does not call the log.
+  void handle_shard_end();
   // Rejects all queued and held requests. Required before destruction.
   void reject_waiting_appends(const Rejection& rejection);
 
@@ -34,15 +37,28 @@ class Appender final : public AppendSink {
   using StreamKey = std::pair<ShardId, WriterId>;
   using SequenceMap = boost::unordered_flat_map<StreamKey, uint64_t>;
 
-  struct HeldAppend : CheckedAppend {
-    explicit HeldAppend(CheckedAppend append) : CheckedAppend(std::move(append)) {}
+  enum class HoldState : uint8_t {
+    kLookingUpIds,
+    kCheckingExpiry,
+    kChecked,  // Waits for the stream's earlier appends, or for the clock.
+    kRejected,
+  };
 
+  struct HeldAppend {
+    explicit HeldAppend(CheckedAppend checked_append) : append(std::move(checked_append)) {}
+
+    StreamKey get_stream_key() const { return {append.get_call().request.shard, append.get_call().request.writer}; }
+
+    CheckedAppend append;
+    HoldState state = HoldState::kChecked;
+    std::unique_ptr<IdLookup> lookup;      // With kLookingUpIds.
+    std::unique_ptr<Rejection> rejection;  // With kRejected.
     CallbackScope scope;
   };
 
   struct HeldStream {
-    std::deque<HeldAppend> appends;
-    std::unique_ptr<Timer> timer;
+    std::list<HeldAppend> appends;
+    std::unique_ptr<Timer> clock_timer;
   };
 
   // These two reject the call if they return null or false.
@@ -51,25 +67,33 @@ class Appender final : public AppendSink {
   bool require_id_horizon(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) const;
 
   uint64_t get_last_sequence(const StreamKey& key) const;
-  void hold_append(CheckedAppend append, const StoredShard& shard, std::vector<std::string> lookup_ids);
+  void hold_append(CheckedAppend append, const StoredShard& shard, IdStep step);
+
+  // The duplicate check of a held append: id lookups, then the expiry of its originals, which may start it again.
   std::optional<Timestamp> find_expirable_original(const CheckedAppend& append, const StoredShard& shard) const;
-  // Looks `lookup_ids` up, checks whether an original has expired, and if so repeats the duplicate check without it.
-  void continue_duplicate_check(HeldAppend& append, const StoredShard& shard, std::vector<std::string> lookup_ids);
+  void start_step(HeldAppend& held, const StoredShard& shard, IdStep step);
+  void finish_lookup(HeldAppend& held, const Result<IdStep>& step);
+  void finish_expiry_check(HeldAppend& held, const Result<ExpiryStatus>& status);
+  void reject_held_append(HeldAppend& held, Rejection rejection);
+
+  // Answers the stream's appends in order, until one must wait.
   void resume_stream(StreamKey key);
-  // These two answer the request and return zero, or return the time after which to try again.
-  Duration try_finish_held_append(const CheckedAppend& append);
-  Duration try_finish_append(const CheckedAppend& append, const StoredShard& shard);
+  // Returns whether the stream's first append was answered.
+  bool try_finish_first_append(HeldStream& stream);
+  // Answers the request and returns zero, or returns the time until the clock permits its stamps.
+  Duration try_finish_append(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock);
   void store_events(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock);
 
   PartitionContext& partition_;
   Proposer& proposer_;
   LoadMeter& load_meter_;
-  std::map<StreamKey, HeldStream> held_streams_;
+  boost::unordered_map<StreamKey, HeldStream> held_streams_;
   size_t held_cost_ = 0;
   // The last processed request of each stream, in two generations. Removing a stream causes at most a retry.
   SequenceMap recent_sequences_;
   SequenceMap older_sequences_;
   PeriodicTimer sequence_expiry_timer_;
+  CallbackScope scope_;
 };
 
 }  // namespace storylog::keeper

@@ -1,11 +1,10 @@
 #pragma once
 
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "keeper/append/append_scheduler.h"
-#include "keeper/state/partition_state.h"
+#include "keeper/ids/id_check.h"
 #include "keeper/state/proposer.h"
 
 namespace storylog::keeper {
@@ -27,24 +26,16 @@ class CheckedAppend {
   // Must succeed before any of the methods below is called.
   Result<void> validate_events(const StoredShard& shard);
 
-  // Looks for the originals in memory, and returns the ids that need PublishedIds::find_ids.
-  std::vector<std::string> start_duplicate_check(const StoredShard& shard, Timestamp partition_clock);
-  void finish_lookup(const Result<std::vector<std::optional<IdRecord>>>& originals);
-  bool is_waiting_for_lookup() const { return !lookup_indexes_.empty() || is_checking_expiry_; }
+  // Starts the duplicate check, or starts it again. It must be done before any of the last five methods is called.
+  IdStep start_id_check(const StoredShard& shard);
+  IdCheck& get_id_check() { return id_check_; }
+  const IdCheck& get_id_check() const { return id_check_; }
 
   // Returns the timestamp of the oldest original, unless the expiry was checked already.
   std::optional<Timestamp> find_unchecked_original() const;
-  void start_expiry_check() { is_checking_expiry_ = true; }
-  // Takes the result of PublishedIds::check_expiry. Returns whether the duplicate check must be started again.
-  bool finish_expiry_check(const Result<ExpiryStatus>& status);
-  // The duplicate check ignores the events below it.
-  Timestamp get_expired_through() const { return expired_through_.value_or(Timestamp()); }
+  // Takes the result of PublishedIds::check_expiry. Unless it is the epoch, the duplicate check must start again.
+  void set_expired_through(Timestamp expired_through) { expired_through_ = expired_through; }
 
-  // Fails if the lookup failed, or if an original could have been stored and trimmed since the check started.
-  Result<void> confirm_duplicate_check(const StoredShard& shard) const;
-
-  // Returns the time below which this or an earlier duplicate check may have ignored expired events.
-  Timestamp get_min_id_horizon(const StoredShard& shard) const;
   // Checks AppendRequest::id_horizon. `closed_through` is the shard's.
   Result<void> validate_id_horizon(const StoredShard& shard, Timestamp closed_through) const;
 
@@ -60,28 +51,17 @@ class CheckedAppend {
   Decision store_events(const StoredShard& shard, Timestamp partition_clock, Proposer& proposer) const;
 
  private:
-  struct CheckedEvent {
-    EventView view;
-    IdFingerprint fingerprint;
-    std::optional<IdRecord> original;  // As of the duplicate check.
-    Timestamp id_time;                 // The epoch unless the id is generated.
-  };
-
-  const IdRecord* find_unexpired_id(const StoredShard& shard, IdFingerprint fingerprint) const;
-  const IdRecord* find_original(const StoredShard& shard, const CheckedEvent& event) const;
-  AppendOutcome decide_outcome(const StoredShard& shard, const CheckedEvent& event, const AppendReply& bounds,
+  const IdRecord* find_original(const StoredShard& shard, size_t index) const;
+  AppendOutcome decide_outcome(const StoredShard& shard, size_t index, const AppendReply& bounds,
                                Proposer& proposer) const;
   // Both require that all events were just stored.
   bool can_store_frames(const ShardRecord& proposed_record, const AppendReply& reply) const;
   SharedBytes encode_with_digests(const StoredShard& shard) const;
 
   AppendCall call_;
-  std::vector<CheckedEvent> events_;
-  std::vector<size_t> lookup_indexes_;
-  Result<void> lookup_result_;
-  bool is_checking_expiry_ = false;
+  std::vector<EventView> events_;
+  IdCheck id_check_;                          // Has the id of each event.
   std::optional<Timestamp> expired_through_;  // Absent until the expiry was checked.
-  Timestamp checked_through_;                 // No event that was stored after the check started is earlier.
 };
 
 }  // namespace storylog::keeper

@@ -9,11 +9,11 @@ std::span<const IdFileFilters::Part> IdFileFilters::find_parts(IdKey key) const 
   return {first, std::find_if(first, parts.end(), [key](const Part& part) { return part.first_key > key; })};
 }
 
-void IdFilterSet::add_recent_key(IdKey key, Timestamp timestamp) {
+void IdFilterSet::add_recent_key(IdKey key, Timestamp start, Timestamp end) {
   constexpr size_t kMaxKeyCapacity = size_t{1} << 18;
   constexpr size_t kGrowthFactor = 8;
   constexpr size_t kMaxPendingKeyCount = 16;
-  if (timestamp < covered_through_) return;
+  if (end <= covered_through_) return;
   if (recent_filters_.empty() || recent_filters_.back().key_count == recent_filters_.back().key_capacity) {
     add_pending_keys();
     next_key_capacity_ = std::clamp(kGrowthFactor * recent_key_count_, next_key_capacity_, kMaxKeyCapacity);
@@ -22,7 +22,7 @@ void IdFilterSet::add_recent_key(IdKey key, Timestamp timestamp) {
   RecentFilter& recent = recent_filters_.back();
   recent.filter.prefetch_block(IdFilterProbe(pending_keys_.emplace_back(key)));
   if (pending_keys_.size() == kMaxPendingKeyCount) add_pending_keys();
-  recent.times.add_interval(timestamp, timestamp + 1ns);
+  recent.times.add_interval(start, end);
   ++recent.key_count;
   ++recent_key_count_;
 }

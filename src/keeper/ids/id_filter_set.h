@@ -37,7 +37,8 @@ struct IdFileFilters {
 // built from the ids that left this keeper's memory cover the newer ones. No I/O.
 class IdFilterSet {
  public:
-  void add_recent_key(IdKey key, Timestamp timestamp);
+  // The event of `key` lies in [start, end).
+  void add_recent_key(IdKey key, Timestamp start, Timestamp end);
   // Notes that the keys of events below `timestamp` were not added.
   void skip_through(Timestamp timestamp) { skipped_through_ = std::max(skipped_through_, timestamp); }
   // Takes the id files that cover everything below `covered_through`, unless the present ones reach further.

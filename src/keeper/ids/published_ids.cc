@@ -61,8 +61,8 @@ class ShardPublishedIds final : public PublishedIds {
     shared_.has_released_filters = true;
   }
 
-  void add_trimmed_id(IdFingerprint fingerprint, Timestamp timestamp) override {
-    filters_.add_recent_key(make_id_key(fingerprint), timestamp);
+  void add_trimmed_id(IdFingerprint fingerprint, TimeRange range) override {
+    filters_.add_recent_key(make_id_key(fingerprint), range.start, range.end);
     queue_refresh_if_needed();
   }
 
@@ -77,21 +77,23 @@ class ShardPublishedIds final : public PublishedIds {
     advance_trim_point(published_through);
   }
 
-  Timestamp get_expired_through() const override { return std::min(expired_through_, trim_point_); }
+  Timestamp get_expired_through() const override {
+    return std::min(expired_through_, std::max(trim_point_, searched_through_));
+  }
 
-  bool may_contain(std::string_view operation_id, IdFingerprint fingerprint, Timestamp start) override {
+  bool may_contain(IdFingerprint fingerprint, Timestamp id_time, Timestamp start) override {
     if (trim_point_ <= start) return false;
     std::vector<const IdFileFilters::Part*> spilled_parts;
     TimeHull times = filters_.probe_key(make_id_key(fingerprint), spilled_parts);
     for (const IdFileFilters::Part* part : spilled_parts)
       times.add_interval(part->reference.start, part->reference.end);
-    return times.end > start || has_trimmed_time(operation_id, start);
+    return times.end > start || has_trimmed_time(id_time, start);
   }
 
-  void find_ids(std::vector<std::string> operation_ids, Timestamp start,
+  void find_ids(std::vector<QueriedId> ids, Timestamp start,
                 Callback<std::vector<std::optional<IdRecord>>> callback) override {
     if (state_ == RefreshState::kQueued) start_refresh();  // A shard that is in use does not wait for its turn.
-    auto lookup = std::make_shared<Lookup>(Lookup{std::move(operation_ids), start, std::move(callback)});
+    auto lookup = std::make_shared<Lookup>(Lookup{std::move(ids), start, std::move(callback)});
     // Without filters, every id costs archive reads, which would delay the refresh that makes them unnecessary.
     if (filters_.has_gap() && !has_refresh_failed_) return waiting_lookups_.push_back(std::move(lookup));
     probe_filters(lookup);
@@ -105,23 +107,22 @@ class ShardPublishedIds final : public PublishedIds {
   enum class RefreshState { kIdle, kQueued, kActive, kDelayed };
 
   struct Lookup {
-    std::vector<std::string> operation_ids;
+    std::vector<QueriedId> ids;
     Timestamp start;
     Callback<std::vector<std::optional<IdRecord>>> callback;
     std::vector<TimeHull> times;  // Where the filters admit each id.
   };
 
   // Returns whether the id is generated, and its own time admits an event in [start, trim point).
-  bool has_trimmed_time(std::string_view operation_id, Timestamp start = {}) const {
-    const std::optional<GeneratedId> id = parse_generated_id(operation_id);
-    return id && id->time - kMaxIdLead < trim_point_ && id->time > start - kMaxIdLag;
+  bool has_trimmed_time(Timestamp id_time, Timestamp start = {}) const {
+    return id_time != Timestamp() && id_time - kMaxIdLead < trim_point_ && id_time > start - kMaxIdLag;
   }
 
   void probe_filters(const std::shared_ptr<Lookup>& lookup) {
     std::vector<IdFilterCache::SpilledProbe> probes;
     std::vector<std::pair<size_t, IdFilePartReference>> probe_sources;
-    for (const std::string& id : lookup->operation_ids) {
-      const IdKey key = make_id_key(compute_id_fingerprint(id));
+    for (const QueriedId& id : lookup->ids) {
+      const IdKey key = make_id_key(id.fingerprint);
       std::vector<const IdFileFilters::Part*> spilled_parts;
       lookup->times.push_back(filters_.probe_key(key, spilled_parts));
       for (const IdFileFilters::Part* part : spilled_parts) {
@@ -143,14 +144,20 @@ class ShardPublishedIds final : public PublishedIds {
   void ask_merger(const std::shared_ptr<Lookup>& lookup) {
     FindIdsRequest request{.story = story_, .through = trim_point_, .start = lookup->start};
     TimeHull times;
-    for (size_t index = 0; index < lookup->operation_ids.size(); ++index) {
-      if (lookup->times[index].is_empty() && !has_trimmed_time(lookup->operation_ids[index])) continue;
-      request.operation_ids.push_back(lookup->operation_ids[index]);
+    for (size_t index = 0; index < lookup->ids.size(); ++index) {
+      const auto& [fingerprint, id_time, unfiltered_range] = lookup->ids[index];
+      if (unfiltered_range.start < unfiltered_range.end) {
+        lookup->times[index].add_interval(unfiltered_range.start, unfiltered_range.end);
+        request.through = std::max(request.through, unfiltered_range.end);
+      }
+      if (lookup->times[index].is_empty() && !has_trimmed_time(id_time)) continue;
+      request.ids.push_back({fingerprint, id_time});
       times.add_interval(lookup->times[index].start, lookup->times[index].end);
     }
     request.indexed_start = times.start;
     request.indexed_end = times.end;
-    if (request.operation_ids.empty()) return report_originals(*lookup, {});
+    if (request.ids.empty()) return report_originals(*lookup, {});
+    searched_through_ = std::max(searched_through_, request.through);
     STORYLOG_COVER("ids.merger_lookup");
     shared_.mergers.call_merger(
         story_, std::move(request), kIdRequestTimeout,
@@ -169,8 +176,8 @@ class ShardPublishedIds final : public PublishedIds {
     std::map<IdFingerprint, std::optional<IdRecord>> records_by_id;
     for (const IdRecord& record : records) records_by_id[record.fingerprint] = record;
     std::vector<std::optional<IdRecord>> originals;
-    originals.reserve(lookup.operation_ids.size());
-    for (const std::string& id : lookup.operation_ids) originals.push_back(records_by_id[compute_id_fingerprint(id)]);
+    originals.reserve(lookup.ids.size());
+    for (const QueriedId& id : lookup.ids) originals.push_back(records_by_id[id.fingerprint]);
     lookup.callback(std::move(originals));
   }
 
@@ -271,6 +278,7 @@ class ShardPublishedIds final : public PublishedIds {
   IdFilterSet filters_;
   Timestamp first_trim_point_;
   Timestamp trim_point_;
+  Timestamp searched_through_;
   Timestamp expired_through_;
   RefreshState state_ = RefreshState::kIdle;
   bool has_refresh_failed_ = false;  // Lookups then work without filters, which may need the unreachable archive.

@@ -3,12 +3,11 @@
 
 #include <memory>
 #include <optional>
-#include <string>
-#include <string_view>
 #include <vector>
 
 #include "role/node_context.h"
 #include "schema/id_record.h"
+#include "schema/story.h"
 
 namespace storylog {
 
@@ -19,13 +18,21 @@ struct ExpiryStatus {
   std::optional<Duration> min_retention;  // As in ShardRecord, if the coordinator's reply proves one.
 };
 
+struct QueriedId {
+  IdFingerprint fingerprint;
+  Timestamp id_time;  // The epoch unless the id is generated.
+  // A published range that is searched even if no filter matches. It may end above the trim point.
+  TimeRange unfiltered_range;
+};
+
 // The ids of one shard's hash range whose events lie below the trim point, which starts at the epoch.
 class PublishedIds {
  public:
   virtual ~PublishedIds() = default;
 
-  // Takes over an id that leaves the keeper's memory. Required only if needs_id_record holds for its event.
-  virtual void add_trimmed_id(IdFingerprint fingerprint, Timestamp timestamp) = 0;
+  // Takes over an id that leaves the keeper's memory. Required only if needs_id_record holds for its event, which
+  // lies in `range` if it exists.
+  virtual void add_trimmed_id(IdFingerprint fingerprint, TimeRange range) = 0;
   // Raises the trim point to a published watermark. Call it before any id below it leaves memory; the ids may then
   // be passed to add_trimmed_id gradually.
   virtual void advance_trim_point(Timestamp published_through) = 0;
@@ -33,15 +40,15 @@ class PublishedIds {
   // predecessor had trimmed. Starts loading their filters, and is correct before they arrive.
   virtual void skip_trim_point(Timestamp published_through) = 0;
 
-  // Returns the time, at most the trim point, below which the answers so far may have omitted expired events.
+  // Returns the time, at most a published one, below which the answers so far may have omitted expired events.
   virtual Timestamp get_expired_through() const = 0;
 
   // Returns false only if no event in [start, trim point) has this id, given that the id is not in memory.
-  virtual bool may_contain(std::string_view operation_id, IdFingerprint fingerprint, Timestamp start) = 0;
+  virtual bool may_contain(IdFingerprint fingerprint, Timestamp id_time, Timestamp start) = 0;
 
   // Asks a merger for each id's event in [start, trim point). Waits for skipped ids' filters that are loading.
   // An error proves nothing about the ids.
-  virtual void find_ids(std::vector<std::string> operation_ids, Timestamp start,
+  virtual void find_ids(std::vector<QueriedId> ids, Timestamp start,
                         Callback<std::vector<std::optional<IdRecord>>> callback) = 0;
 
   // Runs ExpiryChecker::check_expiry for the story.

@@ -15,6 +15,11 @@ void StoryIds::Range::skip_through(Timestamp trim_point) {
   published_ids->skip_trim_point(trim_point);
 }
 
+TrimPin StoryIds::pin_trim_point() {
+  if (!pin_) pin_ = std::make_shared<const Timestamp>(trim_point_);
+  return pin_;
+}
+
 void StoryIds::reserve_id(const IdEntry& entry) {
   table_.push_back(entry);
   table_.link_pending_entries();
@@ -43,6 +48,7 @@ void StoryIds::apply_shard_record(const ShardRecord& record, const PublishedIdsF
   const Timestamp published_through = std::max(record.trimmed_through, record.skipped_ids_through);
   if (published_through <= trim_point_) return;
   trim_point_ = published_through;
+  if (pin_) earlier_pins_.push_back(std::move(pin_));
   for (const auto& [shard, range] : ranges_) range.published_ids->advance_trim_point(trim_point_);
 }
 
@@ -51,15 +57,18 @@ void StoryIds::skip_trimmed_ids() {
 }
 
 size_t StoryIds::release_trimmed_ids(size_t max_count) {
+  std::erase_if(earlier_pins_, [](const TrimPin& pin) { return pin.use_count() == 1; });
+  const Timestamp limit = earlier_pins_.empty() ? trim_point_ : *earlier_pins_.front();
   size_t count = 0;
   for (; count < max_count && table_.get_first_sequence() < get_committed_end_sequence(); ++count) {
     const IdEntry entry = table_.get_entry(table_.get_first_sequence());
-    if (entry.record.timestamp >= trim_point_) break;
+    if (entry.record.timestamp >= limit) break;
     table_.pop_front();
     if (!entry.needs_id_record) continue;
     for (const auto& [shard, range] : ranges_) {
       if (range.hash_range.contains(get_routing_hash(entry.record.fingerprint))) {
-        range.published_ids->add_trimmed_id(entry.record.fingerprint, entry.record.timestamp);
+        range.published_ids->add_trimmed_id(entry.record.fingerprint,
+                                            {entry.record.timestamp, entry.record.timestamp + 1ns});
       }
     }
   }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "core/event_record.h"
 #include "keeper/ids/id_table.h"
@@ -16,6 +17,9 @@ using PublishedIdsFactory = std::function<std::unique_ptr<PublishedIds>(StoryId,
 // `event` must have its final timestamp.
 IdEntry make_id_entry(const EventView& event, IdFingerprint fingerprint);
 
+// A trim point. While a copy exists, no id at or above it leaves the table.
+using TrimPin = std::shared_ptr<const Timestamp>;
+
 // The operation ids that one replica knows for one story. The story's shards in the partition share them, so a
 // handoff inside the partition copies none.
 //
@@ -27,6 +31,7 @@ class StoryIds {
   const IdTable& get_table() const { return table_; }
   uint64_t get_committed_end_sequence() const { return table_.get_end_sequence() - reservation_count_; }
   Timestamp get_trim_point() const { return trim_point_; }
+  TrimPin pin_trim_point();
   // Requires that the shard has not ended.
   PublishedIds& get_published_ids(ShardId shard) const { return *ranges_.at(shard).published_ids; }
 
@@ -53,8 +58,10 @@ class StoryIds {
   // Declares that this replica never held the ids below the trim point.
   void skip_trimmed_ids();
 
-  // Moves up to `max_count` ids below the trim point out of the table, and returns their number.
+  // Moves up to `max_count` unpinned ids below the trim point out of the table, and returns their number.
   size_t release_trimmed_ids(size_t max_count);
+  // Returns whether a pin below the trim point limited the last release.
+  bool has_earlier_pin() const { return !earlier_pins_.empty(); }
 
  private:
   struct Range {
@@ -68,6 +75,8 @@ class StoryIds {
   IdTable table_;
   size_t reservation_count_ = 0;
   Timestamp trim_point_;
+  TrimPin pin_;                        // Of `trim_point_`, or null.
+  std::vector<TrimPin> earlier_pins_;  // Ascending.
   Timestamp expired_through_;
   std::map<ShardId, Range> ranges_;  // Of the importing and open shards.
 };

@@ -52,6 +52,7 @@ Result<void> PartitionState::apply_entry(const LogEntry& entry, ShardObserver& o
   release_trimmed_memory(kMinReleaseCount + kReleasesPerNewId * std::exchange(new_id_count_, 0));
 
   STORYLOG_CHECK(entry.index > applied_index_, "index={} applied_index={}", entry.index, applied_index_);
+  has_ended_shard_ = false;
   Result<void> applied;
   if (entry.index != applied_index_ + 1) {
     applied = restore_snapshot(entry, observer);
@@ -163,6 +164,7 @@ void PartitionState::apply_shard_record(ShardRecord record, ShardObserver& obser
     unpublished_shards_.erase(shard_id);
   }
   if (record.has_ended()) observer.handle_shard_end(shard_id);
+  has_ended_shard_ |= record.has_ended() && shard.record.is_open();
   shard.ids = &story.ids;
   shard.record = std::move(record);
 }
@@ -219,9 +221,10 @@ size_t PartitionState::release_shard_memory(StoredShard& shard, size_t max_count
 
 void PartitionState::release_trimmed_memory(size_t max_count) {
   for (auto shard = releasing_shards_.begin(); shard != releasing_shards_.end();) {
-    max_count -= release_shard_memory(shards_.at(*shard), max_count);
+    StoredShard& stored = shards_.at(*shard);
+    max_count -= release_shard_memory(stored, max_count);
     if (max_count == 0) return;
-    shard = releasing_shards_.erase(shard);
+    shard = stored.ids->has_earlier_pin() ? std::next(shard) : releasing_shards_.erase(shard);
   }
 }
 
@@ -232,6 +235,11 @@ void PartitionState::drop_reservations() {
 const StoredShard* PartitionState::find_shard(ShardId shard) const {
   const auto found = shards_.find(shard);
   return found == shards_.end() ? nullptr : &found->second;
+}
+
+const StoredShard* PartitionState::find_open_shard(ShardId shard) const {
+  const StoredShard* found = find_shard(shard);
+  return found != nullptr && found->record.is_open() ? found : nullptr;
 }
 
 const std::set<ShardId>* PartitionState::find_story_shards(StoryId story) const {

@@ -54,7 +54,10 @@ class PartitionState {
   LogIndex get_applied_index() const { return applied_index_; }
   // Returns the partition clock of the last applied entry.
   Timestamp get_clock() const { return clock_; }
+  // Returns whether the last applied entry ended an open shard.
+  bool has_ended_shard() const { return has_ended_shard_; }
   const StoredShard* find_shard(ShardId shard) const;
+  const StoredShard* find_open_shard(ShardId shard) const;
   const std::unordered_map<ShardId, StoredShard>& get_shards() const { return shards_; }
   // Returns null if the story has no shard here.
   const std::set<ShardId>* find_story_shards(StoryId story) const;
@@ -95,6 +98,7 @@ class PartitionState {
   std::deque<UntrimmedSnapshot> snapshots_;
   std::vector<IndexEntry> new_events_;
   size_t new_id_count_ = 0;  // Of the last entry.
+  bool has_ended_shard_ = false;
   size_t index_bytes_ = 0;
 };
 

@@ -45,8 +45,7 @@ IdService::IdService(Tiers& tiers, IdSectionReader& sections, IdIndex& index, Sc
         ++pending_lookup_count_;
         auto lookup = std::make_shared<Lookup>(
             Lookup{std::move(request), responder, tiers_.runtime.get_monotonic_time() + kIdRequestTimeout});
-        for (const std::string& id : lookup->request.operation_ids)
-          lookup->keys.push_back(make_id_key(compute_id_fingerprint(id)));
+        for (const SearchedId& id : lookup->request.ids) lookup->keys.push_back(make_id_key(id.fingerprint));
         std::ranges::sort(lookup->keys);
         start_lookup(lookup);
       });
@@ -103,18 +102,17 @@ void IdService::search_events(const LookupPointer& lookup) {
   const FindIdsRequest& request = lookup->request;
   std::ranges::sort(lookup->matches);
   std::vector<IdCandidate> candidates;
-  for (const std::string& id : request.operation_ids) {
-    const IdFingerprint fingerprint = compute_id_fingerprint(id);
+  for (const SearchedId& id : request.ids) {
     const auto add_candidate = [&](Timestamp start, Timestamp end) {
       const IdCandidate candidate{std::max({start, request.start, lookup->expired_through}),
-                                  std::min(end, request.through), fingerprint};
+                                  std::min(end, request.through), id.fingerprint};
       if (candidate.start < candidate.end) candidates.push_back(candidate);
     };
     std::vector<IdLocation> locations;
-    select_id_locations(lookup->matches, std::array{make_id_key(fingerprint)}, locations);
+    select_id_locations(lookup->matches, std::array{make_id_key(id.fingerprint)}, locations);
     for (const IdLocation& location : locations) add_candidate(location.timestamp, location.timestamp + 1ns);
-    if (const auto generated = parse_generated_id(id); generated && generated->time <= Timestamp::max() - kMaxIdLag) {
-      add_candidate(generated->time - kMaxIdLead, generated->time + kMaxIdLag);
+    if (id.id_time > Timestamp() && id.id_time <= Timestamp::max() - kMaxIdLag) {
+      add_candidate(id.id_time - kMaxIdLead, id.id_time + kMaxIdLag);
     }
   }
   scanner_.find_ids(request.story, {std::move(candidates), request.through, lookup->deadline},

@@ -190,7 +190,7 @@ TEST_F(KeeperAppendTest, RejectsAFailedLookupAndEverythingBehindIt) {
   EXPECT_THAT(wait_for_reply(response), IsRejected(RejectionReason::kUnavailable));
 }
 
-TEST_F(KeeperAppendTest, DistrustsASlowLookupOnlyIfItsIdWasTrimmedMeanwhile) {
+TEST_F(KeeperAppendTest, FindsAnOriginalThatWasStoredAndTrimmedDuringASlowLookup) {
   id_files_.lookup_delay = 1s;
   id_files_.has_false_positives = true;
   AppendRequest slow_request = make_append_request();
@@ -200,9 +200,9 @@ TEST_F(KeeperAppendTest, DistrustsASlowLookupOnlyIfItsIdWasTrimmedMeanwhile) {
   const auto other_id_response = send_append(slow_request, {{"b"}});
   simulator_.run_for(5ms);
   id_files_.has_false_positives = false;
-  EXPECT_THAT(append_events({{"a"}}), ElementsAre(Pair(kStored, _)));
+  const auto originals = append_events({{"a"}});
   trim_story(kFirstPartition, publish_events());
-  EXPECT_THAT(wait_for_reply(same_id_response), IsRejected(RejectionReason::kUnavailable));
+  EXPECT_EQ(list_outcomes(*wait_for_reply(same_id_response)), convert_to_duplicates(originals));
   EXPECT_THAT(list_outcomes(*wait_for_reply(other_id_response)), ElementsAre(Pair(kStored, _)));
 }
 

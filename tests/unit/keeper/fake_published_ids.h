@@ -19,8 +19,8 @@ class FakePublishedIds final : public PublishedIds {
  public:
   FakePublishedIds(Runtime& runtime, const FakeIdFiles& runs) : runtime_(runtime), runs_(runs) {}
 
-  void add_trimmed_id(IdFingerprint fingerprint, Timestamp timestamp) override {
-    trimmed_ids_[fingerprint] = timestamp;
+  void add_trimmed_id(IdFingerprint fingerprint, TimeRange range) override {
+    trimmed_ids_[fingerprint] = range.end - 1ns;
   }
   void advance_trim_point(Timestamp time) override { trim_point_ = std::max(trim_point_, time); }
   void skip_trim_point(Timestamp time) override {
@@ -30,17 +30,20 @@ class FakePublishedIds final : public PublishedIds {
 
   Timestamp get_expired_through() const override { return {}; }
 
-  bool may_contain(std::string_view /*operation_id*/, IdFingerprint fingerprint, Timestamp start) override {
+  bool may_contain(IdFingerprint fingerprint, Timestamp /*id_time*/, Timestamp start) override {
     if (runs_.has_false_positives && start == Timestamp()) return true;
     const bool is_trimmed = trimmed_ids_.contains(fingerprint) && trimmed_ids_.at(fingerprint) >= start;
     return is_trimmed || (skipped_through_ > start && find_id(fingerprint, skipped_through_));
   }
 
-  void find_ids(std::vector<std::string> operation_ids, Timestamp /*start*/,
+  void find_ids(std::vector<QueriedId> ids, Timestamp /*start*/,
                 Callback<std::vector<std::optional<IdRecord>>> callback) override {
-    std::vector<std::optional<IdRecord>> records(operation_ids.size());
-    std::ranges::transform(operation_ids, records.begin(),
-                           [&](const std::string& id) { return find_id(compute_id_fingerprint(id), trim_point_); });
+    std::vector<std::optional<IdRecord>> records(ids.size());
+    std::ranges::transform(ids, records.begin(), [&](const QueriedId& id) {
+      const std::optional<IdRecord> record = find_id(id.fingerprint, id.unfiltered_range.end);
+      if (record && record->timestamp >= id.unfiltered_range.start) return record;
+      return may_contain(id.fingerprint, id.id_time, {}) ? find_id(id.fingerprint, trim_point_) : std::nullopt;
+    });
     timers_.emplace_back(runtime_.create_timer())->start(runs_.lookup_delay, [this, callback, records] {
       runs_.is_reachable ? callback(records) : callback(Error{ErrorCode::kUnavailable, "no merger answers"});
     });

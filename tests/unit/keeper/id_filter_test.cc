@@ -9,7 +9,8 @@ namespace {
 TEST(IdFilterSetTest, MatchesEveryAddedKeyAtItsTime) {
   for (const IdKey key_count : {1, 16, 21, 5000}) {
     IdFilterSet filters;
-    for (IdKey key = 0; key < key_count; ++key) filters.add_recent_key(key, Timestamp(Duration(key)));
+    for (IdKey key = 0; key < key_count; ++key)
+      filters.add_recent_key(key, Timestamp(Duration(key)), Timestamp(Duration(key + 1)));
     std::vector<const IdFileFilters::Part*> spilled_parts;
     for (IdKey key = 0; key < key_count; ++key) {
       const TimeHull times = filters.probe_key(key, spilled_parts);

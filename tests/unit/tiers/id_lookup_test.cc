@@ -84,8 +84,8 @@ TEST_F(IdLookup, AnswersRetriedLookupsThatTogetherExceedTheirTimeout) {
   size_t found_count = 0;
   std::function<void(const std::string&)> find_id = [&](const std::string& id) {
     session_->get_rpc_client().call(layout_.mergers.front().address,
-                                    FindIdsRequest{layout_.story.id, {id}, end_, {}, end_}, 3s,
-                                    [&, id](const Result<FindIdsReply>& reply) {
+                                    FindIdsRequest{layout_.story.id, {{compute_id_fingerprint(id)}}, end_, {}, end_},
+                                    3s, [&, id](const Result<FindIdsReply>& reply) {
                                       if (reply) found_count += reply->records.size();
                                       if (!reply) session_->schedule_task(500ms, [&, id] { find_id(id); });
                                     });
@@ -113,7 +113,8 @@ TEST_F(IdLookup, AnswersRepeatedSearchesOfARunFromMemory) {
   set_merger_job_latency(kJobLatency);
   const Timestamp start_time = simulator_.get_time();
   for (size_t index = 0; index < 2 * kIdCount; ++index) {
-    const auto reply = call_merger(FindIdsRequest{layout_.story.id, {std::to_string(index)}, end_, {}, end_});
+    const auto reply = call_merger(
+        FindIdsRequest{layout_.story.id, {{compute_id_fingerprint(std::to_string(index))}}, end_, {}, end_});
     ASSERT_TRUE(reply);
     EXPECT_EQ(reply->records.size(), index < kIdCount ? 1 : 0);
   }
@@ -124,7 +125,7 @@ TEST_F(IdLookup, RefusesExcessLookupsAndThenRecovers) {
   start_cluster();
   append_events();
   wait_until_merged();
-  const FindIdsRequest request{layout_.story.id, {"absent"}, end_, {}, end_};
+  const FindIdsRequest request{layout_.story.id, {{compute_id_fingerprint("absent")}}, end_, {}, end_};
   const auto count_refusals = [&](size_t request_count) {
     size_t reply_count = 0;
     size_t refusal_count = 0;
