@@ -39,6 +39,7 @@ void AdminWorkload::change_random_node() {
   const ChangeNodeRequest request{client_.random.draw_choice({"keeper-0", "keeper-1", "merger-0"}),
                                   client_.random.draw_choice({NodeChange::kDrain, NodeChange::kCancelDrain})};
   if (client_.state.removed_nodes.contains(request.name)) return;
+  if (client_.state.are_drains_suspended && request.change == NodeChange::kDrain) return;
   STORYLOG_LOG(kInfo, "changing node={} to is_draining={}", request.name, request.change == NodeChange::kDrain);
   client_.session.call_coordinator(request, kTimeout, [](const Result<ChangeNodeReply>& reply) {
     if (reply) STORYLOG_COVER("workload.node_changed");

@@ -102,8 +102,22 @@ void ClusterOperator::cancel_other_drains(const Host& removed_host) {
   }
 }
 
-Result<void> ClusterOperator::wait_for_repair(Duration timeout) {
+bool ClusterOperator::are_active_mergers_on_one_machine() const {
+  std::set<std::string> machines;
+  for (const Host& host : cluster_.get_hosts()) {
+    if (host.role != NodeRole::kMerger || host.restart_time == Timestamp::max()) continue;
+    const auto state = simulator_.get_metadata().get_key(make_node_state_key(host.get_name()));
+    if (!state || deserialize_versioned<NodeStateRecord>(state->value)->state == NodeState::kActive)
+      machines.insert(host.machine_name);
+  }
+  return machines.size() < 2;
+}
+
+Result<void> ClusterOperator::wait_for_repair(Duration timeout, Duration archive_grace) {
   const Timestamp deadline = simulator_.get_time() + timeout;
+  // Mergers on one machine publish an upload only after its grace period, and a later segment of the same story cannot
+  // be repaired before it is published.
+  Duration publication_delay{};
   while (true) {
     std::vector<std::string> problems;
     // The status covers only registered nodes, so it cannot show that a node was damaged before it joined.
@@ -115,9 +129,18 @@ Result<void> ClusterOperator::wait_for_repair(Duration timeout) {
     }
     if (problems.empty()) problems = fetch_problems();
     if (problems.empty()) break;
-    if (simulator_.get_time() > deadline) return Error{ErrorCode::kUnavailable, problems.front()};
+    if (are_active_mergers_on_one_machine()) {
+      publication_delay = archive_grace;
+      // Unpublished data accumulates, and each further drain would restart an ever longer repair.
+      cluster_.get_workload().are_drains_suspended = true;
+    }
+    for (const std::string& problem : problems) {
+      if (simulator_.get_time() > deadline + (problem.starts_with("node merger-") ? publication_delay : 0s))
+        return Error{ErrorCode::kUnavailable, problem};
+    }
     simulator_.run_for(kStatusInterval);
   }
+  cluster_.get_workload().are_drains_suspended = false;
   STORYLOG_LOG(kInfo, "the cluster reports no problem");
   for (Host& host : cluster_.get_hosts()) {
     if (host.disk_damage == DiskDamage::kNone) continue;

@@ -22,7 +22,8 @@ class ClusterOperator {
 
   // Runs the simulation until the cluster reports no problem. From then on, earlier damage to a disk no
   // longer counts against the fault model.
-  Result<void> wait_for_repair(Duration timeout);
+  Result<void> wait_for_repair(Duration timeout, Duration archive_grace = {});
+  bool are_active_mergers_on_one_machine() const;
 
   void reopen_partition(PartitionId partition);
   void accept_story_loss(const std::string& story);

@@ -1,7 +1,5 @@
 #include "simulation/harness/simulation.h"
 
-#include <set>
-
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "core/serialization.h"
@@ -35,7 +33,10 @@ Result<void> Simulation::run_all_phases() {
   for (size_t index = 1; index < scenario_.fault_phase_count; ++index) {
     if (Result<void> replaced = replace_disks(); !replaced) return replaced;
     if (Result<void> progressed = wait_for_progress(); !progressed) return progressed;
-    if (Result<void> repaired = operator_.wait_for_repair(kRecoveryTimeout); !repaired) return repaired;
+    if (Result<void> repaired =
+            operator_.wait_for_repair(kRecoveryTimeout, scenario_.node_options.merger.archive_grace);
+        !repaired)
+      return repaired;
     run_fault_phase();
   }
   if (Result<void> replaced = replace_disks(); !replaced) return replaced;
@@ -47,7 +48,10 @@ Result<void> Simulation::replace_disks() {
   if (!simulator_.run_until([&] { return !operator_.is_replacing_node(); }, kRecoveryTimeout))
     return Error{ErrorCode::kUnavailable, "the removal of a node does not finish"};
   for (int count = simulator_.get_random().draw_choice({0, 0, 2, 6}); count > 0; --count) {
-    if (Result<void> repaired = operator_.wait_for_repair(kRecoveryTimeout); !repaired) return repaired;
+    if (Result<void> repaired =
+            operator_.wait_for_repair(kRecoveryTimeout, scenario_.node_options.merger.archive_grace);
+        !repaired)
+      return repaired;
     operator_.damage_random_disk();
   }
   return {};
@@ -134,16 +138,9 @@ Result<void> Simulation::wait_for_lowest_tier() {
   if (scenario_.merger_count < required_merger_count) return {};
   const ReplayOptions options{.end = workload_.end_timestamp.value_or(Timestamp{}),
                               .tier = scenario_.has_archive ? Tier::kArchive : Tier::kMerged};
-  std::set<std::string> merger_machines;
-  for (const Host& host : cluster_.get_hosts()) {
-    if (host.role != NodeRole::kMerger || host.restart_time == Timestamp::max()) continue;
-    const auto state = simulator_.get_metadata().get_key(make_node_state_key(host.get_name()));
-    const bool is_active = !state || deserialize_versioned<NodeStateRecord>(state->value)->state == NodeState::kActive;
-    STORYLOG_LOG(kInfo, "merger={} has machine={} is_active={}", host.get_name(), host.machine_name, is_active);
-    if (is_active) merger_machines.insert(host.machine_name);
-  }
   // Mergers on one machine publish an upload only after its grace period, which damage found at its end restarts.
-  const Duration publication_delay = merger_machines.size() < 2 ? 2 * scenario_.node_options.merger.archive_grace : 0s;
+  const Duration publication_delay =
+      operator_.are_active_mergers_on_one_machine() ? 2 * scenario_.node_options.merger.archive_grace : 0s;
   const Timestamp deadline = simulator_.get_time() + kRecoveryTimeout + publication_delay;
   while (true) {
     const Result<void> replayed = replay_all_stories(options);
