@@ -74,7 +74,8 @@ void ReportSender::collect_report() {
 void ReportSender::read_header() {
   read_record<ReportHeader>(store_, key_, scope_.bind([this](const Result<StoredRecord<ReportHeader>>& stored) {
     if (!stored) return retry_step(&ReportSender::read_header);
-    if (stored->record && stored->record->is_complete) return;
+    // etcd can be emptied again, and a delayed request then starts a recovery with the same id.
+    if (stored->record && stored->record->is_complete) return retry_step(&ReportSender::read_header);
     commit_write(stored->revision, {key_, serialize_versioned(header_)},
                  [this](Revision revision) { write_part(0, revision); });
   }));
@@ -82,8 +83,10 @@ void ReportSender::read_header() {
 
 void ReportSender::write_part(size_t index, Revision header_revision) {
   if (index == header_.part_count) {
-    return commit_write(header_revision, {key_, serialize_versioned(ReportHeader{index, true})},
-                        [](Revision) { STORYLOG_LOG(kInfo, "reported the data directory to the recovery"); });
+    return commit_write(header_revision, {key_, serialize_versioned(ReportHeader{index, true})}, [this](Revision) {
+      STORYLOG_LOG(kInfo, "reported the data directory to the recovery");
+      retry_step(&ReportSender::read_header);
+    });
   }
   commit_write(header_revision,
                {make_report_part_key(key_, index), content_.substr(index * kReportPartBytes, kReportPartBytes)},
