@@ -3,6 +3,7 @@
 #include "core/logging.h"
 #include "merger/ids/id_service.h"
 #include "merger/maintenance/archive_collector.h"
+#include "merger/maintenance/archive_health_check.h"
 #include "merger/maintenance/copy_verifier.h"
 #include "merger/maintenance/empty_tail_archiver.h"
 #include "merger/maintenance/file_maintainer.h"
@@ -29,7 +30,7 @@ struct Merger::Components {
     MergerStatus status{.is_drained = tiers.directory.is_draining(tiers.self.disk) && local_files.is_empty(),
                         .file_count = local_files.get_files().size(),
                         .unpublished_bytes = scheduler.get_unpublished_bytes(),
-                        .archive_error = tiers.archive.find_problem(),
+                        .archive_error = archive_health.find_problem(),
                         .has_archive = tiers.archive.is_configured(),
                         .upload_copy_count = local_files.get_upload_copies().size(),
                         .lost_archive_ranges = archive_scrubber.list_lost_ranges()};
@@ -48,6 +49,7 @@ struct Merger::Components {
   MaintenancePolicy policy{tiers};
   FileMaintainer maintainer{tiers, policy, mover};
   CopyVerifier verifier{tiers};
+  ArchiveHealthCheck archive_health{tiers};
   ArchiveCollector collector{tiers};
   ArchiveScrubber archive_scrubber{tiers, collector};
   TierReadService read_service{tiers, scans, archive_scrubber};

@@ -19,8 +19,6 @@ TimeSet::interval_type make_interval(Timestamp start, Timestamp end) {
   return TimeSet::interval_type::right_open(get_nanoseconds(start), get_nanoseconds(end));
 }
 
-bool is_loss(const Error& error) { return error.code == ErrorCode::kDataLoss || error.code == ErrorCode::kNotFound; }
-
 std::map<StoryId, const ArchivedStory*> index_stories(const std::vector<ArchivedStory>& stories) {
   std::map<StoryId, const ArchivedStory*> stories_by_id;
   for (const ArchivedStory& story : stories) stories_by_id[story.record.story.id] = &story;
@@ -86,21 +84,14 @@ class Verifier {
   }
 
   Result<void> verify_file(SegmentFileId file, const std::optional<ArchiveObject>& original) {
-    Result<SegmentFileDraft> content = Error{ErrorCode::kNotFound, "it is missing"};
-    if (original) content = read_verified_object(store_, *original);
-    if (!content && content.error().code == ErrorCode::kNotFound) {
-      const Result<std::vector<ArchiveObject>> successors = list_rewritten_objects(store_, file);
-      if (!successors) return successors.error();
-      for (const ArchiveObject& successor : *successors) {
-        if (!content && is_loss(content.error())) content = read_verified_object(store_, successor);
-      }
-    }
-    if (!content)
-      return is_loss(content.error()) ? add_unreadable_file(file, original, content.error()) : content.error();
+    const Result<VerifiedFile> verified =
+        verify_archived_file(store_, file, original ? std::optional(original->size_bytes) : std::nullopt);
+    if (!verified && verified.error().code != ErrorCode::kDataLoss) return verified.error();
+    if (!verified) return add_unreadable_file(file, original, verified.error());
     const std::scoped_lock lock(mutex_);
     ++counts_.object_count;
-    counts_.verified_bytes += content->content.size();
-    for (const SegmentFileEntry& entry : content->table.entries) {
+    counts_.verified_bytes += verified->draft.content.size();
+    for (const SegmentFileEntry& entry : verified->draft.table.entries) {
       if (entry.extent.level == 0) intact_times_[entry.story] += make_interval(entry.extent.start, entry.extent.end);
     }
     return {};
@@ -112,7 +103,7 @@ class Verifier {
     if (Result<FileSummary> summary = read_file_summary(store_, file)) {
       if (!summary->manifests.empty()) return {};  // Readers use that copy, and the scrubber restores the object.
       unreadable.entries = std::move(summary->entries);
-    } else if (!is_loss(summary.error())) {
+    } else if (summary.error().code != ErrorCode::kDataLoss) {
       return summary.error();
     } else if (Result<SegmentFileTable> table = original ? read_object_table(store_, *original) : cause) {
       unreadable.entries = std::move(table->entries);
@@ -175,8 +166,18 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_ti
   for (auto& worker : workers) {
     if (const Result<void> verified = worker.get(); !verified) return verified.error();
   }
-  if (!stories) return verifier.make_report({});
+  if (!stories) {
+    ArchiveVerification report = verifier.make_report({});
+    report.losses.push_back({"metadata/", stories.error().message});
+    return report;
+  }
   ArchiveVerification report = verifier.make_report(*stories);
+  // The archived catalog lags, so it may name none of the lost objects. A chronicle's registry never expires.
+  const auto is_live = [](const ArchivedStory& story) { return story.record.state != StoryState::kDeleted; };
+  if (report.losses.empty() && report.object_count == 0 && std::ranges::any_of(*stories, is_live)) {
+    return Error{ErrorCode::kNotFound,
+                 "the archive has stories, but no object in segments/; they are lost or not archived yet"};
+  }
   if (report.losses.empty()) return report;
   // A running cluster may have deleted objects meanwhile.
   const Result<std::vector<ArchivedStory>> later_stories = load_archived_stories(store, wall_time);

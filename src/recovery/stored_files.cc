@@ -1,5 +1,7 @@
 #include "recovery/stored_files.h"
 
+#include <algorithm>
+
 #include "core/logging.h"
 #include "merger/files/archive_objects.h"
 
@@ -36,13 +38,11 @@ Result<std::vector<SegmentFileTable>> read_archive_tables(ObjectStore& store, si
 }
 
 Result<bool> is_archived_file_intact(ObjectStore& store, SegmentFileId file) {
-  Result<std::vector<ArchiveObject>> objects = list_archive_directory(store, file.value % kArchiveDirectoryCount);
+  const Result<std::vector<ArchiveObject>> objects = list_archive_directory(store, file.value % kArchiveDirectoryCount);
   if (!objects) return objects.error();
-  std::erase_if(*objects, [file](const ArchiveObject& object) { return object.key != make_archive_key(file); });
-  if (objects->empty()) objects = list_rewritten_objects(store, file);
-  if (!objects) return objects.error();
-  if (objects->empty()) return false;
-  const Result<SegmentFileDraft> verified = read_verified_object(store, objects->front());
+  const auto original = std::ranges::find(*objects, make_archive_key(file), &ArchiveObject::key);
+  const Result<VerifiedFile> verified = verify_archived_file(
+      store, file, original != objects->end() ? std::optional(original->size_bytes) : std::nullopt);
   if (verified) return true;
   if (verified.error().code == ErrorCode::kDataLoss) return false;
   return verified.error();

@@ -5,6 +5,7 @@
 
 #include "access/access_control.h"
 #include "access/token_service.h"
+#include "metadata/etcd/member_check.h"
 #include "metrics/metrics_service.h"
 #include "metrics/process_statistics.h"
 #include "node/node.h"
@@ -59,9 +60,12 @@ void start_shutdown(LinuxRuntime& runtime, Node& node, Timer& shutdown_timer) {
 Result<bool> run_node(const ServerOptions& options, const NetworkDecorator& add_tls) {
   LinuxRuntime runtime(add_tls);
   if (options.node.role == NodeRole::kKeeper) runtime.set_poll_interval(kKeeperPollInterval);
+  const EtcdOptions etcd_options = make_etcd_options(options);
   const Result<std::unique_ptr<GuardedStore>> metadata =
-      create_etcd_store(runtime, runtime.get_tcp_network(), make_etcd_options(options));
+      create_etcd_store(runtime, runtime.get_tcp_network(), etcd_options);
   if (!metadata) return metadata.error();
+  const Result<NetworkDecorator> add_etcd_tls = create_tls_decorator(etcd_options.tls, TlsPeer::kEtcd);
+  if (!add_etcd_tls) return add_etcd_tls.error();
   std::unique_ptr<ObjectStore> archive;
   const auto open_archive = [&](ClusterId cluster) -> Result<ObjectStore*> {
     Result<std::unique_ptr<ObjectStore>> store = create_archive_store(options.archive, runtime, cluster);
@@ -70,12 +74,15 @@ Result<bool> run_node(const ServerOptions& options, const NetworkDecorator& add_
     return archive.get();
   };
   std::optional<TokenService> token_service;
+  std::optional<etcd::MemberCheck> etcd_member_check;
   std::optional<MetricsService> metrics_service;
   Node node(runtime, **metadata, open_archive, options.node, [&] {
     register_process_handlers(*node.get_context());
     metrics_service.emplace(*node.get_context(), runtime, collect_certificate_metrics(options));
-    if (options.node.role == NodeRole::kCoordinator)
-      token_service.emplace(*node.get_context(), options.tls.is_enabled());
+    if (options.node.role != NodeRole::kCoordinator) return;
+    token_service.emplace(*node.get_context(), options.tls.is_enabled());
+    etcd_member_check.emplace(runtime, runtime.get_tcp_network(), *add_etcd_tls, etcd_options,
+                              *node.get_context()->health);
   });
   bool should_restart = false;
   node.guard_metadata(**metadata, [&] {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,6 +25,8 @@ struct ObjectInfo {
 // that the store itself is reachable and has no such object; an outage or a missing bucket or mount is kUnavailable.
 class ObjectStore {
  public:
+  using Probe = std::function<Result<void>()>;
+
   virtual ~ObjectStore() = default;
 
   // Marks an empty location as this cluster's archive. Idempotent. It must not be called once the cluster has
@@ -31,12 +34,19 @@ class ObjectStore {
   virtual Result<void> initialize_store() { return {}; }
   // Fails if a location may be an empty mount point, whose missing markers must not be written again.
   virtual Result<void> check_mounted() { return {}; }
+  // Returns calls that together read, list, put `put_key` and delete `deleted_key` at every location of an archive.
+  // They block and may run concurrently; this function does not block.
+  virtual std::vector<Probe> make_probes(const std::string& /*put_key*/, const std::string& /*deleted_key*/) {
+    return {};
+  }
 
   // On success the object was verified against `content`, and the store claims that it is durable. Some servers lose
   // or truncate it nevertheless if their power fails soon afterwards.
   virtual Result<void> put_object(const std::string& key, std::string_view content) = 0;
   // Returns exactly `size_bytes`, or kDataLoss if the object is shorter.
   virtual Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) = 0;
+  // Makes the next read of the object bypass this machine's page cache. Succeeds if the object is absent.
+  virtual Result<void> evict_cached_object(const std::string& /*key*/) { return {}; }
   // Succeeds if the object is already absent.
   virtual Result<void> delete_object(const std::string& key) = 0;
   // Returns the objects directly under `prefix`, which ends with '/', sorted by key.

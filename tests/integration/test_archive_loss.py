@@ -1,6 +1,11 @@
 """A cluster of real processes whose archive loses objects or refuses writes."""
 
+import os
+import re
 import shutil
+import subprocess
+
+import pytest
 
 from support.cli import run_storylog
 from support.http_client import HttpClient
@@ -53,6 +58,38 @@ def test_objects_and_markers_that_vanish_within_the_grace_period_return(start_cl
     wait_until(lambda: all(path.exists() for path in objects))
     assert {path: path.read_bytes() for path in objects} == contents
     assert replay_payloads(cluster, STORY, "--tier=archive") == ["first"]
+
+
+@pytest.fixture
+def mounted_image(tmp_path):
+    """The path of an ext4 image, and the directory at which it is mounted."""
+    image, mount_point = tmp_path / "image", tmp_path / "mount"
+    mount_point.mkdir()
+    if not shutil.which("mkfs.ext4") or not os.access("/dev/loop-control", os.W_OK):
+        pytest.skip("needs mkfs.ext4 and loop devices")
+    subprocess.run(["mkfs.ext4", "-q", "-b4096", image, "32M"], check=True)
+    subprocess.run(["mount", "-o", "loop", image, mount_point], check=True)
+    yield image, mount_point
+    subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
+def test_block_that_is_zeroed_below_the_page_cache_is_restored_within_the_grace_period(mounted_image, start_cluster):
+    image, mount_point = mounted_image
+    cluster = start_cluster(settings=FAST_TIERS | {"tiers.archive_grace": "5s", "archive.directory": mount_point})
+    archive_event(cluster, "first")
+    contents = {path: path.read_bytes() for path in mount_point.glob("segments/*/*.segments")}
+    assert contents
+    for path, content in contents.items():
+        extents = subprocess.run(["filefrag", "-e", path], check=True, capture_output=True, text=True).stdout
+        with image.open("r+b") as device:
+            device.seek(4096 * int(re.search(r"0: +0\.\. *\d+: +(\d+)", extents)[1]))
+            device.write(bytes(4096))
+        assert path.read_bytes() == content
+    wait_until_confirmed(cluster)
+    for path, content in contents.items():
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            assert file.read() == content
 
 
 def test_lost_object_is_named_and_costs_only_its_range(start_cluster):
@@ -137,6 +174,21 @@ def test_verify_names_missing_and_damaged_objects_without_a_cluster(start_cluste
     expect_loss()
     path.write_bytes(content)
     assert verify_archive(0).record["lost_object_count"] == 0
+
+
+@pytest.mark.parametrize(
+    "names", ["metadata", "segments", "segments summaries", "metadata segments", "metadata segments summaries"]
+)
+def test_verify_fails_on_an_archive_without_its_metadata_or_segments(start_cluster, names):
+    cluster = start_cluster(settings=FAST_TIERS)
+    archive = cluster.directory / "archive"
+    archive_event(cluster, "first")
+    cluster.stop_nodes()
+    command = ["archive", "verify", f"--set=archive.directory={archive}"]
+    run_storylog(*command)
+    for name in names.split():
+        shutil.rmtree(archive / name)
+    assert f"{names.split()[0]}/" in str(run_storylog(*command, expected_status=1).records)
 
 
 def test_verify_does_not_take_an_empty_directory_for_an_intact_archive(tmp_path):

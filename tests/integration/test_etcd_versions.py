@@ -91,6 +91,7 @@ def test_nodes_authenticate_again_after_etcd_forgets_their_tokens(start_cluster,
 
     cluster.restart_node("etcd-0")
     assert try_story_creation(cluster)
+    assert cluster.run_client_command("status", "--wait=60s").record["healthy"]
 
     password_file.write_text("second-password")
     etcd.run_etcdctl("user", "delete", "storylog", ROOT_OPTION)

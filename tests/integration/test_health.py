@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from support.cli import STORYLOG_BINARY
+from support.etcd import EtcdOperator
 from support.waiting import wait_until
 
 MERGED_TIER_SETTINGS = {"tiers.merge_after": "200ms", "archive.directory": ""}
@@ -136,6 +137,35 @@ def test_first_status_after_a_failure_is_not_healthy(cluster, name, signal_numbe
     finally:
         if signal_number == signal.SIGSTOP:
             cluster.signal_node(name, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_failure_of_any_etcd_member_is_a_problem(start_cluster, signal_number):
+    cluster = start_cluster(etcd_members=3)
+    for name in ("etcd-0", "etcd-1", "etcd-2"):
+        wait_for_health(cluster)
+        cluster.signal_node(name, signal_number)
+        try:
+            assert not get_status(cluster)["healthy"]
+            # The other members do not answer either until they have a leader.
+            wait_until(lambda name=name: f"etcd member {name} " in str(get_status(cluster)["problems"]))
+        finally:
+            if signal_number == signal.SIGSTOP:
+                cluster.kill_node(name)
+        assert f"{cluster.get_node(name)['address']} fails its health check" in cluster.read_log("coordinator-0")
+        cluster.restart_node(name)
+    wait_for_health(cluster)
+
+
+@pytest.mark.usefixtures("each_etcd_version")
+def test_status_is_not_healthy_until_a_removed_etcd_member_is_replaced(start_cluster):
+    cluster = start_cluster(etcd_members=3)
+    etcd = EtcdOperator(cluster)
+    etcd.destroy_member("etcd-2")
+    etcd.remove_member("etcd-2")
+    wait_until(lambda: "2 voting members" in str(get_status(cluster)["problems"]))
+    etcd.add_member("etcd-2")
+    wait_for_health(cluster)
 
 
 def test_wait_exits_with_1_and_the_problems_or_with_0_after_the_repair(cluster):

@@ -5,6 +5,11 @@
 
 namespace storylog {
 
+std::vector<ObjectStore::Probe> SimulatedObjectStore::make_probes(const std::string& put_key,
+                                                                  const std::string& deleted_key) {
+  return {[=, this] { return put_object(put_key, ""); }, [=, this] { return delete_object(deleted_key); }};
+}
+
 Result<void> SimulatedObjectStore::put_object(const std::string& key, std::string_view content) {
   if (Result<void> sent = transmit_message(); !sent) return sent;
   if (is_full_) return Error{ErrorCode::kUnavailable, "no space left on device"};

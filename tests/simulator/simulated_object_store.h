@@ -14,6 +14,7 @@ class SimulatedObjectStore final : public ObjectStore {
  public:
   explicit SimulatedObjectStore(SeededRandom& random) : random_(random) {}
 
+  std::vector<Probe> make_probes(const std::string& put_key, const std::string& deleted_key) override;
   Result<void> put_object(const std::string& key, std::string_view content) override;
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) override;
   Result<void> delete_object(const std::string& key) override;

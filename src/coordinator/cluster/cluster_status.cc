@@ -32,9 +32,6 @@ void check_node(const NodeView& node, ClusterStatus& status) {
   if (!node.load.back_pressure_cause.empty()) {
     status.problems.push_back(fmt::format("node {} refuses appends: {}", record.name, node.load.back_pressure_cause));
   }
-  if (const std::optional<Error>& error = node.merger_status.archive_error; error && node.status.is_live) {
-    status.problems.push_back(fmt::format("node {} cannot use the archive: {}", record.name, error->message));
-  }
 }
 
 void check_merged_tier(const ClusterView& view, ClusterStatus& status) {

@@ -1,5 +1,7 @@
 #include "merger/files/archive.h"
 
+#include "core/logging.h"
+
 namespace storylog {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr size_t kMaintenanceThreadCount = 6;
 constexpr size_t kCachedEntryCount = 250'000;
 // A failed upload is retried sooner than this, unless nothing is left to upload.
 constexpr Duration kUploadErrorLifetime = 10s;
+constexpr Duration kFailureLogInterval = 10s;
 
 Result<void> upload_file(ObjectStore& store, const EncodedFile& file) {
   const Result<void> stored = store.put_object(make_archive_key(file.table.file), file.bytes.view());
@@ -31,6 +34,14 @@ std::optional<Error> Archive::find_problem() const {
   const bool is_idle =
       running_upload_count_ == 0 && runtime_.get_monotonic_time() - last_upload_time_ > kUploadErrorLifetime;
   return is_idle ? std::nullopt : upload_error_;
+}
+
+// Most callers retry silently.
+void Archive::handle_failure(const Error& error) {
+  marker_.request_check();
+  if (error.code != ErrorCode::kUnavailable || runtime_.get_monotonic_time() < next_log_time_) return;
+  next_log_time_ = runtime_.get_monotonic_time() + kFailureLogInterval;
+  STORYLOG_LOG(kWarning, "an archive request failed: {}", error.message);
 }
 
 template <typename T, typename Job>

@@ -56,12 +56,13 @@ class Archive {
   void run_job(WorkerPool& pool, Job job, const Callback<T>& callback) {
     if (!get_status()) return post_result(runtime_, callback, get_status().error());
     pool.compute_result(std::move(job), [this, callback](Result<T> result) {
-      if (!result) marker_.request_check();
+      if (!result) handle_failure(result.error());
       callback(std::move(result));
     });
   }
   template <typename T, typename Job>
   void run_upload(Job job, const Callback<T>& callback);
+  void handle_failure(const Error& error);
 
   Runtime& runtime_;
   ObjectStore* const store_;
@@ -69,6 +70,7 @@ class Archive {
   LruCache<SegmentFileId, RewrittenFilePointer> rewritten_files_;
   std::optional<Error> upload_error_;
   MonotonicTime last_upload_time_;
+  MonotonicTime next_log_time_;
   size_t running_upload_count_ = 0;
   std::unique_ptr<WorkerPool> read_pool_;
   std::unique_ptr<WorkerPool> write_pool_;

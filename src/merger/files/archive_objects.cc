@@ -55,6 +55,33 @@ Result<SegmentFileDraft> verify_or_delete_successor(ObjectStore& store, const Ar
   return deleted ? file.error() : Error{ErrorCode::kUnavailable, deleted.error().message};
 }
 
+// Defines when an archived file is lost, for readers and all verifiers. The file's object is the original, or if that
+// is missing, the oldest successor with an intact table. The file is lost (kDataLoss) if it has no such object, or if
+// `read_object` finds that object damaged. Any other error proves nothing, and kNotFound is never returned.
+//
+// `read_object` reads the object that `rewritten` names, or the original if that is null.
+template <typename Read>
+std::invoke_result_t<Read> read_archived_file(ObjectStore& store, SegmentFileId file, RewrittenFilePointer& rewritten,
+                                              const Read& read_object) {
+  for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
+    auto result = read_object();
+    if (result || result.error().code != ErrorCode::kNotFound) return result;
+    const Result<std::vector<ArchiveObject>> objects = list_rewritten_objects(store, file);
+    if (!objects) return objects.error();
+    if (objects->empty())
+      return make_error(ErrorCode::kDataLoss, "archive object {} is missing", make_archive_key(file));
+    Result<SegmentFileTable> table = Error{};
+    // A truncated object can remain beside an intact one.
+    for (const ArchiveObject& object : *objects) {
+      table = read_object_table(store, object);
+      if (table) rewritten = std::make_shared<RewrittenFile>(RewrittenFile{object, std::move(table->entries)});
+      if (table || table.error().code != ErrorCode::kDataLoss) break;
+    }
+    if (!table && table.error().code != ErrorCode::kNotFound) return table.error();
+  }
+  return make_error(ErrorCode::kUnavailable, "archive object {} is being rewritten", make_archive_key(file));
+}
+
 }  // namespace
 
 std::string make_archive_key(SegmentFileId file) {
@@ -81,25 +108,21 @@ Result<std::string> read_archived_ranges(ObjectStore& store, SegmentFileId file,
   const auto read_range = [&](ByteRange range) -> Result<std::string> {
     if (!rewritten) return store.read_object(make_archive_key(file), range.offset, range.size_bytes);
     const Result<uint64_t> offset = find_packed_offset(rewritten->entries, range);
-    return offset ? store.read_object(rewritten->key, *offset, range.size_bytes) : offset.error();
+    return offset ? store.read_object(rewritten->object.key, *offset, range.size_bytes) : offset.error();
   };
-  for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
-    Result<std::string> bytes = read_byte_ranges(ranges, read_range);
-    if (bytes || bytes.error().code != ErrorCode::kNotFound) return bytes;
-    const Result<std::vector<ArchiveObject>> objects = list_rewritten_objects(store, file);
-    if (!objects) return objects.error();
-    if (objects->empty())
-      return make_error(ErrorCode::kDataLoss, "archive object {} is missing", make_archive_key(file));
-    Result<SegmentFileTable> table = Error{};
-    // A truncated object can remain beside an intact one.
-    for (const ArchiveObject& object : *objects) {
-      table = read_object_table(store, object);
-      if (table) rewritten = std::make_shared<RewrittenFile>(RewrittenFile{object.key, std::move(table->entries)});
-      if (table || table.error().code != ErrorCode::kDataLoss) break;
-    }
-    if (!table && table.error().code != ErrorCode::kNotFound) return table.error();
-  }
-  return make_error(ErrorCode::kUnavailable, "archive object {} is being rewritten", make_archive_key(file));
+  return read_archived_file(store, file, rewritten, [&] { return read_byte_ranges(ranges, read_range); });
+}
+
+Result<VerifiedFile> verify_archived_file(ObjectStore& store, SegmentFileId file,
+                                          std::optional<uint64_t> original_size_bytes) {
+  RewrittenFilePointer rewritten;
+  Result<SegmentFileDraft> draft = read_archived_file(store, file, rewritten, [&]() -> Result<SegmentFileDraft> {
+    if (rewritten) return read_verified_object(store, rewritten->object);
+    if (!original_size_bytes) return Error{ErrorCode::kNotFound, "the original object is not listed"};
+    return read_verified_object(store, {file, make_archive_key(file), *original_size_bytes});
+  });
+  if (!draft) return draft.error();
+  return VerifiedFile{rewritten ? rewritten->object.key : "", std::move(*draft)};
 }
 
 Result<std::vector<ArchiveObject>> list_archive_directory(ObjectStore& store, size_t directory_index) {
@@ -124,6 +147,7 @@ Result<SegmentFileTable> read_object_table(ObjectStore& store, const ArchiveObje
 }
 
 Result<SegmentFileDraft> read_verified_object(ObjectStore& store, const ArchiveObject& object) {
+  if (auto evicted = store.evict_cached_object(object.key); !evicted) return evicted.error();
   Result<SegmentFileTable> table = read_object_table(store, object);
   if (!table) return table.error();
   Result<std::string> content = store.read_object(object.key, 0, table->content_size_bytes);

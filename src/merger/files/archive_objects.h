@@ -25,10 +25,15 @@ struct ArchiveObject {
 };
 
 struct RewrittenFile {
-  std::string key;
+  ArchiveObject object;
   std::vector<SegmentFileEntry> entries;
 };
 using RewrittenFilePointer = std::shared_ptr<const RewrittenFile>;
+
+struct VerifiedFile {
+  std::string successor_key;  // Empty if the original object was read.
+  SegmentFileDraft draft;
+};
 
 // Returns the key of the original object.
 std::string make_archive_key(SegmentFileId file);
@@ -37,6 +42,11 @@ std::string make_archive_key(SegmentFileId file);
 // location, or null for the original object; the call updates it.
 Result<std::string> read_archived_ranges(ObjectStore& store, SegmentFileId file, const std::vector<ByteRange>& ranges,
                                          RewrittenFilePointer& rewritten);
+// Verifies the whole object that read_archived_ranges would read. Like that function, it returns kDataLoss if the file
+// is lost, and another error if that is unknown. `original_size_bytes` is absent if a listing lacks the original
+// object.
+Result<VerifiedFile> verify_archived_file(ObjectStore& store, SegmentFileId file,
+                                          std::optional<uint64_t> original_size_bytes);
 
 // Returns the results of the file's rewrites, the largest and therefore oldest first.
 Result<std::vector<ArchiveObject>> list_rewritten_objects(ObjectStore& store, SegmentFileId file);
@@ -49,7 +59,8 @@ Result<std::vector<ArchiveObject>> resolve_archive_object(ObjectStore& store, co
 
 Result<SegmentFileTable> read_object_table(ObjectStore& store, const ArchiveObject& object);
 
-// Yields the entries without gaps. Both return kNotFound if the object is missing, and kDataLoss if it is damaged.
+// Bypasses the page cache, and yields the entries without gaps. Both return kNotFound if the object is missing, and
+// kDataLoss if it is damaged.
 Result<SegmentFileDraft> read_verified_object(ObjectStore& store, const ArchiveObject& object);
 // Reads only its last byte.
 Result<void> probe_object(ObjectStore& store, const ArchiveObject& object);

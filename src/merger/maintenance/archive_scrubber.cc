@@ -17,7 +17,7 @@ constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kFirstPassDelay = 10s;
 constexpr Duration kRecheckInterval = 2s;
 constexpr Duration kSaveInterval = 1min;
-constexpr int kMaxFailureCount = 3;  // The extent is then left to the next pass.
+constexpr int kMaxFailureCount = 3;  // The failure is then reported.
 constexpr size_t kMaxLossCount = 1000;
 constexpr size_t kMaxReportedObjectCount = 20;
 constexpr size_t kMaxReportedRangeCount = 20;  // Of each object.
@@ -44,7 +44,7 @@ ArchiveScrubber::ArchiveScrubber(Tiers& tiers, ArchiveCollector& collector)
   const Result<std::string> sealed = read_file(tiers.runtime.get_file_system(), state_path_);
   Result<ArchiveScrubState> saved = sealed ? unseal_record<ArchiveScrubState>(*sealed) : sealed.error();
   if (saved) state_ = std::move(*saved);
-  tiers.health->add_check(std::bind_front(&ArchiveScrubber::report_losses, this));
+  tiers.health->add_check(std::bind_front(&ArchiveScrubber::report_problems, this));
   finish_check();
 }
 
@@ -60,6 +60,8 @@ void ArchiveScrubber::run_next_check() {
   if (!urgent_checks_.empty()) next_recheck_time_ = now + kRecheckInterval;
   if (now >= next_recheck_time_) {
     for (const auto& [entry, path] : state_.losses) urgent_checks_.push_back({entry.story, {}, {}, entry.extent});
+    for (const auto& [entry, cause] : read_failures_)
+      urgent_checks_.push_back({entry.story, {}, {}, entry.extent, kMaxFailureCount - 1});
   }
   const bool can_read =
       (!tiers_.archive.is_configured() || tiers_.archive.get_status()) && tiers_.directory.is_live(tiers_.self.disk);
@@ -128,22 +130,31 @@ void ArchiveScrubber::expand_check(const Check& check, const std::vector<Extent>
 }
 
 void ArchiveScrubber::handle_result(Check check, const Result<void>& result, Checks& queue) {
-  if (!result && (!check.extent || result.error().code != ErrorCode::kDataLoss)) {
-    if (++check.failure_count < kMaxFailureCount) queue.push_front(check);
+  const bool is_lost = !result && check.extent && result.error().code == ErrorCode::kDataLoss;
+  if (!result && !is_lost && ++check.failure_count < kMaxFailureCount) {
+    queue.push_front(check);
     return timer_->start(kIdleInterval, [this] { run_next_check(); });
   }
-  if (!check.extent) return finish_check();
+  if (!check.extent) {
+    if (result) return finish_check();
+    STORYLOG_LOG(kWarning, "cannot scrub story {}, so the pass will be repeated: {}", check.story, result.error());
+    next_pass_time_ = std::min(next_pass_time_, tiers_.get_monotonic_time() + kFirstPassDelay);
+    return finish_check();
+  }
   const SegmentFileEntry entry{check.story, *check.extent};
-  if (!result) return review_loss(entry);
+  if (!result) return review_failure(entry, result.error());
+  set_read_failure(entry, "");
   if (remove_loss(entry)) STORYLOG_LOG(kInfo, "a range is readable again in {}", describe_file(entry.extent));
   finish_check(entry.extent.bytes.size_bytes);
 }
 
 // The collector cannot read the table of a lost object, so nothing else applies the expiry of its entries.
-void ArchiveScrubber::review_loss(const SegmentFileEntry& entry) {
-  const auto on_checked = [this, entry](bool is_obsolete) {
-    if (!is_obsolete) return add_loss(entry);
-    if (remove_loss(entry) && entry.extent.is_archived()) collector_.collect_lost_file(entry.extent.file);
+void ArchiveScrubber::review_failure(const SegmentFileEntry& entry, const Error& cause) {
+  const auto on_checked = [this, entry, cause](bool is_obsolete) {
+    if (!is_obsolete && cause.code == ErrorCode::kDataLoss) return add_loss(entry);
+    set_read_failure(entry, is_obsolete ? "" : cause.message);
+    if (is_obsolete && remove_loss(entry) && entry.extent.is_archived())
+      collector_.collect_lost_file(entry.extent.file);
     finish_check(entry.extent.bytes.size_bytes);
   };
   apply_expiry(tiers_, {entry}, [=, this](const Retentions& /*retentions*/) {
@@ -174,6 +185,7 @@ void ArchiveScrubber::add_loss(const SegmentFileEntry& entry) {
     const bool is_known_object =
         std::ranges::any_of(state_.losses, [&](const LostEntry& loss) { return loss.entry.extent.file == file; });
     state_.losses.push_back({entry, path});
+    set_read_failure(entry, "");
     has_new_losses_ = true;
     STORYLOG_LOG(kError, "found {} missing or damaged: story {:?} has lost [{}, {})", describe_file(entry.extent), path,
                  entry.extent.empty_through, entry.extent.end);
@@ -187,6 +199,15 @@ bool ArchiveScrubber::remove_loss(const SegmentFileEntry& entry) {
   const bool was_lost = std::erase_if(state_.losses, std::bind_front(is_same_entry, entry)) > 0;
   has_new_losses_ |= was_lost;
   return was_lost;
+}
+
+void ArchiveScrubber::set_read_failure(const SegmentFileEntry& entry, const std::string& cause) {
+  const size_t erased_count = std::erase_if(read_failures_, [&](const ReadFailure& failure) {
+    return failure.entry.story == entry.story && failure.entry.extent == entry.extent;
+  });
+  if (cause.empty() || read_failures_.size() >= kMaxLossCount) return;
+  if (erased_count == 0) STORYLOG_LOG(kWarning, "cannot verify {}: {}", describe_file(entry.extent), cause);
+  read_failures_.push_back({entry, cause});
 }
 
 void ArchiveScrubber::finish_check(uint64_t read_bytes) {
@@ -219,7 +240,12 @@ std::vector<LostArchiveRange> ArchiveScrubber::list_lost_ranges() const {
   return ranges;
 }
 
-void ArchiveScrubber::report_losses(Problems& problems) const {
+void ArchiveScrubber::report_problems(Problems& problems) const {
+  if (!read_failures_.empty()) {
+    const auto& [entry, cause] = read_failures_.back();
+    problems.push_back(fmt::format("cannot verify {} ranges, such as one in {}: {}", read_failures_.size(),
+                                   describe_file(entry.extent), cause));
+  }
   std::map<std::string, std::vector<std::string>> ranges_by_object;
   for (const auto& [entry, path] : state_.losses) {
     ranges_by_object[describe_file(entry.extent)].push_back(

@@ -29,7 +29,7 @@ struct ArchiveScrubState {
 // Verifies the archived extents of this merger's share of the stories, one at a time and at a bounded rate, and reports
 // those that have no intact copy. It walks the catalog and not the archive, so it also finds objects that are missing.
 // It includes the merged extents, since no holder reports a file that all of its holders have lost.
-// A loss is reported until the extent is readable again or obsolete.
+// A loss, or any other error that outlasts the retries, is reported until the extent is readable again or obsolete.
 class ArchiveScrubber {
  public:
   ArchiveScrubber(Tiers& tiers, ArchiveCollector& collector);
@@ -47,6 +47,10 @@ class ArchiveScrubber {
     std::optional<Extent> extent;
     int failure_count = 0;
   };
+  struct ReadFailure {
+    SegmentFileEntry entry;
+    std::string cause;
+  };
   using Checks = std::deque<Check>;
 
   void run_next_check();
@@ -54,17 +58,20 @@ class ArchiveScrubber {
   void run_check(const Check& check, Checks& queue);
   void expand_check(const Check& check, const std::vector<Extent>& extents, Checks& queue);
   void handle_result(Check check, const Result<void>& result, Checks& queue);
-  void review_loss(const SegmentFileEntry& entry);
+  void review_failure(const SegmentFileEntry& entry, const Error& cause);
   void add_loss(const SegmentFileEntry& entry);
   bool remove_loss(const SegmentFileEntry& entry);
+  // An empty `cause` removes the entry's failure.
+  void set_read_failure(const SegmentFileEntry& entry, const std::string& cause);
   void finish_check(uint64_t read_bytes = 0);
   void save_state();
-  void report_losses(Problems& problems) const;
+  void report_problems(Problems& problems) const;
 
   Tiers& tiers_;
   ArchiveCollector& collector_;
   const std::string state_path_;
   ArchiveScrubState state_;
+  std::vector<ReadFailure> read_failures_;  // Of the extents that are neither verified nor known to be lost.
   Checks pass_checks_;
   Checks urgent_checks_;  // They alternate with those of the pass.
   bool is_turn_of_pass_ = false;

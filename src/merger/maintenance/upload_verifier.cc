@@ -21,20 +21,12 @@ void suspend_grace_period(UploadCopy& copy, MonotonicTime start, MonotonicTime e
 
 // The result has no entries if `reads_content` is false.
 Result<VerifiedUpload> verify_upload(ObjectStore& store, const ArchiveObject& object, bool reads_content) {
-  const Result<void> present = probe_object(store, object);
-  if (present && !reads_content) return VerifiedUpload();
-  std::string successor_key;
-  Result<SegmentFileDraft> file = present ? read_verified_object(store, object) : present.error();
-  if (!file && file.error().code == ErrorCode::kNotFound) {
-    const Result<std::vector<ArchiveObject>> successors = list_rewritten_objects(store, object.file);
-    if (!successors) return successors.error();
-    if (successors->empty()) return file.error();
-    successor_key = successors->front().key;
-    file = read_verified_object(store, successors->front());
-  }
+  if (!reads_content && probe_object(store, object)) return VerifiedUpload();
+  Result<VerifiedFile> file = verify_archived_file(store, object.file, object.size_bytes);
   if (!file) return file.error();
+  if (auto evicted = store.evict_cached_object(make_summary_key(object.file)); !evicted) return evicted.error();
   if (auto summary = read_file_summary(store, object.file); !summary) return summary.error();
-  return VerifiedUpload{std::move(successor_key), std::move(file->table.entries)};
+  return VerifiedUpload{std::move(file->successor_key), std::move(file->draft.table.entries)};
 }
 
 }  // namespace
@@ -194,8 +186,7 @@ void UploadVerifier::handle_check(SegmentFileId file, MonotonicTime start_time, 
   UploadCopy& copy = *tiers_.local_files.find_upload_copy(file);
   if (!verified) {
     suspend_grace_period(copy, copy.checked_at, tiers_.get_monotonic_time());
-    const ErrorCode code = verified.error().code;
-    const bool is_lost = code == ErrorCode::kNotFound || code == ErrorCode::kDataLoss;
+    const bool is_lost = verified.error().code == ErrorCode::kDataLoss;
     copy.is_suspect |= reads_content;
     if (!is_lost && ++copy.failure_count < kMaxFailureCount) return finish_check(file);
     copy.grace_start = tiers_.get_monotonic_time();

@@ -62,6 +62,12 @@ class DirectoryObjectStore final : public ObjectStore {
     return content;
   }
 
+  Result<void> evict_cached_object(const std::string& key) override {
+    const Result<std::shared_ptr<File>> file = reader_.open_file(get_path(key));
+    if (is_not_found(file)) return {};
+    return file ? (*file)->evict_cached_pages() : file.error();
+  }
+
   Result<void> delete_object(const std::string& key) override {
     const std::string path = get_path(key);
     Result<void> result = file_system_.remove_file(path);

@@ -39,6 +39,23 @@ class PartitionedObjectStore final : public ObjectStore {
     return {};
   }
 
+  // Two probes of two requests each, because the caller's timeout must cover their round trips.
+  std::vector<Probe> make_probes(const std::string& put_key, const std::string& deleted_key) override {
+    std::vector<Probe> probes;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      ObjectStore* store = members_[index].store.get();
+      probes.emplace_back([=, this] {
+        const Result<void> marked = check_marker(index);
+        return marked ? store->put_object(put_key, "storylog health check\n") : marked;
+      });
+      probes.emplace_back([=] {
+        const Result<std::vector<ObjectInfo>> listing = store->list_objects(kLocationMarkerPrefix);
+        return listing ? store->delete_object(deleted_key) : listing.error();
+      });
+    }
+    return probes;
+  }
+
   Result<void> put_object(const std::string& key, std::string_view content) override {
     return modify_object(key, [&](ObjectStore& store) { return store.put_object(key, content); });
   }
@@ -55,6 +72,11 @@ class PartitionedObjectStore final : public ObjectStore {
     Result<std::string> content = read(*members_[index].store);
     if (content || content.error().code != ErrorCode::kNotFound) return content;
     return call_between_marker_checks(index, read);
+  }
+
+  Result<void> evict_cached_object(const std::string& key) override {
+    const Result<void> valid = validate_key(key);
+    return valid ? members_[get_member_index(key)].store->evict_cached_object(key) : valid;
   }
 
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {

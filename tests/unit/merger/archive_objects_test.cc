@@ -93,6 +93,25 @@ TEST_F(ArchiveObjects, KeepsTheSourceIfAnotherMergerHasUploadedTheSuccessorAgain
   EXPECT_EQ(*read_ranges({{8, 4}}), "cccc");
 }
 
+TEST_F(ArchiveObjects, VerifiesTheObjectThatReadersUse) {
+  const ArchiveObject original = list_objects().at(0);
+  const ArchiveObject older = *rewrite_archive_object(store_, original, {entries_[1], entries_[2]}, 1);
+  const ArchiveObject newer = *rewrite_archive_object(store_, original, {entries_[2]}, 2);
+  const auto verify_file = [&] { return verify_archived_file(store_, original.file, original.size_bytes); };
+  EXPECT_EQ(verify_file()->successor_key, "");
+  store_.get_objects().erase(original.key);
+  EXPECT_EQ(verify_file()->successor_key, older.key);
+  std::string& older_content = store_.get_objects().at(older.key);
+  older_content.assign(older_content.size(), '\0');
+  EXPECT_EQ(verify_file()->successor_key, newer.key);
+  EXPECT_EQ(*read_ranges({{8, 4}}), "cccc");
+  store_.get_objects().erase(newer.key);
+  EXPECT_EQ(verify_file().error().code, ErrorCode::kDataLoss);
+  EXPECT_EQ(read_ranges({{8, 4}}).error().code, ErrorCode::kDataLoss);
+  store_.set_error_probability(1);
+  EXPECT_EQ(verify_file().error().code, ErrorCode::kUnavailable);
+}
+
 TEST_F(ArchiveObjects, KeepsADamagedObject) {
   store_.get_objects().begin()->second.front() ^= 1;
   EXPECT_EQ(replace_object(list_objects().at(0), {entries_[1]}).error().code, ErrorCode::kDataLoss);

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "metadata/etcd/etcd_store.h"
+#include "role/health_checks.h"
+
+namespace storylog::etcd {
+
+// A coordinator's health check of etcd. A request to the store proves only that a quorum works, which may end with the
+// next machine. This check reports each voting member that did not serve a linearizable read after the check began, at
+// one of the endpoints. It also reports two voting members, as in the middle of a member's replacement.
+class MemberCheck {
+ public:
+  // Adds itself to `health`. `add_tls` is null for plain connections.
+  MemberCheck(Runtime& runtime, Network& transport, const NetworkDecorator& add_tls, EtcdOptions options,
+              HealthChecks& health);
+  ~MemberCheck();
+
+ private:
+  struct Endpoint;
+
+  void check_members(const HealthChecks::ProblemsCallback& callback);
+
+  Runtime& runtime_;
+  const std::unique_ptr<Network> tls_network_;
+  std::vector<std::unique_ptr<Endpoint>> endpoints_;
+};
+
+}  // namespace storylog::etcd
