@@ -1,9 +1,13 @@
 import json
+import os
+import signal
+from pathlib import Path
 
 import pytest
 
 from fault.fault_cluster import run_fault_cluster
 from fault.file_damage import LOG_END_DAMAGES, list_wal_files
+from support.waiting import wait_until
 
 STORY = "damage/end"
 LAST_PAYLOAD = "the last acknowledged event"
@@ -33,3 +37,26 @@ def test_last_acknowledged_event_missing_from_every_log_is_data_loss(tmp_path, d
                 damage_log_end(path, offset)
         *events, last = cluster.run_client_command("replay", STORY, expected_status=None).records
         assert last.get("error") == "DATA_LOSS", f"{last} after {len(events)} events"
+
+
+def test_crash_loop_while_a_keeper_is_down_is_no_data_loss(start_cluster):
+    cluster = start_cluster(settings={"tiers.merge_after": "1h"})
+    cluster.append_events(STORY, [{"payload": LAST_PAYLOAD}])
+    keepers = cluster.list_nodes("keeper")
+    for keeper in keepers:
+        os.kill(keeper["pid"], signal.SIGKILL)
+    wait_until(lambda: not any(keeper["pid"] for keeper in cluster.list_nodes("keeper")))
+
+    def start_keeper(keeper):
+        progress_path = Path(keeper["data_directory"], "wal_progress")
+        previous_progress = progress_path.read_bytes()
+        cluster.restart_node(keeper["name"])
+        wait_until(lambda: progress_path.read_bytes() != previous_progress)
+
+    for keeper in keepers[1:] * 70:
+        start_keeper(keeper)
+        cluster.kill_node(keeper["name"])
+    for keeper in keepers:
+        start_keeper(keeper)
+
+    assert [event["payload"] for event in cluster.replay_events(STORY, "--timeout=1m")] == [LAST_PAYLOAD]

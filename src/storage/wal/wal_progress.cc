@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <span>
 
 #include "core/bytes.h"
 #include "core/hash.h"
@@ -16,7 +17,7 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kSlotBytes = 64 * kKiB;
 constexpr size_t kSlotCount = 3;  // Slots 1 and 2 are synced alternately.
 constexpr size_t kUnsyncedSlotIndex = 0;
-constexpr size_t kMaxIncarnationCount = 64;
+constexpr size_t kHistoryOffset = kSlotCount * kSlotBytes;
 constexpr Duration kDiskFullRetryDelay = 100ms;
 
 // These two are stored as is.
@@ -33,8 +34,19 @@ struct LogEnd {
   LogIndex index = 0;
 };
 
-constexpr size_t kMaxLogCount =
-    (kSlotBytes - sizeof(SlotHeader) - kMaxIncarnationCount * sizeof(IncarnationId)) / sizeof(LogEnd);
+std::string encode_incarnations(std::span<const IncarnationId> incarnations) {
+  std::string bytes;
+  for (const IncarnationId& incarnation : incarnations) bytes.append(view_bytes(incarnation));
+  return bytes;
+}
+
+// Ignores a torn last element.
+std::vector<IncarnationId> decode_incarnations(std::string_view bytes) {
+  std::vector<IncarnationId> incarnations;
+  for (; bytes.size() >= sizeof(IncarnationId); bytes.remove_prefix(sizeof(IncarnationId)))
+    incarnations.push_back(load_value<IncarnationId>(bytes.data()));
+  return incarnations;
+}
 
 }  // namespace
 
@@ -54,7 +66,7 @@ Result<WalProgress::LoadedSlot> WalProgress::read_newest_slot() const {
   if (!content) return content.error();
   LoadedSlot newest;
   // A truncated file could have lost its newest slot.
-  for (size_t index = 0; index < kSlotCount && content->size() == kSlotCount * kSlotBytes; ++index) {
+  for (size_t index = 0; index < kSlotCount && content->size() >= kHistoryOffset; ++index) {
     const char* const slot = &(*content)[index * kSlotBytes];
     const auto header = load_value<SlotHeader>(slot);
     const size_t logs_offset = sizeof header + header.incarnation_count * sizeof(IncarnationId);
@@ -66,14 +78,14 @@ Result<WalProgress::LoadedSlot> WalProgress::read_newest_slot() const {
       return make_error(ErrorCode::kInvalidArgument, "{} has format_version={}, expected {}", path_,
                         header.format_version, kFormatVersion);
     }
-    newest = {index, header.sequence_number};
-    for (size_t offset = sizeof header; offset < logs_offset; offset += sizeof(IncarnationId))
-      newest.incarnations.push_back(load_value<IncarnationId>(slot + offset));
+    newest = {index, header.sequence_number, decode_incarnations({slot + sizeof header, slot + logs_offset})};
     for (size_t offset = logs_offset; offset < end_offset; offset += sizeof(LogEnd)) {
       const auto log = load_value<LogEnd>(slot + offset);
       newest.log_ends[{log.partition, log.epoch}] = log.index;
     }
   }
+  if (!newest.incarnations.empty())
+    newest.history = decode_incarnations(std::string_view(*content).substr(kHistoryOffset));
   return newest;
 }
 
@@ -87,14 +99,24 @@ void WalProgress::load_file(Task on_loaded) {
 }
 
 void WalProgress::start_incarnation(IncarnationId incarnation, Task on_started) {
-  const bool is_new_file = std::ranges::count(state_.incarnations, incarnation) == std::ssize(state_.incarnations);
+  const bool is_new_file =
+      state_.history.empty() && std::ranges::count(state_.incarnations, incarnation) == std::ssize(state_.incarnations);
   if (!covers_incarnation(incarnation)) {
-    if (state_.incarnations.size() == kMaxIncarnationCount) state_.incarnations.erase(state_.incarnations.begin());
+    std::erase_if(state_.incarnations,
+                  [this](IncarnationId earlier) { return std::ranges::count(state_.history, earlier) > 0; });
     state_.incarnations.push_back(incarnation);
     state_.index = state_.index == 1 ? 2 : 1;
   }
   worker_->compute_result(
-      [this, index = state_.index, slot = encode_slot(), is_new_file] { return store_slot(index, slot, is_new_file); },
+      [this, index = state_.index, slot = encode_slot(), is_new_file,
+       new_history = encode_incarnations(state_.incarnations),
+       history_end = kHistoryOffset + state_.history.size() * sizeof(IncarnationId)] {
+        Result<void> stored = store_slot(index, slot, is_new_file);
+        // A full disk must not prevent the start. The slots keep each incarnation until a start reads it from the
+        // history.
+        if (stored) std::ignore = file_->write(history_end, std::array{std::string_view(new_history)});
+        return stored;
+      },
       [this, incarnation, on_started = std::move(on_started)](const Result<void>& stored) {
         if (stored) return on_started();
         if (stored.error().code != ErrorCode::kOverloaded) return runtime_.terminate_process(stored.error());
@@ -120,13 +142,15 @@ void WalProgress::add_recovered_record(const WalRecord& record) {
 
 std::string WalProgress::encode_slot() {
   // A slot that cannot list every log covers no incarnation.
-  const bool fits_slot = state_.log_ends.size() <= kMaxLogCount;
+  const bool fits_slot = sizeof(SlotHeader) + state_.incarnations.size() * sizeof(IncarnationId) +
+                             state_.log_ends.size() * sizeof(LogEnd) <=
+                         kSlotBytes;
   SlotHeader header{.sequence_number = ++state_.sequence_number};
   if (fits_slot) header.incarnation_count = static_cast<uint16_t>(state_.incarnations.size());
   if (fits_slot) header.log_count = static_cast<uint16_t>(state_.log_ends.size());
   std::string slot(view_bytes(header));
   if (fits_slot) {
-    for (const IncarnationId& incarnation : state_.incarnations) slot.append(view_bytes(incarnation));
+    slot.append(encode_incarnations(state_.incarnations));
     for (const auto& [log, index] : state_.log_ends) slot.append(view_bytes(LogEnd{log.first, log.second, index}));
   }
   header.checksum = compute_hash64(std::string_view(slot).substr(sizeof header.checksum), cluster_.value);
@@ -169,7 +193,7 @@ void WalProgress::sync_slot() {
 }
 
 bool WalProgress::covers_incarnation(IncarnationId incarnation) const {
-  return std::ranges::count(state_.incarnations, incarnation) > 0;
+  return std::ranges::count(state_.incarnations, incarnation) + std::ranges::count(state_.history, incarnation) > 0;
 }
 
 LogIndex WalProgress::get_log_end(PartitionId partition, Epoch epoch) const {

@@ -52,6 +52,7 @@ class WalProgress {
     uint64_t sequence_number = 0;
     std::vector<IncarnationId> incarnations;
     std::map<std::pair<PartitionId, Epoch>, LogIndex> log_ends;
+    std::vector<IncarnationId> history;  // What follows the slots. An epoch may outlast any number of restarts.
   };
 
   Result<LoadedSlot> read_newest_slot() const;

@@ -155,6 +155,28 @@ TEST_F(WalTest, ProgressNamesEverySyncedRecordAndOnlyDurableOnes) {
   }
 }
 
+TEST_F(WalTest, ProgressCoversEveryIncarnationOfACrashLoop) {
+  for (int round = 0; round < 300; ++round) {
+    start_process();
+    round % 3 == 0 ? machine_.kill_processes() : machine_.cut_power();
+    machine_.get_disk().get_faults().capacity_bytes = round / 100 == 1 ? 100 : kGiB;
+  }
+  start_process();
+  for (uint64_t start = 1; start <= start_count_; ++start)
+    ASSERT_TRUE(wal_->get_progress().covers_incarnation({start})) << start;
+  EXPECT_FALSE(wal_->get_progress().covers_incarnation({start_count_ + 1}));
+}
+
+TEST_F(WalTest, ProgressWithoutAnIntactSlotCoversNoEarlierIncarnation) {
+  for (int round = 0; round < 6; ++round) {
+    start_process();
+    EXPECT_EQ(wal_->get_progress().covers_incarnation({1}), round <= 3) << round;
+    machine_.kill_processes();
+    for (uint64_t slot = 0; slot < 3 && round == 3; ++slot)
+      machine_.get_disk().find_file("/data/wal_progress")->flip_bit(8 * slot * 64 * kKiB);
+  }
+}
+
 TEST_F(WalTest, RecyclesOnlyUnreferencedFiles) {
   start_process();
   for (int count = 0; count < 9; ++count) append_record();
