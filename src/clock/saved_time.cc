@@ -8,6 +8,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxGapCount = 64;
+constexpr Duration kTickInterval = 500ms;
 
 // Above the limit, it moves the shortest run between two gaps to before them, which makes no event older.
 void add_gap(std::vector<TimeGap>& gaps, const TimeGap& gap) {
@@ -34,6 +35,19 @@ Timestamp SavedTimeRecord::skip_gaps(Timestamp start, Timestamp end) const {
   return std::max(start, Timestamp());
 }
 
+SavedTime::SavedTime(Runtime& runtime, MetadataStore& metadata)
+    : runtime_(runtime),
+      metadata_(metadata),
+      tick_time_(runtime.get_monotonic_time()),
+      tick_timer_(runtime, kTickInterval, [this] {
+        tick_running_time_ = get_running_time();
+        tick_time_ = runtime_.get_monotonic_time();
+      }) {}
+
+Duration SavedTime::get_running_time() const {
+  return tick_running_time_ + std::min<Duration>(runtime_.get_monotonic_time() - tick_time_, 2 * kTickInterval);
+}
+
 void SavedTime::load_time(Callback<void> callback) {
   read_record<SavedTimeRecord>(metadata_, kSavedTimeKey, make_reply_handler(std::move(callback)));
 }
@@ -57,8 +71,7 @@ Timestamp SavedTime::subtract_running_time(Timestamp time, Duration duration) co
 }
 
 std::optional<TimeGap> SavedTime::find_new_gap(const SavedTimeRecord& record, Timestamp time) const {
-  const Timestamp measured_time =
-      stored_.record ? get_time() + (runtime_.get_monotonic_time() - read_time_) : Timestamp();
+  const Timestamp measured_time = stored_.record ? get_time() + (get_running_time() - read_running_time_) : Timestamp();
   const TimeGap gap{std::max(record.time, measured_time) + kMaxSaveDelay, time};
   return gap.start < gap.end ? std::optional(gap) : std::nullopt;
 }
@@ -81,12 +94,12 @@ void SavedTime::update_time(Timestamp time, std::optional<Timestamp> expected_ti
 }
 
 Callback<StoredRecord<SavedTimeRecord>> SavedTime::make_reply_handler(Callback<void> callback) {
-  return scope_.bind([this, start_time = runtime_.get_monotonic_time(),
+  return scope_.bind([this, start_time = get_running_time(),
                       callback = std::move(callback)](const Result<StoredRecord<SavedTimeRecord>>& stored) {
     if (!stored) return callback(stored.error());
     if (stored->revision > stored_.revision) {
       stored_ = *stored;
-      read_time_ = start_time;
+      read_running_time_ = start_time;
     }
     callback({});
   });

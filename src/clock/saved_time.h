@@ -2,15 +2,15 @@
 //
 // Invariant: a node saves a time before it starts from it or jumps to it. A cluster that restarts therefore never
 // finds logs more than kMaxSaveDelay in its future, provided that the store was reachable when it stopped.
-// Invariant: cluster time counts as running time only as far as a monotonic clock has measured it, apart from
-// kMaxSaveDelay for each gap. A downtime cannot be distinguished from wall clocks that are all ahead.
+// Invariant: cluster time counts as running time only as far as a running process has measured it, apart from
+// a few seconds for each gap. A downtime cannot be distinguished from wall clocks that are all ahead.
 #pragma once
 
 #include <optional>
 #include <vector>
 
 #include "metadata/records.h"
-#include "runtime/runtime.h"
+#include "runtime/periodic_timer.h"
 
 namespace storylog {
 
@@ -42,7 +42,7 @@ struct SavedTimeRecord {
 // Destruction discards pending callbacks.
 class SavedTime {
  public:
-  SavedTime(Runtime& runtime, MetadataStore& metadata) : runtime_(runtime), metadata_(metadata) {}
+  SavedTime(Runtime& runtime, MetadataStore& metadata);
 
   // As of the last finished call; the epoch if none was ever saved.
   Timestamp get_time() const { return stored_.record ? stored_.record->time : Timestamp(); }
@@ -57,7 +57,9 @@ class SavedTime {
   Timestamp subtract_running_time(Timestamp time, Duration duration) const;
 
  private:
-  // Returns the gap between the time that `record` and this node's monotonic clock account for, and `time`.
+  // Returns the monotonic time since construction, without pauses of the process and suspends of its machine.
+  Duration get_running_time() const;
+  // Returns the gap between the time that `record` and this node's running time account for, and `time`.
   std::optional<TimeGap> find_new_gap(const SavedTimeRecord& record, Timestamp time) const;
   void update_time(Timestamp time, std::optional<Timestamp> expected_time, Callback<void> callback);
   Callback<StoredRecord<SavedTimeRecord>> make_reply_handler(Callback<void> callback);
@@ -65,7 +67,10 @@ class SavedTime {
   Runtime& runtime_;
   MetadataStore& metadata_;
   StoredRecord<SavedTimeRecord> stored_;
-  MonotonicTime read_time_;  // When the request that returned `stored_` started.
+  Duration read_running_time_{};  // When the request that returned `stored_` started.
+  MonotonicTime tick_time_;
+  Duration tick_running_time_{};
+  PeriodicTimer tick_timer_;
   CallbackScope scope_;
 };
 

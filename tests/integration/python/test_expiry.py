@@ -1,5 +1,9 @@
 """What reads and appends observe of expired and deleted events. The mergers discard them only minutes later."""
 
+import os
+import signal
+import time
+
 import pytest
 
 import storylog
@@ -107,3 +111,22 @@ def test_long_lived_clients_read_no_removed_event(shared_cluster, client, chroni
         api.send_request(url + (f"&tier={tier}" if tier else ""), expected_status=410)
         with pytest.raises(storylog.ExpiredError):
             story.replay(timestamp, timestamp + 1, tier=tier)
+
+
+def test_suspend_of_all_machines_does_not_count_towards_retention(cluster):
+    pids = [node["pid"] for node in cluster.list_nodes()]
+    with storylog.connect(cluster.endpoint) as client:
+        client.admin().create_story("lab/campaign", retention=20)
+        story = client.story("lab/campaign")
+        claim = story.claim("launch", "first")
+
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(25)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        time.sleep(3)  # The clocks confirm each other once a second.
+
+        assert story.claim("launch", "second").owner == "first"
+        assert [event.timestamp for event in story.replay(wait=60).events] == [claim.timestamp]
+        wait_for_expiry(client, "lab/campaign", claim.timestamp)

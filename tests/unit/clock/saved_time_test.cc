@@ -65,6 +65,17 @@ TEST_F(SavedTimeTest, CountsRunningTimeWithoutTheMetadataStore) {
   EXPECT_NEAR(measure_cutoff_seconds(60s, start), 3540, 1);
 }
 
+TEST_F(SavedTimeTest, DoesNotCountASuspend) {
+  const Timestamp start = get_time();
+  run_for(100s);
+  process.pause();
+  simulator.run_for(8h);
+  process.resume();
+  EXPECT_NEAR(measure_cutoff_seconds(60s, start), 45.5, 1);
+  run_for(10s);
+  EXPECT_NEAR(measure_cutoff_seconds(60s, start), 55.5, 1);
+}
+
 TEST_F(SavedTimeTest, MergingGapsAgesNoEvent) {
   const Timestamp first_start = get_time();
   run_for(1000s);
