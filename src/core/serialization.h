@@ -195,12 +195,13 @@ std::string serialize_versioned(const T& value) {
   return output;
 }
 
+// Accepts the versions up to T::kFormatVersion, so raising it only excludes earlier releases.
 template <typename T>
 Result<T> deserialize_versioned(std::string_view bytes) {
   const int version = bytes.empty() ? 0 : static_cast<uint8_t>(bytes.front());
-  if (version != T::kFormatVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "record has format_version={}, expected {}", version,
-                      T::kFormatVersion);
+  if (version == 0 || version > T::kFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "record has format_version={}, expected {}{}", version,
+                      T::kFormatVersion, version == 0 ? "" : "; it needs a newer release");
   }
   return deserialize<T>(bytes.substr(1));
 }

@@ -11,6 +11,10 @@ namespace storylog {
 
 using RecoveryId = Identifier<struct RecoveryTag>;  // Random; one per etcd that `storylog recover` has started to fill.
 
+// The version of the records that every release reads first: in etcd, in a data directory and in a metadata mirror.
+// Raise it in each release that stores anything that the previous one would misread, which includes ignoring a field.
+constexpr uint8_t kDataVersion = 2;
+
 constexpr const char* kClusterKey = "cluster";
 // No node uses an etcd that has this key.
 constexpr const char* kRolledBackKey = "rolled_back";
@@ -18,7 +22,7 @@ constexpr const char* kRolledBackKey = "rolled_back";
 // The value of kClusterKey. A node uses only an etcd whose record equals the one in its data directory, so a recovery
 // makes every earlier etcd unusable.
 struct ClusterRecord {
-  static constexpr uint8_t kFormatVersion = 1;
+  static constexpr uint8_t kFormatVersion = kDataVersion;
 
   ClusterId id;
   // The recoveries that the cluster's nodes have joined, finished or not. The last one filled this etcd. Their count is

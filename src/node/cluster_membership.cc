@@ -28,8 +28,6 @@ bool has_joined(const NodeIdentity& identity, RecoveryId recovery) {
 
 Result<void> update_identity(FileSystem& file_system, const std::string& directory, ClusterId cluster,
                              const std::vector<RecoveryId>& recoveries, NodeIdentity& identity) {
-  // The process that wrote the identity may have been killed before it synced the directory.
-  if (identity.cluster == cluster && identity.recoveries == recoveries) return file_system.sync_directory(directory);
   identity.cluster = cluster;
   identity.recoveries = recoveries;
   return write_node_identity(file_system, directory, identity);

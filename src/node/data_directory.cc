@@ -61,8 +61,11 @@ Result<std::optional<NodeIdentity>> read_node_identity(FileSystem& file_system, 
 }
 
 Result<void> write_node_identity(FileSystem& file_system, const std::string& directory, const NodeIdentity& identity) {
-  return write_file_atomically(file_system, make_identity_path(directory),
-                               prepend_checksum(serialize_versioned(identity)));
+  const std::string content = prepend_checksum(serialize_versioned(identity));
+  const Result<std::string> stored = read_file(file_system, make_identity_path(directory));
+  // The process that wrote the file may have been killed before it synced the directory.
+  if (stored && *stored == content) return file_system.sync_directory(directory);
+  return write_file_atomically(file_system, make_identity_path(directory), content);
 }
 
 Result<KnownRevisions> read_known_revisions(FileSystem& file_system, const std::string& directory) {

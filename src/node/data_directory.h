@@ -14,7 +14,7 @@ namespace storylog {
 
 // The owner of a data directory. The file `identity` holds a 64-bit checksum, followed by the versioned record.
 struct NodeIdentity {
-  static constexpr uint8_t kFormatVersion = 1;
+  static constexpr uint8_t kFormatVersion = kDataVersion;
 
   ClusterId cluster;
   std::string name;
@@ -37,7 +37,7 @@ inline std::string make_removal_notice_path(const std::string& directory) { retu
 // Returns nullopt for an uninitialized directory, and kDataLoss for a damaged file.
 Result<std::optional<NodeIdentity>> read_node_identity(FileSystem& file_system, const std::string& directory);
 
-// The identity is durable on success.
+// The identity is durable, in the current version, on success. Needs no disk space if the file is up to date.
 Result<void> write_node_identity(FileSystem& file_system, const std::string& directory, const NodeIdentity& identity);
 
 // Reads the file `etcd_revision`. Returns kNotFound if it is missing, and kDataLoss if it is damaged.

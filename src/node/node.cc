@@ -44,7 +44,7 @@ Node::Node(Runtime& runtime, MetadataStore& metadata, ArchiveFactory open_archiv
       client_(runtime) {
   runtime_.post_task(startup_scope_.bind([this] {
     const Result<void> opened = open_data_directory();
-    opened ? load_cluster_id() : runtime_.terminate_process(opened.error());
+    opened ? upgrade_cluster_record() : runtime_.terminate_process(opened.error());
   }));
 }
 
@@ -70,6 +70,23 @@ Result<void> Node::open_data_directory() {
                       get_role_name(identity_.role), identity_.name, get_role_name(options_.role), options_.name);
   }
   return {};
+}
+
+// A record in the current version excludes the nodes of earlier releases, even those with empty disks.
+void Node::upgrade_cluster_record() {
+  metadata_.get_key(kClusterKey, startup_scope_.bind([this](const Result<std::optional<KeyValue>>& entry) {
+    if (!entry) return retry_step(&Node::upgrade_cluster_record, entry.error());
+    const KeyValue stored = entry->value_or(KeyValue());
+    const Result<ClusterRecord> record = deserialize_versioned<ClusterRecord>(stored.value);
+    const bool is_own_cluster = record && (!identity_.cluster || identity_.cluster == record->id);
+    if (!is_own_cluster || record->pending_recovery || stored.value.front() == kDataVersion) return load_cluster_id();
+    metadata_.commit_transaction(
+        {{{kClusterKey, stored.revision}}, {{kClusterKey, serialize_versioned(*record)}}},
+        startup_scope_.bind([this](const Result<std::optional<Revision>>& revision) {
+          if (revision) return upgrade_cluster_record();
+          retry_step(&Node::upgrade_cluster_record, {ErrorCode::kUnavailable, revision.error().message});
+        }));
+  }));
 }
 
 void Node::load_cluster_id() {

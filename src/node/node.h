@@ -55,6 +55,7 @@ class Node {
  private:
   // The steps of start-up, in order.
   Result<void> open_data_directory();
+  void upgrade_cluster_record();
   void load_cluster_id();
   Result<void> take_part_in_recovery(const StoredRecord<ClusterRecord>& stored);
   void refuse_metadata(const StoredRecord<ClusterRecord>& stored, const Error& error);

@@ -1,5 +1,7 @@
 """Opens the cluster directories that released versions wrote."""
 
+from pathlib import Path
+
 import pytest
 
 from support.streaming import read_record, stream_command
@@ -83,3 +85,17 @@ def test_released_cluster_survives_the_loss_of_etcd_after_its_first_start(releas
     cluster.run_local_command("recover")
     cluster.start_nodes()
     check_cluster(cluster, record)
+
+
+def test_first_start_raises_the_version_that_the_release_requires_of_each_data_directory(released):
+    cluster, _ = released
+    nodes = [node for node in cluster.list_nodes() if node["role"] != "etcd"]
+
+    def read_versions():
+        return [Path(node["data_directory"], "identity").read_bytes()[8] for node in nodes]
+
+    released_versions = read_versions()
+    cluster.start_nodes()
+
+    assert {node["role"] for node in nodes} == {"coordinator", "keeper", "merger"}
+    assert min(read_versions()) > max(released_versions)

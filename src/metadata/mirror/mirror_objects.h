@@ -9,6 +9,7 @@
 
 #include "core/serialization.h"
 #include "core/units.h"
+#include "metadata/cluster_record.h"
 #include "storage/object_store.h"
 
 namespace storylog {
@@ -26,7 +27,7 @@ struct MirrorPosition {
 
 // Has the state at `position` of every key that changed after `base_revision`. Zero makes it a snapshot.
 struct MirrorObject {
-  static constexpr uint8_t kFormatVersion = 1;
+  static constexpr uint8_t kFormatVersion = kDataVersion;
 
   MirrorPosition position;
   Revision base_revision;

@@ -7,7 +7,7 @@ if(REPOSITORY_URL)
   FetchContent_Declare(storylog GIT_REPOSITORY ${REPOSITORY_URL} GIT_TAG HEAD)
   FetchContent_MakeAvailable(storylog)
 else()
-  find_package(storylog 0.1 REQUIRED)
+  find_package(storylog 0.3 REQUIRED)
 endif()
 
 add_executable(append_and_replay append_and_replay.cc)

@@ -78,7 +78,8 @@ TEST(Serialization, RejectsWrongWireType) { EXPECT_FALSE(deserialize<Record>("\x
 TEST(Serialization, RejectsOtherFormatVersion) {
   const std::string bytes = serialize_versioned(make_record());
   EXPECT_EQ(*deserialize_versioned<Record>(bytes), make_record());
-  EXPECT_EQ(deserialize_versioned<OldRecord>(bytes).error().message, "record has format_version=2, expected 1");
+  EXPECT_EQ(deserialize_versioned<OldRecord>(bytes).error().message,
+            "record has format_version=2, expected 1; it needs a newer release");
 }
 
 }  // namespace

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "core/hash.h"
 #include "metadata/keys.h"
+#include "runtime/files.h"
 #include "simulator/simulator.h"
 
 namespace storylog {
@@ -62,6 +64,29 @@ TEST_F(NodeTest, RefusesDamagedIdentity) {
   machine.kill_processes();
   ASSERT_TRUE(machine.get_disk().flip_random_bit("/data/identity"));
   EXPECT_THAT(start_node(), HasSubstr("fails its checksum"));
+}
+
+TEST_F(NodeTest, RaisesOlderDataVersionInEtcdAndRefusesNewer) {
+  const std::string current = simulator.get_metadata().get_key(kClusterKey).value().value;
+  const auto start_with_version = [&](char version) {
+    machine.kill_processes();
+    simulator.get_metadata().commit_transaction({.writes = {{kClusterKey, version + current.substr(1)}}});
+    return start_node();
+  };
+  EXPECT_GT(current.front(), 1);
+  EXPECT_EQ(start_with_version(1), "started");
+  EXPECT_EQ(simulator.get_metadata().get_key(kClusterKey).value().value, current);
+  EXPECT_THAT(start_with_version(kDataVersion + 1), HasSubstr("needs a newer release"));
+}
+
+TEST_F(NodeTest, RefusesDirectoryOfNewerDataVersion) {
+  machine.kill_processes();
+  FileSystem& file_system = machine.start_process().get_file_system();
+  std::string record = read_file(file_system, "/data/identity")->substr(sizeof(uint64_t));
+  ++record.front();
+  ASSERT_TRUE(
+      write_file_atomically(file_system, "/data/identity", std::string(view_bytes(compute_hash64(record))) + record));
+  EXPECT_THAT(start_node(), HasSubstr("needs a newer release"));
 }
 
 TEST_F(NodeTest, RefusesEmptyOrForeignMetadata) {
