@@ -39,3 +39,20 @@ therefore stores the expiry in the story's record by compare-and-swap before a k
 
 Reads used a cached layout unless it already had a retention. Each now refreshes it while it resolves `now`. A lease on the
 layout would save that request, but every deletion would have to wait for the lease to end.
+
+## Logging the expiry and the retention
+
+Seed 2010016 still broke *refused means absent*. The confirmed expiry lived only in the request that reused an id, so a
+late retry of the expired event conflicted with the new one. The leader now logs it as `ids_expired_through`, and that
+change alone makes the seed pass. A conflicting generated id was exempt from the horizon check too, and no longer is.
+
+Asking about every original older than a second was a mistake: with the coordinators down, each such retry held its
+writer for 500 ms, even in a story without retention.
+
+| Option | Result |
+|---|---|
+| Keepers cache the story's status | Not built. A story's first retry still waits, and a new retention needs a lease or an invalidation that can be lost |
+| The client sends the retention | Not built. Its layout can be of any age |
+| Each shard logs the shortest retention that the story has had | Chosen. Only shortening needs a new step, and a lower bound needs no clock gaps |
+
+The cost is that `set-retention` needs the keepers, and that a story whose retention was raised keeps asking at the old age.

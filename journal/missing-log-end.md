@@ -30,6 +30,10 @@ version 0.1.0 lack a flag, and are exempt. Sync marks stay, because they find co
 
 A first version raised the evidence to every recovered record. A record behind a torn one would then have been reported as damage.
 
+The slot listed only the last 64 incarnations, so 70 restarts during one epoch made intact logs count as damaged. A longer
+list would grow the write of every commit. Keeping only incarnations that wrote entries would forget a member that crashed
+before its first one. All of them are now appended after the slots, and a slot normally lists one.
+
 ## Failed fsync
 
 On ext4 over a loop device whose backing file ran out of space, an fsync of 57,000 bytes failed. A second process synced the file

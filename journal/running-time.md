@@ -39,3 +39,7 @@ logs are an hour in the future. Partitions then wait that long, and lose nothing
 
 **What failed.** The first version never started a cluster whose addresses had all changed: nodes registered only once they
 had the time, and the coordinator waited for nodes that could not find it. A coordinator now registers first.
+
+**A wrong guess.** Suspended machines did need code, because the monotonic clock is `CLOCK_BOOTTIME`. With all processes
+stopped for 25 s, a claim with 20 s of retention was won again. `CLOCK_MONOTONIC` would not cover paused processes or
+virtual machines, so running time is now the sum of a 500 ms timer's intervals, each counted as 1 s at most.
