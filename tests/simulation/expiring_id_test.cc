@@ -99,9 +99,14 @@ TEST_F(ExpiringIdTest, RetryDoesNotConflictWithAReusedGeneratedId) {
   expect_no_conflict_after_reuse(format_generated_id({session.estimate_cluster_time(), WriterId{1}}), [] {});
 }
 
-TEST_F(ExpiringIdTest, RetryDoesNotConflictWithAnIdThatAPredecessorReused) {
-  expect_no_conflict_after_reuse("chosen", [this] { call_coordinator(ReshardStoryRequest{kStory, 3}); });
+// The ids have different routing hashes, so that some of them move to another partition.
+struct ReshardedIdTest : ExpiringIdTest, testing::WithParamInterface<const char*> {};
+
+TEST_P(ReshardedIdTest, RetryDoesNotConflictWithAnIdThatAPredecessorReused) {
+  expect_no_conflict_after_reuse(GetParam(), [this] { call_coordinator(ReshardStoryRequest{kStory, 3}); });
 }
+
+INSTANTIATE_TEST_SUITE_P(ExpiringIds, ReshardedIdTest, testing::Values("a", "b", "c", "d", "e", "f"));
 
 TEST_F(ExpiringIdTest, NewWriterStoresAnExpiredIdAgain) {
   simulator.run_for(20s);
