@@ -116,7 +116,10 @@ void AccessPolicy::add_coordinator_rules() {
   require_path_right<DeleteStoryRequest>(Right::kAdmin);
   require_path_right<ReshardStoryRequest>(Right::kAdmin);
   require_path_right<SetRetentionRequest>(Right::kAdmin);
-  require_path_right<AcceptStoryLossRequest>(Right::kAdmin);
+  add_rule<AcceptStoryLossRequest>([](const TokenRights& rights, const AcceptStoryLossRequest& request) {
+    if (request.path == AcceptStoryLossRequest::kAllStories) return rights.check_right(Right::kAdmin, std::nullopt);
+    return rights.check_right(Right::kAdmin, get_chronicle_name(request.path));
+  });
   require_cluster_right<ReopenPartitionRequest>(Right::kAdmin);
 
   require_cluster_right<GetClusterStatusRequest>(Right::kRead);

@@ -6,7 +6,6 @@
 #include "client/read/read_planner.h"
 #include "core/names.h"
 #include "core/serialization.h"
-#include "merger/files/empty_tails.h"
 
 namespace storylog {
 namespace {
@@ -37,19 +36,9 @@ class ArchivePlanner {
 
  private:
   Result<void> load_stories(Timestamp wall_time) {
-    Result<StoredEmptyTails> empty_tails = load_empty_tails(store_);
-    if (!empty_tails) return empty_tails.error();
-    empty_tails_ = std::move(empty_tails->tails);
     Result<std::vector<ArchivedStory>> stories = load_archived_stories(store_, wall_time);
     if (!stories) return stories.error();
     for (ArchivedStory& story : *stories) {
-      // A tail starts where archived segments end, and was loaded before them, so it reveals a lost last object.
-      const auto tail = empty_tails_.find(story.record.story.id);
-      if (CatalogRecord& catalog = story.catalog;
-          tail != empty_tails_.end() && tail->second.start > catalog.merged_through) {
-        catalog.extents.push_back(make_lost_extent(catalog.merged_through, tail->second.start));
-        catalog.merged_through = tail->second.start;
-      }
       const std::string path = story.record.story.path;
       stories_[path] = std::move(story);
     }
@@ -72,11 +61,8 @@ class ArchivePlanner {
     for (Result<EventBatch> batch = EventBatch(); !batch->verdict;) {
       batch = scan.read_batch();
       if (!batch && batch.error().code != ErrorCode::kDataLoss) return batch.error();
-      if (!batch) {
-        // The snapshot still names the stories, but nothing proves that it has all of the later ones.
-        empty_tails_.erase(registry.record.story.id);
-        break;
-      }
+      // The snapshot still names the stories, but nothing proves that it has all of the later ones.
+      if (!batch) break;
       for (const Event& event : batch->events) {
         const Result<RegistryEntry> entry = deserialize_versioned<RegistryEntry>(event.payload);
         if (!entry) return entry.error();
@@ -108,7 +94,8 @@ class ArchivePlanner {
   }
 
   Result<void> resolve_range(const std::optional<TimeBound>& end, Timestamp now) {
-    for (const auto& [path, story] : stories_) now = std::max(now, get_complete_through(story));
+    for (const auto& [path, story] : stories_)
+      now = std::max({now, story.catalog.merged_through, get_complete_through(story)});
     end_ = end ? resolve_bound(*end, now) : find_archived_end();
     // An empty range there would claim that the archive is complete through its start.
     if (!end && options_.start && resolve_bound(*options_.start, now) > end_) end_ = now;
@@ -159,6 +146,9 @@ class ArchivePlanner {
       auto skipped = skip_story(path, fmt::format("has expired below {}", expired_through), may_skip);
       if (!skipped) return skipped;
     }
+    for (const TimeRange& range : list_unknown_ranges(record)) {
+      if (is_named && std::max(range.start, start_) < std::min(range.end, end_)) return make_lost_range_error(range);
+    }
     // A story that is not registered yet starts after all that its registry has archived.
     if (is_named || record.state != StoryState::kCreating) {
       const Timestamp start = std::max({start_, expired_through, record.story.created_at});
@@ -173,18 +163,19 @@ class ArchivePlanner {
   }
 
   Timestamp get_complete_through(const ArchivedStory& story) const {
-    const Timestamp archived_through =
-        std::max({story.catalog.merged_through, story.record.story.created_at, story.record.expired_through});
-    const auto tail = empty_tails_.find(story.record.story.id);
-    const bool is_continued = tail != empty_tails_.end() && tail->second.start <= archived_through;
-    return is_continued ? std::max(archived_through, tail->second.end) : archived_through;
+    const Timestamp start = std::max({start_, story.record.story.created_at, get_expired_through(story)});
+    const std::vector<Extent>& extents = story.catalog.extents;
+    const auto gap = std::ranges::find_if(extents, [&](const Extent& extent) {
+      return extent.is_lost && !extent.file && extent.start >= story.archived_through && extent.end > start;
+    });
+    return std::max({gap == extents.end() ? story.catalog.merged_through : gap->start, story.record.story.created_at,
+                     story.record.expired_through});
   }
 
   ObjectStore& store_;
   const ReplayOptions& options_;
   const std::vector<std::string> paths_;
   std::map<std::string, ArchivedStory> stories_;  // By path.
-  EmptyTails empty_tails_;
   Timestamp start_;
   Timestamp end_;
   std::unique_ptr<ArchiveScan> scan_;

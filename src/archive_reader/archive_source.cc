@@ -23,7 +23,8 @@ ArchiveSource::ArchiveSource(ObjectStore& store, VerdictTracker& tracker, ReadUs
       story_(story.record.story.id),
       complete_through_(complete_through),
       query_(std::move(query)),
-      steps_(list_extent_steps(story.catalog.extents, query_.start.timestamp, story.catalog.merged_through)) {
+      steps_(list_extent_steps(story.catalog.extents, query_.start.timestamp,
+                               std::min(story.catalog.merged_through, complete_through))) {
   append_pages(0);
 }
 

@@ -3,6 +3,7 @@
 #include "core/logging.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
+#include "metadata/unknown_time.h"
 #include "node/cluster_membership.h"
 #include "node/roles.h"
 #include "runtime/files.h"
@@ -236,9 +237,25 @@ void Node::register_node() {
   });
 }
 
+// A recovery has no cluster time, so the first coordinator ends the range that it has added.
+void Node::load_unknown_ranges() {
+  const auto end_last_range = [this](std::optional<UnknownTimeRecord>& record, Transaction&) {
+    if (!record || record->ranges.back().end != Timestamp::max()) return false;
+    record->ranges.back().end = clock_->get_time();
+    return true;
+  };
+  update_record<UnknownTimeRecord>(metadata_, startup_scope_, kUnknownTimeKey, end_last_range,
+                                   [this](const auto& stored) {
+                                     if (!stored) return retry_step(&Node::load_unknown_ranges, stored.error());
+                                     unknown_ranges_ = stored->record.value_or(UnknownTimeRecord{}).ranges;
+                                     start_role();
+                                   });
+}
+
 void Node::start_role() {
   is_registered_ = true;
   if (!clock_) return start_clock();
+  if (self_.role == NodeRole::kCoordinator && !unknown_ranges_) return load_unknown_ranges();
   time_recorder_.emplace(runtime_, *clock_, options_.data_directory);
   STORYLOG_LOG(kInfo, "{} {} serves address={} in cluster={:016x}", get_role_name(self_.role), self_.name,
                self_.address, identity_.cluster);
@@ -250,6 +267,7 @@ void Node::start_role() {
   MetadataStore& metadata = mirrored_store_ ? *mirrored_store_ : metadata_;
   context_ = std::make_unique<NodeContext>(NodeContext{runtime_, server_, metadata, *clock_, identity_.cluster, self_,
                                                        options_.data_directory, clock_->list_references()});
+  if (unknown_ranges_) context_->unknown_ranges = *unknown_ranges_;
   health_service_.emplace(*context_);
   context_->health->add_check(std::bind_front(&LocalMirror::report_problems, &*local_mirror_));
   role_ = create_role(*context_, options_, archive_);

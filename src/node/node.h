@@ -65,6 +65,7 @@ class Node {
   void check_previous_registration();
   void start_clock();
   void register_node();
+  void load_unknown_ranges();
   void start_role();
 
   // Ends the process if the node was removed. Otherwise passes on the node's record, and the revision of its state.
@@ -93,6 +94,7 @@ class Node {
   MonotonicTime next_violation_log_time_;
   NodeRecord self_;
   bool is_registered_ = false;
+  std::optional<std::vector<TimeRange>> unknown_ranges_;
   std::unique_ptr<Timer> retry_timer_;
   RpcServer server_;
   RpcClient client_;

@@ -17,7 +17,9 @@ constexpr Duration kMaxUnarchivedRunningTime = 1min;
 
 Result<StoredFiles> read_archive_files(ObjectStore& store) {
   std::vector<std::future<Result<std::vector<SegmentFileTable>>>> directories;
-  StoredFiles files;
+  Result<StoredEmptyTails> stored = load_empty_tails(store);
+  if (!stored) return stored.error();
+  StoredFiles files{.empty_tails = std::move(stored->tails)};
   for (size_t index = 0; index < kArchiveDirectoryCount; ++index) {
     while (directories.size() < std::min(index + kArchiveReadConcurrency, kArchiveDirectoryCount)) {
       directories.push_back(std::async(std::launch::async, read_archive_tables, std::ref(store), directories.size()));
@@ -29,13 +31,21 @@ Result<StoredFiles> read_archive_files(ObjectStore& store) {
   return files;
 }
 
-CatalogRecord find_archived_extents(StoryId story, CatalogRecord record, const StoredFiles& files) {
+ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, const StoredFiles& files) {
+  const StoryId story = record.story.id;
   // The snapshot's merged extents are not lost, but merely not archived yet.
-  while (!record.extents.empty() && !record.extents.back().is_archived()) {
-    record.merged_through = std::max(record.extents.back().start, record.expired_through);
-    record.extents.pop_back();
+  const auto merged = std::ranges::find_if_not(catalog.extents, &Extent::is_archived);
+  Timestamp archived_through = merged == catalog.extents.end() ? catalog.merged_through : merged->start;
+  while (!catalog.extents.empty() && !catalog.extents.back().is_archived()) {
+    catalog.merged_through = std::max(catalog.extents.back().start, catalog.expired_through);
+    catalog.extents.pop_back();
   }
-  return rebuild_catalog_record(story, std::move(record), files, LogState::kLost, Timestamp::min());
+  // A tail starts where archived segments end, so it reveals a lost object that the snapshot does not name.
+  if (const auto tail = files.empty_tails.find(story); tail != files.empty_tails.end())
+    archived_through = std::max(archived_through, tail->second.start);
+  return {std::move(record),
+          rebuild_catalog_record(story, std::move(catalog), files, LogState::kLost, Timestamp::min()),
+          archived_through};
 }
 
 }  // namespace
@@ -62,8 +72,7 @@ Result<std::vector<ArchivedStory>> load_archived_stories(ObjectStore& store, Tim
     const StoryId story = record.story.id;
     const Timestamp cutoff = record.retention ? clock.skip_gaps(now - *record.retention, now) : Timestamp();
     if (cutoff > record.story.created_at) record.expired_through = std::max(record.expired_through, cutoff);
-    stories.push_back(
-        {std::move(record), find_archived_extents(story, *image.get_catalog_version(story).record, *files)});
+    stories.push_back(make_archived_story(std::move(record), *image.get_catalog_version(story).record, *files));
   }
   if (!image.get_status()) return image.get_status().error();
   return stories;

@@ -13,6 +13,9 @@ struct ArchivedStory {
   // Its extents are all archived. A range that the archive lacks before a later one is a lost extent, and nothing is
   // known at or after `merged_through`.
   CatalogRecord catalog;
+  // Everything below it had been archived before the objects were listed. A later gap may be no loss: a listing is no
+  // snapshot, and extents are archived out of order.
+  Timestamp archived_through = Timestamp::max();
 };
 
 // Reads the stories of an archive without a cluster, which may also be running. Returns one element for each path, in

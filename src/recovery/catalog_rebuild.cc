@@ -73,12 +73,15 @@ std::multimap<Timestamp, Candidate> list_candidates(StoryId story, const Catalog
 }
 
 std::map<Timestamp, Path> find_cheapest_paths(const CatalogRecord& record, const StoredFiles& files,
+                                              const TimeRange& empty_range,
                                               const std::multimap<Timestamp, Candidate>& candidates) {
   std::map<Timestamp, Path> paths = {{record.expired_through, {Cost{}}}};
   for (const auto& [start, candidate] : candidates) {
     paths.try_emplace(start);
     paths.try_emplace(candidate.extent->end);
   }
+  for (const Timestamp time : {empty_range.start, empty_range.end})
+    paths.try_emplace(std::max(time, record.expired_through));
   const auto offer_path = [](Path& path, const Path& offered) {
     if (!path.cost || offered.cost < path.cost) path = offered;
   };
@@ -90,7 +93,7 @@ std::map<Timestamp, Path> find_cheapest_paths(const CatalogRecord& record, const
       offer_path(paths.at(extent->end),
                  {add_extent_cost(cost, files, candidate->second, extent->end - point->first), extent});
     }
-    const Duration length = next->first - point->first;
+    const Duration length = empty_range.contains(point->first) ? Duration() : next->first - point->first;
     offer_path(next->second, {Cost{cost.lost + length, cost.single_copy + length, cost.change_count + 1}});
   }
   return paths;
@@ -101,8 +104,11 @@ std::map<Timestamp, Path> find_cheapest_paths(const CatalogRecord& record, const
 CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const StoredFiles& files, LogState logs,
                                      Timestamp retention_cutoff) {
   if (record.is_deleted()) return record;
+  TimeRange empty_range;
+  if (const auto tail = files.empty_tails.find(story); tail != files.empty_tails.end() && logs == LogState::kLost)
+    empty_range = {tail->second.start, tail->second.end};
   const std::map<Timestamp, Path> paths =
-      find_cheapest_paths(record, files, list_candidates(story, record, files, logs));
+      find_cheapest_paths(record, files, empty_range, list_candidates(story, record, files, logs));
   auto point = paths.lower_bound(record.merged_through);
   for (auto later = point; later != paths.end(); ++later) {
     if (logs == LogState::kLost || later->second.cost->lost <= point->second.cost->lost) point = later;
@@ -117,6 +123,8 @@ CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const 
     // A missing archive object stays in the catalog, because it may be uploaded again.
     const bool is_gap = extent == nullptr || (!extent->is_archived() && is_missing(files, *extent));
     extents.push_back(is_gap ? make_lost_extent(point->first, end) : *extent);
+    if (extent == nullptr && empty_range.contains(point->first))
+      extents.back() = {.start = point->first, .end = end, .empty_through = end};
   }
   for (; !extents.empty() && extents.back().end <= retention_cutoff && get_copy_count(files, extents.back()) == 0;
        extents.pop_back()) {

@@ -8,7 +8,7 @@ namespace storylog {
 enum class LogState {
   kUntrimmed,     // Everything from `merged_through` on. The result extends only over segments with two copies.
   kMaybeTrimmed,  // The record may be older than their trim point, so the result extends to the first gap.
-  kLost,          // The result extends to the last segment.
+  kLost,          // The result extends to the last segment, or to the end of the empty tail.
 };
 
 // Brings `record`, an earlier state of the story's catalog record, up to date with the files that exist. Performs no

@@ -1,6 +1,9 @@
 #include "recovery/metadata_image.h"
 
+#include "clock/saved_time.h"
+#include "core/names.h"
 #include "metadata/keys.h"
+#include "metadata/unknown_time.h"
 
 namespace storylog {
 
@@ -10,6 +13,12 @@ KeyListing MetadataImage::list_keys(const std::string& prefix) const {
     listing.entries.push_back({entry->first, entry->second});
   }
   return listing;
+}
+
+Timestamp MetadataImage::get_known_through() {
+  // The margin exceeds the offset between two nodes' cluster times.
+  const Timestamp saved_time = find_record<SavedTimeRecord>(kSavedTimeKey).value_or(SavedTimeRecord{}).time;
+  return std::max(saved_time - kSaveInterval, Timestamp());
 }
 
 CatalogVersion MetadataImage::get_catalog_version(StoryId story) {
@@ -28,6 +37,10 @@ void MetadataImage::put_catalog_record(StoryId story, const CatalogVersion& prev
 }
 
 std::vector<StoryRecord> MetadataImage::list_newer_stories(const StoredFiles& files) {
+  constexpr Duration kRegistryAcceptanceWindow = std::chrono::milliseconds(1);  // Its events get keeper stamps.
+  std::vector<TimeRange> unknown_ranges =
+      find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
+  std::erase_if(unknown_ranges, [](const TimeRange& range) { return range.end == Timestamp::max(); });
   std::map<std::string, StoryRecord> records;
   for (const auto& [id, story] : files.stories) {
     std::optional<StoryRecord> record =
@@ -36,10 +49,20 @@ std::vector<StoryRecord> MetadataImage::list_newer_stories(const StoredFiles& fi
     if (is_known && !(record && record->story.id == id && record->state == StoryState::kCreating)) continue;
     if (!is_known && record && record->story.created_at > story.created_at) continue;
     // An earlier story with the path was deleted in the meantime.
-    if (!is_known) record = StoryRecord{.expired_through = record ? story.created_at : Timestamp()};
+    if (!is_known)
+      record =
+          StoryRecord{.expired_through = record ? story.created_at : Timestamp(), .unknown_ranges = unknown_ranges};
     record->story = story;
     record->state = StoryState::kActive;
     records.insert_or_assign(story.path, std::move(*record));
+  }
+  for (const auto& [path, record] : records) {
+    const std::string registry_path = fmt::format("{}/", get_chronicle_name(path));
+    if (values_.contains(make_story_key(registry_path))) continue;
+    records.try_emplace(
+        registry_path,
+        StoryRecord{{{~record.story.id.value}, registry_path, kRegistryAcceptanceWindow, get_known_through()},
+                    StoryState::kActive});
   }
   std::vector<StoryRecord> stories;
   stories.reserve(records.size());

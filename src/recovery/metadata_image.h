@@ -43,12 +43,15 @@ class MetadataImage {
     values_[key] = serialize_versioned(record);
   }
 
+  // Returns a time before which no story was created or deleted without the image having its record.
+  Timestamp get_known_through();
+
   CatalogVersion get_catalog_version(StoryId story);
   void put_catalog_record(StoryId story, const CatalogVersion& previous, CatalogRecord record);
 
   // Returns the records of the stories that `files` describe and the image lacks, or has as still being created: they
   // were created after the image was taken. A record that is new has no shards. A story that was deleted is not among
-  // them.
+  // them, but a registry is for each chronicle that has none.
   std::vector<StoryRecord> list_newer_stories(const StoredFiles& files);
 
  private:

@@ -5,10 +5,13 @@
 #include "clock/saved_time.h"
 #include "core/logging.h"
 #include "metadata/keys.h"
+#include "metadata/machine.h"
+#include "metadata/unknown_time.h"
 #include "recovery/catalog_rebuild.h"
 #include "replication/epoch_file.h"
 #include "replication/membership.h"
 #include "schema/coordinator_messages.h"
+#include "schema/token_messages.h"
 
 namespace storylog {
 namespace {
@@ -28,18 +31,26 @@ class MetadataRebuild {
  public:
   explicit MetadataRebuild(RecoveryInput input) : input_(std::move(input)), image_(std::move(input_.mirror->values)) {}
 
-  Result<RecoveryOutput> rebuild_keys() {
+  Result<RecoveryOutput> rebuild_keys(ObjectStore* archive) {
     const ClusterRecord cluster = make_cluster_record();
     const LogState logs = has_every_coordinator_mirror() ? LogState::kUntrimmed : LogState::kMaybeTrimmed;
+    if (logs == LogState::kMaybeTrimmed && may_lack_both_copies()) {
+      add_unknown_range();
+      discard_unfinished_creations();
+      if (input_.mirror->is_truncated) revoke_tokens();
+      if (archive != nullptr) deletions_ = read_archived_deletions(*archive, input_.files, image_.get_known_through());
+      if (!deletions_) return deletions_.error();
+    }
     remove_lost_nodes();
     rebuild_partitions(Epoch{cluster.recoveries.size() * kEpochsPerGeneration});
     for (auto& [key, report] : input_.reports) {
       input_.files.merger_disks.insert(report.disk);
       for (const SegmentFileTable& table : std::exchange(report.files, {})) input_.files.add_file(table);
     }
+    add_newer_stories();
+    apply_deletions();
     if (!lost_partitions_.empty()) advance_saved_time();
     adopt_reported_time();
-    add_newer_stories();
     for (const StoryRecord& story : image_.list_records<StoryRecord>(kStoryPrefix)) rebuild_catalog(story, logs);
     if (!image_.get_status()) return image_.get_status().error();
     image_.get_values().erase(kClusterKey);
@@ -63,6 +74,61 @@ class MetadataRebuild {
       const auto report = input_.reports.find(make_report_key(node.name, node.disk));
       return node.role != NodeRole::kCoordinator || (report != input_.reports.end() && report->second.mirror);
     });
+  }
+
+  // A confirmed change is in the mirrors of two machines, or of the only one.
+  bool may_lack_both_copies() {
+    const std::vector<NodeRecord> nodes = image_.list_records<NodeRecord>(kNodePrefix);
+    std::vector<MachineId> lost_machines;
+    for (const NodeRecord& node : nodes) {
+      if (!input_.reports.contains(make_report_key(node.name, node.disk)))
+        lost_machines.push_back(get_machine_id(node));
+    }
+    return has_two_machines(lost_machines) ||
+           std::ranges::none_of(input_.reports, [](const auto& report) { return report.second.mirror.has_value(); });
+  }
+
+  void add_unknown_range() {
+    std::vector<TimeRange> ranges =
+        image_.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
+    if (ranges.empty() || ranges.back().end != Timestamp::max())
+      ranges.push_back({image_.get_known_through(), Timestamp::max()});
+    STORYLOG_LOG(kWarning, "changes of stories and tokens after {} may be lost", ranges.back().start);
+    image_.put_record(kUnknownTimeKey, UnknownTimeRecord{ranges});
+  }
+
+  // Such a story may have been opened since. Finishing its creation again would report its lost events as absent.
+  void discard_unfinished_creations() {
+    for (const StoryRecord& record : image_.list_records<StoryRecord>(kStoryPrefix)) {
+      const StoryDescriptor& story = record.story;
+      if (record.state != StoryState::kCreating || input_.files.stories.contains(story.id)) continue;
+      image_.get_values().erase(make_story_path_key(story.id));
+      image_.get_values().erase(make_story_key(story.path));
+      if (record.expired_through == Timestamp()) continue;
+      image_.put_record(make_story_key(story.path), StoryRecord{.story = {{~story.id.value}, story.path},
+                                                                .state = StoryState::kDeleted,
+                                                                .deleted_at = record.expired_through});
+    }
+  }
+
+  void revoke_tokens() {
+    for (TokenRecord& token : image_.list_records<TokenRecord>(kTokenPrefix)) {
+      if (token.description.revoked_at) continue;
+      STORYLOG_LOG(kWarning, "revoking token id={}: a lost metadata object may have revoked it", token.description.id);
+      token.description.revoked_at = image_.get_known_through();
+      image_.put_record(make_token_key(token.description.id), token);
+    }
+  }
+
+  void apply_deletions() {
+    for (StoryRecord& record : image_.list_records<StoryRecord>(kStoryPrefix)) {
+      if (!deletions_->contains(record.story.id)) continue;
+      record.state = StoryState::kDeleted;
+      record.deleted_at = deletions_->at(record.story.id);
+      record.shards.clear();
+      record.handoffs.clear();
+      image_.put_record(make_story_key(record.story.path), record);
+    }
   }
 
   void remove_lost_nodes() {
@@ -135,12 +201,12 @@ class MetadataRebuild {
     image_.put_record(kSavedTimeKey, saved);
   }
 
-  // Only a mirror that no coordinator supplied can lack a story that has segments.
+  // Only an outdated mirror can lack a story that has segments.
   void add_newer_stories() {
     for (StoryRecord& record : image_.list_newer_stories(input_.files)) {
       const StoryDescriptor& story = record.story;
       if (record.shards.empty() && lost_partitions_.empty()) {
-        STORYLOG_LOG(kError, "story={:?} is not restored: no coordinator's disk names its shards", story.path);
+        STORYLOG_LOG(kError, "story={:?} is not restored: no mirror names its shards", story.path);
         continue;
       }
       if (record.shards.empty()) record.shards = {{ShardId{story.id.value}, *lost_partitions_.begin()}};
@@ -174,6 +240,7 @@ class MetadataRebuild {
   MetadataImage image_;
   std::set<std::string> surviving_nodes_;  // They have reported the disk with which they are registered.
   std::set<PartitionId> lost_partitions_;
+  Result<std::map<StoryId, Timestamp>> deletions_ = std::map<StoryId, Timestamp>();
   std::set<SegmentFileId> unconfirmed_files_;
 };
 
@@ -194,9 +261,9 @@ std::vector<std::string> RecoveryInput::list_missing_nodes() const {
   return names;
 }
 
-Result<RecoveryOutput> rebuild_metadata(RecoveryInput input) {
+Result<RecoveryOutput> rebuild_metadata(RecoveryInput input, ObjectStore* archive) {
   STORYLOG_CHECK(input.mirror && input.cluster.pending_recovery && input.list_missing_nodes().empty());
-  return MetadataRebuild(std::move(input)).rebuild_keys();
+  return MetadataRebuild(std::move(input)).rebuild_keys(archive);
 }
 
 }  // namespace storylog

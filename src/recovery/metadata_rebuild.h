@@ -1,4 +1,4 @@
-// Computes the content of a recovered etcd. Performs no I/O.
+// Computes the content of a recovered etcd.
 #pragma once
 
 #include <map>
@@ -36,6 +36,8 @@ struct RecoveryOutput {
 // - A partition has the highest epoch that any keeper recorded, and its later epochs get numbers that no earlier
 //   generation used. One of which no disk remains starts anew, and a coordinator restores its shards with a lost range.
 // - The catalog names the segment files that exist.
-Result<RecoveryOutput> rebuild_metadata(RecoveryInput input);
+// - If the mirror may lack confirmed changes, the time since it was written is added to the UnknownTimeRecord, and the
+//   deletions in the registries of `archive`, which may be null, are applied. Only that step performs I/O, and blocks.
+Result<RecoveryOutput> rebuild_metadata(RecoveryInput input, ObjectStore* archive);
 
 }  // namespace storylog

@@ -255,8 +255,12 @@ void RecoveryDriver::read_archive() {
                              }));
   };
   run_steps(kArchiveDirectoryCount, kArchiveReadConcurrency, read_directory, [this] {
-    has_archive_files_ = true;
-    evaluate_input();
+    workers_->compute_result([archive = archive_] { return load_empty_tails(*archive); },
+                             continue_with<StoredEmptyTails>([this](StoredEmptyTails stored) {
+                               input_.files.empty_tails = std::move(stored.tails);
+                               has_archive_files_ = true;
+                               evaluate_input();
+                             }));
   });
 }
 
@@ -268,7 +272,7 @@ void RecoveryDriver::rebuild_keys(ObjectStore* archive) {
   Duration grace_period{};
   for (const auto& [key, report] : input_.reports) grace_period = std::max(grace_period, report.archive_grace);
   const auto job = [archive, input = std::make_shared<RecoveryInput>(std::exchange(input_, {}))] {
-    Result<RecoveryOutput> output = rebuild_metadata(std::move(*input));
+    Result<RecoveryOutput> output = rebuild_metadata(std::move(*input), archive);
     if (!output || archive == nullptr) return output;
     const Result<void> marked = mark_superseded_metadata(*archive, output->cluster);
     return marked ? std::move(output) : marked.error();

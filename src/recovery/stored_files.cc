@@ -3,9 +3,37 @@
 #include <algorithm>
 
 #include "core/logging.h"
+#include "core/names.h"
+#include "core/serialization.h"
 #include "merger/files/archive_objects.h"
+#include "storage/segment/segment_reader.h"
 
 namespace storylog {
+namespace {
+
+Result<void> add_deletions(ObjectStore& store, StoryId registry, const Extent& extent,
+                           std::map<StoryId, Timestamp>& deletions) {
+  RewrittenFilePointer rewritten_file;
+  const Result<std::string> segment = read_archived_ranges(store, extent.file, {extent.bytes}, rewritten_file);
+  if (!segment) return segment.error();
+  const auto read_range = [&](ByteRange range) -> Result<std::string> {
+    return segment->substr(std::min<size_t>(range.offset, segment->size()), range.size_bytes);
+  };
+  const Result<SegmentIndex> index = decode_segment_index(*read_range(get_index_range(extent)), registry, extent);
+  if (!index) return index.error();
+  const SegmentQuery query{{extent.start}, extent.end, {}};
+  for (const BlockRead& blocks : plan_block_reads(*index, query)) {
+    const Result<std::string> records = decode_block_read(blocks, *read_byte_ranges(blocks.ranges, read_range), query);
+    if (!records) return records.error();
+    for (const EventView event : EventRecords(*records)) {
+      const Result<RegistryEntry> entry = deserialize_versioned<RegistryEntry>(event.payload);
+      if (entry && entry->is_deletion) deletions[entry->story] = event.timestamp;
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 void StoredFiles::add_file(const SegmentFileTable& table) {
   ++copy_counts[table.file];
@@ -35,6 +63,20 @@ Result<std::vector<SegmentFileTable>> read_archive_tables(ObjectStore& store, si
     tables.push_back(table ? std::move(*table) : SegmentFileTable{.file = listed.file});
   }
   return tables;
+}
+
+Result<std::map<StoryId, Timestamp>> read_archived_deletions(ObjectStore& store, const StoredFiles& files,
+                                                             Timestamp start) {
+  std::map<StoryId, Timestamp> deletions;
+  for (const auto& [id, extents] : files.segments) {
+    if (!files.stories.contains(id) || !is_registry_path(files.stories.at(id).path)) continue;
+    for (const Extent& extent : extents) {
+      if (extent.end <= start || !extent.is_archived()) continue;
+      const Result<void> added = add_deletions(store, id, extent, deletions);
+      if (!added && added.error().code != ErrorCode::kDataLoss) return added.error();
+    }
+  }
+  return deletions;
 }
 
 Result<bool> is_archived_file_intact(ObjectStore& store, SegmentFileId file) {

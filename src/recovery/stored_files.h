@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "merger/files/empty_tails.h"
 #include "storage/object_store.h"
 #include "storage/segment/segment_file.h"
 
@@ -20,6 +21,7 @@ struct StoredFiles {
   std::map<SegmentFileId, size_t> copy_counts;
   std::set<SegmentFileId> indexed_files;  // Those whose entries are in `segments`.
   std::set<DiskId> merger_disks;          // Those whose files were added.
+  EmptyTails empty_tails;
 
   // Adds one copy of a file.
   void add_file(const SegmentFileTable& table);
@@ -29,6 +31,11 @@ struct StoredFiles {
 // only its file's id: reads do not need the table, so the file may still serve the extents that the catalog names.
 // Blocks.
 Result<std::vector<SegmentFileTable>> read_archive_tables(ObjectStore& store, size_t directory_index);
+
+// Returns the deletions that the archived registry segments above `start` record, with their timestamps. Skips damaged
+// segments. Blocks.
+Result<std::map<StoryId, Timestamp>> read_archived_deletions(ObjectStore& store, const StoredFiles& files,
+                                                             Timestamp start);
 
 // Reads the object that read_archive_tables uses for `file` whole. Returns false if it is missing or damaged. Blocks.
 Result<bool> is_archived_file_intact(ObjectStore& store, SegmentFileId file);

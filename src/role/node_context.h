@@ -10,6 +10,7 @@
 #include "rpc/rpc_server.h"
 #include "runtime/cluster_clock.h"
 #include "runtime/runtime.h"
+#include "schema/story.h"
 #include "schema/topology.h"
 
 namespace storylog {
@@ -33,6 +34,7 @@ struct NodeContext {
   std::vector<Address> coordinators;  // Some of those known at start-up; at least one.
   std::shared_ptr<HealthChecks> health = std::make_shared<HealthChecks>();
   std::shared_ptr<KeeperStatistics> keeper_statistics = std::make_shared<KeeperStatistics>();
+  std::vector<TimeRange> unknown_ranges;  // Only on a coordinator: those of the UnknownTimeRecord.
 };
 
 // A keeper, merger or coordinator. It starts in its constructor, and is destroyed only when its event loop will

@@ -147,6 +147,7 @@ struct ReopenPartitionRequest {
 // lost ranges may have held their ids.
 struct AcceptStoryLossRequest {
   static constexpr MethodId kMethod = 119;
+  static constexpr std::string_view kAllStories = "*";  // As `path`, it includes those that are created later.
   using Reply = EmptyReply;
 
   std::string path;

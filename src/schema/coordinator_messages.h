@@ -60,9 +60,10 @@ struct GetStoryRequest {
 };
 
 struct ListStoryRecordsReply {
-  std::vector<StoryRecord> records;  // Without their shards and handoffs.
+  std::vector<StoryRecord> records;       // Without their shards and handoffs.
+  std::vector<TimeRange> unknown_ranges;  // A story that was created in one of them may have no record.
 
-  STORYLOG_FIELDS((1, records))
+  STORYLOG_FIELDS((1, records), (20, unknown_ranges))
 };
 
 // Reads the newest record of each path in a chronicle, including those of deleted stories, from the metadata store.

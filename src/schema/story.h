@@ -36,9 +36,10 @@ struct StoryDescriptor {
   StoryId id;
   std::string path;  // "CHRONICLE/STORY", or "CHRONICLE/" for the chronicle's internal registry story.
   Duration acceptance_window{};
-  Timestamp created_at;  // The floor of the first shards: no event is earlier.
+  Timestamp created_at;            // The floor of the first shards: no event is earlier.
+  bool may_repeat_claims = false;  // A story that a recovery has lost may have had this path.
 
-  STORYLOG_FIELDS((1, id), (2, path), (3, acceptance_window), (4, created_at))
+  STORYLOG_FIELDS((1, id), (2, path), (3, acceptance_window), (4, created_at), (20, may_repeat_claims))
 };
 
 struct ShardReference {
@@ -88,9 +89,12 @@ struct StoryLayout {
   std::vector<PartitionRoute> routes;   // Of the shards' partitions.
   // Reads that start below it are kExpired, through retention or because an earlier story had this path.
   Timestamp expired_through;
-  std::vector<NodeEndpoint> mergers;  // Entry points to the lower tiers, in order of preference.
+  std::vector<NodeEndpoint> mergers;      // Entry points to the lower tiers, in order of preference.
+  std::vector<TimeRange> unknown_ranges;  // See list_unknown_ranges.
+  std::vector<TimeRange> cluster_unknown_ranges;
 
-  STORYLOG_FIELDS((1, story), (2, shards), (3, routes), (4, expired_through), (5, mergers))
+  STORYLOG_FIELDS((1, story), (2, shards), (3, routes), (4, expired_through), (5, mergers), (20, unknown_ranges),
+                  (21, cluster_unknown_ranges))
 };
 
 // A story passes through these states in order.
@@ -122,14 +126,24 @@ struct StoryRecord {
   std::optional<Duration> retention;    // Absent if events never expire.
   Timestamp expired_through;  // Never decreases. Through retention, or the deletion of a story with this path.
   Timestamp deleted_at;       // With kDeleted, the timestamp of the tombstone.
-  std::vector<HandoffIntent> handoffs;  // Their sources are distinct elements of `shards`.
-  uint32_t target_shard_count = 1;      // Handoffs are planned until `shards` has this size.
-  uint32_t min_shard_count = 1;         // The balancer sets no lower target.
-  bool is_shard_count_pinned = false;   // The balancer does not change the target.
+  std::vector<HandoffIntent> handoffs;    // Their sources are distinct elements of `shards`.
+  uint32_t target_shard_count = 1;        // Handoffs are planned until `shards` has this size.
+  uint32_t min_shard_count = 1;           // The balancer sets no lower target.
+  bool is_shard_count_pinned = false;     // The balancer does not change the target.
+  std::vector<TimeRange> unknown_ranges;  // Those of the UnknownTimeRecord at the creation.
 
   STORYLOG_FIELDS((1, story), (2, state), (3, shards), (4, retention), (5, expired_through), (6, deleted_at),
-                  (7, handoffs), (8, target_shard_count), (9, min_shard_count), (10, is_shard_count_pinned))
+                  (7, handoffs), (8, target_shard_count), (9, min_shard_count), (10, is_shard_count_pinned),
+                  (20, unknown_ranges))
 };
+
+// Returns the ranges in which a lost story may have had the path of `record`.
+inline std::vector<TimeRange> list_unknown_ranges(const StoryRecord& record) {
+  std::vector<TimeRange> ranges = record.unknown_ranges;
+  for (TimeRange& range : ranges)
+    range = {std::max(range.start, record.expired_through), std::min(range.end, record.story.created_at)};
+  return ranges;
+}
 
 // Finds a story by its id. Immutable: if the path's StoryRecord has another id, this story was deleted.
 struct StoryPathRecord {

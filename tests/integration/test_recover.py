@@ -1,9 +1,7 @@
 """`storylog recover` rebuilds an etcd whose every member was destroyed."""
 
 import contextlib
-import os
 import shutil
-import signal
 import subprocess
 from pathlib import Path
 
@@ -12,36 +10,21 @@ import pytest
 import storylog
 from support.cli import STORYLOG_BINARY, run_storylog
 from support.etcd import EtcdOperator
+from support.recovery import (
+    SETTINGS,
+    append_events,
+    copy_objects,
+    kill_all_nodes,
+    replay_events,
+    wait_until_archived,
+    wait_until_chronicle_archived,
+)
 from support.secure_cluster import SecureCluster
 from support.waiting import wait_until
-
-SETTINGS = {"tiers.merge_after": "100ms", "tiers.archive_after": "500ms", "tiers.collect_interval": "200ms"}
-
-
-def append_events(client, path, count=10):
-    acks = [client.story(path).append(f"payload-{index}", timeout=60) for index in range(count)]
-    return [(ack.timestamp, ack.operation_id) for ack in acks]
-
-
-def replay_events(client, path, **options):
-    result = client.story(path).replay(wait=60, timeout=60, **options)
-    assert result.complete
-    return [(event.timestamp, event.operation_id) for event in result.events]
-
-
-def wait_until_archived(client, path, events):
-    wait_until(lambda: (client.admin(timeout=60).describe_story(path).archived_through or 0) > events[-1][0])
 
 
 def list_server_names(cluster):
     return [node["name"] for node in cluster.list_nodes() if node["role"] != "etcd"]
-
-
-def kill_all_nodes(cluster):
-    for node in cluster.list_nodes():
-        if node["pid"]:
-            cluster.signal_node(node["name"], signal.SIGKILL)
-    wait_until(lambda: not any(node["pid"] for node in cluster.list_nodes()))
 
 
 def write_config(cluster, path):
@@ -50,19 +33,6 @@ def write_config(cluster, path):
     settings = [argument.partition("=") for argument in arguments if "=" in argument]
     path.write_text("".join(f'{key} = "{value}"\n' for key, _, value in settings))
     return path
-
-
-def copy_objects(source_directory, destination_directory):
-    """Copies the objects that are not at the destination yet, while a cluster may delete some. Returns their count."""
-    copied_count = 0
-    for directory, _, names in os.walk(source_directory):
-        output_directory = destination_directory / Path(directory).relative_to(source_directory)
-        output_directory.mkdir(parents=True, exist_ok=True)
-        for name in set(names) - set(os.listdir(output_directory)):
-            with contextlib.suppress(FileNotFoundError):
-                shutil.copy(Path(directory, name), output_directory)
-                copied_count += 1
-    return copied_count
 
 
 def replace_etcd(cluster):
@@ -227,6 +197,7 @@ def test_archive_alone_restores_the_archived_events_and_reports_the_rest_as_lost
         assert client.story("c/s").claim("archived", "first").won
         events = replay_events(client, "c/s")
         wait_until_archived(client, "c/s", events)
+        wait_until_chronicle_archived(cluster, "c", events[-1][0] + 1)
         for name in ("merger-0", "merger-1"):
             cluster.kill_node(name)
         assert client.story("c/s").claim("lost", "first").won

@@ -97,7 +97,8 @@ void declare_story_commands(Command& root) {
                                 "0s keeps events forever");
 
   set_story_action(
-      story.add_subcommand("accept-loss", "Give up lost events, and allow claims that may repeat lost ones"),
+      story.add_subcommand("accept-loss",
+                           "Give up lost events, and allow claims that may repeat lost ones; '*' means all stories"),
       accept_story_loss);
 
   set_story_action(story.add_subcommand("delete", "Delete a story and all of its events"), delete_story);

@@ -9,6 +9,12 @@ namespace storylog {
 RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
     : context_(session, std::move(plan.parameters), std::move(on_update)),
       starts_at_retained_times_(plan.starts_at_retained_times) {
+  for (const auto* layouts : {&plan.stories, &plan.registries}) {
+    for (const StoryLayout& layout : *layouts) {
+      for (const TimeRange& range : layout.unknown_ranges)
+        context_.report_lost_range(layout.story.path, {std::max(range.start, layout.expired_through), range.end});
+    }
+  }
   for (StoryLayout& layout : plan.stories) add_story(std::move(layout), StoryRole::kNamed);
   for (StoryLayout& layout : plan.registries) {
     registries_.push_back(std::make_unique<RegistryReader>(context_, std::move(layout), [this](StoryLayout member) {

@@ -62,6 +62,11 @@ void ReadContext::fail_read(Error error) {
   schedule_update();
 }
 
+void ReadContext::report_lost_range(const std::string& story_path, const TimeRange& range) {
+  if (std::max(range.start, parameters_.start.timestamp) < std::min(range.end, parameters_.end))
+    fail_read(make_error(ErrorCode::kDataLoss, "cannot read {}: {}", story_path, make_lost_range_error(range).message));
+}
+
 void ReadContext::report_expired_story(const std::string& story_path, std::string_view cause) {
   tracker_.add_skipped_story(story_path);
   if (!parameters_.skips_expired) fail_read(make_expiry_error(story_path, cause));

@@ -83,6 +83,8 @@ class ReadContext {
   void fail_read(Error error);
   // Lists the story as skipped if the read allows that, and otherwise ends the read with kExpired.
   void report_expired_story(const std::string& story_path, std::string_view cause);
+  // Fails the read with kDataLoss if its range overlaps `range`.
+  void report_lost_range(const std::string& story_path, const TimeRange& range);
 
   // Returns how long the read may still wait for a story with `acceptance_window` to close. Zero if the wait deadline
   // has passed or the range is not due to close before it.

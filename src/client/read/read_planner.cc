@@ -127,7 +127,10 @@ void ReadPlanner::resolve_next_path() {
 
 void ReadPlanner::handle_layout(Result<StoryLayout> layout) {
   if (!layout) return finish_planning(layout.error());
-  if (specification_.pinned_story) layout->expired_through = {};
+  if (specification_.pinned_story) {
+    layout->expired_through = {};
+    layout->unknown_ranges.clear();
+  }
   const bool is_chronicle = layout->story.path.ends_with('/') && !specification_.pinned_story;
   (is_chronicle ? plan_.registries : plan_.stories).push_back(std::move(*layout));
   if (!queued_paths_.empty()) resolve_next_path();

@@ -22,6 +22,11 @@ void RegistryReader::open_registry(Timestamp start) {
 void RegistryReader::replace_lost_range(Timestamp lost_through) {
   const auto on_reply = [this, lost_through](const Result<ListStoryRecordsReply>& reply) {
     if (!reply) return context_.fail_read(reply.error());
+    const Timestamp frontier = registry_->get_frontier().timestamp;
+    for (const TimeRange& range : reply->unknown_ranges) {
+      if (range.start < lost_through)
+        context_.report_lost_range(registry_layout_.story.path, {std::max(range.start, frontier), range.end});
+    }
     apply_entries();
     for (const StoryRecord& record : reply->records) apply_record(record, lost_through);
     open_registry(lost_through);
@@ -102,10 +107,18 @@ void RegistryReader::request_layouts() {
 
 void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   --request_count_;
-  if (!reply) return context_.fail_read(reply.error());
+  if (!reply && reply.error().code != ErrorCode::kNotFound) return context_.fail_read(reply.error());
   const auto pending = pending_stories_.extract(story);
   context_.schedule_update();
   if (!pending) return;
+  if (!reply) {
+    // A recovery has lost the story, which therefore ended with the unknown range in which it was created.
+    TimeRange lifetime{pending.mapped().get_floor(), Timestamp::max()};
+    for (const TimeRange& range : registry_layout_.cluster_unknown_ranges) {
+      if (range.end > lifetime.start) lifetime.end = std::min(lifetime.end, range.end);
+    }
+    return context_.report_lost_range(pending.mapped().get_story_path(), lifetime);
+  }
   if (reply->layout) {
     // The coordinator may not have recorded the registration yet.
     if (!unregistered_stories_.contains(story)) reply->layout->story.created_at = pending.mapped().get_floor();

@@ -6,11 +6,14 @@
 #include "coordinator/stories/story_record.h"
 #include "metadata/keys.h"
 #include "metadata/merger_ranking.h"
+#include "metadata/unknown_time.h"
+#include "runtime/concurrent_loop.h"
 
 namespace storylog {
 namespace {
 
 constexpr Duration kMergerTimeout = 20s;
+constexpr size_t kConcurrentStoryCount = 64;
 // A failover that needs no operator has finished by then.
 constexpr Duration kFailoverDuration = 1s;
 
@@ -95,15 +98,43 @@ void LossAdminService::reopen_partition(const ReopenPartitionRequest& request, c
 
 void LossAdminService::accept_story_loss(const AcceptStoryLossRequest& request,
                                          const Responder<EmptyReply>& responder) {
+  const auto send_reply = [responder](const Result<void>& result) {
+    result ? responder.send_reply({}) : responder.send_error(result.error());
+  };
+  if (request.path == AcceptStoryLossRequest::kAllStories) return accept_every_loss(send_reply);
   if (auto valid = validate_story_path(request.path); !valid) return responder.send_error(valid.error());
+  accept_loss(request.path, send_reply);
+}
+
+void LossAdminService::accept_every_loss(const Callback<void>& callback) {
+  const auto accept_stories = [this, callback](const Result<std::vector<StoryRecord>>& records) {
+    if (!records) return callback(records.error());
+    std::vector<std::string> paths;
+    for (const StoryRecord& record : *records) {
+      if (record.state <= StoryState::kActive && !is_registry_path(record.story.path))
+        paths.push_back(record.story.path);
+    }
+    run_operations(
+        context_.node.runtime, paths.size(), kConcurrentStoryCount,
+        [this, paths](size_t index, const Callback<void>& on_done) { accept_loss(paths[index], on_done); }, callback);
+  };
+  const auto accept_unknown_time = [](std::optional<UnknownTimeRecord>& record, Transaction&) {
+    return record && !std::exchange(record->is_accepted, true);
+  };
+  update_record<UnknownTimeRecord>(
+      context_.node.metadata, scope_, kUnknownTimeKey, accept_unknown_time, [=, this](const auto& stored) {
+        if (!stored) return callback(stored.error());
+        list_records<StoryRecord>(context_.node.metadata, std::string(kStoryPrefix), accept_stories);
+      });
+}
+
+void LossAdminService::accept_loss(const std::string& path, const Callback<void>& callback) {
   // A lost segment of the chronicle's registry holds back the story's creation and deletion.
-  abandon_segments(fmt::format("{}/", get_chronicle_name(request.path)),
-                   [=, this](const Result<void>& registry_result) {
-                     if (!registry_result) return responder.send_error(registry_result.error());
-                     abandon_segments(request.path, [=, this](const Result<void>& result) {
-                       result ? allow_claims(request.path, responder) : responder.send_error(result.error());
-                     });
-                   });
+  abandon_segments(fmt::format("{}/", get_chronicle_name(path)), [=, this](const Result<void>& registry_result) {
+    if (!registry_result) return callback(registry_result);
+    abandon_segments(
+        path, [=, this](const Result<void>& result) { result ? allow_claims(path, callback) : callback(result); });
+  });
 }
 
 void LossAdminService::abandon_segments(const std::string& path, const Callback<void>& callback) {
@@ -116,14 +147,11 @@ void LossAdminService::abandon_segments(const std::string& path, const Callback<
       [callback](const Result<EmptyReply>& reply) { callback(reply ? Result<void>() : reply.error()); });
 }
 
-void LossAdminService::allow_claims(const std::string& path, const Responder<EmptyReply>& responder) {
-  driver_.read_story(path, StoryDriver::Wait::kUntilSettled, [this, responder](const Result<StoryRecord>& record) {
-    if (!record) return responder.send_error(record.error());
-    if (!is_active(*record)) return responder.send_error(make_missing_story_error(record->story.path, &*record));
-    call_open_shards(context_.session, record->shards, AcceptShardLossRequest(),
-                     [responder](const Result<void>& result) {
-                       result ? responder.send_reply({}) : responder.send_error(result.error());
-                     });
+void LossAdminService::allow_claims(const std::string& path, const Callback<void>& callback) {
+  driver_.read_story(path, StoryDriver::Wait::kUntilSettled, [this, callback](const Result<StoryRecord>& record) {
+    if (!record) return callback(record.error());
+    if (!is_active(*record)) return callback(make_missing_story_error(record->story.path, &*record));
+    call_open_shards(context_.session, record->shards, AcceptShardLossRequest(), callback);
   });
 }
 

@@ -17,9 +17,11 @@ class LossAdminService {
  private:
   void reopen_partition(const ReopenPartitionRequest& request, const Responder<EmptyReply>& responder);
   void accept_story_loss(const AcceptStoryLossRequest& request, const Responder<EmptyReply>& responder);
+  void accept_every_loss(const Callback<void>& callback);
+  void accept_loss(const std::string& path, const Callback<void>& callback);
   // Does nothing if there is no such story, or no merger.
   void abandon_segments(const std::string& path, const Callback<void>& callback);
-  void allow_claims(const std::string& path, const Responder<EmptyReply>& responder);
+  void allow_claims(const std::string& path, const Callback<void>& callback);
 
   CoordinatorContext& context_;
   StoryDriver& driver_;

@@ -165,7 +165,7 @@ void LookupService::list_story_records(const ListStoryRecordsRequest& request,
   const auto send_reply = [this, responder](Result<std::vector<StoryRecord>> records) {
     --pending_path_read_count_;
     if (!records) return responder.send_error(records.error());
-    ListStoryRecordsReply reply;
+    ListStoryRecordsReply reply{.unknown_ranges = context_.node.unknown_ranges};
     for (StoryRecord& record : *records) {
       record.shards.clear();
       record.handoffs.clear();

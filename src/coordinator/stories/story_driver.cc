@@ -6,6 +6,7 @@
 #include "coordinator/cluster/machine_checks.h"
 #include "coordinator/stories/story_record.h"
 #include "metadata/keys.h"
+#include "metadata/unknown_time.h"
 
 namespace storylog {
 namespace {
@@ -41,12 +42,15 @@ StoryRecord StoryDriver::make_story_record(const std::string& path, const StoryS
 
 void StoryDriver::create_story(const std::string& path, const std::optional<StorySettings>& settings,
                                Callback<StoryRecord> callback) {
-  const auto mutation = [this, path, settings](std::optional<StoryRecord>& record, Transaction& transaction) {
+  const auto mutation = [this, path, settings](bool may_repeat_claims, std::optional<StoryRecord>& record,
+                                               Transaction& transaction) {
     const bool is_path_free = !record || (settings && record->state == StoryState::kDeleted);
     if (!is_path_free || context_.cluster.get_load_model().get_partition_count() == 0) return false;
     const Timestamp deleted_at = record ? record->deleted_at : Timestamp();
     record = make_story_record(path, settings.value_or(StorySettings()));
     record->expired_through = deleted_at;
+    record->unknown_ranges = context_.node.unknown_ranges;
+    record->story.may_repeat_claims = may_repeat_claims;
     transaction.writes.push_back({make_story_path_key(record->story.id), serialize_versioned(StoryPathRecord{path})});
     return true;
   };
@@ -56,7 +60,13 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
         ErrorCode::kUnavailable, "cannot create story {:?}: {}", path,
         find_keeper_machine_problem(context_.cluster.get_view()).value_or("no partition has a live leader")));
   };
-  update_and_wait(path, mutation, {Wait::kUntilCreated, on_created});
+  const auto create_record = [=, this](const Result<StoredRecord<UnknownTimeRecord>>& unknown_time) {
+    if (!unknown_time) return on_created(unknown_time.error());
+    const bool may_repeat_claims = unknown_time->record && !unknown_time->record->is_accepted;
+    update_and_wait(path, std::bind_front(mutation, may_repeat_claims), {Wait::kUntilCreated, on_created});
+  };
+  if (context_.node.unknown_ranges.empty()) return create_record(StoredRecord<UnknownTimeRecord>{});
+  read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey, scope_.bind(create_record));
 }
 
 void StoryDriver::change_story(const std::string& path, StoryChange change, Wait wait, Callback<StoryRecord> callback) {

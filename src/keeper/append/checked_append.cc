@@ -107,6 +107,18 @@ Result<void> CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp p
   // Mergers have long dropped what they read before the loss by then, and a cluster may have none.
   constexpr Duration kMaxPublicationWait = 30s;
   const ShardRecord& record = shard.record;
+  const auto make_lost_claim_error = [&](Timestamp lost_through) {
+    return make_error(ErrorCode::kDataLoss,
+                      "story {0} may have lost events before {1}, so this claim may have been won already; to allow "
+                      "new claims anyway, run `storylog story accept-loss {0}`, or with '*' for all stories",
+                      record.story.path, lost_through);
+  };
+  if (record.story.may_repeat_claims && record.accepted_loss_through == Timestamp()) {
+    for (size_t index = 0; index < events_.size(); ++index) {
+      if (events_[index].kind == kClaimKind && find_original(shard, index) == nullptr)
+        return make_lost_claim_error(record.story.created_at);
+    }
+  }
   const bool may_miss_events = id_check_.may_miss_lost_events(shard);
   if (!may_miss_events && record.lost_through <= record.accepted_loss_through) return {};
   for (size_t index = 0; index < events_.size(); ++index) {
@@ -114,12 +126,8 @@ Result<void> CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp p
     if (id_time - kMaxIdLead >= record.lost_through || find_original(shard, index) != nullptr) continue;
     if (may_miss_events && partition_clock < record.lost_through + kMaxPublicationWait)
       return Error{ErrorCode::kUnavailable, "the mergers have not recorded the story's lost range yet"};
-    if (events_[index].kind == kClaimKind && record.accepted_loss_through < record.lost_through) {
-      return make_error(ErrorCode::kDataLoss,
-                        "story {0} has lost events before {1}, so this claim may have been won already; to allow new "
-                        "claims anyway, run `storylog story accept-loss {0}`",
-                        record.story.path, record.lost_through);
-    }
+    if (events_[index].kind == kClaimKind && record.accepted_loss_through < record.lost_through)
+      return make_lost_claim_error(record.lost_through);
   }
   return {};
 }

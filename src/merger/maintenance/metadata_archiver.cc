@@ -1,9 +1,24 @@
 #include "merger/maintenance/metadata_archiver.h"
 
+#include "core/logging.h"
 #include "metadata/records.h"
 
 namespace storylog {
 namespace {
+
+constexpr Duration kProbeInterval = 2s;
+
+// Probes the newest objects in every pass, and each older one in every fifth. Blocks.
+bool is_any_object_lost(ObjectStore& store, const std::vector<ObjectInfo>& objects, size_t pass_index) {
+  constexpr size_t kNewestObjectCount = 8;
+  constexpr size_t kPassCount = 5;
+  for (size_t index = 0; index < objects.size(); ++index) {
+    if (index + kNewestObjectCount < objects.size() && index % kPassCount != pass_index % kPassCount) continue;
+    const Result<void> probed = probe_object(store, {{}, objects[index].key, objects[index].size_bytes});
+    if (!probed) return probed.error().code == ErrorCode::kNotFound || probed.error().code == ErrorCode::kDataLoss;
+  }
+  return false;
+}
 
 // The tables of the segment files make up for the delay of the catalog. A recovery may ignore an object that neither a
 // mirror nor an upload copy vouches for, so the mirror must name each object well before its copies are deleted.
@@ -20,6 +35,7 @@ MetadataArchiver::MetadataArchiver(Tiers& tiers)
       timer_(tiers.runtime, 100ms,
              [this] {
                check_for_takeover();
+               check_mirror_objects();
                update_mirror();
              }),
       worker_(tiers.runtime.create_worker_pool("takeover-check", 1)) {
@@ -53,15 +69,30 @@ void MetadataArchiver::check_for_takeover() {
       });
 }
 
+void MetadataArchiver::check_mirror_objects() {
+  if (!mirror_ || has_lost_object_ || tiers_.get_monotonic_time() < next_probe_time_) return;
+  next_probe_time_ = MonotonicTime::max();
+  worker_->compute_result(
+      [store = tiers_.archive_store, objects = mirror_->get_required_objects(), pass_index = probe_pass_count_++] {
+        return is_any_object_lost(*store, objects, pass_index);
+      },
+      [this](bool has_lost_object) {
+        next_probe_time_ = tiers_.get_monotonic_time() + kProbeInterval;
+        has_lost_object_ = has_lost_object;
+        if (has_lost_object) STORYLOG_LOG(kWarning, "the archive has lost a metadata object; writing a new snapshot");
+      });
+}
+
 // A mirror that has ended in an outage starts over with a snapshot, which replaces whatever the archive has lost.
 void MetadataArchiver::update_mirror() {
   const bool is_responsible = tiers_.directory.is_assigned_to_self(0) && tiers_.archive.get_status();
   if (is_responsible && !mirror_) {
+    has_lost_object_ = false;
     mirror_.emplace(tiers_.runtime, tiers_.metadata, *tiers_.archive_store,
                     make_mirror_timing(tiers_.options.archive_grace));
   }
   // Destruction would block the event loop until the writes have ended.
-  if (!is_responsible && mirror_ && mirror_->is_idle()) mirror_.reset();
+  if ((!is_responsible || has_lost_object_) && mirror_ && mirror_->is_idle()) mirror_.reset();
 }
 
 }  // namespace storylog

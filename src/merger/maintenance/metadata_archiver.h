@@ -11,6 +11,7 @@ namespace storylog {
 
 // Makes the first live merger mirror the metadata to the archive. Nothing waits for this mirror; it serves when the
 // nodes' mirrors are lost too, and readers of the archive without a cluster.
+// The mirror starts over with a snapshot within seconds if the archive loses one of its objects.
 //
 // It also ends the process if a recovery in which this merger took no part has taken over the archive.
 class MetadataArchiver {
@@ -19,6 +20,7 @@ class MetadataArchiver {
 
  private:
   void update_mirror();
+  void check_mirror_objects();
   void check_for_takeover();
 
   Tiers& tiers_;
@@ -26,6 +28,9 @@ class MetadataArchiver {
   std::optional<RecoveryId> last_recovery_;  // Absent until it has been read.
   bool is_checking_ = false;
   MonotonicTime next_check_time_;
+  MonotonicTime next_probe_time_;  // The maximum while a pass is pending.
+  size_t probe_pass_count_ = 0;
+  bool has_lost_object_ = false;
   PeriodicTimer timer_;
   std::unique_ptr<WorkerPool> worker_;
 };

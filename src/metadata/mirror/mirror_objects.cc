@@ -112,6 +112,11 @@ Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store) {
     if (!changes) return changes.error();
     if (*changes) state->apply_changes(**changes);
   }
+  if (state) {
+    state->is_truncated = std::ranges::any_of(*objects, [&](const ListedObject& object) {
+      return object.base_revision && MirrorPosition{object.position.generation, object.base_revision} > state->position;
+    });
+  }
   return state;
 }
 

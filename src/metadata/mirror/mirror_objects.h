@@ -33,11 +33,12 @@ struct MirrorObject {
   Revision base_revision;
   std::map<std::string, std::string> values;
   std::vector<std::string> deleted_keys;  // A key that is also in `values` was created again.
+  bool is_truncated = false;              // Set by load_mirror if later changes follow an object that is missing.
 
   void set_value(const std::string& key, const std::optional<std::string>& value);
   void apply_changes(const MirrorObject& later);
 
-  STORYLOG_FIELDS((1, position), (2, base_revision), (3, values), (4, deleted_keys))
+  STORYLOG_FIELDS((1, position), (2, base_revision), (3, values), (4, deleted_keys), (5, is_truncated))
 };
 
 Result<ObjectInfo> write_mirror_object(ObjectStore& store, const MirrorObject& object);

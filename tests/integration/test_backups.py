@@ -1,0 +1,201 @@
+"""A restored archive reports as lost what it cannot vouch for, and nothing else."""
+
+import shutil
+import time
+
+import pytest
+
+import storylog
+from support.recovery import (
+    SETTINGS,
+    append_events,
+    copy_objects,
+    kill_all_nodes,
+    replay_archive,
+    replay_events,
+    wait_until_archived,
+    wait_until_chronicle_archived,
+)
+from support.secure_cluster import SecureCluster
+from support.waiting import wait_until
+
+FIRST_DIRECTORIES = ["metadata", "empty-tails"]
+
+
+def start_backup(cluster, backup):
+    for name in FIRST_DIRECTORIES:
+        while copy_objects(cluster.directory / "archive" / name, backup / name):
+            pass
+
+
+def finish_backup(cluster, backup):
+    for path in sorted((cluster.directory / "archive").iterdir()):
+        if path.is_file():
+            shutil.copy(path, backup)
+        elif path.name not in [*FIRST_DIRECTORIES, "rewritten"]:
+            copy_objects(path, backup / path.name)
+    while copy_objects(cluster.directory / "archive" / "rewritten", backup / "rewritten"):
+        pass
+
+
+def restore_archive(cluster, backup=None):
+    kill_all_nodes(cluster)
+    for node in cluster.list_nodes():
+        cluster.wipe_node(node["name"])
+    if backup:
+        shutil.rmtree(cluster.directory / "archive")
+        shutil.move(backup, cluster.directory / "archive")
+    cluster.run_local_command("recover")
+    cluster.start_nodes()
+
+
+def replay_chronicle(client, chronicle, **options):
+    result = client.stories([chronicle]).replay(wait=60, timeout=60, **options)
+    assert result.complete
+    return [(event.timestamp, event.operation_id) for event in result.events]
+
+
+def test_story_that_is_newer_than_the_backup_has_an_unknown_past(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/old")[-1][0] + 1)
+        start_backup(cluster, tmp_path / "backup")
+        finish_backup(cluster, tmp_path / "backup")
+        lost_events = {path: append_events(client, path) for path in ("c/new", "other/new")}
+        for path in lost_events:
+            assert client.story(path).claim("launch", "first").won
+    restore_archive(cluster, tmp_path / "backup")
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        for path, events in lost_events.items():
+            new_events = append_events(client, path)
+            for source in (path, path.split("/")[0]):
+                with pytest.raises(storylog.DataLossError):
+                    replay_chronicle(client, source, start=events[0][0], end=events[-1][0] + 1)
+            with pytest.raises(storylog.DataLossError, match="accept-loss"):
+                client.story(path).claim("launch", "second", timeout=60)
+            assert replay_events(client, path) == new_events
+            assert replay_events(client, path, start=0, end=events[0][0] - 3600 * 10**9) == []
+        assert replay_chronicle(client, "other") == new_events
+        wait_until_chronicle_archived(cluster, "other", new_events[-1][0] + 1)
+        refusal = replay_archive(cluster.directory / "archive", "other/new", "--start=0", expected_status=1)
+        assert refusal.record["error"] == "DATA_LOSS"
+
+        cluster.run_client_command("story", "accept-loss", "c/new")
+        assert client.story("c/new").claim("launch", "second", timeout=60).won
+        cluster.run_client_command("story", "accept-loss", "*")
+        for path in ("c/old", "other/new", "c/later"):
+            assert client.story(path).claim("launch", "second", timeout=60).won
+
+
+def test_idle_time_that_the_backup_proves_is_not_lost(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        cluster.run_client_command("story", "create", "c/empty")
+        events = append_events(client, "c/idle")
+    end = events[-1][0] + 10**9
+    wait_until_chronicle_archived(cluster, "c", end)
+    for _ in range(2):
+        restore_archive(cluster)
+        with storylog.connect(cluster.endpoint, timeout=60) as client:
+            assert replay_events(client, "c/idle", end=end) == events
+            assert replay_chronicle(client, "c", end=end) == events
+            wait_until_archived(client, "c/idle", append_events(client, "c/idle"))
+            with pytest.raises(storylog.DataLossError):
+                replay_events(client, "c/idle", start=end)
+
+
+def test_story_that_was_created_during_the_copy_is_lost_only_from_its_creation(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        events = append_events(client, "c/old")
+        wait_until_chronicle_archived(cluster, "c", events[-1][0] + 1)
+        start_backup(cluster, tmp_path / "backup")
+        end = client.admin().create_story("c/new").created_at + 1
+        wait_until_archived(client, "c/old", append_events(client, "c/old"))
+    wait_until_chronicle_archived(cluster, "c", end)
+    finish_backup(cluster, tmp_path / "backup")
+    restore_archive(cluster, tmp_path / "backup")
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        assert replay_chronicle(client, "c", end=events[-1][0] + 1) == events
+        with pytest.raises(storylog.DataLossError, match="c/new"):
+            replay_chronicle(client, "c", end=end)
+        new_events = append_events(client, "c/old") + append_events(client, "c/new")
+        assert replay_chronicle(client, "c", start=new_events[0][0]) == new_events
+
+
+def test_deletion_during_the_copy_stays_in_effect_and_spares_the_other_stories(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS | {"tiers.archive_grace": "1s"})
+    archive = cluster.directory / "archive"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        events = []
+        for _ in range(10):
+            append_events(client, "deleted/s", 1)
+            events += append_events(client, "kept/s", 1)
+    for chronicle in ("deleted", "kept"):
+        wait_until_chronicle_archived(cluster, chronicle, events[-1][0] + 1)
+    start_backup(cluster, tmp_path / "backup")
+    cluster.run_client_command("story", "delete", "deleted/s")
+    wait_until_chronicle_archived(cluster, "deleted", time.time_ns() + 10**9)
+    wait_until(lambda: any(not path.with_suffix("").exists() for path in archive.glob("segments/*/*.redirect")))
+    finish_backup(cluster, tmp_path / "backup")
+    restore_archive(cluster, tmp_path / "backup")
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        assert replay_chronicle(client, "kept", end=events[-1][0] + 1) == events
+        with pytest.raises(storylog.NotFoundError):
+            client.story("deleted/s").append("payload", timeout=60)
+
+
+@pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])
+def test_lost_metadata_object_restores_no_revoked_token(start_cluster, is_running):
+    cluster = start_cluster(settings=SETTINGS, is_secure=True)
+    secure = SecureCluster(cluster)
+    metadata = cluster.directory / "archive" / "metadata"
+    token = secure.create_token("--read=c")
+    with secure.connect_client(secure.admin_token) as client:
+        end = append_events(client, "c/s")[-1][0] + 1
+        wait_until_chronicle_archived(cluster, "c", end)
+        earlier_objects = set(metadata.iterdir())
+        secure.run_admin_command("token", "revoke", token["id"])
+        wait_until_chronicle_archived(cluster, "later", append_events(client, "later/s")[-1][0] + 1)
+        lost_objects = set(metadata.iterdir()) - earlier_objects
+        wait_until_chronicle_archived(cluster, "last", append_events(client, "last/s")[-1][0] + 1)
+    if not is_running:
+        kill_all_nodes(cluster)
+    snapshots = set(metadata.glob("*-0000000000000000-" + "?" * 16))
+    for path in lost_objects:
+        path.unlink(missing_ok=True)
+    if is_running:
+        wait_until(lambda: set(metadata.glob("*-0000000000000000-" + "?" * 16)) - snapshots)
+    restore_archive(cluster)
+
+    refusal = secure.run_command(token["token"], "replay", "c/s", f"--end={end}", expected_status=1)
+    assert refusal.record["error"] == "UNAUTHENTICATED"
+    secure.run_command(secure.admin_token, "replay", "c/s", f"--end={end}", expected_status=0 if is_running else 1)
+
+
+def test_gap_in_the_archive_is_a_loss_only_if_it_was_once_archived(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS)
+    archive, backup = cluster.directory / "archive", tmp_path / "backup"
+    events, objects = [], []
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        for index in range(3):
+            events += append_events(client, "c/s", 1)
+            wait_until_chronicle_archived(cluster, "c", events[-1][0] + 10**9)
+            objects.append({path.relative_to(archive) for path in archive.glob("segments/*/*.segments")})
+            if index == 0:
+                start_backup(cluster, backup)
+    # This is what a reader sees that lists the second object's directory before its upload.
+    finish_backup(cluster, backup)
+    for path in objects[1] - objects[0]:
+        (backup / path).unlink()
+
+    event, verdict = replay_archive(backup, "c/s", expected_status=3).records
+    assert event["operation_id"] == events[0][1]
+    assert verdict["complete_through"] <= storylog.format_timestamp(events[1][0])
+    event, _ = replay_archive(backup, "c/s", f"--start={events[2][0]}", expected_status=0).records
+    assert event["operation_id"] == events[2][1]
+    start_backup(cluster, backup)
+    assert replay_archive(backup, "c/s", expected_status=1).records[-1]["error"] == "DATA_LOSS"
