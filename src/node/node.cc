@@ -121,8 +121,8 @@ void Node::load_cluster_id() {
 }
 
 Result<void> Node::take_part_in_recovery(const StoredRecord<ClusterRecord>& stored) {
-  if (stored.record->pending_recovery != observed_recovery_) {
-    observed_recovery_ = *stored.record->pending_recovery;
+  const std::pair recovery(*stored.record->pending_recovery, stored.revision);
+  if (std::exchange(observed_recovery_, recovery) != recovery) {
     STORYLOG_LOG(kInfo, "etcd is being recovered; waiting for all nodes");
     report_sender_.reset();
     recovery_driver_.reset();

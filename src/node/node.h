@@ -86,8 +86,8 @@ class Node {
   NodeOptions options_;
   Task on_started_;
   std::shared_ptr<File> directory_lock_;
-  NodeIdentity identity_;         // The cluster id is zero while the directory is uninitialized.
-  RecoveryId observed_recovery_;  // The next two belong to it.
+  NodeIdentity identity_;                              // The cluster id is zero while the directory is uninitialized.
+  std::pair<RecoveryId, Revision> observed_recovery_;  // The next two belong to it.
   std::optional<ReportSender> report_sender_;
   std::optional<RecoveryDriver> recovery_driver_;
   std::optional<RollbackDetector> rollback_detector_;

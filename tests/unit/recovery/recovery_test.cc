@@ -65,6 +65,24 @@ TEST_F(RecoveryTest, KeepsTheEventsOfEveryTierAndKeysThatItDoesNotKnow) {
   EXPECT_THAT(simulator_.get_metadata().list_keys("recovery/").entries, testing::IsEmpty());
 }
 
+TEST_F(RecoveryTest, FinishesIfADelayedRequestRestartsItInAnEtcdThatWasEmptiedAgain) {
+  start_cluster();
+  append_events();
+  SimulatedMetadata& metadata = simulator_.get_metadata();
+  for (const bool has_same_revision : {true, false}) {
+    destroy_metadata();
+    stop_host("keeper-0", 10s);
+    simulator_.run_for(8s);
+    const std::string cluster_value = metadata.get_key(kClusterKey).value().value;
+    const RecoveryId recovery = get_record<ClusterRecord>(kClusterKey).pending_recovery.value();
+    metadata.destroy_content();
+    if (!has_same_revision) metadata.put_key(kClusterKey, cluster_value);
+    metadata.commit_transaction({.writes = {{make_pending_key(recovery), ""}, {kClusterKey, cluster_value}}});
+    wait_until_recovered();
+    expect_full_service();
+  }
+}
+
 TEST_F(RecoveryTest, WorksWithoutAnArchiveEvenIfTheCoordinatorsDisksAreLost) {
   scenario_.has_archive = false;
   start_cluster();
