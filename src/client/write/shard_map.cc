@@ -15,6 +15,12 @@ const ShardDescriptor& ShardMap::find_shard(RoutingHash hash) const {
   return entry->shard;
 }
 
+const ShardDescriptor& ShardMap::route_event(std::string_view operation_id, RoutingHash writer_hash) const {
+  if (entries_.size() == 1) return entries_.front().shard;
+  return find_shard(routes_by_writer_ && !is_generated_id(operation_id) ? writer_hash
+                                                                        : compute_routing_hash(operation_id));
+}
+
 bool ShardMap::contains_shard(ShardId shard) const {
   return std::ranges::any_of(entries_, [shard](const Entry& entry) { return entry.shard.id == shard; });
 }
@@ -37,6 +43,7 @@ void ShardMap::replace_shard(ShardId ended_shard, std::vector<ShardDescriptor> s
     }
   }
   entries_ = std::move(entries);
+  routes_by_writer_ = std::ranges::any_of(entries_, [](const Entry& entry) { return entry.shard.routes_by_writer; });
 }
 
 }  // namespace storylog::client

@@ -12,10 +12,11 @@ class ShardMap {
   // Requires that `shards` cover the hash space.
   explicit ShardMap(const std::vector<ShardDescriptor>& shards);
 
-  // The reference is valid until the map changes.
+  // The references are valid until the map changes.
   const ShardDescriptor& find_shard(RoutingHash hash) const;
+  // Returns the shard to which the writer with `writer_hash` sends `operation_id`.
+  const ShardDescriptor& route_event(std::string_view operation_id, RoutingHash writer_hash) const;
   bool contains_shard(ShardId shard) const;
-  bool has_single_shard() const { return entries_.size() == 1; }
 
   // Maps the hashes of `ended_shard` to `successors`, which must cover them. Other hashes keep their shards, even
   // if a merged successor covers them too.
@@ -28,6 +29,8 @@ class ShardMap {
   };
 
   std::vector<Entry> entries_;  // Sorted by hash range.
+  // Any entry has the flag. One that lacks it then has ended, or is a later join of the whole hash range.
+  bool routes_by_writer_ = false;
 };
 
 }  // namespace storylog::client

@@ -27,23 +27,6 @@ bool can_add_event(const AppendBatch& batch, const EventView& event, const Deliv
          batch.open_records.size() + event.get_record_size() <= kMaxBatchBytes;
 }
 
-// Returns whether the run of the first event has ids that a split would scatter, at a higher rate than one round trip
-// per event allows. `batch` serves as a sample of the `offered_count` events of the last `interval`.
-bool is_unsplittable(const AppendBatch& batch, uint32_t offered_count, Duration interval) {
-  constexpr Duration kMinRoundTrip = 1ms;
-  const PendingAppend& first = batch.appends.front();
-  if (first.has_own_id || !first.run) return false;
-  const auto is_same_run = [&](const PendingAppend& append) { return append.run == first.run; };
-  const auto second = std::find_if(batch.appends.begin() + 1, batch.appends.end(), is_same_run);
-  if (second == batch.appends.end() ||
-      compute_routing_hash(second->operation_id) == compute_routing_hash(first.operation_id)) {
-    return false;
-  }
-  const int64_t round_trip_count =
-      std::count_if(second, batch.appends.end(), is_same_run) * offered_count / std::ssize(batch.appends);
-  return round_trip_count * kMinRoundTrip > interval;
-}
-
 }  // namespace
 
 ShardSender::ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard)
@@ -126,9 +109,7 @@ bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
 
 void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   STORYLOG_CHECK(batch.sequence == 0 && !is_recovering_ && !shard_end_, "batch={} cannot be sent in order", batch.id);
-  AppendRequest request = owner_.create_request();
-  request.partition = shard_.partition;
-  request.shard = shard_.id;
+  AppendRequest request = owner_.create_request(shard_);
   request.previous_sequence = in_flight_count_ > 0 ? last_sequence_ : 0;
   request.deadline = batch.delivery.deadline.cluster_time;
   request.min_timestamp = session_.get_min_timestamp();
@@ -136,8 +117,6 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   backlog_event_count_ -= batch.appends.size();
   request.backlog_event_count = backlog_event_count_;
   request.offered_event_count = std::exchange(offered_event_count_, 0);
-  request.is_unsplittable =
-      is_unsplittable(batch, request.offered_event_count, now - std::exchange(last_request_time_, now));
 
   if (batch.delivery.unanswered_attempt_count == 0 && std::ranges::all_of(batch.appends, &PendingAppend::has_own_id)) {
     batch.ids_absent_through = closed_through_;
@@ -154,13 +133,12 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   ++in_flight_count_;
   in_flight_bytes_ += batch.sent_records.size();
 
+  const Attempt attempt{batch.id, request.sequence, now, request.id_owner.value_or(ShardReference{}).id};
   // The batch expires before the call times out, so slowness alone never causes a retry.
   const Duration timeout = session_.get_time_until(batch.delivery.deadline.local_time) + 2 * kOutcomeGracePeriod;
   session_.get_rpc_client().call(
       target_.get_address(), request, request.is_compressed ? batch.compressed_records : batch.sent_records, timeout,
-      scope_.bind([this, attempt = Attempt{batch.id, request.sequence, now}](const Result<AppendReply>& reply) {
-        handle_reply(attempt, reply);
-      }));
+      scope_.bind([this, attempt](const Result<AppendReply>& reply) { handle_reply(attempt, reply); }));
 }
 
 void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>& reply) {
@@ -184,7 +162,7 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
   if (!reply) {
     handle_error(batch, reply.error());
   } else if (reply->rejection) {
-    handle_rejection(batch, *reply->rejection);
+    handle_rejection(batch, attempt, *reply->rejection);
   } else if (!has_valid_outcomes(*reply, batch->appends.size())) {
     start_recovery({ErrorCode::kUnavailable, "the outcomes in the keeper's reply do not match the request"}, 0ms);
   } else {
@@ -215,11 +193,15 @@ void ShardSender::handle_error(BatchIterator batch, const Error& error) {
   start_recovery({ErrorCode::kUnavailable, error.message}, 0ms);
 }
 
-void ShardSender::handle_rejection(BatchIterator batch, const Rejection& rejection) {
+void ShardSender::handle_rejection(BatchIterator batch, const Attempt& attempt, const Rejection& rejection) {
   if (rejection.reason == RejectionReason::kInvalidIdHorizon && batch->delivery.unanswered_attempt_count > 0)
     owner_.handle_failure(remove_batch(batch), convert_rejection(rejection));
   if (rejection.route) session_.update_route(*rejection.route);
-  if (rejection.shard_end) reported_shard_end_ = rejection.shard_end;
+  if (rejection.shard_end && rejection.reason == RejectionReason::kIdOwnerEnded) {
+    owner_.handle_id_owner_end(attempt.id_owner, *rejection.shard_end);
+  } else if (rejection.shard_end) {
+    reported_shard_end_ = rejection.shard_end;
+  }
   // This rejection is the consequence of an earlier failure, whose error and delay are the ones that matter.
   if (rejection.reason == RejectionReason::kOutOfSequence && is_recovering_) return;
   // A deposed leader can give any reason, but watching under overload would add to the load.

@@ -20,14 +20,15 @@ class ShardSender {
    public:
     virtual ~Owner() = default;
 
-    // Returns a request with the writer's id and its next sequence number.
-    virtual AppendRequest create_request() = 0;
+    // Returns a request to `shard` with the writer's id, its next sequence number and the id owner.
+    virtual AppendRequest create_request(const ShardDescriptor& shard) = 0;
     // The outcomes of `reply` cover exactly the events of `batch`. `timeout_error` is set if any is kDeadlinePassed.
     virtual void handle_outcomes(AppendBatch batch, const AppendReply& reply,
                                  const std::optional<Error>& timeout_error) = 0;
     virtual void handle_failure(AppendBatch batch, const Error& error) = 0;
     // The sender has a shard end, and sends nothing more.
     virtual void handle_shard_end() = 0;
+    virtual void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) = 0;
     // The shard has been unusable for a while, so it may have ended long ago and been removed.
     virtual void refresh_layout() = 0;
   };
@@ -52,6 +53,7 @@ class ShardSender {
     uint64_t batch_id = 0;
     uint64_t sequence = 0;
     MonotonicTime send_time;
+    ShardId id_owner;
   };
 
   bool can_pipeline_batch(const AppendBatch& batch) const;
@@ -59,7 +61,7 @@ class ShardSender {
   void send_batch(AppendBatch& batch, MonotonicTime now);
   void handle_reply(const Attempt& attempt, const Result<AppendReply>& reply);
   void handle_error(BatchIterator batch, const Error& error);
-  void handle_rejection(BatchIterator batch, const Rejection& rejection);
+  void handle_rejection(BatchIterator batch, const Attempt& attempt, const Rejection& rejection);
   void start_recovery(Error error, Duration min_delay);
   void finish_recovery();
   void resend_batches();
@@ -85,7 +87,6 @@ class ShardSender {
   CongestionWindow congestion_window_;
   bool is_window_limited_ = false;  // The congestion window delayed or split the last batch that was due.
   uint64_t last_sequence_ = 0;
-  MonotonicTime last_request_time_;
   MonotonicTime last_progress_time_;
   Timestamp closed_through_;  // Of the shard, according to its replies.
   Duration id_lookback_ = kDefaultIdLookback;

@@ -105,7 +105,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   const ShardDescriptor& find_shard(std::string_view operation_id) const {
-    return shard_map_->find_shard(shard_map_->has_single_shard() ? 0 : compute_routing_hash(operation_id));
+    return shard_map_->route_event(operation_id, writer_hash_);
   }
 
   ShardSender& get_sender(const ShardDescriptor& shard) {
@@ -253,7 +253,18 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     }
   }
 
-  AppendRequest create_request() override { return {.writer = writer_id_, .sequence = ++request_count_}; }
+  AppendRequest create_request(const ShardDescriptor& shard) override {
+    AppendRequest request{
+        .partition = shard.partition, .shard = shard.id, .writer = writer_id_, .sequence = ++request_count_};
+    if (shard.routes_by_writer && !shard.hash_range.contains(0))
+      request.id_owner = shard_map_->find_shard(0).get_reference();
+    return request;
+  }
+
+  void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) override {
+    // Without successors, the story was deleted, and the sender's own shard ends too.
+    if (!end.successors.empty()) shard_map_->replace_shard(id_owner, end.successors);
+  }
 
   void handle_shard_end() override { schedule_step(); }
 
@@ -335,6 +346,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   const std::string story_path_;
   const StoryWriterOptions options_;
   const WriterId writer_id_;
+  const RoutingHash writer_hash_ = compute_writer_hash(writer_id_);
   uint32_t generated_id_count_ = 0;
   uint64_t request_count_ = 0;
   size_t pending_bytes_ = 0;

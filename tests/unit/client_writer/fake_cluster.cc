@@ -46,7 +46,8 @@ void FakeCluster::reshard_story(uint32_t shard_count) {
     const HashRange range{static_cast<RoutingHash>((index << 32) / shard_count),
                           static_cast<RoutingHash>(((index + 1) << 32) / shard_count - 1)};
     ++shard_count_;
-    open_shards.push_back({ShardId{shard_count_}, PartitionId{shard_count_}, range});
+    open_shards.push_back(
+        {ShardId{shard_count_}, PartitionId{shard_count_}, range, routes_by_writer && shard_count > 1});
   }
   for (const ShardDescriptor& shard : predecessors) ended_shards[shard.id] = {get_cluster_time(), open_shards};
 }
@@ -133,6 +134,11 @@ std::optional<Rejection> FakeCluster::check_request(const AppendRequest& request
   if (std::ranges::count(open_shards, request.shard, &ShardDescriptor::id) == 0) {
     return Rejection{RejectionReason::kShardNotOpen};
   }
+  if (request.id_owner && request.id_owner->id != open_shards.front().id) {
+    Rejection rejection{RejectionReason::kIdOwnerEnded};
+    if (ended_shards.contains(request.id_owner->id)) rejection.shard_end = ended_shards[request.id_owner->id];
+    return rejection;
+  }
   uint64_t& last_sequence = last_sequences_[{request.writer, request.shard}];
   if (request.previous_sequence != 0 && request.previous_sequence != last_sequence) {
     return Rejection{RejectionReason::kOutOfSequence};
@@ -143,8 +149,13 @@ std::optional<Rejection> FakeCluster::check_request(const AppendRequest& request
 }
 
 AppendOutcome FakeCluster::store_event(const AppendRequest& request, const EventView& event) {
-  EXPECT_TRUE(std::ranges::find(open_shards, request.shard, &ShardDescriptor::id)
-                  ->hash_range.contains(compute_routing_hash(event.operation_id)));
+  const ShardDescriptor& shard = *std::ranges::find(open_shards, request.shard, &ShardDescriptor::id);
+  if (shard.routes_by_writer && !is_generated_id(event.operation_id)) {
+    EXPECT_TRUE(shard.hash_range.contains(compute_writer_hash(request.writer)));
+    EXPECT_NE(shard.hash_range.contains(0), request.id_owner.has_value());
+  } else {
+    EXPECT_TRUE(shard.hash_range.contains(compute_routing_hash(event.operation_id)));
+  }
   if (const auto index = event_indexes_.find(event.operation_id); index != event_indexes_.end()) {
     const StoredEvent& original = events[index->second];
     return {original.payload == event.payload ? AppendStatus::kDuplicate : AppendStatus::kConflict, 1,

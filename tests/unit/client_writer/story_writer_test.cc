@@ -111,20 +111,35 @@ TEST_F(StoryWriterTest, PipelinesARunWithCounterIdsOnASplitStory) {
   EXPECT_LT(std::ranges::count(events, events.front().shard, &StoredEvent::shard), 5000);
 }
 
-TEST_F(StoryWriterTest, ReportsOnlyAFastRunWithScatteredIdsAsUnsplittable) {
-  const auto is_unsplittable = [&](Duration idle_time, size_t run_count) {
-    simulator.run_for(idle_time);
-    append_numbered_events(200, run_count);
-    wait_for_results();
-    return requests.back().is_unsplittable;
-  };
+TEST_F(StoryWriterTest, SendsScatteredIdsInOneRequestIfShardsRouteByWriter) {
+  routes_by_writer = true;
+  reshard_story(64);
+  append_numbered_events(1000);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  EXPECT_EQ(requests.size(), 1);
+
+  const WriterId other_writer{7};
+  ASSERT_TRUE(append_and_wait({.operation_id = format_generated_id({get_cluster_time(), other_writer})}));
+  EXPECT_NE(events.back().shard, events.front().shard);
+}
+
+TEST_F(StoryWriterTest, FindsTheSuccessorOfAnEndedOrRemovedIdOwner) {
+  routes_by_writer = true;
+  reshard_story(64);
   open_story();
-  EXPECT_TRUE(is_unsplittable(10ms, 1));
-  EXPECT_TRUE(is_unsplittable(10ms, 4));
-  EXPECT_FALSE(is_unsplittable(10ms, 50));
-  EXPECT_FALSE(is_unsplittable(1s, 1));
-  id_suffix.clear();
-  EXPECT_FALSE(is_unsplittable(10ms, 1));
+  ASSERT_TRUE(requests.back().id_owner);
+  const ShardId ended_owner = std::exchange(open_shards.front().id, ShardId{1000});
+  ended_shards[ended_owner] = {get_cluster_time(), {open_shards.front()}};
+  append_in_separate_requests(5);
+  EXPECT_LT(wait_for_results(), 20ms);
+  EXPECT_EQ(resolve_count, 1);
+
+  open_shards.front().id = ShardId{1001};
+  append_in_separate_requests(5);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  EXPECT_EQ(requests.back().id_owner.value().id, ShardId{1001});
 }
 
 TEST_F(StoryWriterTest, ShrinksRequestsUnderOverloadAndGrowsThemAfterwards) {
@@ -411,7 +426,7 @@ TEST_F(StoryWriterTest, MayBeDestroyedInsideACallback) {
 }
 
 TEST(StoryWriterFaultTest, StoresEachEventOnceInRunOrderUnderRandomFaults) {
-  for (uint64_t seed = 1; seed <= 200; ++seed) {
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     WriterHarness harness(seed);
     const auto draw_below = [&](uint64_t limit) { return harness.session.get_runtime().generate_random() % limit; };
@@ -420,6 +435,10 @@ TEST(StoryWriterFaultTest, StoresEachEventOnceInRunOrderUnderRandomFaults) {
       return draw_below(30) == 0 ? reject_as_overloaded(request) : std::nullopt;
     };
     for (int step = 0; step < 100; ++step) {
+      if (step == 50 && seed > 200) {
+        harness.reshard_story(1);
+        harness.routes_by_writer = true;
+      }
       harness.append_numbered_events(1 + draw_below(8), 3);
       harness.simulator.run_for(std::chrono::microseconds(draw_below(8000)));
       if (draw_below(10) == 0) harness.reshard_story(1 + draw_below(5));
