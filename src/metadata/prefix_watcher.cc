@@ -6,13 +6,15 @@
 
 namespace storylog {
 
-PrefixWatcher::PrefixWatcher(Runtime& runtime, MetadataStore& store, std::string prefix, Handlers handlers)
+PrefixWatcher::PrefixWatcher(Runtime& runtime, MetadataStore& store, std::string prefix, Handlers handlers,
+                             Revision known_revision)
     : runtime_(runtime),
       store_(store),
       prefix_(std::move(prefix)),
       handlers_(std::move(handlers)),
+      revision_(known_revision),
       restart_timer_(runtime.create_timer()) {
-  list_keys();
+  revision_ ? resume_watch() : list_keys();
 }
 
 void PrefixWatcher::list_keys() {

@@ -19,7 +19,9 @@ class PrefixWatcher {
     std::function<void(const std::vector<KeyChange>&)> on_changes;
   };
 
-  PrefixWatcher(Runtime& runtime, MetadataStore& store, std::string prefix, Handlers handlers);
+  // A caller that has the keys as of `known_revision` gets no listing unless the later changes are compacted.
+  PrefixWatcher(Runtime& runtime, MetadataStore& store, std::string prefix, Handlers handlers,
+                Revision known_revision = {});
 
  private:
   void list_keys();

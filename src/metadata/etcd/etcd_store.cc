@@ -85,9 +85,13 @@ class EtcdStore final : public GuardedStore {
   // take quadratic time. A page covers only `page_prefix`: the common prefix of the last full page, which is shortened
   // by one byte whenever it has no further keys.
   void extend_listing(size_t prefix_size, const std::string& page_prefix, const std::string& first_key,
-                      const std::shared_ptr<KeyListing>& listing, Callback<KeyListing> callback) {
+                      const std::shared_ptr<KeyListing>& listing, Callback<KeyListing> callback,
+                      int remaining_retry_count = 0) {
+    constexpr int kMaxPageRetryCount = 3;  // After the first page, whose failure discards no work.
     const auto on_page = [=, this, callback = std::move(callback)](Result<etcd::RangePage> page) {
-      if (!page) return callback(page.error());
+      if (!page && remaining_retry_count == 0) return callback(page.error());
+      if (!page)
+        return extend_listing(prefix_size, page_prefix, first_key, listing, callback, remaining_retry_count - 1);
       if (!listing->revision) listing->revision = page->listing.revision;
       std::vector<KeyValue>& entries = page->listing.entries;
       const std::string next_key = entries.empty() ? first_key : entries.back().key + '\0';
@@ -98,7 +102,7 @@ class EtcdStore final : public GuardedStore {
       }
       std::ranges::move(entries, std::back_inserter(listing->entries));
       if (!page->has_more && page_prefix.size() == prefix_size) return callback(std::move(*listing));
-      extend_listing(prefix_size, next_prefix, next_key, listing, callback);
+      extend_listing(prefix_size, next_prefix, next_key, listing, callback, kMaxPageRetryCount);
     };
     read_range(codec_.encode_list_request(page_prefix, first_key, listing->revision), on_page);
   }

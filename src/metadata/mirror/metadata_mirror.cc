@@ -25,6 +25,17 @@ MirrorObject make_snapshot(const KeyListing& listing) {
   return snapshot;
 }
 
+// Revisions are comparable only within one cluster and generation.
+bool is_earlier_state(const MirrorObject& copy, const MirrorObject& current) {
+  const auto decode_cluster = [](const MirrorObject& state) {
+    return deserialize_versioned<ClusterRecord>(state.values.contains(kClusterKey) ? state.values.at(kClusterKey) : "");
+  };
+  const Result<ClusterRecord> copied = decode_cluster(copy);
+  const Result<ClusterRecord> cluster = decode_cluster(current);
+  return copied && cluster && copied->id == cluster->id && copied->recoveries == cluster->recoveries &&
+         copy.position <= current.position;
+}
+
 }  // namespace
 
 MetadataMirror::MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectStore& destination, MirrorTiming timing)
@@ -33,10 +44,28 @@ MetadataMirror::MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectSto
       destination_(destination),
       timing_(timing),
       timer_(runtime.create_timer()),
-      workers_(runtime.create_worker_pool("mirror", 2)),  // A snapshot does not delay the changes.
-      watcher_(runtime, store, "",
-               {.on_listing = std::bind_front(&MetadataMirror::handle_listing, this),
-                .on_changes = std::bind_front(&MetadataMirror::handle_changes, this)}) {}
+      workers_(runtime.create_worker_pool("mirror", 2)) {  // A snapshot does not delay the changes.
+  workers_->compute_result([this] { return load_mirror(destination_); },
+                           std::bind_front(&MetadataMirror::resume_copy, this));
+}
+
+void MetadataMirror::resume_copy(Result<std::optional<MirrorObject>> stored) {
+  if (!stored || !*stored) return start_watcher({});
+  const auto copy = std::make_shared<MirrorObject>(std::move(**stored));
+  store_.list_keys(kClusterKey, scope_.bind([this, copy](const Result<KeyListing>& cluster) {
+    if (!cluster || !is_earlier_state(*copy, make_snapshot(*cluster))) return start_watcher({});
+    pending_ = std::move(*copy);
+    schedule_write(0s);  // The process that wrote those objects may have ended before they were durable.
+    start_watcher(pending_.position.revision);
+  }));
+}
+
+void MetadataMirror::start_watcher(Revision known_revision) {
+  watcher_.emplace(runtime_, store_, "",
+                   PrefixWatcher::Handlers{.on_listing = std::bind_front(&MetadataMirror::handle_listing, this),
+                                           .on_changes = std::bind_front(&MetadataMirror::handle_changes, this)},
+                   known_revision);
+}
 
 void MetadataMirror::wait_for_revision(Revision revision, bool is_urgent, Callback<void> callback) {
   if (revision <= durable_revision_ || waiters_.size() >= kMaxWaiterCount) {

@@ -19,6 +19,8 @@ struct MirrorTiming {
 // Copies every metadata key to an object store: a snapshot, then the changes that a watch reports. Several mirrors may
 // share a destination. A new snapshot follows once the changes outweigh the last one, or after a few minutes, which
 // also repairs a destination that has lost objects. It is computed from a copy in memory, without a request to etcd.
+// A new mirror continues from the destination's objects if etcd still has the later changes; otherwise it lists all
+// keys.
 //
 // Invariants:
 // - The copy is always a state that etcd had: each object of changes starts at the revision where the previous one
@@ -40,7 +42,7 @@ class MetadataMirror {
   // Returns the newest snapshot and the objects of changes that follow it.
   const std::vector<ObjectInfo>& get_required_objects() const { return required_objects_; }
   // Returns whether no job uses the destination, so that destruction does not block.
-  bool is_idle() const { return !is_writing_ && !is_writing_snapshot_ && !is_deleting_; }
+  bool is_idle() const { return watcher_ && !is_writing_ && !is_writing_snapshot_ && !is_deleting_; }
 
  private:
   struct Waiter {
@@ -52,6 +54,8 @@ class MetadataMirror {
     MonotonicTime write_time;
   };
 
+  void resume_copy(Result<std::optional<MirrorObject>> stored);
+  void start_watcher(Revision known_revision);
   void handle_listing(const KeyListing& listing);
   void handle_changes(const std::vector<KeyChange>& changes);
   void schedule_write(Duration delay);
@@ -81,7 +85,7 @@ class MetadataMirror {
   std::unique_ptr<Timer> timer_;
   CallbackScope scope_;
   std::unique_ptr<WorkerPool> workers_;
-  PrefixWatcher watcher_;
+  std::optional<PrefixWatcher> watcher_;
 };
 
 }  // namespace storylog

@@ -114,6 +114,10 @@ TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
   }
   std::optional<KeyListing> listing;
   start_client().list_keys("", [&](Result<KeyListing> result) { listing = std::move(*result); });
+  ASSERT_TRUE(simulator_.run_until([&] { return member_.range_request_count == 100; }));
+  member_process_.pause();  // One page times out.
+  simulator_.run_for(4s);
+  member_process_.resume();
   ASSERT_TRUE(simulator_.run_until([&] { return listing.has_value(); }));
   EXPECT_TRUE(std::ranges::equal(listing.value().entries, member_.keys, {},
                                  [](const KeyValue& entry) { return "/storylog/" + entry.key; }));

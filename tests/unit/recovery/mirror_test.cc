@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "metadata/cluster_record.h"
 #include "metadata/mirror/metadata_mirror.h"
 #include "replication/epoch_file.h"
 #include "simulator/simulator.h"
@@ -93,6 +94,30 @@ TEST_F(MirrorTest, EndsBeforeAMissingObjectUntilTheNextSnapshot) {
   put_and_wait("fourth", "");
   simulator_.run_for(1s);
   EXPECT_EQ(load_values().size(), 4);
+}
+
+TEST(MirrorRestartTest, ListsAllKeysOnlyAfterACompactionOrARecovery) {
+  Simulator simulator;
+  SimulatedMetadata& metadata = simulator.get_metadata();
+  const auto run_mirror_and_count_transfers = [&] {
+    const std::string value = std::to_string(metadata.get_revision().value);
+    metadata.put_key("small", value);
+    SimulatedProcess& process = simulator.start_process("node");
+    process.emplace<MetadataMirror>(process, process.get_metadata(), simulator.get_object_store(), MirrorTiming{});
+    simulator.run_for(2s);
+    process.kill();
+    EXPECT_EQ((*load_mirror(simulator.get_object_store()))->values.at("small"), value);
+    return metadata.get_traffic().at("").sent_bytes / kMiB;
+  };
+  metadata.put_key(kClusterKey, serialize_versioned(ClusterRecord{{1}}));
+  metadata.put_key("large", std::string(kMiB, 'v'));
+  EXPECT_EQ(run_mirror_and_count_transfers(), 1);
+  EXPECT_EQ(run_mirror_and_count_transfers(), 1);
+  metadata.put_key("missed", "");
+  metadata.compact_history();
+  EXPECT_EQ(run_mirror_and_count_transfers(), 2);
+  metadata.put_key(kClusterKey, serialize_versioned(ClusterRecord{{1}, {{7}}}));
+  EXPECT_EQ(run_mirror_and_count_transfers(), 3);
 }
 
 TEST(EpochFileTest, KeepsEveryConfirmedEpochThroughPowerLossesAndKills) {
