@@ -68,17 +68,22 @@ class AppendFuture {
   bool wait_for(Duration timeout) const;
   AppendResult wait_for_result() const;
   void add_callback(AppendCallback callback) const;
+  // Sends the event without waiting for its batch to fill, as the two waiting functions do. Does not block.
+  void request_flush() const;
 
  private:
   friend class Writer;
-  AppendFuture(std::shared_ptr<ClientThread> thread, std::shared_ptr<Completion<AppendResult>> completion);
+  AppendFuture(std::shared_ptr<ClientThread> thread, std::weak_ptr<WriteBuffer> buffer,
+               std::shared_ptr<Completion<AppendResult>> completion);
 
   std::shared_ptr<ClientThread> thread_;
+  std::weak_ptr<WriteBuffer> buffer_;
   std::shared_ptr<Completion<AppendResult>> completion_;
 };
 
 // Appends to one story in pipelined batches. Buffered events are still sent after the last handle is destroyed, and
-// Client::close reports their failures.
+// Client::close reports their failures. While its keeper is busy, a batch collects events for up to 20 ms, unless a
+// caller waits for one of them.
 class Writer {
  public:
   // Buffers `event`, first blocking while the buffer is full. If earlier events have failed, returns those instead

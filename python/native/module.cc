@@ -80,6 +80,7 @@ void bind_writer(py::module_& module) {
       .def("result", &wait_for_acknowledgement, py::arg("timeout") = py::none(),
            "Return the Acknowledgement or raise the append's error. Raise TimeoutError after `timeout` seconds.");
   module.def("start_wait", [](CompletionQueue& queue, uint64_t token, const AppendFuture& future) {
+    future.request_flush();
     future.add_callback(queue.make_callback(token));
   });
   py::class_<Writer>(module, "Writer")

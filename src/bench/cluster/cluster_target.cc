@@ -37,7 +37,9 @@ class ClusterClient final : public LogClient {
  public:
   ClusterClient(ThreadContext& context, const std::vector<Address>& coordinators)
       : session_(context.runtime, coordinators),
-        writer_options_{.is_ordered = !context.workload.is_unordered, .timeout = context.workload.append_timeout} {}
+        writer_options_{.is_ordered = !context.workload.is_unordered,
+                        .timeout = context.workload.append_timeout,
+                        .waits_for_tick = true} {}
 
   void open_story(const std::string& path, Callback<void> callback) override {
     bench::open_story(session_, path, std::move(callback));

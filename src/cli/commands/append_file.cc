@@ -72,6 +72,7 @@ ExitStatus append_file(const FileAppend& request, const Writer& writer, Output& 
   AppendResultQueue results;
   auto submission = std::async(std::launch::async, [&] {
     Result<void> submitted = submit_lines(request, writer, results);
+    writer.notify_when_flushed([] {});  // No further line will join the last batch.
     results.finish_input();
     return submitted;
   });

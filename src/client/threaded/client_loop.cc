@@ -45,6 +45,7 @@ void ClientLoop::begin_close(std::optional<Duration> timeout) {
 void ClientLoop::notify_when_flushed(const Task& task) {
   if (thread_id_ == std::this_thread::get_id()) return task();
   const Result<void> posted = post_task([this, task] {
+    flush_writes();
     flush_waiters_.emplace_back(last_write_, task);
     run_flush_waiters();
   });
@@ -68,19 +69,25 @@ void ClientLoop::run_until_closed() {
   close_completion_.set_value({});
 }
 
-ClientLoop::PendingWrite ClientLoop::begin_write(Task cancel) {
-  write_cancellers_.emplace_hint(write_cancellers_.end(), ++last_write_, std::move(cancel));
+ClientLoop::PendingWrite ClientLoop::begin_write(Task cancel, Task flush) {
+  writes_.emplace_hint(writes_.end(), ++last_write_, WriteTasks{std::move(cancel), std::move(flush)});
   return last_write_;
 }
 
 void ClientLoop::end_write(PendingWrite write) {
-  write_cancellers_.erase(write);
+  writes_.erase(write);
   run_flush_waiters();
-  if (is_draining_ && write_cancellers_.empty()) runtime_->stop();
+  if (is_draining_ && writes_.empty()) runtime_->stop();
+}
+
+void ClientLoop::flush_writes() {
+  for (const auto& [write, tasks] : writes_) {
+    if (tasks.flush) tasks.flush();
+  }
 }
 
 void ClientLoop::run_flush_waiters() {
-  const PendingWrite oldest_write = write_cancellers_.empty() ? last_write_ + 1 : write_cancellers_.begin()->first;
+  const PendingWrite oldest_write = writes_.empty() ? last_write_ + 1 : writes_.begin()->first;
   for (; !flush_waiters_.empty() && flush_waiters_.front().first < oldest_write; flush_waiters_.pop_front()) {
     flush_waiters_.front().second();
   }
@@ -88,10 +95,11 @@ void ClientLoop::run_flush_waiters() {
 
 void ClientLoop::drain_writes(std::optional<Duration> timeout) {
   is_draining_ = true;
-  if (write_cancellers_.empty()) return runtime_->stop();
+  if (writes_.empty()) return runtime_->stop();
+  flush_writes();
   if (!timeout) return;
   session_->schedule_task(*timeout, [this] {
-    for (const auto& [write, cancel] : write_cancellers_) cancel();
+    for (const auto& [write, tasks] : writes_) tasks.cancel();
   });
 }
 

@@ -49,7 +49,8 @@ class ClientLoop {
 
   void run_until_closed();
   Session& get_session() { return *session_; }
-  PendingWrite begin_write(Task cancel);
+  // `flush` runs when a caller starts to wait for the write. Neither task may end a write before it returns.
+  PendingWrite begin_write(Task cancel, Task flush = {});
   void end_write(PendingWrite write);
 
   template <typename T>
@@ -66,6 +67,12 @@ class ClientLoop {
   }
 
  private:
+  struct WriteTasks {
+    Task cancel;
+    Task flush;
+  };
+
+  void flush_writes();
   void run_flush_waiters();
   void drain_writes(std::optional<Duration> timeout);
 
@@ -80,7 +87,7 @@ class ClientLoop {
   std::unique_ptr<LinuxRuntime> runtime_;  // Other threads use it under `mutex_`. Null once closed.
   std::unique_ptr<Session> session_;
   std::map<uint64_t, std::shared_ptr<void>> objects_;
-  std::map<PendingWrite, Task> write_cancellers_;
+  std::map<PendingWrite, WriteTasks> writes_;
   PendingWrite last_write_ = 0;
   std::list<std::pair<PendingWrite, Task>> flush_waiters_;  // Each waits for that write and all earlier ones.
   bool is_draining_ = false;

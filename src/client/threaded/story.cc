@@ -14,7 +14,8 @@ constexpr WriterOptions kDirectAppendOptions{.is_ordered = false, .max_buffered_
 
 Story::Story(std::shared_ptr<ClientThread> thread, std::string path)
     : EventSource(std::move(thread), {std::move(path)}),
-      buffer_(std::make_shared<WriteBuffer>(thread_->get_loop(), paths_.front(), kDirectAppendOptions)) {}
+      buffer_(std::make_shared<WriteBuffer>(thread_->get_loop(), paths_.front(), kDirectAppendOptions,
+                                            /*waits_for_tick=*/false)) {}
 
 AppendResult Story::append(const NewEvent& event, Duration timeout) const {
   return thread_->wait_for_callback<Acknowledgement, AppendError>(
@@ -49,7 +50,8 @@ void Story::claim(std::string operation_id, std::string owner, Duration timeout,
 
 Writer Story::writer(const WriterOptions& options) const {
   client::install_exit_handler();
-  return {thread_, std::make_shared<WriteBuffer>(thread_->get_loop(), paths_.front(), options)};
+  return {thread_,
+          std::make_shared<WriteBuffer>(thread_->get_loop(), paths_.front(), options, /*waits_for_tick=*/true)};
 }
 
 }  // namespace storylog

@@ -4,7 +4,6 @@
 #include <iterator>
 
 #include "client/write/append_outcome.h"
-#include "client/write/story_writer.h"
 
 namespace storylog {
 namespace {
@@ -24,8 +23,13 @@ FailedEvent make_failed_event(const EventView& event, AppendError error) {
           event.timestamp == kUnstamped ? std::nullopt : std::optional(event.timestamp)};
 }
 
-WriteBuffer::WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, const WriterOptions& options)
-    : loop_(std::move(loop)), id_(loop_->allocate_object_id()), story_path_(std::move(story_path)), options_(options) {}
+WriteBuffer::WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, const WriterOptions& options,
+                         bool waits_for_tick)
+    : loop_(std::move(loop)),
+      id_(loop_->allocate_object_id()),
+      story_path_(std::move(story_path)),
+      options_(options),
+      waits_for_tick_(waits_for_tick) {}
 
 WriteBuffer::~WriteBuffer() { loop_->release_object(id_); }
 
@@ -44,6 +48,8 @@ Result<void> WriteBuffer::add_event(const NewEvent& event, Duration timeout, Res
   append_event_record(submission.records, view);
   submission.size_bytes += size_bytes;
   buffered_bytes_ += size_bytes;
+  const bool is_urgent = event.timestamp || submission.records.size() >= client::kMinBulkBatchBytes;
+  if (is_urgent && !std::exchange(submission.is_urgent, true)) request_flush();
   return {};
 }
 
@@ -59,10 +65,18 @@ FlushResult WriteBuffer::take_failures() {
   return loop_->get_failure_log().take_failures(id_);
 }
 
+void WriteBuffer::request_flush() {
+  // If the task is refused, the client is closing, which flushes too.
+  if (waits_for_tick_) std::ignore = loop_->post_task([buffer = shared_from_this()] { buffer->flush_events(); });
+}
+
 void WriteBuffer::notify_on_capacity(Task task) {
   if (loop_->check_process()) {
     const std::lock_guard lock(mutex_);
-    if (!has_capacity()) return capacity_waiters_.push_back(std::move(task));
+    if (!has_capacity()) {
+      request_flush();
+      return capacity_waiters_.push_back(std::move(task));
+    }
   }
   task();
 }
@@ -70,30 +84,58 @@ void WriteBuffer::notify_on_capacity(Task task) {
 void WriteBuffer::notify_when_flushed(Task task) {
   if (loop_->check_process()) {
     const std::lock_guard lock(mutex_);
-    if (!submissions_.empty()) return submissions_.back().flush_waiters.push_back(std::move(task));
+    if (!submissions_.empty()) {
+      request_flush();
+      return submissions_.back().flush_waiters.push_back(std::move(task));
+    }
   }
   task();
 }
 
 Result<void> WriteBuffer::open_submission() {
   submissions_.push_back({shared_from_this()});
-  Result<void> posted = loop_->post_task([this, &submission = submissions_.back()] { submit_events(submission); });
+  Result<void> posted = loop_->post_task([this, &submission = submissions_.back()] { start_submission(submission); });
   if (!posted) submissions_.pop_back();
   return posted;
 }
 
-void WriteBuffer::submit_events(Submission& submission) {
-  {
-    const std::lock_guard lock(mutex_);
-    submission.is_sealed = true;
-  }
+StoryWriter& WriteBuffer::get_writer() {
+  if (writer_ != nullptr) return *writer_;
   const auto on_failure = [&log = loop_->get_failure_log(), id = id_](const EventView& event,
                                                                       const AppendError& error) {
     log.add_failure(id, make_failed_event(event, error));
   };
-  auto& writer = loop_->get_or_create_object<StoryWriter>(
-      id_, story_path_, StoryWriterOptions{.is_ordered = options_.is_ordered, .on_failure = on_failure});
-  submission.write = loop_->begin_write([&writer] { writer.cancel_appends(); });
+  const StoryWriterOptions options{
+      .is_ordered = options_.is_ordered, .waits_for_tick = waits_for_tick_, .on_failure = on_failure};
+  writer_ = &loop_->get_or_create_object<StoryWriter>(id_, story_path_, options);
+  return *writer_;
+}
+
+void WriteBuffer::start_submission(Submission& submission) {
+  // The previous submission was closed by submit_events, or is so large that its flush was posted earlier.
+  STORYLOG_CHECK(delayed_submission_ == nullptr);
+  submission.write = loop_->begin_write([this] { get_writer().cancel_appends(); }, [this] { flush_events(); });
+  const client::TickTime tick_time = get_writer().get_next_tick_time(options_.timeout);
+  if (!tick_time) return submit_events(submission, std::nullopt);
+  delayed_submission_ = &submission;
+  Session& session = loop_->get_session();
+  tick_task_ = session.schedule_task(session.get_time_until(*tick_time), [this, time = *tick_time] {
+    submit_events(*std::exchange(delayed_submission_, nullptr), time);
+  });
+}
+
+void WriteBuffer::flush_events() {
+  loop_->get_session().cancel_task(tick_task_);
+  if (delayed_submission_ != nullptr) submit_events(*std::exchange(delayed_submission_, nullptr), std::nullopt);
+  get_writer().flush_events();
+}
+
+void WriteBuffer::submit_events(Submission& submission, client::TickTime tick_time) {
+  {
+    const std::lock_guard lock(mutex_);
+    submission.is_sealed = true;
+  }
+  StoryWriter& writer = get_writer();
   const std::string records = std::move(submission.records);
   auto next_append = submission.appends.begin();
   for (const EventView event : EventRecords(records)) {
@@ -103,7 +145,7 @@ void WriteBuffer::submit_events(Submission& submission) {
       submission.buffer->finish_append(submission, append, std::move(result));
     };
     writer.append_valid_event(event, append.timeout, on_result,
-                              !std::holds_alternative<AppendCallback>(append.receiver));
+                              !std::holds_alternative<AppendCallback>(append.receiver), tick_time);
   }
 }
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "client/threaded/client_loop.h"
-#include "core/event_record.h"
+#include "client/write/story_writer.h"
 
 namespace storylog {
 
@@ -20,7 +20,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // The failure of an event that has a completion also goes to the client's failure log.
   using ResultReceiver = std::variant<AppendCallback, std::shared_ptr<Completion<AppendResult>>>;
 
-  WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, const WriterOptions& options);
+  WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, const WriterOptions& options,
+              bool waits_for_tick);
   ~WriteBuffer();
 
   const WriterOptions& get_options() const { return options_; }
@@ -32,9 +33,11 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // Passes every failure to `callback`.
   void add_event(const NewEvent& event, Duration timeout, AppendCallback callback);
   FlushResult take_failures();
+  // Makes the buffered events stop waiting for a tick.
+  void request_flush();
 
   bool has_capacity() const { return buffered_bytes_ <= options_.max_buffered_bytes; }
-  // In a forked child, these run `task` at once.
+  // These request a flush. In a forked child, they run `task` at once.
   void notify_on_capacity(Task task);
   void notify_when_flushed(Task task);
 
@@ -50,6 +53,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
     std::string records;  // Until it is submitted.
     std::vector<BufferedAppend> appends;
     bool is_sealed = false;
+    bool is_urgent = false;  // It waits for no tick, and the loop will learn that.
     client::ClientLoop::PendingWrite write = 0;
     size_t size_bytes = 0;
     size_t finished_count = 0;
@@ -57,7 +61,12 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   };
 
   Result<void> open_submission();
-  void submit_events(Submission& submission);
+
+  // These functions are for the loop's thread.
+  StoryWriter& get_writer();
+  void start_submission(Submission& submission);
+  void flush_events();
+  void submit_events(Submission& submission, client::TickTime tick_time);
   void finish_append(Submission& submission, BufferedAppend& append, AppendResult result);
   void finish_submission(Submission& submission);
 
@@ -65,7 +74,13 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   const uint64_t id_;
   const std::string story_path_;
   const WriterOptions options_;
+  const bool waits_for_tick_;
   std::atomic_flag is_used_;
+
+  // Only the loop uses these. A submission stays open until the tick, so that its later events need no wake-up.
+  Submission* delayed_submission_ = nullptr;
+  client::TaskId tick_task_;
+  StoryWriter* writer_ = nullptr;  // Owned by the loop.
 
   std::mutex mutex_;
   std::list<Submission> submissions_;

@@ -19,12 +19,18 @@ Result<void> wait_for_capacity(ClientThread& thread, WriteBuffer& buffer) {
 
 }  // namespace
 
-AppendFuture::AppendFuture(std::shared_ptr<ClientThread> thread, std::shared_ptr<Completion<AppendResult>> completion)
-    : thread_(std::move(thread)), completion_(std::move(completion)) {}
+AppendFuture::AppendFuture(std::shared_ptr<ClientThread> thread, std::weak_ptr<WriteBuffer> buffer,
+                           std::shared_ptr<Completion<AppendResult>> completion)
+    : thread_(std::move(thread)), buffer_(std::move(buffer)), completion_(std::move(completion)) {}
+
+void AppendFuture::request_flush() const {
+  if (const auto buffer = buffer_.lock(); buffer && !is_ready()) buffer->request_flush();
+}
 
 bool AppendFuture::is_ready() const { return completion_->is_ready() || !thread_->get_loop()->check_process(); }
 
 bool AppendFuture::wait_for(Duration timeout) const {
+  if (timeout > 0ms) request_flush();
   for (; !is_ready() && timeout > 0ms; timeout -= ClientThread::kInterruptCheckInterval) {
     if (!completion_->wait_for(std::min(timeout, ClientThread::kInterruptCheckInterval))) thread_->check_interrupt();
   }
@@ -36,6 +42,7 @@ AppendResult AppendFuture::wait_for_result() const {
   if (auto allowed = thread_->check_can_block(); !allowed) {
     return AppendError{{ErrorCode::kOutcomeUnknown, allowed.error().message}};
   }
+  request_flush();
   return thread_->wait_for_value(*completion_);
 }
 
@@ -56,7 +63,7 @@ Result<AppendFuture, WriterError> Writer::append(const NewEvent& event) const {
   if (!added)
     return client::make_writer_error(
         {make_failed_event(client::make_event_view(event), make_refusal(event, added.error()))});
-  return AppendFuture(thread_, std::move(completion));
+  return AppendFuture(thread_, buffer_, std::move(completion));
 }
 
 void Writer::append(const NewEvent& event, AppendCallback callback) const {

@@ -7,6 +7,7 @@
 
 #include "core/event_record.h"
 #include "core/identifiers.h"
+#include "core/units.h"
 #include "runtime/runtime.h"
 #include "schema/append_messages.h"
 
@@ -36,6 +37,12 @@ struct DeliveryState {
   }
   bool operator==(const DeliveryState&) const = default;
 };
+
+// The tick at which an event should be sent. Without a value, it should be sent at once.
+using TickTime = std::optional<MonotonicTime>;
+
+// A request of this size costs the keeper little per event, so it waits neither for a tick nor for earlier replies.
+constexpr size_t kMinBulkBatchBytes = 32 * kKiB;
 
 // The hash of a run id. A collision merely orders two runs as one.
 using RunKey = uint64_t;
@@ -79,6 +86,7 @@ struct AppendBatch {
   uint64_t sequence = 0;           // Of the attempt in flight, or 0.
   Timestamp ids_absent_through;    // See AppendRequest.
   bool is_compressing = false;     // A worker thread compresses `sent_records`.
+  TickTime tick_time;              // Reset when an attempt ends.
 
   std::string_view get_records() const { return sent_records.empty() ? open_records : sent_records.view(); }
   const SharedBytes& seal_records();

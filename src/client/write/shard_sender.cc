@@ -9,8 +9,8 @@ namespace {
 
 constexpr size_t kMaxBatchBytes = 256 * kKiB;
 constexpr size_t kMinBackgroundCompressionBytes = kMaxBatchBytes / 2;
-constexpr size_t kMinPipelinedBatchBytes = 32 * kKiB;
 constexpr size_t kMaxInFlightCount = 64;
+constexpr size_t kMaxSmallInFlightCount = 4;
 constexpr Duration kLayoutRefreshInterval = 1s;
 
 bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
@@ -23,7 +23,7 @@ bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
 }
 
 bool can_add_event(const AppendBatch& batch, const EventView& event, const DeliveryState& delivery) {
-  return batch.sent_records.empty() && batch.delivery == delivery &&
+  return batch.sequence == 0 && batch.sent_records.empty() && batch.delivery == delivery &&
          batch.open_records.size() + event.get_record_size() <= kMaxBatchBytes;
 }
 
@@ -34,23 +34,38 @@ ShardSender::ShardSender(Session& session, Owner& owner, const ShardDescriptor& 
       owner_(owner),
       shard_(shard),
       target_(session, shard.partition, [this] { resend_batches(); }),
+      tick_timer_(session.get_runtime().create_timer()),
       retry_timer_(session.get_runtime().create_timer()),
       progress_timer_(session.get_runtime().create_timer()) {}
 
-void ShardSender::add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery) {
+void ShardSender::start_batch(const DeliveryState& delivery) {
+  batches_.push_back({++batch_count_, delivery});
+  if (!progress_timer_->is_pending()) progress_timer_->start(kStallTimeout, [this] { check_progress(); });
+}
+
+void ShardSender::add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery,
+                            TickTime tick_time) {
   if (batches_.empty() || !can_add_event(batches_.back(), event, delivery)) {
     // A batch that follows a nearly full, unsent one is likely to fill too.
     const bool is_bulk =
         !batches_.empty() && batches_.back().sequence == 0 && batches_.back().get_records().size() > kMaxBatchBytes / 2;
     if (is_bulk) compress_in_background(batches_.back());
-    batches_.push_back({++batch_count_, delivery});
+    start_batch(delivery);
+    batches_.back().tick_time = tick_time;
     batches_.back().open_records.reserve(std::max(event.get_record_size(), is_bulk ? kMaxBatchBytes : 0));
-    if (!progress_timer_->is_pending()) progress_timer_->start(kStallTimeout, [this] { check_progress(); });
   }
   append_event_record(batches_.back().open_records, event);
   batches_.back().appends.push_back(std::move(append));
   ++offered_event_count_;
   ++backlog_event_count_;
+  if (!tick_time || batches_.back().open_records.size() >= kMinBulkBatchBytes) flushed_batch_id_ = batch_count_;
+}
+
+void ShardSender::flush_events() {
+  // If the last request is waiting on the keeper already, an empty one makes the keeper create its entry.
+  if (!batches_.empty() && batches_.back().sequence != 0 && waits_for_tick(batches_.back()))
+    start_batch({.deadline = batches_.back().delivery.deadline, .story = batches_.back().delivery.story});
+  flushed_batch_id_ = batch_count_;
 }
 
 void ShardSender::send_batches() {
@@ -66,6 +81,10 @@ void ShardSender::send_batches() {
   if (in_flight_count_ == 0) last_progress_time_ = now;
   for (auto batch = batches_.begin(); batch != batches_.end(); ++batch) {
     if (batch->sequence != 0) continue;
+    if (waits_for_tick(*batch) && batch->tick_time > now) {
+      if (!tick_timer_->is_pending()) tick_timer_->start(batch->tick_time.value() - now, [this] { send_batches(); });
+      return;
+    }
     is_window_limited_ = in_flight_bytes_ + batch->get_records().size() > congestion_window_.get_size_bytes();
     if (in_flight_count_ > 0 && (is_window_limited_ || !can_pipeline_batch(*batch))) return;
     if (batch->get_records().size() > congestion_window_.get_size_bytes() && batch->appends.size() > 1)
@@ -101,10 +120,10 @@ void ShardSender::stop_sending() {
 }
 
 bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
-  // Nagle's algorithm. A request costs far more than an event, so a busy keeper gets fewer and larger requests.
-  if (&batch == &batches_.back() && batch.sent_records.empty() && batch.open_records.size() < kMinPipelinedBatchBytes)
-    return false;
-  return in_flight_count_ < kMaxInFlightCount;
+  // A request costs far more than an event, so a slow keeper gets fewer and larger requests.
+  const bool can_grow =
+      &batch == &batches_.back() && batch.sent_records.empty() && batch.open_records.size() < kMinBulkBatchBytes;
+  return in_flight_count_ < (can_grow ? kMaxSmallInFlightCount : kMaxInFlightCount);
 }
 
 void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
@@ -114,6 +133,8 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   request.deadline = batch.delivery.deadline.cluster_time;
   request.min_timestamp = session_.get_min_timestamp();
   request.allows_forwarding = target_.is_forwarding();
+  request.waits_for_tick = waits_for_tick(batch);
+  tick_timer_->cancel();
   backlog_event_count_ -= batch.appends.size();
   request.backlog_event_count = backlog_event_count_;
   request.offered_event_count = std::exchange(offered_event_count_, 0);
@@ -237,6 +258,7 @@ void ShardSender::resend_batches() {
 void ShardSender::end_attempt(AppendBatch& batch) {
   if (std::exchange(batch.sequence, 0) == 0) return;
   STORYLOG_CHECK(in_flight_count_ > 0 && in_flight_bytes_ >= batch.sent_records.size());
+  batch.tick_time.reset();
   backlog_event_count_ += batch.appends.size();
   --in_flight_count_;
   in_flight_bytes_ -= batch.sent_records.size();

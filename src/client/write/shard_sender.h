@@ -35,8 +35,10 @@ class ShardSender {
 
   ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard);
 
-  // Queues the event until the next send_batches call.
-  void add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery);
+  // Queues the event until the next send_batches call. Without `tick_time`, the earlier events stop waiting too.
+  void add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery, TickTime tick_time);
+  // From the next send_batches call on, no added event waits for a tick, here or on the keeper.
+  void flush_events();
   void send_batches();
 
   // Stops sending, as if the shard had ended and were its own successor.
@@ -56,6 +58,8 @@ class ShardSender {
     ShardId id_owner;
   };
 
+  void start_batch(const DeliveryState& delivery);
+  bool waits_for_tick(const AppendBatch& batch) const { return batch.tick_time && batch.id > flushed_batch_id_; }
   bool can_pipeline_batch(const AppendBatch& batch) const;
   void compress_in_background(AppendBatch& batch);
   void send_batch(AppendBatch& batch, MonotonicTime now);
@@ -80,6 +84,7 @@ class ShardSender {
 
   std::list<AppendBatch> batches_;  // Unless `is_recovering_`, those in flight come first.
   uint64_t batch_count_ = 0;
+  uint64_t flushed_batch_id_ = 0;     // This batch and the earlier ones wait for no tick.
   uint32_t offered_event_count_ = 0;  // Since the last request.
   uint32_t backlog_event_count_ = 0;  // In batches that are not in flight.
   size_t in_flight_count_ = 0;
@@ -99,6 +104,7 @@ class ShardSender {
   std::optional<ShardEnd> reported_shard_end_;
   std::optional<ShardEnd> shard_end_;
 
+  std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> progress_timer_;  // Pending while there are batches.
   CallbackScope scope_;

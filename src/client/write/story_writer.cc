@@ -9,6 +9,7 @@
 #include "client/write/shard_map.h"
 #include "client/write/shard_sender.h"
 #include "core/names.h"
+#include "schema/tick.h"
 
 namespace storylog {
 
@@ -18,6 +19,7 @@ using client::DeliveryState;
 using client::HeldEvent;
 using client::PendingAppend;
 using client::ShardSender;
+using client::TickTime;
 
 namespace {
 
@@ -27,6 +29,7 @@ Duration get_deadline_resolution(Duration timeout) {
   return std::max(timeout / 64, std::min<Duration>(timeout / 16, 100ms));
 }
 
+constexpr int kMinTicksPerTimeout = 8;
 constexpr Duration kFutureTimestampRetryDelay = 100ms;
 constexpr Duration kLayoutWaitInterval = 50ms;
 constexpr Duration kLayoutRefreshTimeout = 2s;
@@ -50,12 +53,13 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   void append_event(const NewEvent& event, Duration timeout, AppendCallback&& callback) {
     const EventView view = client::make_event_view(event);
     const Result<void> valid = client::validate_append(event, timeout);
-    if (valid) return append_valid_event(view, timeout, std::move(callback), false);
+    if (valid) return append_valid_event(view, timeout, std::move(callback), false, get_next_tick_time(timeout));
     PendingAppend append{std::string(view.operation_id), std::move(callback)};
     fail_append(append, view, valid.error(), {});
   }
 
-  void append_valid_event(const EventView& view, Duration timeout, AppendCallback&& callback, bool reports_failure) {
+  void append_valid_event(const EventView& view, Duration timeout, AppendCallback&& callback, bool reports_failure,
+                          TickTime tick_time) {
     schedule_step();
     PendingAppend append{.operation_id = std::string(view.operation_id),
                          .callback = std::move(callback),
@@ -64,8 +68,21 @@ class StoryWriter::Implementation final : ShardSender::Owner {
                          .reports_failure = reports_failure};
     pending_bytes_ += append.size_bytes;
     const MonotonicTime deadline = runtime_.get_monotonic_time() + timeout;
-    if (shard_map_) return admit_event(view, std::move(append), deadline);
+    if (shard_map_) return admit_event(view, std::move(append), deadline, tick_time);
     unresolved_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
+  }
+
+  TickTime get_next_tick_time(Duration timeout) const {
+    if (!options_.waits_for_tick || tick_ <= 0ns || timeout / kMinTicksPerTimeout < tick_) return std::nullopt;
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    const Timestamp cluster_time = session_.convert_to_cluster_time(now);
+    return now + (compute_next_tick(cluster_time, tick_) - cluster_time);
+  }
+
+  // Events that have not reached a sender wait for no tick.
+  void flush_events() {
+    for (auto& [shard, sender] : senders_) sender.flush_events();
+    schedule_step();
   }
 
   void cancel_appends() {
@@ -84,7 +101,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   };
 
   // Gives an event the parts that depend on the cluster time, which is known once the story is resolved.
-  void admit_event(EventView event, PendingAppend&& append, MonotonicTime local_deadline) {
+  void admit_event(EventView event, PendingAppend&& append, MonotonicTime local_deadline, TickTime tick_time) {
     if (event.operation_id.empty()) {
       append.operation_id = format_generated_id({session_.estimate_cluster_time(), writer_id_, generated_id_count_++});
       event.operation_id = append.operation_id;
@@ -101,7 +118,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     if (append.run && !sequencer_.try_dispatch(*append.run, shard.id)) {
       return sequencer_.hold_event(make_held_event(event, std::move(append), delivery));
     }
-    get_sender(shard).add_event(event, std::move(append), delivery);
+    if (!append.is_keeper_stamped) tick_time.reset();  // The wait would use up its acceptance window.
+    get_sender(shard).add_event(event, std::move(append), delivery, tick_time);
   }
 
   const ShardDescriptor& find_shard(std::string_view operation_id) const {
@@ -122,7 +140,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
       return fail_event(event, make_deletion_error());
     }
     get_sender(find_shard(event.append.operation_id))
-        .add_event(event.get_view(), std::move(event.append), event.delivery);
+        .add_event(event.get_view(), std::move(event.append), event.delivery, std::nullopt);
   }
 
   void schedule_step() {
@@ -191,7 +209,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
       if (!shard_map_->contains_shard(shard)) sender.stop_sending();
     }
     for (HeldEvent& event : std::exchange(unresolved_events_, {})) {
-      admit_event(event.get_view(), std::move(event.append), event.delivery.deadline.local_time);
+      admit_event(event.get_view(), std::move(event.append), event.delivery.deadline.local_time, std::nullopt);
     }
   }
 
@@ -276,6 +294,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   void handle_outcomes(AppendBatch batch, const AppendReply& reply,
                        const std::optional<Error>& timeout_error) override {
+    tick_ = reply.tick;
     const bool has_unanswered_attempt = batch.delivery.unanswered_attempt_count > 0;
     const bool has_failure = std::ranges::any_of(reply.outcomes, [](const AppendOutcome& outcome) {
       return outcome.status != AppendStatus::kStored && outcome.status != AppendStatus::kDuplicate;
@@ -352,6 +371,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   size_t pending_bytes_ = 0;
   AppendDeadline deadline_;  // Of the last admitted event.
   MonotonicTime deadline_reuse_limit_;
+  Duration tick_{};  // Of the last acknowledgement.
 
   StoryId story_id_;
   std::optional<client::ShardMap> shard_map_;  // Absent until the story is resolved.
@@ -382,9 +402,15 @@ void StoryWriter::append_event(const NewEvent& event, Duration timeout, AppendCa
 }
 
 void StoryWriter::append_valid_event(const EventView& event, Duration timeout, AppendCallback callback,
-                                     bool reports_failure) {
-  implementation_->append_valid_event(event, timeout, std::move(callback), reports_failure);
+                                     bool reports_failure, TickTime tick_time) {
+  implementation_->append_valid_event(event, timeout, std::move(callback), reports_failure, tick_time);
 }
+
+TickTime StoryWriter::get_next_tick_time(Duration timeout) const {
+  return implementation_->get_next_tick_time(timeout);
+}
+
+void StoryWriter::flush_events() { implementation_->flush_events(); }
 
 void StoryWriter::cancel_appends() { implementation_->cancel_appends(); }
 

@@ -5,15 +5,17 @@
 #include <string>
 
 #include "client/session.h"
+#include "client/write/append_batch.h"
 #include "core/event_record.h"
 #include "storylog/event.h"
 
 namespace storylog {
 
 struct StoryWriterOptions {
-  bool is_ordered = true;    // Keeps the call order of each run id across shards.
-  Duration timeout = 10s;    // From each append until its deadline. At most 5 minutes.
-  bool is_registry = false;  // The path is "CHRONICLE/". Only coordinators write to a registry story.
+  bool is_ordered = true;       // Keeps the call order of each run id across shards.
+  Duration timeout = 10s;       // From each append until its deadline. At most 5 minutes.
+  bool is_registry = false;     // The path is "CHRONICLE/". Only coordinators write to a registry story.
+  bool waits_for_tick = false;  // Small batches are sent at the tick of a busy keeper. See flush_events.
   // Receives each failed event whose append has `reports_failure`, before its callback. It must not use the writer.
   std::function<void(const EventView&, const AppendError&)> on_failure;
 };
@@ -31,7 +33,13 @@ class StoryWriter {
   // Overrides the timeout of the options for this event.
   void append_event(const NewEvent& event, Duration timeout, AppendCallback callback);
   // Requires that validate_append has accepted the event and `timeout`. An empty operation id is generated.
-  void append_valid_event(const EventView& event, Duration timeout, AppendCallback callback, bool reports_failure);
+  void append_valid_event(const EventView& event, Duration timeout, AppendCallback callback, bool reports_failure,
+                          client::TickTime tick_time);
+
+  // Returns the tick for which append_event would hold a keeper-stamped event.
+  client::TickTime get_next_tick_time(Duration timeout) const;
+  // Makes the pending appends stop waiting for a tick, because a caller is blocked on them.
+  void flush_events();
 
   // Fails all pending appends without waiting for replies. No event may be appended afterwards.
   void cancel_appends();

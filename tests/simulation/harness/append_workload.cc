@@ -10,6 +10,7 @@ constexpr size_t kMaxPendingCount = 100;  // No burst starts above it.
 constexpr size_t kMaxBurstCount = 12;
 constexpr size_t kMaxHotBurstCount = 200;
 constexpr size_t kClaimsPerId = 4;
+constexpr size_t kAppendsPerFlush = 8;
 
 }  // namespace
 
@@ -19,7 +20,7 @@ AppendWorkload::AppendWorkload(ClientContext& client)
       history_(client.state.history),
       timer_(client, client.scenario.max_append_interval, [this] { start_random_call(); }) {
   for (const std::string& story : client_.scenario.stories) {
-    const StoryWriterOptions options{.is_ordered = random_.draw_bool(0.8)};
+    const StoryWriterOptions options{.is_ordered = random_.draw_bool(0.8), .waits_for_tick = writers_.size() % 3 != 2};
     writers_[story] = {.writer = std::make_unique<StoryWriter>(client_.session, story, options),
                        .ordered_writer = options.is_ordered ? random_.draw_integer(1, UINT64_MAX) : 0};
   }
@@ -131,6 +132,7 @@ void AppendWorkload::send_append(AppendCall request, const std::string& payload)
     if (result) writer.acknowledged_call_time = std::max(writer.acknowledged_call_time, call_time);
     record_result(call, result);
   });
+  if (history_.appends.size() % kAppendsPerFlush == 0) writers_.begin()->second.writer->flush_events();
 }
 
 void AppendWorkload::record_result(AppendCall& call, const AppendResult& result) {

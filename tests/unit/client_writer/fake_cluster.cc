@@ -120,8 +120,10 @@ void FakeCluster::handle_append(size_t keeper_index, const AppendRequest& reques
   if (auto rejection = check_request(request)) return responder.send_reply({rejection});
 
   const Timestamp now = get_cluster_time();
-  AppendReply reply{
-      .window_start = now - kAcceptanceWindow, .window_end = now + kAcceptanceWindow, .cluster_time = now};
+  AppendReply reply{.window_start = now - kAcceptanceWindow,
+                    .window_end = now + kAcceptanceWindow,
+                    .cluster_time = now,
+                    .tick = tick};
   for (const EventView event : EventRecords(records.view())) reply.outcomes.push_back(store_event(request, event));
   if (loses_reply && loses_reply(request)) return responder.send_error(lost_reply_error);
   schedulers_[keeper_index]->schedule_task(commit_delay, [responder, reply] { responder.send_reply(reply); });

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "schema/tick.h"
 #include "unit/client_writer/fake_cluster.h"
 
 namespace storylog {
@@ -89,7 +90,7 @@ TEST_F(StoryWriterTest, BatchesTheEventsOfOneIteration) {
   EXPECT_EQ(requests[0].offered_event_count, 1000);
 }
 
-TEST_F(StoryWriterTest, BatchesSmallEventsWhileARequestIsInFlight) {
+TEST_F(StoryWriterTest, BatchesSmallEventsWhileFourRequestsAreInFlight) {
   open_story();
   for (int index = 0; index < 10; ++index) {
     append_numbered_events(1);
@@ -97,8 +98,82 @@ TEST_F(StoryWriterTest, BatchesSmallEventsWhileARequestIsInFlight) {
   }
   wait_for_results();
   expect_stored_once_in_run_order();
-  ASSERT_EQ(requests.size(), 3);
-  EXPECT_EQ(requests[2].offered_event_count, 9);
+  ASSERT_EQ(requests.size(), 6);
+  EXPECT_EQ(requests[5].offered_event_count, 6);
+}
+
+// Each test starts 1 ms after a tick.
+struct TickWriterTest : StoryWriterTest {
+  TickWriterTest() {
+    tick = 20ms;
+    writer.emplace(session, "chronicle/story", StoryWriterOptions{.waits_for_tick = true});
+    open_story();
+    simulator.run_for(compute_next_tick(get_cluster_time(), tick) + 1ms - get_cluster_time());
+    requests.clear();
+  }
+
+  void expect_no_wait() {
+    EXPECT_LT(wait_for_results(), 5ms);
+    EXPECT_FALSE(requests.back().waits_for_tick);
+  }
+};
+
+TEST_F(TickWriterTest, SendsOneRequestAtEachTickWithoutWaitingForReplies) {
+  commit_delay = 50ms;
+  for (int index = 0; index < 25; ++index) {
+    append_numbered_events(1);
+    simulator.run_for(3ms);
+  }
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  EXPECT_EQ(requests.size(), 4);
+  EXPECT_TRUE(std::ranges::all_of(requests, &AppendRequest::waits_for_tick));
+  for (const StoredEvent& event : std::span(events).subspan(1))
+    EXPECT_LT(event.timestamp.time_since_epoch() % tick, 1ms);
+}
+
+TEST_F(TickWriterTest, FlushSendsOnlyTheEarlierEventsAtOnce) {
+  append_numbered_events(2);
+  simulator.run_for(1ms);
+  writer->flush_events();
+  expect_no_wait();
+  append_numbered_events(1);
+  EXPECT_GT(wait_for_results(), 10ms);
+}
+
+TEST_F(TickWriterTest, FlushSendsOneEmptyRequestBehindOneThatWaitsOnTheKeeper) {
+  append_numbered_events(1);
+  ASSERT_TRUE(simulator.run_until([&] { return !requests.empty(); }));
+  writer->flush_events();
+  writer->flush_events();
+  expect_no_wait();
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_EQ(requests[1].previous_sequence, requests[0].sequence);
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(TickWriterTest, LargeBatchesSuppliedTimestampsAndShortTimeoutsDoNotWait) {
+  append_event({"small"});
+  append_event({std::string(client::kMinBulkBatchBytes, 'x')});
+  expect_no_wait();
+  append_event({"small"});
+  append_event({.timestamp = get_cluster_time()});
+  expect_no_wait();
+  append_event({"small"});
+  append_event({"urgent"}, 50ms);
+  expect_no_wait();
+}
+
+TEST_F(TickWriterTest, ResendsAndBlockingWritersDoNotWait) {
+  loses_reply = [&](const AppendRequest&) { return requests.size() == 1; };
+  append_numbered_events(1);
+  ASSERT_TRUE(simulator.run_until([&] { return requests.size() == 2; }));
+  expect_no_wait();
+  writer.emplace(session, "chronicle/story", StoryWriterOptions{});
+  for (int index = 0; index < 2; ++index) {
+    append_numbered_events(1);
+    expect_no_wait();
+  }
 }
 
 TEST_F(StoryWriterTest, PipelinesARunWithCounterIdsOnASplitStory) {
@@ -430,6 +505,9 @@ TEST(StoryWriterFaultTest, StoresEachEventOnceInRunOrderUnderRandomFaults) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     WriterHarness harness(seed);
     const auto draw_below = [&](uint64_t limit) { return harness.session.get_runtime().generate_random() % limit; };
+    if (seed > 300)
+      harness.writer.emplace(harness.session, "chronicle/story", StoryWriterOptions{.waits_for_tick = true});
+    harness.tick = 10ms;
     harness.loses_reply = harness.drops_request = [&](const AppendRequest&) { return draw_below(30) == 0; };
     harness.reject_request = [&](const AppendRequest& request) {
       return draw_below(30) == 0 ? reject_as_overloaded(request) : std::nullopt;
@@ -441,6 +519,7 @@ TEST(StoryWriterFaultTest, StoresEachEventOnceInRunOrderUnderRandomFaults) {
       }
       harness.append_numbered_events(1 + draw_below(8), 3);
       harness.simulator.run_for(std::chrono::microseconds(draw_below(8000)));
+      if (step % 7 == 0) harness.writer->flush_events();
       if (draw_below(10) == 0) harness.reshard_story(1 + draw_below(5));
       if (draw_below(20) == 0) harness.elect_leader(draw_below(3));
       if (draw_below(20) == 0) harness.simulator.get_network().reset_connections("client");
