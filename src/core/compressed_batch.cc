@@ -2,12 +2,18 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <algorithm>
+#include <ranges>
+
 #include "core/event_record.h"
 #include "core/format.h"
 #include "core/zstd_frame.h"
 
 namespace storylog {
 namespace {
+
+// In a smaller batch, two more frames would cost all readers more than they save the filtered ones.
+constexpr size_t kMinBytesWithRareKinds = 8 * kKiB;
 
 Result<std::string> interleave_records(RecordFrames contents, std::string_view frame_indexes) {
   std::string records;
@@ -26,10 +32,19 @@ Result<std::string> interleave_records(RecordFrames contents, std::string_view f
   return records;
 }
 
+Result<DecompressedBatch> decode_single_frame(const SharedBytes& frame, size_t max_record_bytes) {
+  auto records = decompress_zstd_frame(frame.view(), max_record_bytes);
+  if (!records) return records.error();
+  const Result<size_t> record_count = count_event_records(*records);
+  if (!record_count) return record_count.error();
+  return DecompressedBatch{SharedBytes(std::move(*records)), frame, std::string(*record_count, '\0')};
+}
+
 Result<DecompressedBatch> decode_batch(const SharedBytes& batch, size_t max_record_bytes) {
   std::string_view record_frames = batch.view();
   const auto index_frame = take_zstd_frame(record_frames);
   if (!index_frame) return index_frame.error();
+  if (record_frames.empty()) return decode_single_frame(batch, max_record_bytes);
   auto frame_indexes = decompress_zstd_frame(*index_frame, max_record_bytes / kEventHeaderBytes);
   if (!frame_indexes) return frame_indexes.error();
   const auto frames = split_record_frames(record_frames);
@@ -44,12 +59,12 @@ Result<DecompressedBatch> decode_batch(const SharedBytes& batch, size_t max_reco
                            std::move(*frame_indexes)};
 }
 
-}  // namespace
-
-std::string compress_batch(std::string_view records) {
+// Returns false, and appends nothing, if no kind is rare.
+bool append_frames_by_kind(std::string& batch, std::string_view records) {
   const size_t max_rare_kind_bytes = records.size() / 16;
   boost::unordered_flat_map<std::string_view, size_t> sizes_by_kind;
   for (const EventView event : EventRecords(records)) sizes_by_kind[event.kind] += event.get_record_size();
+  if (std::ranges::min(sizes_by_kind | std::views::values) > max_rare_kind_bytes) return false;
 
   std::string frame_indexes;
   std::string common_records;
@@ -60,9 +75,17 @@ std::string compress_batch(std::string_view records) {
     frame_indexes.push_back(is_rare ? 1 : 0);
     (is_rare ? rare_records : common_records).append(get_encoded_record(event));
   }
-  std::string batch;
   for (const std::string* content : {&frame_indexes, &common_records, &rare_records})
     append_zstd_frame(batch, *content);
+  return true;
+}
+
+}  // namespace
+
+std::string compress_batch(std::string_view records) {
+  std::string batch;
+  if (records.size() < kMinBytesWithRareKinds || !append_frames_by_kind(batch, records))
+    append_zstd_frame(batch, records);
   batch.shrink_to_fit();
   return batch;
 }
@@ -80,9 +103,9 @@ Result<RecordFrames> split_record_frames(std::string_view bytes) {
     const auto taken = take_zstd_frame(bytes);
     if (!taken) return taken.error();
     frame = *taken;
+    if (bytes.empty()) return frames;
   }
-  if (!bytes.empty()) return make_error(ErrorCode::kDataLoss, "{} bytes follow the last frame", bytes.size());
-  return frames;
+  return make_error(ErrorCode::kDataLoss, "{} bytes follow the last frame", bytes.size());
 }
 
 }  // namespace storylog

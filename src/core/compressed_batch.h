@@ -1,8 +1,10 @@
-// The compressed form of the event records of an append request: three zstd frames, whose contents are
+// The compressed form of the event records of an append request. It is one zstd frame of all records or, if a large
+// batch has a rare kind, three frames, whose contents are
 //
 //   for each record, one byte: 1 if its kind is rare in the batch, else 0 | the other records | the rare records
 //
-// Keepers store the last two frames unchanged and pass them to readers, so a filter on a rare kind decompresses little.
+// Keepers store the frames of records unchanged and pass them to readers, so a filter on a rare kind decompresses
+// little.
 #pragma once
 
 #include <array>
@@ -14,7 +16,7 @@
 
 namespace storylog {
 
-using RecordFrames = std::array<std::string_view, 2>;
+using RecordFrames = std::array<std::string_view, 2>;  // The second is empty if it is absent.
 
 struct DecompressedBatch {
   SharedBytes records;
@@ -28,7 +30,7 @@ std::string compress_batch(std::string_view records);
 // Returns kInvalidArgument if `batch` is malformed or its records exceed `max_record_bytes`. Safe on untrusted input.
 Result<DecompressedBatch> decompress_batch(const SharedBytes& batch, size_t max_record_bytes);
 
-// Returns kDataLoss unless `bytes` consists of exactly two frames.
+// Returns kDataLoss unless `bytes` consists of one or two frames.
 Result<RecordFrames> split_record_frames(std::string_view bytes);
 
 }  // namespace storylog

@@ -3,12 +3,12 @@
 #include <utility>
 
 #include "core/compressed_batch.h"
-#include "core/units.h"
 
 namespace storylog::client {
 namespace {
 
-constexpr size_t kMinCompressedBatchBytes = 8 * kKiB;
+// One event of 1 KB shrinks by only a third, which saves the servers no more than it costs them to decompress it.
+constexpr size_t kMinCompressedBatchBytes = 1536;
 
 }  // namespace
 

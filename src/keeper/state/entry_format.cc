@@ -80,7 +80,11 @@ Result<CompressedEvents> parse_compressed_events(std::string_view body) {
   }
   const Result<RecordFrames> frames = split_record_frames(body.substr(sizeof(uint32_t) + digest_bytes));
   if (!frames) return frames.error();
-  return CompressedEvents{load_array<EventDigest>(body.substr(sizeof(uint32_t), digest_bytes)), *frames};
+  CompressedEvents events{load_array<EventDigest>(body.substr(sizeof(uint32_t), digest_bytes)), *frames};
+  for (const EventDigest& digest : events.digests) {
+    if (events.frames[digest.frame_index].empty()) return Error{ErrorCode::kDataLoss, "a digest names an absent frame"};
+  }
+  return events;
 }
 
 void append_id_entry(std::string& output, const IdEntry& entry) {

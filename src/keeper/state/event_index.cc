@@ -1,5 +1,7 @@
 #include "keeper/state/event_index.h"
 
+#include <array>
+
 #include "core/hash.h"
 
 namespace storylog::keeper {
@@ -27,19 +29,19 @@ class PageFiller {
   bool has_space(const IndexEntry& entry) const {
     if (page_.locations.empty()) return true;
     if (record_bytes_ + entry.size > max_bytes_) return false;
-    if (frame_offsets_.contains({entry.log_index, entry.offset})) return true;
+    if (find_frame_offset(entry)) return true;
     // A frame that continues on the next page is decompressed twice.
     if (is_in_frame(entry) && record_bytes_ > max_bytes_ / 4 * 3) return false;
     return page_.size_bytes + entry.stored_size <= max_bytes_;
   }
 
   void add_record(const IndexEntry& entry) {
-    auto stored_offset = static_cast<uint32_t>(page_.size_bytes);
-    if (is_in_frame(entry)) {
-      stored_offset = frame_offsets_.try_emplace({entry.log_index, entry.offset}, stored_offset).first->second;
-      page_.has_frame = true;
-    }
+    const uint32_t stored_offset = find_frame_offset(entry).value_or(page_.size_bytes);
     if (stored_offset == page_.size_bytes) {
+      if (is_in_frame(entry)) {
+        recent_frames_ = {AddedFrame{entry.log_index, entry.offset, stored_offset}, recent_frames_[0]};
+        page_.has_frame = true;
+      }
       page_.payload_ranges.push_back({entry.log_index, entry.offset, entry.stored_size, entry.checksum});
       page_.size_bytes += entry.stored_size;
     }
@@ -48,12 +50,25 @@ class PageFiller {
   }
 
  private:
+  struct AddedFrame {
+    LogIndex log_index = 0;
+    uint32_t offset = 0;  // In the entry's payload, where no frame is at 0.
+    uint32_t stored_offset = 0;
+  };
+
+  std::optional<uint32_t> find_frame_offset(const IndexEntry& entry) const {
+    for (const AddedFrame& frame : recent_frames_) {
+      if (frame.log_index == entry.log_index && frame.offset == entry.offset) return frame.stored_offset;
+    }
+    return std::nullopt;
+  }
+
   static bool is_in_frame(const IndexEntry& entry) { return entry.content_offset != RecordLocation::kUncompressed; }
 
   PageSelection& page_;
   const size_t max_bytes_;
   size_t record_bytes_ = 0;
-  std::map<std::pair<LogIndex, uint32_t>, uint32_t> frame_offsets_;
+  std::array<AddedFrame, 2> recent_frames_;  // The events of one section are consecutive, and have at most two frames.
 };
 
 }  // namespace

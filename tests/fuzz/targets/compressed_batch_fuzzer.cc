@@ -10,6 +10,8 @@ std::string generate_seed(ValueGenerator& generator) {
   while (generator.draw_bool(0.9)) {
     append_event_record(records, {kUnstamped, "id", generator.draw_bytes(1), "", generator.draw_bytes(100)});
   }
+  // The other kinds are rare in comparison.
+  if (generator.draw_bool()) append_event_record(records, {kUnstamped, "id", "large", "", std::string(9000, 'x')});
   return compress_batch(records);
 }
 

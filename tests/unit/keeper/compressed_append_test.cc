@@ -2,6 +2,7 @@
 
 #include "client/read/page_decoder.h"
 #include "core/compressed_batch.h"
+#include "core/zstd_frame.h"
 #include "unit/keeper/keeper_fixture.h"
 
 namespace storylog::keeper {
@@ -87,6 +88,22 @@ TEST_F(CompressedAppendTest, ServesTheClientsFramesInPagesOfAnySize) {
   restart_follower(kFirstPartition);
   for (const uint32_t max_page_bytes : {1, 1000, 30'000, 1'000'000}) expect_stored_events(max_page_bytes);
   EXPECT_LT(received_bytes_, encode_events(stored_events_).size() / 4);
+}
+
+TEST_F(CompressedAppendTest, ServesASmallBatchAsTheClientsOneFrame) {
+  size_t sent_bytes = 0;
+  for (const size_t event_count : {2, 8, 1}) {
+    std::vector<TestEvent> events = make_batch(fmt::format("batch-{}-", event_count));
+    events.resize(event_count);
+    const std::string batch = compress_batch(encode_events(events).view());
+    EXPECT_EQ(*decompress_zstd_frame(batch), encode_events(events).view());
+    sent_bytes += batch.size();
+    append_batch(events);
+  }
+  restart_follower(kFirstPartition);
+  expect_stored_events(kMiB, {.kinds = {"rare"}});
+  for (const uint32_t max_page_bytes : {1, 1000, 1'000'000}) expect_stored_events(max_page_bytes);
+  EXPECT_EQ(received_bytes_, sent_bytes);
 }
 
 TEST_F(CompressedAppendTest, DecodesALargePageInParts) {

@@ -36,13 +36,13 @@ TEST(EntryFormatTest, CompressesOnlyAnEntryThatIsMostlyUncompressed) {
 }
 
 TEST(EntryFormatTest, WritesDigestsInTheDocumentedLayout) {
-  const EventDigest digest{{1, 2}, 3, 4, 0, 1, 5, 6};
+  const EventDigest digest{{1, 2}, 3, 4, 1, 0, 5, 6};
   std::string frames;
   append_zstd_frame(frames, "common");
   append_zstd_frame(frames, "rare");
   const std::string body = encode_compressed_events(std::array{digest}, frames);
   EXPECT_EQ(body, std::string("\x01\0\0\0"
-                              "\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x04\0\0\x80\x05\0\x06\0"sv) +
+                              "\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x04\0\0\x40\x05\0\x06\0"sv) +
                       frames);
   EXPECT_EQ(view_bytes(parse_compressed_events(body)->digests.at(0)), view_bytes(digest));
   EXPECT_EQ(*decompress_zstd_frame(parse_compressed_events(body)->frames[1]), "rare");
