@@ -12,6 +12,7 @@ namespace storylog {
 // Only tests change the fields that neither list_settings nor ServerOptions sets.
 struct KeeperOptions {
   ReplicationOptions replication;
+  uint64_t min_tick_events_per_second = 500;  // Below this rate, only a busy keeper has a tick.
   uint64_t index_bytes = 1088 * kMiB;
   uint64_t id_filter_bytes = 512 * kMiB;
   Duration id_run_interval = 10min;

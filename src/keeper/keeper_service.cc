@@ -123,6 +123,7 @@ void KeeperService::handle_append(AppendCall call) {
   const Result<size_t> event_count = validate_append_framing(call);
   if (!event_count) return call.responder.send_error(event_count.error());
   call.event_count = *event_count;
+  context_.tick_selector.count_events(call.event_count);
   PartitionReplica* replica = find_replica(call.request.partition);
   if (replica == nullptr) return send_rejection(call.responder, make_no_replica_rejection(call.request.partition));
   replica->handle_append(std::move(call));
@@ -158,6 +159,8 @@ void KeeperService::update_back_pressure() {
 
 void KeeperService::run_maintenance() {
   const Duration interval = resource_monitor_.take_sample();
+  context_.tick_selector.update_tick(interval, resource_monitor_.get_loop_utilization());
+  context_.node.keeper_statistics->tick = context_.tick_selector.get_tick();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
   update_back_pressure();
 }

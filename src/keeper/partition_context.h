@@ -6,6 +6,7 @@
 #include "keeper/keeper_options.h"
 #include "keeper/read/read_scheduler.h"
 #include "keeper/state/partition_state.h"
+#include "keeper/tick_selector.h"
 #include "role/node_context.h"
 
 namespace storylog::keeper {
@@ -15,6 +16,7 @@ struct KeeperContext {
   NodeContext node;
   KeeperOptions options;
   Session& session;
+  TickSelector tick_selector{options.min_tick_events_per_second};
   AppendScheduler append_scheduler{node.runtime, options};
   ReadScheduler read_scheduler{node.runtime};
 };

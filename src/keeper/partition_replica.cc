@@ -169,6 +169,7 @@ void PartitionReplica::run_maintenance(Duration interval) {
     partition_.log.trim_prefix(*snapshot_index);
   }
   if (!leadership_) return;
+  partition_.log.set_tick(partition_.keeper.tick_selector.get_tick());
   leadership_->load_meter.finish_interval(interval);
   leadership_->proposer.maintain_snapshots();
 }

@@ -41,7 +41,10 @@ class PartitionReplica final : public StateMachine {
       const ShardRecord* record = leadership_->proposer.find_shard(request.shard);
       if (record != nullptr && !responder.require_right(Right::kRead, record->story.path)) return;
     }
-    leadership_->proposer.reply_after_commit(std::move(responder), leadership_->commands.execute_request(request));
+    constexpr bool kIsFromMerger =
+        std::is_same_v<Request, ListUnpublishedShardsRequest> || std::is_same_v<Request, TrimStoriesRequest>;
+    leadership_->proposer.reply_after_commit(std::move(responder), leadership_->commands.execute_request(request),
+                                             kIsFromMerger ? EntryTiming::kTick : EntryTiming::kImmediate);
     leadership_->handoffs.stop_cancelled_handoffs();
     if constexpr (std::is_same_v<Request, RestoreShardRequest>) leadership_->handoffs.resume_handoff(request.shard.id);
   }

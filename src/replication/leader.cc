@@ -9,9 +9,6 @@ namespace storylog {
 namespace {
 
 constexpr LogIndex kMaxUncommittedEntries = 16;
-// From this size, the messages and syncs of an entry cost little beside its requests.
-constexpr size_t kLargeBatchRequestCount = 24;
-constexpr Duration kFrequentClosesDuration = 300ms;
 
 }  // namespace
 
@@ -21,6 +18,7 @@ Leader::Leader(ReplicaState& state, EpochRecord epoch, const std::vector<LogEntr
       log_end_(epoch_.base_index),
       synced_index_(epoch_.base_index),
       clock_(carried_entries.empty() ? state.applied_clock : carried_entries.back().clock),
+      pacer_(state.context.options.idle_interval),
       entry_timer_(state.context.node.runtime.create_timer()) {
   STORYLOG_CHECK(epoch_.members.size() >= 2 &&
                  epoch_.members.front().incarnation == state.context.node.self.incarnation);
@@ -36,7 +34,7 @@ void Leader::append_entry(const LogEntry& entry) {
   STORYLOG_CHECK(entry.index == log_end_ + 1 && entry.content.payload.size() <= kMaxEntryBytes,
                  "index={} log_end={} size_bytes={}", entry.index, log_end_, entry.content.payload.size());
   log_end_ = entry.index;
-  last_entry_time_ = state_.context.get_monotonic_time();
+  pacer_.record_entry(read_clocks());
   state_.store.add_entry(epoch_.number, entry);
   state_.context.wal.wait_for_sync(scope_.bind([this, index = entry.index] {
     STORYLOG_CHECK(index == synced_index_ + 1, "index={} synced_index={}", index, synced_index_);
@@ -78,39 +76,35 @@ Timestamp Leader::advance_clock() {
   return clock_;
 }
 
-void Leader::request_entry() {
-  last_request_time_ = state_.context.get_monotonic_time();
-  if (++request_count_ == 1 || request_count_ == kLargeBatchRequestCount) schedule_entry();
+EntryPacer::Instant Leader::read_clocks() const {
+  return {state_.context.get_monotonic_time(), state_.context.node.clock.get_time()};
+}
+
+void Leader::request_entry(EntryTiming timing) {
+  pacer_.request_entry(timing, read_clocks());
+  schedule_entry();
+}
+
+void Leader::set_tick(Duration tick) {
+  pacer_.set_tick(tick);
+  schedule_entry();
 }
 
 void Leader::request_frequent_closes() {
-  const MonotonicTime now = state_.context.get_monotonic_time();
-  if (std::exchange(frequent_closes_end_, now + kFrequentClosesDuration) <= now) schedule_entry();
+  pacer_.request_frequent_closes(state_.context.get_monotonic_time());
+  schedule_entry();
 }
 
 void Leader::flush_entry() {
-  previous_request_count_ = std::exchange(request_count_, 0);
   EntryContent content = state_machine_->take_entry_content();
   append_entry({log_end_ + 1, advance_clock(), std::move(content)});
   schedule_entry();
 }
 
-// A small batch waits longer while requests keep arriving. Writers that all wait for their replies send none.
-MonotonicTime Leader::get_batch_end_time() const {
-  const Duration interval = state_.context.options.batch_interval;
-  if (request_count_ >= kLargeBatchRequestCount) return last_entry_time_ + interval;
-  return std::clamp(last_request_time_ + interval * 3 / 4, last_entry_time_ + interval,
-                    last_entry_time_ + std::max(interval, state_.context.options.max_batch_interval));
-}
-
 std::optional<MonotonicTime> Leader::get_next_entry_time() const {
-  const ReplicationOptions& options = state_.context.options;
   const LogIndex uncommitted_count = log_end_ - get_quorum_index();
   if (!is_serving() || uncommitted_count >= kMaxUncommittedEntries) return std::nullopt;
-  // Waiting gathers more requests only if they arrive concurrently, so a single sequential writer never waits.
-  const bool is_busy = uncommitted_count > 0 || previous_request_count_ > 1;
-  if (request_count_ > 0) return is_busy ? get_batch_end_time() : last_entry_time_;
-  return last_entry_time_ + (last_entry_time_ < frequent_closes_end_ ? options.close_interval : options.idle_interval);
+  return pacer_.get_due_time(uncommitted_count > 0);
 }
 
 void Leader::schedule_entry() {

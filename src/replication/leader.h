@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "replication/entry_pacer.h"
 #include "replication/follower_stream.h"
 
 namespace storylog {
@@ -28,7 +29,8 @@ class Leader {
   Timestamp advance_clock();
   Timestamp allocate_timestamp() { return clock_ += 1ns; }
   LogIndex get_next_index() const { return log_end_ + 1; }
-  void request_entry();
+  void request_entry(EntryTiming timing);
+  void set_tick(Duration tick);
   void flush_entry();
   void request_frequent_closes();
 
@@ -38,7 +40,7 @@ class Leader {
 
  private:
   void append_entry(const LogEntry& entry);
-  MonotonicTime get_batch_end_time() const;
+  EntryPacer::Instant read_clocks() const;
   // Returns when the next entry is due, or nullopt while too many are uncommitted.
   std::optional<MonotonicTime> get_next_entry_time() const;
   void schedule_entry();
@@ -52,12 +54,8 @@ class Leader {
   LogIndex synced_index_;
   Timestamp clock_;
   std::vector<std::unique_ptr<FollowerStream>> followers_;
-  size_t request_count_ = 0;  // Since the last entry.
-  size_t previous_request_count_ = 0;
+  EntryPacer pacer_;
   bool is_check_posted_ = false;
-  MonotonicTime last_request_time_;
-  MonotonicTime last_entry_time_;
-  MonotonicTime frequent_closes_end_;
   MonotonicTime timer_deadline_;
   std::unique_ptr<Timer> entry_timer_;
   CallbackScope scope_;

@@ -45,7 +45,8 @@ class Replica final : public ReplicatedLog {
   Timestamp advance_clock() override { return leader_->advance_clock(); }
   Timestamp allocate_timestamp() override { return leader_->allocate_timestamp(); }
   LogIndex get_next_index() const override { return leader_->get_next_index(); }
-  void request_entry() override { leader_->request_entry(); }
+  void request_entry(EntryTiming timing) override { leader_->request_entry(timing); }
+  void set_tick(Duration tick) override { leader_->set_tick(tick); }
   void flush_entry() override { leader_->flush_entry(); }
   size_t get_backlog_bytes() const override { return state_.store.get_backlog_bytes(); }
 

@@ -47,6 +47,13 @@ struct PayloadRange {
   uint32_t checksum = 0;  // compute_hash32 of the bytes.
 };
 
+// When the entry that a request needs is created.
+enum class EntryTiming {
+  kImmediate,   // At the end of this loop iteration, or within 2 ms if such requests arrive concurrently.
+  kTick,        // At the next slot of the tick, at most half a tick away. Without a tick, as kImmediate.
+  kSharedTick,  // As kTick, for events that become final together with those of other partitions.
+};
+
 // Implemented by the keeper. No method is called from inside a call to the log, except as noted at flush_entry.
 class StateMachine {
  public:
@@ -88,7 +95,7 @@ class ReplicatedLog {
   // Returns PartitionRecord::unrepaired_epoch. A leader never sees zero too early.
   virtual Epoch get_unrepaired_epoch() const = 0;
 
-  // Makes the leader add an entry every few milliseconds for the next 200 ms or more. Cheap; any replica may call it.
+  // Makes the leader add an entry at least once per tick for the next 200 ms or more. Cheap; any replica may call it.
   virtual void request_frequent_closes() = 0;
 
   // Returns the concatenation of `payload_ranges`, which must not be trimmed, or nullopt unless all are in memory.
@@ -111,10 +118,13 @@ class ReplicatedLog {
 
   // Returns the index of the entry that the next take_entry_content call fills.
   virtual LogIndex get_next_index() const = 0;
-  // Adds that entry soon: at the end of this loop iteration, or when the replication pipeline has room.
-  virtual void request_entry() = 0;
+  // Adds that entry as `timing` specifies, or later if the replication pipeline is full.
+  virtual void request_entry(EntryTiming timing) = 0;
   // Adds that entry now, calling take_entry_content before it returns.
   virtual void flush_entry() = 0;
+
+  // `tick` is zero, kShortTick or kLongTick. A new leader has none.
+  virtual void set_tick(Duration tick) = 0;
 
   // Returns the payload bytes that are not committed yet or still wait for this keeper's disk, for back-pressure.
   virtual size_t get_backlog_bytes() const = 0;

@@ -10,9 +10,6 @@ namespace storylog {
 
 // Only tests change the fields that neither list_settings nor ServerOptions sets.
 struct ReplicationOptions {
-  Duration batch_interval = 2ms;
-  Duration max_batch_interval = 6ms;  // An entry with few appends waits this long while more keep arriving.
-  Duration close_interval = 4ms;
   Duration idle_interval = 40ms;  // The longest gap between entries while no reader waits.
   Duration failover_timeout = 200ms;
   Duration follower_timeout = 2s;  // A follower that makes no progress for this long is removed.
@@ -23,10 +20,6 @@ struct ReplicationOptions {
 
   std::vector<Setting> list_settings() {
     return {
-        {"replication.batch_interval", &batch_interval,
-         "Shortest gap between log entries while appends arrive concurrently", "0s..1s"},
-        {"replication.close_interval", &close_interval, "Longest gap between log entries while a reader waits",
-         "100us..1s"},
         {"replication.failover_timeout", &failover_timeout, "Time without a commit after which a leader is replaced",
          "10ms..1m"},
         {"replication.leader_return_delay", &leader_return_delay,

@@ -18,6 +18,7 @@ namespace storylog {
 // What a keeper measures for its metrics alone.
 struct KeeperStatistics {
   DurationHistogram time_to_close;  // For each entry that a leader applies, the age of the previous entry's clock.
+  Duration tick{};
 };
 
 // What a role gets from its process, in production and in the simulator. Everything outlives the role.

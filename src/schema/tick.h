@@ -1,10 +1,13 @@
-// The tick aligns the requests of asynchronous writers with the log entries of a partition.
+// The tick aligns the requests of asynchronous writers with the log entries of a partition: docs/internals/tick.md.
 #pragma once
 
 #include "core/units.h"
 #include "storylog/timestamp.h"
 
 namespace storylog {
+
+constexpr Duration kShortTick = 10ms;
+constexpr Duration kLongTick = 2 * kShortTick;
 
 // Returns the first multiple of `tick` since the epoch that is above `time`. Requires tick > 0.
 constexpr Timestamp compute_next_tick(Timestamp time, Duration tick) {

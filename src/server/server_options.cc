@@ -56,12 +56,11 @@ Result<void> validate_address(std::string_view key, const Address& address) {
 
 // Otherwise followers would replace a healthy leader between two of its entries.
 Result<void> validate_failover_timeout(const ReplicationOptions& options) {
-  const Duration entry_interval = std::max({options.batch_interval, options.close_interval, options.idle_interval});
-  if (options.failover_timeout >= 2 * entry_interval) return {};
+  if (options.failover_timeout >= 2 * options.idle_interval) return {};
   return make_error(
       ErrorCode::kInvalidArgument,
       "setting replication.failover_timeout: {} is less than twice the longest gap between log entries, {}",
-      options.failover_timeout, entry_interval);
+      options.failover_timeout, options.idle_interval);
 }
 
 void set_derived_options(ServerOptions& options) {

@@ -28,6 +28,11 @@ void initialize_min_retention(Proposer& proposer, ShardId shard, Duration min_re
   proposer.request_entry();
 }
 
+EntryTiming choose_entry_timing(const AppendRequest& request, const ShardDescriptor& shard) {
+  if (!request.waits_for_tick) return EntryTiming::kImmediate;
+  return shard.hash_range == HashRange() ? EntryTiming::kTick : EntryTiming::kSharedTick;
+}
+
 }  // namespace
 
 Appender::Appender(PartitionContext& partition, Proposer& proposer, LoadMeter& load_meter)
@@ -261,13 +266,15 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
   decision.reply.id_lookback = compute_id_lookback(append, shard, partition_clock);
   load_meter_.count_stored_events(call.request.shard, decision.stored_count, decision.stored_bytes);
   recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
-  proposer_.wait_for_commit([&clock = partition_.keeper.node.clock, responder = call.responder,
-                             reply = std::move(decision.reply)](bool is_committed) mutable {
+  decision.reply.tick = partition_.keeper.tick_selector.get_tick();
+  auto send_reply = [&clock = partition_.keeper.node.clock, responder = call.responder,
+                     reply = std::move(decision.reply)](bool is_committed) mutable {
     if (!is_committed) return responder.send_error(Proposer::make_deposed_error());
     const Timestamp decision_time = std::exchange(reply.cluster_time, clock.get_time());
     reply.commit_latency = reply.cluster_time - decision_time;
     responder.send_reply(reply);
-  });
+  };
+  proposer_.wait_for_commit(std::move(send_reply), choose_entry_timing(call.request, shard.record.shard));
 }
 
 }  // namespace storylog::keeper

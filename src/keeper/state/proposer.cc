@@ -69,13 +69,17 @@ void Proposer::add_shard_section(const ShardRecord& record) {
   builder_.add_section({SectionType::kShardRecord, record.shard.id, SharedBytes(serialize(record))});
 }
 
-void Proposer::wait_for_commit(CommitCallback callback) {
+void Proposer::wait_for_commit(CommitCallback callback, EntryTiming timing) {
   commit_callbacks_.emplace_back(log_.get_next_index(), std::move(callback));
-  request_entry();
+  request_entry(timing);
 }
 
-void Proposer::request_entry() {
-  builder_.get_size_bytes() < kFlushThresholdBytes ? log_.request_entry() : log_.flush_entry();
+void Proposer::request_entry(EntryTiming timing) {
+  const size_t size_bytes = builder_.get_size_bytes();
+  if (size_bytes >= kFlushThresholdBytes) return log_.flush_entry();
+  // Admission control may accept no further append until this entry commits.
+  const bool fills_backlog = size_bytes >= std::min(options_.min_commit_backlog_bytes, options_.commit_backlog_bytes);
+  log_.request_entry(fills_backlog ? EntryTiming::kImmediate : timing);
 }
 
 Error Proposer::make_deposed_error() {

@@ -34,16 +34,19 @@ class Proposer {
   void add_events(ShardId shard, SectionType type, SharedBytes body, Timestamp highest_timestamp);
   void add_imported_ids(ShardId shard, std::string id_entries);
 
-  // Logs the changes so far: now if they are large, otherwise soon.
-  void request_entry();
+  // Logs the changes so far: now if they are large, otherwise as `timing` specifies.
+  void request_entry(EntryTiming timing = EntryTiming::kImmediate);
   // Calls request_entry, and `callback` once that entry is applied. The callback must not call the log or this object.
-  void wait_for_commit(CommitCallback callback);
+  void wait_for_commit(CommitCallback callback, EntryTiming timing = EntryTiming::kImmediate);
 
   template <typename Reply>
-  void reply_after_commit(Responder<Reply> responder, std::type_identity_t<Result<Reply>> result) {
-    wait_for_commit([responder = std::move(responder), result = std::move(result)](bool is_committed) {
-      is_committed ? responder.send_result(result) : responder.send_error(make_deposed_error());
-    });
+  void reply_after_commit(Responder<Reply> responder, std::type_identity_t<Result<Reply>> result,
+                          EntryTiming timing = EntryTiming::kImmediate) {
+    wait_for_commit(
+        [responder = std::move(responder), result = std::move(result)](bool is_committed) {
+          is_committed ? responder.send_result(result) : responder.send_error(make_deposed_error());
+        },
+        timing);
   }
   static Error make_deposed_error();
 

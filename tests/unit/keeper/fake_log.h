@@ -66,7 +66,8 @@ class FakeLog final : public ReplicatedLog {
   Timestamp advance_clock() override { return clock_ = std::max(clock_, process_.get_cluster_clock().get_time()); }
   Timestamp allocate_timestamp() override { return clock_ += 1ns; }
   LogIndex get_next_index() const override { return partition_.entries.size() + 1; }
-  void request_entry() override { STORYLOG_CHECK(is_leader_); }
+  void request_entry(EntryTiming /*timing*/) override { STORYLOG_CHECK(is_leader_); }
+  void set_tick(Duration /*tick*/) override { STORYLOG_CHECK(is_leader_); }
 
   void flush_entry() override {
     EntryContent content = state_machine_.take_entry_content();

@@ -1,0 +1,67 @@
+#include "replication/entry_pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/logging.h"
+#include "schema/tick.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kMinEntryGap = 2ms;
+constexpr Duration kFrequentClosesDuration = 300ms;
+// The late slot lies this far before the next tick, and the main slot half a tick earlier. Both slots of the long tick
+// are therefore slots of the short one.
+constexpr Duration kLateSlotLead = kShortTick / 4;
+// While the cluster clock is slewed, the timer of a slot can expire just before it.
+constexpr Duration kSlotTolerance = 200us;
+
+enum class Slots { kMain, kMainAndLate };
+
+MonotonicTime find_next_slot(EntryPacer::Instant after, Duration tick, Slots slots) {
+  const Timestamp shifted_time = after.cluster_time + kLateSlotLead + tick / 2;
+  return after.monotonic_time +
+         (compute_next_tick(shifted_time, slots == Slots::kMain ? tick : tick / 2) - shifted_time);
+}
+
+}  // namespace
+
+void EntryPacer::set_tick(Duration tick) {
+  STORYLOG_CHECK(tick == 0ns || tick == kShortTick || tick == kLongTick, "tick={}", tick);
+  tick_ = tick;
+}
+
+void EntryPacer::request_entry(EntryTiming timing, Instant now) {
+  if (timing == EntryTiming::kImmediate || tick_ == 0ns) {
+    ++immediate_request_count_;
+    return;
+  }
+  if (requested_slot_ == MonotonicTime::max()) requested_slot_ = find_next_slot(now, tick_, Slots::kMainAndLate);
+  if (timing == EntryTiming::kSharedTick) shared_tick_end_ = now.monotonic_time + kFrequentClosesDuration;
+}
+
+void EntryPacer::request_frequent_closes(MonotonicTime now) { frequent_closes_end_ = now + kFrequentClosesDuration; }
+
+void EntryPacer::record_entry(Instant now) {
+  last_entry_ = now;
+  previous_immediate_request_count_ = std::exchange(immediate_request_count_, 0);
+  requested_slot_ = MonotonicTime::max();
+}
+
+MonotonicTime EntryPacer::get_close_time() const {
+  const auto& [entry_time, entry_cluster_time] = last_entry_;
+  if (entry_time >= frequent_closes_end_) return entry_time + idle_interval_;
+  const Slots slots = tick_ == 0ns || entry_time < shared_tick_end_ ? Slots::kMainAndLate : Slots::kMain;
+  const Instant after{entry_time + kSlotTolerance, entry_cluster_time + kSlotTolerance};
+  return std::max(find_next_slot(after, std::max(tick_, kShortTick), slots), entry_time + kMinEntryGap);
+}
+
+MonotonicTime EntryPacer::get_due_time(bool has_uncommitted_entry) const {
+  if (immediate_request_count_ == 0) return std::min(requested_slot_, get_close_time());
+  // Waiting gathers more requests only if they arrive concurrently, so a single sequential writer never waits.
+  const bool is_concurrent = previous_immediate_request_count_ > (has_uncommitted_entry ? 0 : 1);
+  return std::min(requested_slot_, last_entry_.monotonic_time + (is_concurrent ? kMinEntryGap : 0ns));
+}
+
+}  // namespace storylog

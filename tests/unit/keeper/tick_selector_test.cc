@@ -1,0 +1,41 @@
+#include "keeper/tick_selector.h"
+
+#include <gtest/gtest.h>
+
+namespace storylog::keeper {
+namespace {
+
+class TickSelectorTest : public testing::Test {
+ protected:
+  Duration apply_load(size_t events_per_second, double utilization, Duration duration = 3s) {
+    for (Duration time = 0s; time < duration; time += 100ms) {
+      selector_.count_events(events_per_second / 10);
+      selector_.update_tick(100ms, utilization);
+    }
+    return selector_.get_tick();
+  }
+
+  TickSelector selector_{500};
+};
+
+TEST_F(TickSelectorTest, EventRateStartsAndEndsTheShortTick) {
+  EXPECT_EQ(apply_load(400, 0.1), 0ms);
+  EXPECT_EQ(apply_load(600, 0.1), kShortTick);
+  EXPECT_EQ(apply_load(400, 0.1), kShortTick);
+  EXPECT_EQ(apply_load(200, 0.1), 0ms);
+}
+
+TEST_F(TickSelectorTest, LongTickOutlastsTheDropInLoadThatItCauses) {
+  EXPECT_EQ(apply_load(4000, 0.4), kShortTick);
+  EXPECT_EQ(apply_load(15000, 0.6, 500ms), kLongTick);
+  EXPECT_EQ(apply_load(15000, 0.35), kLongTick);
+  EXPECT_EQ(apply_load(4000, 0.2), kShortTick);
+}
+
+TEST_F(TickSelectorTest, IgnoresOneBusyInterval) {
+  apply_load(4000, 0.3);
+  EXPECT_EQ(apply_load(4000, 1, 100ms), kShortTick);
+}
+
+}  // namespace
+}  // namespace storylog::keeper
