@@ -82,6 +82,8 @@ void KeeperService::register_handlers() {
   register_partition_handler<RestoreShardRequest>(get_shard_partition);
   register_partition_handler<CreateShardRequest>(get_shard_partition);
   register_partition_handler<TransferShardRequest>(get_shard_partition);
+  register_partition_handler<ResolveIdsRequest>(get_shard_partition);
+  register_partition_handler<RegisterIdsRequest>([](const auto& request) { return request.owner.partition; });
   register_partition_handler<JoinShardsRequest>([](const auto& request) { return request.successor.partition; });
 
   RpcServer& server = context_.node.server;

@@ -9,6 +9,7 @@ namespace storylog::keeper {
 PartitionReplica::Leadership::Leadership(PartitionContext& partition)
     : proposer(partition.log, partition.state, partition.keeper.options),
       appender(partition, proposer, load_meter),
+      id_owner(partition, proposer),
       commands(partition, proposer),
       handoffs(partition, proposer) {}
 
@@ -28,7 +29,10 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
                    entry.index, applied.error().message));
   }
   if (leadership_) leadership_->proposer.handle_applied_entry(entry.index);
-  if (leadership_ && partition_.state.has_ended_shard()) leadership_->appender.handle_shard_end();
+  if (leadership_ && partition_.state.has_ended_shard()) {
+    leadership_->appender.handle_shard_end();
+    leadership_->id_owner.handle_shard_end();
+  }
   reader_.handle_applied_entry(previous_clock);
   change_watchers_.handle_applied_entry();
 }
@@ -38,6 +42,7 @@ void PartitionReplica::start_leading() { leadership_ = std::make_unique<Leadersh
 void PartitionReplica::stop_leading() {
   leadership_->proposer.fail_commit_callbacks();
   leadership_->appender.reject_waiting_appends(make_not_leader_rejection());
+  leadership_->id_owner.reject_waiting_requests(make_not_leader_rejection());
   leadership_->handoffs.abandon_handoffs();
   leadership_.reset();
   partition_.state.drop_reservations();
@@ -121,6 +126,16 @@ void PartitionReplica::forward_append(AppendCall call, const Address& leader_add
       leader_address, call.request, call.request.is_compressed ? call.compressed_records : call.records,
       kForwardingTimeout,
       [responder = std::move(call.responder)](const Result<AppendReply>& reply) { responder.send_result(reply); });
+}
+
+void PartitionReplica::handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder) {
+  if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
+  leadership_->id_owner.register_ids(std::move(request), std::move(responder));
+}
+
+void PartitionReplica::handle_request(const ResolveIdsRequest& request, const Responder<ResolveIdsReply>& responder) {
+  if (!leadership_) return send_rejection(responder, make_not_leader_rejection());
+  responder.send_reply(resolve_ids(partition_.state, request));
 }
 
 void PartitionReplica::handle_request(ReadShardRequest request, Responder<ReadShardReply> responder) {

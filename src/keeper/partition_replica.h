@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "keeper/append/appender.h"
+#include "keeper/append/id_owner.h"
 #include "keeper/read/change_watchers.h"
 #include "keeper/read/route_watchers.h"
 #include "keeper/read/shard_reader.h"
@@ -27,6 +28,8 @@ class PartitionReplica final : public StateMachine {
   void handle_route_change() override;
 
   void handle_append(AppendCall call);
+  void handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder);
+  void handle_request(const ResolveIdsRequest& request, const Responder<ResolveIdsReply>& responder);
   void handle_request(ReadShardRequest request, Responder<ReadShardReply> responder);
   void handle_request(const WatchPartitionRequest& request, Responder<WatchPartitionReply> responder);
   void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
@@ -68,6 +71,7 @@ class PartitionReplica final : public StateMachine {
     Proposer proposer;
     LoadMeter load_meter;
     Appender appender;
+    IdOwner id_owner;
     ShardCommands commands;
     HandoffDriver handoffs;
   };

@@ -20,6 +20,14 @@ inline Rejection make_unavailable_rejection(std::string message) {
   return {RejectionReason::kUnavailable, std::move(message), 20ms};
 }
 
+inline Rejection make_back_pressure_rejection(std::string cause) {
+  return make_overload_rejection(std::move(cause), 200ms);
+}
+
+inline Rejection make_unpublished_loss_rejection() {
+  return make_unavailable_rejection("the mergers have not recorded the story's lost range yet");
+}
+
 inline Rejection make_wrong_keeper_rejection(std::string message, PartitionRoute route) {
   Rejection rejection{RejectionReason::kWrongKeeper, std::move(message)};
   if (!route.keepers.empty()) rejection.route = std::move(route);

@@ -53,7 +53,7 @@ struct AppendReply {
                   (6, commit_latency), (7, id_lookback), (10, tick))
 };
 
-// The attachment holds event records whose routing hashes lie in the shard's range.
+// The attachment holds event records that belong to the shard. See ShardDescriptor::routes_by_writer.
 struct AppendRequest {
   static constexpr MethodId kMethod = 40;
   using Reply = AppendReply;

@@ -22,9 +22,11 @@ struct ShardInheritance {
   Timestamp accepted_loss_through;
   Timestamp ids_expired_through;
   std::optional<Duration> min_retention;
+  Timestamp highest_bound;
 
   STORYLOG_FIELDS((1, predecessor), (2, floor), (3, min_stamp), (4, trimmed_through), (5, highest_future_id_time),
-                  (6, ids_expired_through), (7, min_retention), (20, lost_through), (21, accepted_loss_through))
+                  (6, ids_expired_through), (7, min_retention), (8, highest_bound), (20, lost_through),
+                  (21, accepted_loss_through))
 };
 
 // Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to
@@ -41,9 +43,10 @@ struct TransferShardRequest {
   Timestamp skipped_ids_through;                // A published watermark below which the source may omit ids.
   std::string ids;                              // Encoded by append_id_entry.
   std::optional<ShardInheritance> inheritance;  // Set in the last request.
+  std::vector<std::string> registrations;       // Encoded by encode_registration.
 
   STORYLOG_FIELDS((1, story), (2, shard), (3, deadline), (4, is_first), (5, skipped_ids_through), (6, ids),
-                  (7, inheritance))
+                  (7, inheritance), (8, registrations))
 };
 
 struct RestoreShardReply {

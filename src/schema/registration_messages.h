@@ -1,4 +1,5 @@
 // The requests by which the shards of a story that routes by writer agree on which of them stores an operation id.
+// docs/internals/id-registration.md describes the protocol.
 #pragma once
 
 #include <map>
@@ -29,7 +30,7 @@ struct RegisterIdsReply {
 };
 
 // Asks the id owner for the original of each id. For an id without one, the owner logs that only `shard` may store it,
-// with a timestamp in `range`, and replies after the commit.
+// with a timestamp in `range`, and replies after the commit. The error is kNotFound if `owner` names no id owner.
 struct RegisterIdsRequest {
   static constexpr MethodId kMethod = 62;
   using Reply = RegisterIdsReply;

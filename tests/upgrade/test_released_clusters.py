@@ -76,6 +76,16 @@ def test_released_cluster_opens_whole_and_moves_to_the_archive(released):
     check_cluster(cluster, record)
 
 
+def test_released_shards_keep_their_ids_when_a_join_and_a_split_change_the_routing(released):
+    cluster, record = released
+    cluster.start_nodes()
+    for shard_count in (5, 1, 3):
+        for story in record["replays"]:
+            cluster.run_client_command("story", "reshard", story, f"--shards={shard_count}")
+        check_events(cluster, record)
+        check_claims(cluster, record)
+
+
 def test_released_cluster_survives_the_loss_of_etcd_after_its_first_start(released):
     cluster, record = released
     cluster.start_nodes()

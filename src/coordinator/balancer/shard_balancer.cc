@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "coordinator/balancer/shard_planner.h"
+#include "coordinator/stories/new_shards.h"
 #include "coordinator/stories/story_record.h"
 #include "core/coverage.h"
 
@@ -39,7 +40,7 @@ void ShardBalancer::reduce_keeper_loads(OverloadPlanner& planner, MonotonicTime 
   }
   for (const auto& [story, planned_handoffs] : planner.get_handoffs()) {
     std::vector<HandoffIntent> handoffs = planned_handoffs;
-    for (HandoffIntent& handoff : handoffs) assign_shard_ids(handoff.successors, context_.node.runtime);
+    for (HandoffIntent& handoff : handoffs) initialize_successors(handoff, context_.node.runtime);
     change_settled_story(*context_.stories.find_story(story), [handoffs](StoryRecord& record) {
       record.handoffs = handoffs;
       for (const HandoffIntent& handoff : handoffs) record.target_shard_count += handoff.successors.size() - 1;

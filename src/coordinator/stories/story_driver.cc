@@ -4,6 +4,7 @@
 
 #include "coordinator/balancer/shard_planner.h"
 #include "coordinator/cluster/machine_checks.h"
+#include "coordinator/stories/new_shards.h"
 #include "coordinator/stories/story_record.h"
 #include "metadata/keys.h"
 #include "metadata/unknown_time.h"
@@ -36,7 +37,7 @@ StoryRecord StoryDriver::make_story_record(const std::string& path, const StoryS
   record.min_shard_count = record.target_shard_count;
   ShardCounts shard_counts;
   record.shards = place_shards(HashRange{}, record.target_shard_count, model, shard_counts);
-  assign_shard_ids(record.shards, context_.node.runtime);
+  initialize_first_shards(record.shards, context_.node.runtime);
   return record;
 }
 

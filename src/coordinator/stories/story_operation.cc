@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/balancer/shard_planner.h"
+#include "coordinator/stories/new_shards.h"
 #include "coordinator/stories/story_record.h"
 #include "core/coverage.h"
 #include "core/names.h"
@@ -55,7 +56,7 @@ void StoryOperation::plan_handoffs() {
   if (model.get_partition_count() == 0)
     return fail_operation({ErrorCode::kUnavailable, "no partition has a live leader"});
   record_.handoffs = plan_resharding(record_.shards, record_.target_shard_count, model);
-  for (HandoffIntent& handoff : record_.handoffs) assign_shard_ids(handoff.successors, context_.node.runtime);
+  for (HandoffIntent& handoff : record_.handoffs) initialize_successors(handoff, context_.node.runtime);
   commit_step([this](StoryRecord& record) {
     if (!is_active(record) || !record.handoffs.empty() || record.shards != record_.shards) return false;
     record.handoffs = record_.handoffs;

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kSequenceRetention = 2s;
 constexpr Duration kMinHoldDuration = 50us;
-constexpr Duration kBackPressureRetryDelay = 200ms;
 
 // With a short retention, the horizon lies midway between its limits, so that it remains valid for a while.
 Duration compute_id_lookback(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) {
@@ -157,7 +156,11 @@ std::optional<Timestamp> Appender::find_expirable_original(const CheckedAppend& 
 }
 
 void Appender::start_step(HeldAppend& held, const StoredShard& shard, IdStep step) {
-  if (step != IdStep::kDone) {
+  if (step == IdStep::kRegister) {
+    held.state = HoldState::kRegisteringIds;
+    registrar_.register_ids(shard, held.append, held.scope,
+                            [this, &held](const Rejection* rejection) { finish_registration(held, rejection); });
+  } else if (step != IdStep::kDone) {
     STORYLOG_COVER("keeper.append_held_for_lookup");
     held.state = HoldState::kLookingUpIds;
     held.lookup = std::make_unique<IdLookup>(partition_, shard, held.append.get_id_check(), step,
@@ -177,6 +180,14 @@ void Appender::finish_lookup(HeldAppend& held, const Result<IdStep>& step) {
   if (!step) return reject_held_append(held, make_unavailable_rejection(step.error().message));
   const StreamKey key = held.get_stream_key();
   start_step(held, *partition_.state.find_open_shard(key.first), *step);
+  resume_stream(key);
+}
+
+void Appender::finish_registration(HeldAppend& held, const Rejection* rejection) {
+  STORYLOG_CHECK(held.state == HoldState::kRegisteringIds);
+  if (rejection != nullptr) return reject_held_append(held, *rejection);
+  const StreamKey key = held.get_stream_key();
+  if (const StoredShard* shard = partition_.state.find_open_shard(key.first)) start_step(held, *shard, IdStep::kDone);
   resume_stream(key);
 }
 
@@ -225,6 +236,11 @@ bool Appender::try_finish_first_append(HeldStream& stream) {
   }
   if (held.state != HoldState::kChecked) return false;
   const Timestamp partition_clock = partition_.log.advance_clock();
+  if (!held.append.is_check_current(*shard, partition_clock)) {
+    STORYLOG_COVER("keeper.id_check_repeated");
+    start_step(held, *shard, held.append.repeat_id_check(*shard));
+    if (held.state != HoldState::kChecked) return false;
+  }
   const Duration delay = try_finish_append(held.append, *shard, partition_clock);
   if (delay == 0ns) return true;
   if (!stream.clock_timer) stream.clock_timer = partition_.keeper.node.runtime.create_timer();
@@ -245,7 +261,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
         : send_rejection(call.responder, make_unavailable_rejection(known.error().message));
   } else if (may_store && !partition_.back_pressure_cause.empty() && append.has_new_event(shard)) {
     STORYLOG_COVER("keeper.append_back_pressure");
-    send_rejection(call.responder, make_overload_rejection(partition_.back_pressure_cause, kBackPressureRetryDelay));
+    send_rejection(call.responder, make_back_pressure_rejection(partition_.back_pressure_cause));
   } else if (!may_store || partition_clock >= required_clock || !append.needs_stamp(shard)) {
     store_events(append, shard, partition_clock);
   } else if (required_clock <= partition_clock + cluster_clock.get_max_offset()) {

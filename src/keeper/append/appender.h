@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "keeper/append/checked_append.h"
+#include "keeper/append/id_registrar.h"
 #include "keeper/append/load_meter.h"
 #include "keeper/ids/id_lookup.h"
 #include "keeper/partition_context.h"
@@ -17,7 +18,7 @@ namespace storylog::keeper {
 
 // The append path of a partition's leader. Exists from start_leading to stop_leading.
 //
-// A request that must wait, for the clock or for an id lookup, is held together with everything that the same writer
+// A request that must wait, for the clock or its id check, is held together with everything that the same writer
 // sends to the same shard after it. Other writers are not delayed.
 class Appender final : public AppendSink {
  public:
@@ -39,6 +40,7 @@ class Appender final : public AppendSink {
 
   enum class HoldState : uint8_t {
     kLookingUpIds,
+    kRegisteringIds,
     kCheckingExpiry,
     kChecked,  // Waits for the stream's earlier appends, or for the clock.
     kRejected,
@@ -69,10 +71,12 @@ class Appender final : public AppendSink {
   uint64_t get_last_sequence(const StreamKey& key) const;
   void hold_append(CheckedAppend append, const StoredShard& shard, IdStep step);
 
-  // The duplicate check of a held append: id lookups, then the expiry of its originals, which may start it again.
+  // The duplicate check of a held append: id lookups, the registration, then the expiry of its originals, which
+  // may start it again.
   std::optional<Timestamp> find_expirable_original(const CheckedAppend& append, const StoredShard& shard) const;
   void start_step(HeldAppend& held, const StoredShard& shard, IdStep step);
   void finish_lookup(HeldAppend& held, const Result<IdStep>& step);
+  void finish_registration(HeldAppend& held, const Rejection* rejection);
   void finish_expiry_check(HeldAppend& held, const Result<ExpiryStatus>& status);
   void reject_held_append(HeldAppend& held, Rejection rejection);
 
@@ -87,6 +91,7 @@ class Appender final : public AppendSink {
   PartitionContext& partition_;
   Proposer& proposer_;
   LoadMeter& load_meter_;
+  IdRegistrar registrar_{partition_};
   boost::unordered_map<StreamKey, HeldStream> held_streams_;
   size_t held_cost_ = 0;
   // The last processed request of each stream, in two generations. Removing a stream causes at most a retry.

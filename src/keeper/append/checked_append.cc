@@ -4,6 +4,7 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "keeper/rejections.h"
 
 namespace storylog::keeper {
 namespace {
@@ -26,21 +27,11 @@ bool has_matching_index(size_t count, const auto& predicate) {
   return false;
 }
 
-// Logs what later duplicate checks must know about the events in the same entry.
-void raise_id_times(Proposer& proposer, const StoredShard& shard, Timestamp future_id_time, Timestamp expired_through) {
-  const ShardRecord& proposed = *proposer.find_shard(shard.record.shard.id);
-  if (future_id_time <= proposed.highest_future_id_time && expired_through <= proposed.ids_expired_through) return;
-  ShardRecord record = proposed;
-  record.highest_future_id_time = std::max(record.highest_future_id_time, future_id_time);
-  record.ids_expired_through = std::max(record.ids_expired_through, expired_through);
-  shard.ids->raise_expired_through(expired_through);
-  proposer.update_shard(std::move(record));
-}
-
 }  // namespace
 
 Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
   const HashRange hash_range = shard.record.shard.hash_range;
+  std::optional<RoutingHash> writer_hash;
   events_.reserve(call_.event_count);
   id_check_.reserve_ids(call_.event_count);
   for (const EventView event : EventRecords(call_.records.view())) {
@@ -48,19 +39,42 @@ Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
       return make_error(ErrorCode::kInvalidArgument, "event {}: {}", events_.size(), valid.error().message);
     }
     const IdFingerprint fingerprint = compute_id_fingerprint(event.operation_id);
-    if (!hash_range.contains(get_routing_hash(fingerprint))) {
+    const std::optional<GeneratedId> generated_id = parse_generated_id(event.operation_id);
+    const bool follows_writer = !generated_id && shard.record.shard.routes_by_writer;
+    if (follows_writer && !writer_hash) writer_hash = compute_writer_hash(call_.request.writer);
+    const RoutingHash hash = follows_writer ? *writer_hash : get_routing_hash(fingerprint);
+    if (!hash_range.contains(hash)) {
       return make_error(ErrorCode::kInvalidArgument, "event {}: routing hash {} is outside [{}, {}] of shard={}",
-                        events_.size(), get_routing_hash(fingerprint), hash_range.first, hash_range.last,
-                        shard.record.shard.id);
+                        events_.size(), hash, hash_range.first, hash_range.last, shard.record.shard.id);
     }
-    id_check_.add_id(shard, fingerprint, parse_generated_id(event.operation_id));
+    id_check_.add_id(shard, fingerprint, generated_id);
     events_.push_back(event);
   }
+  if (writer_hash && !call_.request.id_owner && !is_id_owner(shard.record.shard))
+    return make_error(ErrorCode::kInvalidArgument, "shard={} needs id_owner for caller-chosen ids",
+                      shard.record.shard.id);
   return {};
 }
 
 IdStep CheckedAppend::start_id_check(const StoredShard& shard) {
-  return id_check_.start_check(shard, expired_through_.value_or(Timestamp()), call_.request.ids_absent_through);
+  return id_check_.start_check(
+      shard, {expired_through_.value_or(Timestamp()), call_.request.ids_absent_through, shard.record.shard.id});
+}
+
+bool CheckedAppend::is_check_current(const StoredShard& shard, Timestamp partition_clock) const {
+  // Each keeper stamp raises the partition clock by one nanosecond.
+  const Timestamp max_timestamp = shard.record.get_window_end(partition_clock) + Duration(events_.size());
+  return partition_clock > call_.request.deadline || id_check_.may_store_ids(shard, max_timestamp);
+}
+
+IdStep CheckedAppend::repeat_id_check(const StoredShard& shard) {
+  // The margin is for the offset between this clock and the id owner's.
+  bound_lead_ = std::min(2 * bound_lead_, kMaxBoundLead - 1s);
+  return start_id_check(shard);
+}
+
+bool CheckedAppend::has_supplied_timestamp() const {
+  return std::ranges::any_of(events_, [](const EventView& event) { return event.timestamp != kUnstamped; });
 }
 
 std::optional<Timestamp> CheckedAppend::find_unchecked_original() const {
@@ -120,14 +134,17 @@ Result<void> CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp p
     }
   }
   const bool may_miss_events = id_check_.may_miss_lost_events(shard);
-  if (!may_miss_events && record.lost_through <= record.accepted_loss_through) return {};
+  const Timestamp unaccepted_lost_through = id_check_.get_unaccepted_lost_through(shard);
+  if (!may_miss_events && unaccepted_lost_through == Timestamp()) return {};
   for (size_t index = 0; index < events_.size(); ++index) {
     const Timestamp id_time = id_check_.get_ids()[index].id_time;
     if (id_time - kMaxIdLead >= record.lost_through || find_original(shard, index) != nullptr) continue;
-    if (may_miss_events && partition_clock < record.lost_through + kMaxPublicationWait)
-      return Error{ErrorCode::kUnavailable, "the mergers have not recorded the story's lost range yet"};
-    if (events_[index].kind == kClaimKind && record.accepted_loss_through < record.lost_through)
-      return make_lost_claim_error(record.lost_through);
+    // With registrations, the original may also be an intact event of another shard, so the wait has no limit.
+    if (may_miss_events &&
+        (record.shard.routes_by_writer || partition_clock < record.lost_through + kMaxPublicationWait))
+      return Error{ErrorCode::kUnavailable, make_unpublished_loss_rejection().message};
+    if (events_[index].kind == kClaimKind && unaccepted_lost_through != Timestamp())
+      return make_lost_claim_error(unaccepted_lost_through);
   }
   return {};
 }
@@ -158,7 +175,7 @@ AppendOutcome CheckedAppend::decide_outcome(const StoredShard& shard, size_t ind
 // A digest lacks the operation id, which the index needs for an event that is not later than all others.
 bool CheckedAppend::can_store_frames(const ShardRecord& proposed_record, const AppendReply& reply) const {
   return !call_.record_frames.empty() && reply.outcomes.front().timestamp > proposed_record.highest_timestamp &&
-         std::ranges::all_of(events_, [](const EventView& event) { return event.timestamp == kUnstamped; });
+         !has_supplied_timestamp();
 }
 
 SharedBytes CheckedAppend::encode_with_digests(const StoredShard& shard) const {
@@ -184,7 +201,7 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
                                                     Proposer& proposer) const {
   Decision decision;
   decision.reply.window_start = shard.record.get_closed_through(partition_clock);
-  decision.reply.window_end = partition_clock + shard.record.story.acceptance_window;
+  decision.reply.window_end = shard.record.get_window_end(partition_clock);
   decision.reply.cluster_time = partition_clock;
 
   // Each run of consecutive accepted records becomes one section, which refers to the request's bytes.
@@ -218,7 +235,7 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
     }
   }
   propose_run();
-  if (decision.stored_count > 0) raise_id_times(proposer, shard, future_id_time, id_check_.get_min_id_horizon(shard));
+  if (decision.stored_count > 0) proposer.raise_id_times(shard, future_id_time, id_check_.get_min_id_horizon(shard));
   return decision;
 }
 

@@ -31,6 +31,13 @@ class CheckedAppend {
   IdCheck& get_id_check() { return id_check_; }
   const IdCheck& get_id_check() const { return id_check_; }
 
+  // Returns whether the finished check still permits storing the events. Otherwise it must be repeated.
+  bool is_check_current(const StoredShard& shard, Timestamp partition_clock) const;
+  IdStep repeat_id_check(const StoredShard& shard);
+  // Returns how far above the end of the acceptance window the bound of its registration should be.
+  Duration get_bound_lead() const { return bound_lead_; }
+  bool has_supplied_timestamp() const;
+
   // Returns the timestamp of the oldest original, unless the expiry was checked already.
   std::optional<Timestamp> find_unchecked_original() const;
   // Takes the result of PublishedIds::check_expiry. Unless it is the epoch, the duplicate check must start again.
@@ -62,6 +69,7 @@ class CheckedAppend {
   std::vector<EventView> events_;
   IdCheck id_check_;                          // Has the id of each event.
   std::optional<Timestamp> expired_through_;  // Absent until the expiry was checked.
+  Duration bound_lead_ = 250ms;
 };
 
 }  // namespace storylog::keeper

@@ -4,25 +4,45 @@
 #include <vector>
 
 #include "keeper/state/partition_state.h"
+#include "schema/registration_messages.h"
 
 namespace storylog::keeper {
 
 // What an id's check needs next. A check as a whole is at the highest step of its ids.
 enum class IdStep : uint8_t {
   kDone,
-  kSearch,  // PublishedIds::find_ids.
+  kRegister,  // RegisterIdsRequest.
+  kSearch,    // PublishedIds::find_ids.
+  kResolve,   // ResolveIdsRequest.
 };
 
 struct CheckedId {
   IdFingerprint fingerprint;
   Timestamp id_time;  // The epoch unless the id is generated.
+  bool is_generated = false;
   IdStep step = IdStep::kDone;
   bool matches_filter = false;  // And was not searched yet.
   std::optional<IdRecord> original;
+  TimeRange registered_range;  // Covers the registrations seen so far, whose events may be in no filter.
+  Timestamp searched_through;  // The end of the part of that range that has no published original.
+  Timestamp void_bound;        // Of the last registration under which nothing was or will be stored.
+};
+
+struct IdCheckOptions {
+  Timestamp expired_through;  // Events below it are ignored.
+  Timestamp absent_through;   // No id has an event below it.
+  ShardId storing_shard;
+  Timestamp storing_trim_point;  // If that is another shard.
+};
+
+// The ids that are registered for one other shard.
+struct IdResolution {
+  ResolveIdsRequest request;
+  std::vector<std::pair<size_t, Timestamp>> indexes_and_bounds;
 };
 
 // The search for the originals of some operation ids on one open shard, which is every method's `shard`. It decides
-// which requests are needed, and takes their replies; IdLookup sends them.
+// which requests are needed, and takes their replies; IdLookup and IdRegistrar send them.
 //
 // Invariant: the check pins the shard's id table, so an id that enters the table after the start is still there at the
 // end. A check therefore covers all events, however long it waits.
@@ -32,15 +52,23 @@ class IdCheck {
   void add_id(const StoredShard& shard, IdFingerprint fingerprint, std::optional<GeneratedId> generated_id);
   const std::vector<CheckedId>& get_ids() const { return ids_; }
 
-  // Discards earlier results, and ignores the events below `expired_through`. No id has an event below
-  // `absent_through`, unless that is the epoch.
-  IdStep start_check(const StoredShard& shard, Timestamp expired_through, Timestamp absent_through = {});
-  // Reads the id table again. Required after each step.
+  // Discards earlier results.
+  IdStep start_check(const StoredShard& shard, const IdCheckOptions& options);
+  // Reads the id table again. Required after a resolution and after a search.
   IdStep continue_check(const StoredShard& shard);
 
+  std::vector<IdResolution> list_resolutions(const StoredShard& shard) const;
+  // Returns false if the registered shard may still store one of the ids, or may have lost it.
+  bool finish_resolution(const StoredShard& shard, const IdResolution& resolution, const ResolveIdsReply& reply);
   std::vector<QueriedId> list_searched_ids() const;
-  void finish_search(const std::vector<std::optional<IdRecord>>& originals);
+  void finish_search(const StoredShard& shard, const std::vector<std::optional<IdRecord>>& originals);
+  // Appends the fingerprints of the ids at kRegister, and returns their number.
+  uint32_t append_unregistered_ids(std::string& fingerprints) const;
+  // Those ids were in a request with `bound`, from `first_index` on. The check is then done.
+  void finish_registration(const RegisterIdsReply& reply, uint32_t first_index, Timestamp bound);
 
+  // Returns whether the shard still has the sole right to store the new ids, at timestamps up to `max_timestamp`.
+  bool may_store_ids(const StoredShard& shard, Timestamp max_timestamp) const;
   // Also finds an event that was stored after the last step. The result is valid until the id table changes.
   const IdRecord* find_original(const StoredShard& shard, const CheckedId& id) const;
   Timestamp get_expired_through() const { return expired_through_; }
@@ -48,14 +76,27 @@ class IdCheck {
   Timestamp get_min_id_horizon(const StoredShard& shard) const;
   // Returns whether the shard's lost range was unpublished at the start, so that an original in it may be missed.
   bool may_miss_lost_events(const StoredShard& shard) const { return trimmed_through_ < shard.record.lost_through; }
+  // Returns the end of the last lost range that this shard or the id owner has not accepted, or the epoch.
+  Timestamp get_unaccepted_lost_through(const StoredShard& shard) const;
 
  private:
-  const IdRecord* select_unexpired(const IdRecord* record) const;
+  const IdRecord* select_unexpired(const StoredShard& shard, const CheckedId& id, const IdRecord* record) const;
+  // Both require that `id` has no original yet. The first returns false if the table has one.
+  bool read_table(const StoredShard& shard, CheckedId& id) const;
+  IdStep select_step(const StoredShard& shard, const CheckedId& id) const;
+  bool is_registered_elsewhere(const StoredShard& shard, const CheckedId& id, const IdRecord* registration) const;
+  TimeRange get_unsearched_range(const CheckedId& id) const;
 
   std::vector<CheckedId> ids_;
+  ShardId storing_shard_;
   TrimPin pin_;
-  Timestamp trimmed_through_;  // The shard's, at the start.
+  Timestamp trimmed_through_;    // The shard's, at the start.
+  Timestamp published_through_;  // The highest trim point of the id tables that the check relies on.
   Timestamp expired_through_;
+  // From the id owner, if that is another shard.
+  Timestamp bound_;
+  Timestamp owner_expired_through_;
+  Timestamp owner_lost_through_;
 };
 
 // Returns whether a generated id is too new for any event below the trim point. This needs no filter, so such

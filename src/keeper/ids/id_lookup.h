@@ -6,7 +6,7 @@
 
 namespace storylog::keeper {
 
-// Sends the requests of an IdCheck's steps. Destruction cancels it.
+// Sends the requests of an IdCheck's steps kResolve and kSearch. Destruction cancels it.
 class IdLookup {
  public:
   // `check` is at `step`, and outlives the lookup. `on_done` receives the first step that needs no request from this
@@ -17,6 +17,8 @@ class IdLookup {
  private:
   void start_step(const StoredShard& shard, IdStep step);
   void search_published_ids(const StoredShard& shard);
+  void resolve_registrations(const StoredShard& shard);
+  void handle_resolution(const IdResolution& resolution, const Result<ResolveIdsReply>& reply);
   void continue_lookup();
   void finish_lookup(Result<IdStep> result);
 
@@ -24,6 +26,10 @@ class IdLookup {
   const ShardId shard_;
   IdCheck& check_;
   Callback<IdStep> on_done_;
+  size_t pending_resolution_count_ = 0;
+  ShardId unresolved_shard_;  // Of a resolution that must be repeated.
+  Duration polled_duration_{};
+  std::unique_ptr<Timer> poll_timer_;
   CallbackScope scope_;
 };
 

@@ -16,18 +16,24 @@ size_t get_parent_index(size_t bucket_index) { return bucket_index - std::bit_fl
 
 }  // namespace
 
-const IdRecord* IdTable::find_id(IdFingerprint fingerprint) const {
-  for (uint64_t sequence = get_end_sequence(); sequence > first_unlinked_sequence_; --sequence) {
-    if (const IdRecord& record = get_slot(sequence - 1).record; record.fingerprint == fingerprint) return &record;
-  }
-  const Bucket bucket = buckets_[get_bucket_index(fingerprint)];
-  if ((bucket.tags & get_tag(fingerprint)) == 0) return nullptr;
-  for (uint64_t sequence = bucket.newest_sequence; sequence >= first_sequence_;) {
+IdMatch IdTable::find_entries(IdFingerprint fingerprint, uint64_t end_sequence) const {
+  IdMatch match;
+  const auto compare_slot = [&](uint64_t sequence) -> const Slot& {
     const Slot& slot = get_slot(sequence);
-    if (slot.record.fingerprint == fingerprint) return &slot.record;
-    sequence = slot.previous_sequence;
+    if (slot.record.fingerprint == fingerprint && sequence < end_sequence) {
+      const IdRecord*& newest = slot.is_registration != 0 ? match.registration : match.event;
+      if (newest == nullptr) newest = &slot.record;
+    }
+    return slot;
+  };
+  for (uint64_t sequence = get_end_sequence(); sequence > first_unlinked_sequence_; --sequence)
+    compare_slot(sequence - 1);
+  const Bucket bucket = buckets_[get_bucket_index(fingerprint)];
+  if ((bucket.tags & get_tag(fingerprint)) == 0) return match;
+  for (uint64_t sequence = bucket.newest_sequence; sequence >= first_sequence_;) {
+    sequence = compare_slot(sequence).previous_sequence;
   }
-  return nullptr;
+  return match;
 }
 
 void IdTable::prefetch_bucket(IdFingerprint fingerprint) const {
@@ -35,7 +41,7 @@ void IdTable::prefetch_bucket(IdFingerprint fingerprint) const {
 }
 
 void IdTable::push_back(const IdEntry& entry) {
-  slots_.push_back({entry.record, 0, entry.needs_id_record ? 1U : 0U});
+  slots_.push_back({entry.record, 0, entry.needs_id_record ? 1U : 0U, entry.is_registration ? 1U : 0U});
   if (get_end_sequence() - first_unlinked_sequence_ >= kLinkBatchSize) link_pending_entries();
 }
 
@@ -64,7 +70,7 @@ void IdTable::pop_back() {
 
 IdEntry IdTable::get_entry(uint64_t sequence) const {
   const Slot& slot = get_slot(sequence);
-  return {slot.record, slot.needs_id_record != 0};
+  return {slot.record, slot.needs_id_record != 0, slot.is_registration != 0};
 }
 
 size_t IdTable::get_bucket_index(IdFingerprint fingerprint) const {

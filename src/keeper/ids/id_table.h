@@ -11,8 +11,16 @@ namespace storylog::keeper {
 struct IdEntry {
   IdRecord record;
   bool needs_id_record = false;
+  // Instead of an event's, `record` has the registration's bound and its number in StoryIds.
+  bool is_registration = false;
 
   bool operator==(const IdEntry&) const = default;
+};
+
+// An id's newest entry of each kind, or null. Valid until that entry is removed.
+struct IdMatch {
+  const IdRecord* event = nullptr;
+  const IdRecord* registration = nullptr;
 };
 
 // A queue of operation ids with lookup by fingerprint. Entries have consecutive sequence numbers.
@@ -24,8 +32,9 @@ class IdTable {
  public:
   static constexpr size_t kBytesPerEntry = 48;  // Including one bucket.
 
-  // Finds the id's newest entry. The result is valid until the entry is removed.
-  const IdRecord* find_id(IdFingerprint fingerprint) const;
+  // Ignores the entries from `end_sequence` on.
+  IdMatch find_entries(IdFingerprint fingerprint, uint64_t end_sequence = UINT64_MAX) const;
+  const IdRecord* find_id(IdFingerprint fingerprint) const { return find_entries(fingerprint).event; }
   // Starts loading the memory that find_id reads first.
   void prefetch_bucket(IdFingerprint fingerprint) const;
 
@@ -43,8 +52,9 @@ class IdTable {
  private:
   struct Slot {
     IdRecord record;
-    uint64_t previous_sequence : 63;
+    uint64_t previous_sequence : 62;
     uint64_t needs_id_record : 1;
+    uint64_t is_registration : 1;
   };
 
   struct Bucket {

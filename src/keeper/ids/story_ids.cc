@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/logging.h"
+
 namespace storylog::keeper {
 
 IdEntry make_id_entry(const EventView& event, IdFingerprint fingerprint) {
@@ -26,18 +28,54 @@ void StoryIds::reserve_id(const IdEntry& entry) {
   ++reservation_count_;
 }
 
+void StoryIds::add_registration(const RegisteredIds& ids) {
+  const uint64_t number = first_registration_number_ + registrations_.size();
+  for (const IdFingerprint fingerprint : ids.fingerprints) {
+    table_.push_back({.record = {fingerprint, ids.registration.range.end, number},
+                      .needs_id_record = true,
+                      .is_registration = true});
+  }
+  registrations_.push_back({ids.registration, table_.get_end_sequence()});
+}
+
+void StoryIds::reserve_registration(const RegisteredIds& ids) {
+  add_registration(ids);
+  table_.link_pending_entries();
+  reservation_count_ += ids.fingerprints.size();
+}
+
+void StoryIds::commit_registration(const RegisteredIds& ids) {
+  if (reservation_count_ == 0) return add_registration(ids);
+  STORYLOG_CHECK(reservation_count_ >= ids.fingerprints.size() &&
+                 table_.get_entry(get_committed_end_sequence()).is_registration);
+  reservation_count_ -= ids.fingerprints.size();
+}
+
 void StoryIds::drop_reservations() {
   for (; reservation_count_ > 0; --reservation_count_) table_.pop_back();
+  while (!registrations_.empty() && registrations_.back().end_sequence > table_.get_end_sequence())
+    registrations_.pop_back();
 }
 
 void StoryIds::apply_shard_record(const ShardRecord& record, const PublishedIdsFactory& create_published_ids) {
   raise_expired_through(record.ids_expired_through);
+  if (record.is_open() && !record.successors.empty() && is_id_owner(record.shard) &&
+      is_id_owner(record.successors.front())) {
+    handing_off_owner_ = record.shard.id;
+    next_owner_ = record.successors.front().id;
+  }
   if (record.has_ended()) {
     remove_shard(record.shard.id);
   } else if (Range& range = ranges_[record.shard.id]; range.published_ids) {
     range.skip_through(record.skipped_ids_through);
+  } else if (record.shard.id == next_owner_ && ranges_.contains(handing_off_owner_)) {
+    // Otherwise all new ids of the story would wait until the filters are loaded again.
+    range = ranges_.at(handing_off_owner_);
+    range.shard = record.shard;
+    range.skip_through(record.skipped_ids_through);
   } else {
-    range = {record.shard.hash_range, create_published_ids(record.story.id, record.shard.hash_range)};
+    range.shard = record.shard;
+    range.published_ids = create_published_ids(record.story.id, range.get_hash_range());
     range.skip_through(std::max({trim_point_, record.trimmed_through, record.skipped_ids_through}));
   }
 
@@ -65,13 +103,16 @@ size_t StoryIds::release_trimmed_ids(size_t max_count) {
     if (entry.record.timestamp >= limit) break;
     table_.pop_front();
     if (!entry.needs_id_record) continue;
+    const TimeRange times = entry.is_registration ? get_registration(entry.record).range
+                                                  : TimeRange{entry.record.timestamp, entry.record.timestamp + 1ns};
     for (const auto& [shard, range] : ranges_) {
-      if (range.hash_range.contains(get_routing_hash(entry.record.fingerprint))) {
-        range.published_ids->add_trimmed_id(entry.record.fingerprint,
-                                            {entry.record.timestamp, entry.record.timestamp + 1ns});
-      }
+      if (range.get_hash_range().contains(get_routing_hash(entry.record.fingerprint)))
+        range.published_ids->add_trimmed_id(entry.record.fingerprint, times);
     }
   }
+  for (; !registrations_.empty() && registrations_.front().end_sequence <= table_.get_first_sequence();
+       registrations_.pop_front())
+    ++first_registration_number_;
   return count;
 }
 

@@ -8,6 +8,7 @@
 #include "core/event_record.h"
 #include "keeper/ids/id_table.h"
 #include "keeper/ids/published_ids.h"
+#include "keeper/ids/registration.h"
 #include "keeper/state/shard_record.h"
 
 namespace storylog::keeper {
@@ -24,7 +25,8 @@ using TrimPin = std::shared_ptr<const Timestamp>;
 // handoff inside the partition copies none.
 //
 // Invariant: every id in an open shard's hash range is in the table, or lies below the trim point and is covered by
-// that shard's PublishedIds.
+// that shard's PublishedIds. If the story routes by writer, that holds for generated ids. For all others it holds on
+// the id owner, whose table may have a registration in place of the event.
 class StoryIds {
  public:
   // Holds the committed ids in log order, followed by the leader's reservations.
@@ -32,6 +34,10 @@ class StoryIds {
   uint64_t get_committed_end_sequence() const { return table_.get_end_sequence() - reservation_count_; }
   Timestamp get_trim_point() const { return trim_point_; }
   TrimPin pin_trim_point();
+  // `record` is that of a registration's entry in the table.
+  const Registration& get_registration(const IdRecord& record) const {
+    return registrations_[record.content_checksum - first_registration_number_].registration;
+  }
   // Requires that the shard has not ended.
   PublishedIds& get_published_ids(ShardId shard) const { return *ranges_.at(shard).published_ids; }
 
@@ -41,6 +47,7 @@ class StoryIds {
 
   // The leader reserves ids in the order in which it logs them.
   void reserve_id(const IdEntry& entry);
+  void reserve_registration(const RegisteredIds& ids);
   void drop_reservations();
 
   // Applies the next committed id. That is the oldest reservation if there is one, so `make_entry()` is not needed.
@@ -52,6 +59,8 @@ class StoryIds {
       table_.push_back(make_entry());
     }
   }
+
+  void commit_registration(const RegisteredIds& ids);
 
   void apply_shard_record(const ShardRecord& record, const PublishedIdsFactory& create_published_ids);
   void remove_shard(ShardId shard) { ranges_.erase(shard); }
@@ -65,14 +74,26 @@ class StoryIds {
 
  private:
   struct Range {
-    HashRange hash_range;
-    std::unique_ptr<PublishedIds> published_ids;
+    ShardDescriptor shard;
+    std::shared_ptr<PublishedIds> published_ids;
     Timestamp skipped_through;
 
+    HashRange get_hash_range() const { return is_id_owner(shard) ? HashRange() : shard.hash_range; }
     void skip_through(Timestamp trim_point);
   };
 
+  struct StoredRegistration {
+    Registration registration;
+    uint64_t end_sequence = 0;  // Of its entries in the table.
+  };
+
+  void add_registration(const RegisteredIds& ids);
+
   IdTable table_;
+  BlockDeque<StoredRegistration> registrations_;
+  uint64_t first_registration_number_ = 0;
+  ShardId handing_off_owner_;  // The last id owner that started a handoff, and its successor with hash 0.
+  ShardId next_owner_;
   size_t reservation_count_ = 0;
   Timestamp trim_point_;
   TrimPin pin_;                        // Of `trim_point_`, or null.

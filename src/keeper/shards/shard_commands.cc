@@ -33,6 +33,15 @@ Result<void> validate_parts(const ShardDescriptor& whole, const std::vector<Shar
                     parts.size(), whole.hash_range.first, whole.hash_range.last, whole.id);
 }
 
+// Only a shard with the whole hash range has all ids, so only its successors can start to route by writer.
+Result<void> validate_routing(const ShardDescriptor& source, const ShardDescriptor& successor) {
+  if (source.routes_by_writer == successor.routes_by_writer ||
+      (successor.routes_by_writer && source.hash_range == HashRange()))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument, "shard={} must have routes_by_writer={} like its source shard={}",
+                    successor.id, source.routes_by_writer, source.id);
+}
+
 Result<void> validate_count(std::string_view element_name, size_t count, size_t max_count) {
   if (count <= max_count) return {};
   return make_error(ErrorCode::kInvalidArgument, "request has {} {}; the limit is {}", count, element_name, max_count);
@@ -87,7 +96,9 @@ Result<ListUnpublishedShardsReply> ShardCommands::execute_request(const ListUnpu
   ListUnpublishedShardsReply reply;
   auto shard = shards.upper_bound(request.start_after);
   for (; shard != shards.end() && reply.shards.size() < kMaxListedShardCount; ++shard) {
-    reply.shards.push_back(describe_shard(partition_.state.find_shard(*shard)->record));
+    ShardRecord record = partition_.state.find_shard(*shard)->record;
+    record.highest_timestamp = record.get_highest_id_time();
+    reply.shards.push_back(describe_shard(record));
   }
   reply.has_more = shard != shards.end();
   return reply;
@@ -151,6 +162,9 @@ Result<ControlReply> ShardCommands::execute_request(const HandOffShardRequest& r
   Result<ShardRecord> record = copy_record(request.shard);
   if (!record) return record.error();
   if (auto valid = validate_parts(record->shard, request.successors); !valid) return valid.error();
+  for (const ShardDescriptor& successor : request.successors) {
+    if (auto valid = validate_routing(record->shard, successor); !valid) return valid.error();
+  }
   if (auto rejection = check_source(*record, request.successors)) return ControlReply{std::move(rejection)};
   if (record->state == ShardState::kOpen) {
     record->state = ShardState::kHandingOff;
@@ -177,6 +191,17 @@ void ShardCommands::import_ids(const std::vector<IdEntry>& entries, const Stored
   if (!new_entries.empty()) proposer_.add_imported_ids(record.shard.id, std::move(new_entries));
 }
 
+void ShardCommands::import_registration(RegisteredIds ids, const StoredShard& shard, ShardRecord& record) {
+  const Timestamp bound = ids.registration.range.end;
+  record.highest_bound = std::max(record.highest_bound, bound);
+  // The registration with the highest bound is the valid one, and must remain the newest in the table.
+  std::erase_if(ids.fingerprints, [&](IdFingerprint fingerprint) {
+    const IdRecord* known_record = shard.ids->get_table().find_entries(fingerprint).registration;
+    return known_record != nullptr && known_record->timestamp >= bound;
+  });
+  if (!ids.fingerprints.empty()) proposer_.add_registration(shard, ids);
+}
+
 Result<ControlReply> ShardCommands::execute_request(const TransferShardRequest& request) {
   if (auto rejection = check_repaired()) return ControlReply{std::move(rejection)};
   if (auto valid = validate_new_shard(request.story, request.shard); !valid) return valid.error();
@@ -185,6 +210,12 @@ Result<ControlReply> ShardCommands::execute_request(const TransferShardRequest& 
   }
   const Result<std::vector<IdEntry>> entries = parse_id_entries(request.ids);
   if (!entries) return entries.error();
+  std::vector<RegisteredIds> registrations;
+  for (const std::string& body : request.registrations) {
+    Result<RegisteredIds> ids = parse_registration(body);
+    if (!ids) return Error{ErrorCode::kInvalidArgument, ids.error().message};
+    registrations.push_back(std::move(*ids));
+  }
 
   ShardRecord record{request.story, request.shard};
   if (const ShardRecord* existing_record = proposer_.find_shard(request.shard.id)) {
@@ -200,10 +231,11 @@ Result<ControlReply> ShardCommands::execute_request(const TransferShardRequest& 
     return ControlReply{std::move(rejection)};
   }
 
-  if (!entries->empty()) {
+  if (!entries->empty() || !registrations.empty()) {
     const StoredShard* shard = partition_.state.find_shard(request.shard.id);
     if (shard == nullptr) return ControlReply{make_not_open_rejection(request.shard.id)};
     import_ids(*entries, *shard, record);
+    for (RegisteredIds& ids : registrations) import_registration(std::move(ids), *shard, record);
   }
   record.skipped_ids_through = std::max(record.skipped_ids_through, request.skipped_ids_through);
   if (request.inheritance) record.inherit_from(*request.inheritance);
@@ -222,6 +254,7 @@ Result<ControlReply> ShardCommands::execute_request(const JoinShardsRequest& req
     Result<ShardRecord> source = copy_record(shard);
     if (!source) return source.error();
     if (auto rejection = check_source(*source, {request.successor})) return ControlReply{std::move(rejection)};
+    if (auto valid = validate_routing(source->shard, request.successor); !valid) return valid.error();
     descriptors.push_back(source->shard);
     sources.push_back(std::move(*source));
   }

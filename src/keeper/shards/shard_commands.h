@@ -37,6 +37,7 @@ class ShardCommands {
   std::optional<Rejection> check_source(const ShardRecord& source,
                                         const std::vector<ShardDescriptor>& successors) const;
   void import_ids(const std::vector<IdEntry>& entries, const StoredShard& shard, ShardRecord& record);
+  void import_registration(RegisteredIds ids, const StoredShard& shard, ShardRecord& record);
   void trim_shard(ShardId shard, const StoryWatermark& watermark);
 
   PartitionContext& partition_;

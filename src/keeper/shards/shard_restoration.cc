@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "schema/registration_messages.h"
+
 namespace storylog::keeper {
 
 void suspend_shard(ShardRecord& record, Timestamp partition_clock) {
@@ -25,12 +27,17 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
   }
   const Timestamp start =
       std::max({lacks_inherited_ids ? Timestamp() : record.floor, record.story.created_at, published_through});
-  const Timestamp end =
-      std::max(request.event_end.value_or(clock_limit + record.story.acceptance_window + 1ns), record.get_event_end());
+  const Timestamp end = std::max(request.event_end.value_or(clock_limit + record.story.acceptance_window + 1ns),
+                                 record.highest_timestamp + 1ns);
   if (start < end) {
     const bool has_earlier_loss = record.lost_range.end > std::max(record.trimmed_through, published_through);
     record.lost_range = {has_earlier_loss ? record.lost_range.start : start, end};
     record.lost_through = std::max(record.lost_through, end);
+  }
+  if (record.shard.routes_by_writer && is_id_owner(record.shard) && request.state != ShardState::kEnded) {
+    // Other shards may store ids under lost registrations. Only their published events reveal those ids.
+    record.highest_bound = std::max(record.highest_bound, clock_limit + record.story.acceptance_window + kMaxBoundLead);
+    record.lost_through = std::max(record.lost_through, record.highest_bound + 1ns);
   }
   // The shard counts as unpublished through the lost range, which makes the mergers record it.
   record.highest_timestamp = std::max({Timestamp(), end - 1ns, published_through - 1ns});

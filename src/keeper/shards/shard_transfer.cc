@@ -3,9 +3,7 @@
 #include "client/session.h"
 #include "core/coverage.h"
 #include "core/logging.h"
-#include "metadata/keys.h"
-#include "metadata/partition_route.h"
-#include "metadata/records.h"
+#include "keeper/route_refresh.h"
 
 namespace storylog::keeper {
 namespace {
@@ -30,20 +28,11 @@ ShardTransfer::ShardTransfer(PartitionContext& partition, const ShardRecord& sou
       delivered_through_(source.prefetched_ids_through),
       last_committed_end_(partition.state.find_shard(source_)->ids->get_committed_end_sequence()),
       timer_(partition.keeper.node.runtime.create_timer()) {
-  refresh_route();
+  refresh_route(partition_.keeper, successor_.partition, scope_);
   timer_->start(0ms, [this] { send_request(); });
 }
 
-void ShardTransfer::refresh_route() {
-  // Reading the record directly lets a handoff finish without a coordinator.
-  read_record<PartitionRecord>(partition_.keeper.node.metadata, make_partition_key(successor_.partition),
-                               scope_.bind([this](const Result<StoredRecord<PartitionRecord>>& stored) {
-                                 if (!stored || !stored->record) return;
-                                 partition_.keeper.session.update_route(make_partition_route(*stored->record));
-                               }));
-}
-
-uint64_t ShardTransfer::collect_ids(const StoryIds& ids, std::string& output) {
+uint64_t ShardTransfer::collect_ids(const StoryIds& ids, TransferShardRequest& request) {
   if (successor_.partition == partition_.id) return ids.get_committed_end_sequence();
   const IdTable& table = ids.get_table();
   uint64_t sequence = next_sequence_;
@@ -57,12 +46,25 @@ uint64_t ShardTransfer::collect_ids(const StoryIds& ids, std::string& output) {
   const uint64_t extra_count = kCatchUpFactor * (committed_end - std::exchange(last_committed_end_, committed_end));
   if (!is_successor_created_) return sequence;
   const uint64_t end_sequence = std::min(committed_end, sequence + base_scanned_count_ + extra_count);
-  const size_t max_bytes = std::min(kBaseIdBatchSize + extra_count, kMaxTransferredIdCount) * kIdEntryBytes;
-  for (; sequence < end_sequence && output.size() < max_bytes; ++sequence) {
+  const size_t max_count = std::min(kBaseIdBatchSize + extra_count, kMaxTransferredIdCount);
+  const bool is_owner = is_id_owner(successor_);
+  const Registration* last_registration = nullptr;
+  for (size_t count = 0; sequence < end_sequence && count < max_count; ++sequence) {
     const IdEntry entry = table.get_entry(sequence);
-    if (successor_.hash_range.contains(get_routing_hash(entry.record.fingerprint)) &&
-        entry.record.timestamp >= std::max(skipped_ids_through_, delivered_through_)) {
-      append_id_entry(output, entry);
+    if (entry.record.timestamp < skipped_ids_through_) continue;
+    if (entry.is_registration) {
+      // A bound comes from another clock, so it may lie below `delivered_through_` although it is new.
+      if (!is_owner) continue;
+      const Registration* registration = &ids.get_registration(entry.record);
+      if (std::exchange(last_registration, registration) != registration)
+        request.registrations.push_back(encode_registration(*registration, {}));
+      request.registrations.back().append(view_bytes(entry.record.fingerprint));
+      ++count;
+    } else if (entry.record.timestamp >= delivered_through_ &&
+               ((is_owner && entry.needs_id_record) ||
+                successor_.hash_range.contains(get_routing_hash(entry.record.fingerprint)))) {
+      append_id_entry(request.ids, entry);
+      ++count;
     }
   }
   return sequence;
@@ -75,7 +77,7 @@ void ShardTransfer::send_request() {
                                .shard = successor_,
                                .deadline = partition_.state.get_clock() + kShardOpenTimeout,
                                .is_first = !is_successor_created_};
-  Progress progress{.next_sequence = collect_ids(*source.ids, request.ids)};
+  Progress progress{.next_sequence = collect_ids(*source.ids, request)};
   request.skipped_ids_through = skipped_ids_through_;
   if (progress.next_sequence == source.ids->get_committed_end_sequence()) {
     progress.prefetched_through = source.record.get_closed_through(partition_.state.get_clock());
@@ -115,7 +117,7 @@ void ShardTransfer::handle_failure(const Error& error) {
     delivered_through_ = {};
     next_sequence_ = 0;
   }
-  refresh_route();
+  refresh_route(partition_.keeper, successor_.partition, scope_);
   timer_->start(error.code == ErrorCode::kUnavailable ? kRetryDelay : kRequestTimeout, [this] { send_request(); });
 }
 

@@ -31,10 +31,9 @@ class ShardTransfer {
   };
 
   // Returns the sequence number of the first id that was not examined.
-  uint64_t collect_ids(const StoryIds& ids, std::string& output);
+  uint64_t collect_ids(const StoryIds& ids, TransferShardRequest& request);
   void handle_success(const Progress& progress);
   void handle_failure(const Error& error);
-  void refresh_route();
 
   PartitionContext& partition_;
   ShardId source_;

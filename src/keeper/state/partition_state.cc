@@ -140,6 +140,8 @@ Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySec
       return apply_events(shard->second, entry, section, observer);
     case SectionType::kImportedIds:
       return apply_imported_ids(shard->second, section.body);
+    case SectionType::kRegistration:
+      return apply_registration(shard->second, section.body);
     case SectionType::kShardRemoval:
       remove_shard(shard->second);
       return {};
@@ -196,6 +198,17 @@ Result<void> PartitionState::apply_imported_ids(StoredShard& shard, std::string_
   for (const IdEntry& entry : *entries) shard.ids->commit_id([&] { return entry; });
   new_id_count_ += entries->size();
   index_bytes_ += entries->size() * IdTable::kBytesPerEntry;
+  return {};
+}
+
+Result<void> PartitionState::apply_registration(StoredShard& shard, std::string_view body) {
+  const Result<RegisteredIds> ids = parse_registration(body);
+  if (!ids) return ids.error();
+  shard.ids->commit_registration(*ids);
+  shard.record.highest_bound = std::max(shard.record.highest_bound, ids->registration.range.end);
+  if (shard.record.has_unpublished_events()) unpublished_shards_.insert(shard.record.shard.id);
+  new_id_count_ += ids->fingerprints.size();
+  index_bytes_ += ids->fingerprints.size() * IdTable::kBytesPerEntry;
   return {};
 }
 

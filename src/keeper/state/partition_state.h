@@ -84,6 +84,7 @@ class PartitionState {
   Result<void> apply_events(StoredShard& shard, const LogEntry& entry, const EntrySection& section,
                             ShardObserver& observer);
   Result<void> apply_imported_ids(StoredShard& shard, std::string_view ids);
+  Result<void> apply_registration(StoredShard& shard, std::string_view body);
   void remove_shard(StoredShard& shard);
   size_t release_shard_memory(StoredShard& shard, size_t max_count);
   void release_trimmed_memory(size_t max_count);

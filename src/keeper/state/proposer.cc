@@ -65,6 +65,25 @@ void Proposer::add_imported_ids(ShardId shard, std::string id_entries) {
   builder_.add_section({SectionType::kImportedIds, shard, SharedBytes(std::move(id_entries))});
 }
 
+void Proposer::add_registration(const StoredShard& owner, const RegisteredIds& ids) {
+  ShardRecord& record = shards_.at(owner.record.shard.id);
+  STORYLOG_CHECK(!record.has_ended() && !ids.fingerprints.empty(), "shard={}", record.shard.id);
+  record.highest_bound = std::max(record.highest_bound, ids.registration.range.end);
+  owner.ids->reserve_registration(ids);
+  builder_.add_section({SectionType::kRegistration, record.shard.id,
+                        SharedBytes(encode_registration(ids.registration, ids.fingerprints))});
+}
+
+void Proposer::raise_id_times(const StoredShard& shard, Timestamp future_id_time, Timestamp expired_through) {
+  const ShardRecord& proposed = shards_.at(shard.record.shard.id);
+  if (future_id_time <= proposed.highest_future_id_time && expired_through <= proposed.ids_expired_through) return;
+  ShardRecord record = proposed;
+  record.highest_future_id_time = std::max(record.highest_future_id_time, future_id_time);
+  record.ids_expired_through = std::max(record.ids_expired_through, expired_through);
+  shard.ids->raise_expired_through(expired_through);
+  update_shard(std::move(record));
+}
+
 void Proposer::add_shard_section(const ShardRecord& record) {
   builder_.add_section({SectionType::kShardRecord, record.shard.id, SharedBytes(serialize(record))});
 }

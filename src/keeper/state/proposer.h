@@ -33,6 +33,10 @@ class Proposer {
   // `type` is kEvents or kCompressedEvents.
   void add_events(ShardId shard, SectionType type, SharedBytes body, Timestamp highest_timestamp);
   void add_imported_ids(ShardId shard, std::string id_entries);
+  // Also reserves the ids in the table of `owner`.
+  void add_registration(const StoredShard& owner, const RegisteredIds& ids);
+  // Logs what later duplicate checks must know about the ids in the same entry, unless the shard has it already.
+  void raise_id_times(const StoredShard& shard, Timestamp future_id_time, Timestamp expired_through);
 
   // Logs the changes so far: now if they are large, otherwise as `timing` specifies.
   void request_entry(EntryTiming timing = EntryTiming::kImmediate);

@@ -40,7 +40,8 @@ ShardInheritance ShardRecord::get_inheritance() const {
           lost_through,
           accepted_loss_through,
           ids_expired_through,
-          min_retention};
+          min_retention,
+          highest_bound};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
@@ -54,6 +55,7 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   lost_through = std::max(lost_through, inheritance.lost_through);
   accepted_loss_through = std::max(accepted_loss_through, inheritance.accepted_loss_through);
   ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
+  highest_bound = std::max(highest_bound, inheritance.highest_bound);
   predecessors.push_back(inheritance.predecessor);
   remove_trimmed_predecessors(*this);
 }

@@ -8,8 +8,13 @@
 
 namespace storylog::keeper {
 
+// Returns whether the shard finds the originals of all of its story's caller-chosen ids.
+inline bool is_id_owner(const ShardDescriptor& shard) {
+  return shard.routes_by_writer ? shard.hash_range.contains(0) : shard.hash_range == HashRange();
+}
+
 // The replicated state of one shard, apart from its events and ids. The leader logs the whole record at each change,
-// except that events raise `highest_timestamp` implicitly.
+// except that events raise `highest_timestamp` implicitly, and registrations `highest_bound`.
 //
 // Invariants of trimming:
 // - `trimmed_through` never decreases, and passes only events that a merger has published. A reader that is sent to
@@ -34,6 +39,7 @@ struct ShardRecord {
   Timestamp highest_future_id_time;
   // An id may have been stored again because its event below this time had expired.
   Timestamp ids_expired_through;
+  Timestamp highest_bound;    // Over its own, its ancestors' and imported registrations; the epoch without any.
   bool is_suspended = false;  // In state kImporting: the log has lost entries, and the shard is not restored yet.
   TimeRange lost_range;       // The last range in which this shard may lack events.
   Timestamp lost_through;  // The shard may lack ids below it, so it refuses new claims until the next field reaches it.
@@ -45,8 +51,16 @@ struct ShardRecord {
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
   bool has_unpublished_events() const { return get_event_end() > trimmed_through; }
 
-  // Returns the lowest timestamp above all events, or the epoch if there is no event.
-  Timestamp get_event_end() const { return highest_timestamp == Timestamp() ? Timestamp() : highest_timestamp + 1ns; }
+  // Returns the latest time that must be published before the log is deleted, or the epoch. A registration stands for
+  // an event of another shard, which may lie anywhere below its bound.
+  Timestamp get_highest_id_time() const { return std::max(highest_timestamp, highest_bound); }
+  // Returns the lowest timestamp above that time, or the epoch.
+  Timestamp get_event_end() const {
+    return get_highest_id_time() == Timestamp() ? Timestamp() : get_highest_id_time() + 1ns;
+  }
+  // Returns the latest supplied timestamp that the shard accepts. It never decreases, or a void registration would
+  // revive.
+  Timestamp get_window_end(Timestamp partition_clock) const { return partition_clock + story.acceptance_window; }
   // Returns the handoff time if the shard has ended.
   Timestamp get_closed_through(Timestamp partition_clock) const;
   std::optional<ShardEnd> get_end() const;
@@ -65,8 +79,8 @@ struct ShardRecord {
   STORYLOG_FIELDS((1, story), (2, shard), (3, state), (4, floor), (5, min_stamp), (6, highest_timestamp),
                   (7, trimmed_through), (8, skipped_ids_through), (9, prefetched_ids_through), (10, changed_at),
                   (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
-                  (20, is_suspended), (21, lost_range), (22, lost_through), (23, accepted_loss_through),
-                  (24, min_retention))
+                  (15, highest_bound), (20, is_suspended), (21, lost_range), (22, lost_through),
+                  (23, accepted_loss_through), (24, min_retention))
 };
 
 }  // namespace storylog::keeper

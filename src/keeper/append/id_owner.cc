@@ -1,0 +1,161 @@
+#include "keeper/append/id_owner.h"
+
+#include <numeric>
+
+#include "core/coverage.h"
+#include "keeper/rejections.h"
+
+namespace storylog::keeper {
+namespace {
+
+constexpr size_t kMaxWaitingCallCount = 8192;
+
+Result<void> validate_request(const RegisterIdsRequest& request) {
+  const uint64_t id_count = request.id_counts.empty()
+                                ? request.fingerprints.size() / sizeof(IdFingerprint)
+                                : std::accumulate(request.id_counts.begin(), request.id_counts.end(), uint64_t{0});
+  if (id_count * sizeof(IdFingerprint) == request.fingerprints.size() && id_count <= 2 * kMaxAppendEventCount)
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "request has {} bytes for {} fingerprints; the limit is {} fingerprints",
+                    request.fingerprints.size(), id_count, 2 * kMaxAppendEventCount);
+}
+
+}  // namespace
+
+void IdOwner::register_ids(RegisterIdsRequest request, Responder<RegisterIdsReply> responder) {
+  if (auto valid = validate_request(request); !valid) return responder.send_error(valid.error());
+  Call call{std::move(request), std::move(responder)};
+  const StoredShard* owner = require_open_owner(call);
+  if (owner == nullptr) return;
+  const auto fingerprints = load_array<IdFingerprint>(call.request.fingerprints);
+  call.check.reserve_ids(fingerprints.size());
+  for (const IdFingerprint fingerprint : fingerprints) call.check.add_id(*owner, fingerprint, std::nullopt);
+  const IdStep step = call.check.start_check(*owner, {.expired_through = call.request.expired_through,
+                                                      .storing_shard = call.request.shard.id,
+                                                      .storing_trim_point = call.request.trim_point});
+  if (step == IdStep::kDone || !call.request.id_counts.empty()) return finish_call(call, *owner);
+  start_lookup(std::move(call), *owner, step);
+}
+
+const StoredShard* IdOwner::require_open_owner(const Call& call) {
+  const ShardId shard = call.request.owner.id;
+  const ShardRecord* record = proposer_.find_shard(shard);
+  // A writer named the shard, so it may be any.
+  if (record == nullptr || record->story.id != call.request.story || !is_id_owner(record->shard)) {
+    call.responder.send_error(make_error(ErrorCode::kNotFound, "partition={} has no id owner shard={} of story={}",
+                                         partition_.id, shard, call.request.story));
+    return nullptr;
+  }
+  if (record->has_ended()) {
+    proposer_.reply_after_commit(call.responder, RegisterIdsReply{make_ended_rejection(*record)});
+    return nullptr;
+  }
+  const StoredShard* owner = partition_.state.find_open_shard(shard);
+  if (owner == nullptr) send_rejection(call.responder, make_not_open_rejection(shard));
+  return owner;
+}
+
+void IdOwner::start_lookup(Call call, const StoredShard& owner, IdStep step) {
+  if (waiting_calls_.size() >= kMaxWaitingCallCount) {
+    return call.responder.send_reply(
+        {.append_rejection = make_overload_rejection("too many registrations wait for id lookups")});
+  }
+  const auto waiting = waiting_calls_.insert(waiting_calls_.end(), std::move(call));
+  waiting->lookup =
+      std::make_unique<IdLookup>(partition_, owner, waiting->check, step, [this, waiting](const Result<IdStep>& done) {
+        if (!done) {
+          waiting->responder.send_reply({.append_rejection = make_unavailable_rejection(done.error().message)});
+        } else if (const StoredShard* current_owner = require_open_owner(*waiting)) {
+          finish_call(*waiting, *current_owner);
+        }
+        waiting_calls_.erase(waiting);
+      });
+}
+
+std::optional<Rejection> IdOwner::check_new_ids(const Call& call, const StoredShard& owner) const {
+  if (call.check.may_miss_lost_events(owner)) return make_unpublished_loss_rejection();
+  if (!partition_.back_pressure_cause.empty()) return make_back_pressure_rejection(partition_.back_pressure_cause);
+  const Timestamp max_bound = owner.record.get_window_end(partition_.log.advance_clock()) + kMaxBoundLead;
+  if (call.request.range.end <= max_bound) return std::nullopt;
+  return make_unavailable_rejection(
+      fmt::format("the bound {} is above the id owner's limit {}", call.request.range.end, max_bound));
+}
+
+void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
+  const std::span<const CheckedId> ids = call.check.get_ids();
+  const std::vector<uint32_t>& id_counts = call.request.id_counts;
+  std::optional<Rejection> rejection = check_new_ids(call, owner);
+  const auto is_decided = [&](const CheckedId& id) { return id.original || (id.step == IdStep::kDone && !rejection); };
+  RegisterIdsReply reply{.expired_through = call.check.get_min_id_horizon(owner),
+                         .unaccepted_lost_through = call.check.get_unaccepted_lost_through(owner)};
+  std::vector<IdFingerprint> new_ids;
+  new_ids.reserve(ids.size());
+  for (uint32_t append_index = 0, end_index = 0; end_index < ids.size(); ++append_index) {
+    const uint32_t first_index = end_index;
+    end_index += id_counts.empty() ? ids.size() : id_counts[append_index];
+    if (!std::ranges::all_of(ids.subspan(first_index, end_index - first_index), is_decided)) {
+      if (id_counts.empty()) return call.responder.send_reply({.append_rejection = rejection.value()});
+      reply.deferred_appends.push_back(append_index);
+      continue;
+    }
+    for (uint32_t index = first_index; index < end_index; ++index) {
+      if (ids[index].original) {
+        reply.originals.emplace_hint(reply.originals.end(), index, *ids[index].original);
+      } else {
+        new_ids.push_back(ids[index].fingerprint);
+      }
+    }
+  }
+  // A reply that decides nothing needs no commit.
+  if (new_ids.empty() && reply.originals.empty()) return call.responder.send_reply(reply);
+  if (!new_ids.empty()) {
+    log_registration(call.request, owner, std::move(new_ids));
+    proposer_.raise_id_times(owner, Timestamp(), reply.expired_through);
+  }
+  proposer_.reply_after_commit(call.responder, std::move(reply));
+}
+
+void IdOwner::log_registration(const RegisterIdsRequest& request, const StoredShard& owner,
+                               std::vector<IdFingerprint> fingerprints) {
+  STORYLOG_COVER("ids.registered");
+  TimeRange range = request.range;
+  for (const IdFingerprint fingerprint : fingerprints) {
+    const IdRecord* replaced = owner.ids->get_table().find_entries(fingerprint).registration;
+    if (replaced == nullptr) continue;
+    range.start = std::min(range.start, owner.ids->get_registration(*replaced).range.start);
+    range.end = std::max(range.end, replaced->timestamp + 1ns);
+  }
+  proposer_.add_registration(owner, {{request.shard, range}, std::move(fingerprints)});
+}
+
+void IdOwner::handle_shard_end() {
+  std::erase_if(waiting_calls_, [this](const Call& call) {
+    const ShardRecord& record = partition_.state.find_shard(call.request.owner.id)->record;
+    if (record.has_ended()) send_rejection(call.responder, make_ended_rejection(record));
+    return record.has_ended();
+  });
+}
+
+void IdOwner::reject_waiting_requests(const Rejection& rejection) {
+  for (const Call& call : std::exchange(waiting_calls_, {})) send_rejection(call.responder, rejection);
+}
+
+ResolveIdsReply resolve_ids(const PartitionState& state, const ResolveIdsRequest& request) {
+  const StoredShard* shard = state.find_shard(request.shard.id);
+  if (shard == nullptr || shard->record.state == ShardState::kImporting) return {};
+  const StoryIds& ids = *shard->ids;
+  ResolveIdsReply reply{
+      .passed_bound = shard->record.has_ended() ? Timestamp::max() : shard->record.get_window_end(state.get_clock()),
+      .trim_point = ids.get_trim_point(),
+      .lost_through = shard->record.lost_through};
+  uint32_t index = 0;
+  for (const IdFingerprint fingerprint : load_array<IdFingerprint>(request.fingerprints)) {
+    if (const IdRecord* original = ids.get_table().find_entries(fingerprint, ids.get_committed_end_sequence()).event)
+      reply.originals.emplace_hint(reply.originals.end(), index, *original);
+    ++index;
+  }
+  return reply;
+}
+
+}  // namespace storylog::keeper
