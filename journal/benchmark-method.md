@@ -16,6 +16,20 @@ The first version looked realistic and would have overstated every compression g
 dictionary compresses 1.5x. The vocabulary has only about 110 entries, so a dictionary trained on this generator still
 does better than it would on a real fleet.
 
+## The lab's traffic
+
+The benchmark first sent generated ids to stories that existed beforehand, which hid the slowest path. With UUIDs and a
+ramp onto new stories, nine two-core keepers of 0.2.0's data path stored 95,000 of 135,000 events/s, and the other appends timed out (one run).
+
+| Question | Chosen | Rejected, without a measurement |
+|---|---|---|
+| How the ramp reaches new stories | Each writer moves to a new story at its own moment, as a job is replaced by one of the next campaign. All stories start with one shard | Each writer keeps its old story and sends the increase to a new one. A job belongs to one campaign, and two stories would nearly double its requests |
+| The ages of duplicates | Slot k of a writer holds every 2^(k+1)-th acknowledged event, and a duplicate takes a random slot | A uniform reservoir, which would almost never repeat an event that is still on a keeper |
+| The share of duplicates | 0.1%, or 1,200 a second at the peak. This is an assumption; `--duplicate-share` changes it | |
+| The other client of a duplicate | One more client per thread and group of writers | Another writer of the fleet, which would end up connected to dozens of keepers |
+
+A duplicate is sent only after its original was acknowledged, so two clients never race for an id here. The fault tests and the simulation cover that.
+
 ## Verification
 
 A list of all events does not fit at 1.2 M events/s. Digests bucketed by keeper timestamp cannot hold an unknown

@@ -2,8 +2,8 @@
 """Verifies and summarizes a run from the output directories of all hosts. Exits with status 1 on a violation."""
 
 import argparse
-import gzip
 import json
+import lzma
 import subprocess
 import sys
 import tempfile
@@ -16,8 +16,16 @@ from samples import read_samples
 def merge_results(compressed_paths: list[Path]) -> subprocess.CompletedProcess[str]:
     with tempfile.TemporaryDirectory() as directory:
         for index, path in enumerate(compressed_paths):
-            Path(directory, f"{index}-{path.parent.name}").write_bytes(gzip.decompress(path.read_bytes()))
-        command = ["storylog", "bench", "merge", "--json", "--timeline", *map(str, Path(directory).iterdir())]
+            Path(directory, f"{index}-{path.parent.name}").write_bytes(lzma.decompress(path.read_bytes()))
+        command = [
+            "storylog",
+            "bench",
+            "merge",
+            "--json",
+            "--timeline",
+            "--allow-missing",
+            *map(str, Path(directory).iterdir()),
+        ]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
 
 
@@ -33,7 +41,7 @@ def main() -> int:
 
     if not list_paths("usage.gz"):
         parser.error(f"directory={options.directory} has no run with name={options.name!r}")
-    merge = merge_results(list_paths("result.gz"))
+    merge = merge_results(list_paths("result.xz"))
     if options.json:
         print(merge.stdout, end="")
     else:

@@ -132,7 +132,7 @@ class RunReport:
             if samples[-1]["second"] < self.seconds.stop:
                 faults["ended"] = samples[-1]["second"]
             for fault, second in faults.items():
-                hot_shard_count = self.hot_leaders.get(second, []).count(process)
+                hot_shard_count = self.hot_leaders.get(second - 1, []).count(process)
                 yield {"process": process, "fault": fault, "second": second, "led_hot_shards": hot_shard_count}
 
     def list_role_usage(self) -> Iterable[Sample]:

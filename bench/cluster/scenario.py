@@ -2,6 +2,7 @@
 
 import argparse
 import gzip
+import lzma
 import os
 import time
 from collections.abc import Callable, Iterable
@@ -79,8 +80,8 @@ class Scenario:
         try:
             self.run_client(role, ["storylog", "bench", *arguments, *self.options.bench_arguments])
         finally:
-            if result_path.exists():
-                self.get_output_path("result.gz").write_bytes(gzip.compress(result_path.read_bytes()))
+            if result_path.exists() and (result := result_path.read_bytes()):
+                self.get_output_path("result.xz").write_bytes(lzma.compress(result))
 
     def record_history(self) -> None:
         self.wait_until(0)

@@ -2,6 +2,7 @@
 
 #include "core/event_record.h"
 #include "core/logging.h"
+#include "core/zstd_frame.h"
 
 namespace storylog::bench {
 namespace {
@@ -13,13 +14,13 @@ std::string make_operation_id(size_t event_index) { return fmt::format("{:08}", 
 
 class MessageSink final : public EventSink {
  public:
-  MessageSink(Runtime& runtime, MessageLog& log, std::string story, size_t events_per_message)
-      : runtime_(runtime), log_(log), story_(std::move(story)), events_per_message_(events_per_message) {}
+  MessageSink(Runtime& runtime, MessageLog& log, std::string story, MessageFormat format)
+      : runtime_(runtime), log_(log), story_(std::move(story)), format_(format) {}
 
   void append_event(const NewEvent& event, AppendCallback callback) override {
     append_event_record(records_, {{}, make_operation_id(callbacks_.size()), event.kind, event.run_id, event.payload});
     callbacks_.push_back(std::move(callback));
-    if (callbacks_.size() >= events_per_message_) {
+    if (callbacks_.size() >= format_.max_event_count) {
       publish_records();
     } else if (callbacks_.size() == 1) {
       runtime_.post_task([this] { publish_records(); });
@@ -29,6 +30,7 @@ class MessageSink final : public EventSink {
  private:
   void publish_records() {
     if (callbacks_.empty()) return;
+    if (format_.is_compressed) append_zstd_frame(records_, std::exchange(records_, {}));
     log_.publish_message(
         story_, records_, [callbacks = std::exchange(callbacks_, {})](const Result<Timestamp>& position) {
           for (size_t index = 0; index < callbacks.size(); ++index) {
@@ -42,14 +44,15 @@ class MessageSink final : public EventSink {
   Runtime& runtime_;
   MessageLog& log_;
   const std::string story_;
-  const size_t events_per_message_;
+  const MessageFormat format_;
   std::string records_;
   std::vector<AppendCallback> callbacks_;
 };
 
 class MessageSource final : public EventSource {
  public:
-  MessageSource(Runtime& runtime, MessageLog& log, const std::string& story) : runtime_(runtime) {
+  MessageSource(Runtime& runtime, MessageLog& log, const std::string& story, MessageFormat format)
+      : runtime_(runtime), format_(format) {
     log.subscribe_story(
         story, [this](Timestamp position, std::string_view message) { add_message(position, message); },
         [this] { schedule_delivery(); });
@@ -62,9 +65,10 @@ class MessageSource final : public EventSource {
 
  private:
   void add_message(Timestamp position, std::string_view message) {
-    STORYLOG_CHECK(count_event_records(message), "the peer returned a malformed message");
+    Result<std::string> content = format_.is_compressed ? decompress_zstd_frame(message) : std::string(message);
+    STORYLOG_CHECK(content && count_event_records(*content), "the peer returned a malformed message");
     if (batch_.events.empty()) schedule_delivery();
-    const auto records = std::make_shared<const std::string>(message);
+    const auto records = std::make_shared<const std::string>(std::move(*content));
     for (const EventView event : EventRecords(*records)) {
       batch_.events.push_back({position, {}, event.operation_id, event.kind, event.run_id, event.payload});
     }
@@ -81,6 +85,7 @@ class MessageSource final : public EventSource {
   }
 
   Runtime& runtime_;
+  const MessageFormat format_;
   EventBatch batch_;
   Callback<EventBatch> callback_;
   bool is_delivery_scheduled_ = false;
@@ -88,29 +93,28 @@ class MessageSource final : public EventSource {
 
 class PeerClient final : public LogClient {
  public:
-  PeerClient(Runtime& runtime, std::unique_ptr<MessageLog> log, size_t events_per_message)
-      : runtime_(runtime), log_(std::move(log)), events_per_message_(events_per_message) {}
+  PeerClient(Runtime& runtime, std::unique_ptr<MessageLog> log, MessageFormat format)
+      : runtime_(runtime), log_(std::move(log)), format_(format) {}
 
   // Both peers create a story with its first message.
   void open_story(const std::string& /*path*/, Callback<void> callback) override { callback({}); }
   std::unique_ptr<EventSink> create_sink(const std::string& path) override {
-    return std::make_unique<MessageSink>(runtime_, *log_, path, events_per_message_);
+    return std::make_unique<MessageSink>(runtime_, *log_, path, format_);
   }
   std::unique_ptr<EventSource> create_source(const std::string& path, const FollowOptions& /*options*/) override {
-    return std::make_unique<MessageSource>(runtime_, *log_, path);
+    return std::make_unique<MessageSource>(runtime_, *log_, path, format_);
   }
 
  private:
   Runtime& runtime_;
   const std::unique_ptr<MessageLog> log_;
-  const size_t events_per_message_;
+  const MessageFormat format_;
 };
 
 }  // namespace
 
-std::unique_ptr<LogClient> create_peer_client(Runtime& runtime, std::unique_ptr<MessageLog> log,
-                                              size_t events_per_message) {
-  return std::make_unique<PeerClient>(runtime, std::move(log), events_per_message);
+std::unique_ptr<LogClient> create_peer_client(Runtime& runtime, std::unique_ptr<MessageLog> log, MessageFormat format) {
+  return std::make_unique<PeerClient>(runtime, std::move(log), format);
 }
 
 size_t parse_name_index(const std::string& name) { return std::stoul(name.substr(name.rfind('-') + 1)); }

@@ -20,9 +20,13 @@ class MessageLog {
   virtual void subscribe_story(const std::string& story, MessageHandler on_message, Task on_subscribed) = 0;
 };
 
-// The appends of one loop iteration share messages of up to `events_per_message` events. Filters are unsupported.
-std::unique_ptr<LogClient> create_peer_client(Runtime& runtime, std::unique_ptr<MessageLog> log,
-                                              size_t events_per_message);
+struct MessageFormat {
+  uint64_t max_event_count = 1;
+  bool is_compressed = false;  // With zstd, at storylog's level.
+};
+
+// The appends of one loop iteration share messages. Filters are unsupported.
+std::unique_ptr<LogClient> create_peer_client(Runtime& runtime, std::unique_ptr<MessageLog> log, MessageFormat format);
 
 // Returns the number at the end of a name. Placing stories by it spreads the busiest ones evenly over shards.
 size_t parse_name_index(const std::string& name);

@@ -14,7 +14,7 @@ struct PeerArguments {
   cli::LoadArguments load;
   std::vector<Address> addresses;
   std::vector<std::string> server_pids;
-  uint64_t events_per_message = 1;
+  MessageFormat format;
   uint64_t stream_count = 8;
 };
 
@@ -45,8 +45,7 @@ class PeerTarget : public BenchTarget {
       : arguments_(arguments), create_log_(create_log), shard_addresses_(std::move(shard_addresses)) {}
 
   std::unique_ptr<LogClient> create_client(ThreadContext& context) override {
-    return create_peer_client(context.runtime, create_log_(context.runtime, shard_addresses_),
-                              arguments_.events_per_message);
+    return create_peer_client(context.runtime, create_log_(context.runtime, shard_addresses_), arguments_.format);
   }
 
   ActivityList create_monitors(ThreadContext& context, uint32_t /*process_index*/) override {
@@ -97,7 +96,8 @@ void add_peer_options(cli::Command& command, PeerArguments& arguments) {
   arguments.load.workload.ramps_existing_stories = true;
   command.add_required_option("--address", arguments.addresses, "A Valkey primary or a NATS server; repeatable");
   command.add_option("--server-pid", arguments.server_pids, "A process whose CPU time counts; repeatable");
-  command.add_option("--events-per-message", arguments.events_per_message, "Pack up to this many events together");
+  command.add_option("--events-per-message", arguments.format.max_event_count, "Pack up to this many events together");
+  command.add_flag("--compress", arguments.format.is_compressed, "Compress each message with zstd");
   add_load_options(command, arguments.load);
 }
 

@@ -96,7 +96,7 @@ void Measurements::add_measurements(const Measurements& other) {
   violation_count += other.violation_count - other.violations.size();
 }
 
-Result<Measurements> combine_results(const std::vector<ProcessResult>& results) {
+Result<Measurements> combine_results(const std::vector<ProcessResult>& results, bool allows_missing) {
   Measurements total;
   std::set<uint64_t> process_indexes;
   for (const ProcessResult& result : results) {
@@ -108,11 +108,17 @@ Result<Measurements> combine_results(const std::vector<ProcessResult>& results) 
     if (!process_indexes.insert(*result.process_index).second) {
       return make_error(ErrorCode::kInvalidArgument, "two results have process_index={}", *result.process_index);
     }
-    if (results.size() != result.workload.process_count) {
-      return make_error(ErrorCode::kInvalidArgument, "result_count={} differs from process_count={}", results.size(),
-                        result.workload.process_count);
-    }
     total.add_measurements(result.measurements);
+  }
+  if (const uint64_t process_count = results.front().workload.process_count; results.size() != process_count) {
+    const Error error = make_error(ErrorCode::kInvalidArgument, "result_count={} differs from process_count={}",
+                                   results.size(), process_count);
+    if (!allows_missing) return error;
+    total.add_violation(error.message + ", so the stories are not verified");
+    for (auto& [story_index, story] : total.stories) {
+      story.appends = {};
+      story.reads.clear();
+    }
   }
   return total;
 }

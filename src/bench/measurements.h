@@ -98,7 +98,8 @@ struct ProcessResult {
 };
 
 // Requires exactly one result from each process of one run, and otherwise returns kInvalidArgument.
-Result<Measurements> combine_results(const std::vector<ProcessResult>& results);
+// With `allows_missing`, missing results are a violation instead.
+Result<Measurements> combine_results(const std::vector<ProcessResult>& results, bool allows_missing = false);
 
 // Adds the violations that the histories reveal. `measurements` must include every process of the run.
 void verify_histories(const Workload& workload, Measurements& measurements);

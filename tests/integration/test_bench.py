@@ -114,6 +114,9 @@ def test_merges_processes_that_share_a_workload(shared_cluster, tmp_path):
     assert replay["event_count"] == summary["events_checked_by_digest"]
 
     assert "process_count=3" in run_storylog("bench", "merge", paths[0], expected_status=2).record["message"]
+    violation, partial = run_storylog("bench", "merge", "--allow-missing", paths[0], expected_status=1).records
+    assert "not verified" in violation["violation"]
+    assert partial["offered_per_second"] > partial["events_checked_by_digest"] == 0
     paths[1].write_bytes(paths[1].read_bytes()[:500])
     assert "not a result file" in run_storylog("bench", "merge", *paths, expected_status=2).record["message"]
 
@@ -144,10 +147,10 @@ def test_local_script_kills_a_keeper_and_cleans_up(tmp_path):
     assert summary["events_checked_by_digest"] > 0
 
 
-@pytest.mark.parametrize("peer", ["valkey", "nats"])
-def test_peer_script_verifies_the_same_load(peer, tmp_path):
+@pytest.mark.parametrize(("peer", "flags"), [("valkey", []), ("valkey", ["--compress"]), ("nats", [])])
+def test_peer_script_verifies_the_same_load(peer, flags, tmp_path):
     if not shutil.which(f"{peer}-server"):
         pytest.skip(f"{peer}-server is not on PATH")
-    options = ["--shards=2", "--batch-size=4", "--events-per-message=3"]
+    options = ["--shards=2", "--batch-size=4", "--events-per-message=3", *flags]
     summary = run_script("run_peer.py", peer, *SHORT_RUN, *options, temporary_directory=tmp_path)[-1]
     assert summary["events_checked_by_digest"] == 2 * summary["offered_per_second"]

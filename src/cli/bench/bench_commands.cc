@@ -30,6 +30,7 @@ ExitStatus run_bench(const BenchArguments& arguments, Output& output) {
 struct MergeArguments {
   std::vector<std::string> paths;
   bool prints_timeline = false;
+  bool allows_missing = false;
 };
 
 ExitStatus run_merge(const MergeArguments& arguments, Output& output) {
@@ -43,7 +44,7 @@ ExitStatus run_merge(const MergeArguments& arguments, Output& output) {
       return output.report_usage_error(fmt::format("{} is not a result file: {}", path, result.error().message));
     results.push_back(std::move(*result));
   }
-  Result<bench::Measurements> total = combine_results(results);
+  Result<bench::Measurements> total = combine_results(results, arguments.allows_missing);
   if (!total) return output.report_usage_error(total.error().message);
   return write_run_report(results.front().workload, std::move(*total), arguments.prints_timeline, output);
 }
@@ -163,6 +164,8 @@ void declare_bench_commands(Command& root) {
   Command& merge = bench.add_subcommand("merge", "Verify and summarize a run of several processes");
   auto& merge_arguments = merge.set_action(run_merge);
   merge.add_required_option("files", merge_arguments.paths, "The result file of every process");
+  merge.add_flag("--allow-missing", merge_arguments.allows_missing,
+                 "If results are missing, report a violation and the figures of the others");
   merge.add_flag("--timeline", merge_arguments.prints_timeline, "Also print each second's figures");
 
   Command& replay = bench.add_subcommand("replay", "Measure one reader on events that the benchmark has written");
