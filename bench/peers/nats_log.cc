@@ -1,6 +1,7 @@
 #include "peers/nats_log.h"
 
 #include <array>
+#include <list>
 #include <map>
 #include <unordered_map>
 
@@ -105,21 +106,32 @@ class NatsLog final : public MessageLog {
         [on_stored = std::move(on_stored)](std::string_view reply) { on_stored(parse_publish_reply(reply)); });
   }
 
-  // The cheapest kind of consumer: ephemeral, unreplicated and without acknowledgements.
+  // The cheapest kind of consumer: in memory, unreplicated and without acknowledgements.
   void subscribe_story(const std::string& story, MessageHandler on_message, Task on_subscribed) override {
     NatsConnection& connection = get_connection(story);
     const std::string stream = fmt::format("stream-{}", get_stream_index(story));
-    const json::object config{{"deliver_subject", connection.add_subscription(std::move(on_message))},
+    const std::string name = fmt::format("consumer-{:x}", runtime_.generate_random());
+    const json::object config{{"durable_name", name},
+                              {"deliver_subject", connection.add_subscription(std::move(on_message))},
                               {"filter_subject", get_subject(story)},
                               {"ack_policy", "none"},
                               {"num_replicas", 1},
                               {"mem_storage", true}};
-    connection.send_request(
-        "$JS.API.CONSUMER.CREATE." + stream, json::serialize(json::object{{"stream_name", stream}, {"config", config}}),
-        [on_subscribed](std::string_view reply) {
-          STORYLOG_CHECK(!json::parse(reply).as_object().contains("error"), "NATS replied {}", reply);
-          on_subscribed();
-        });
+    std::optional<PeriodicTimer>& retry_timer = subscription_timers_.emplace_back();
+    const auto create_consumer = [=, &connection, &retry_timer] {
+      connection.send_request(fmt::format("$JS.API.CONSUMER.DURABLE.CREATE.{}.{}", stream, name),
+                              json::serialize(json::object{{"stream_name", stream}, {"config", config}}),
+                              [on_subscribed, &retry_timer](std::string_view reply) {
+                                STORYLOG_CHECK(!json::parse(reply).as_object().contains("error"), "NATS replied {}",
+                                               reply);
+                                if (!retry_timer) return;
+                                retry_timer.reset();
+                                on_subscribed();
+                              });
+    };
+    // The consumer's server drops its reply if it has not yet learned of the new connection's inbox.
+    retry_timer.emplace(runtime_, 1s, create_consumer);
+    create_consumer();
   }
 
  private:
@@ -136,6 +148,7 @@ class NatsLog final : public MessageLog {
   Runtime& runtime_;
   const std::vector<Address> stream_leaders_;
   std::map<Address, NatsConnection> connections_;
+  std::list<std::optional<PeriodicTimer>> subscription_timers_;  // Each is empty once its consumer is confirmed.
 };
 
 }  // namespace
