@@ -12,5 +12,5 @@ target_link_libraries(storylog PRIVATE
 if(NOT STORYLOG_SANITIZER)
   target_link_options(storylog PRIVATE -static-libgcc -static-libstdc++)
   target_link_libraries(storylog PRIVATE libtcmalloc_minimal.a)
-  set_source_files_properties(main.cc PROPERTIES COMPILE_DEFINITIONS STORYLOG_USES_TCMALLOC)
+  set_source_files_properties(huge_page_allocator.cc PROPERTIES COMPILE_DEFINITIONS STORYLOG_USES_TCMALLOC)
 endif()

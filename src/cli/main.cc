@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "cli/command.h"
-#include "runtime/linux/huge_page_allocator.h"
 
 namespace {
 
@@ -35,9 +34,6 @@ void open_closed_standard_streams() {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-#ifdef STORYLOG_USES_TCMALLOC
-  storylog::install_huge_page_allocator();
-#endif
   open_closed_standard_streams();
   raise_file_descriptor_limit();
   grow_file_descriptor_table();

@@ -4,6 +4,7 @@
 #include "bench/report.h"
 #include "cli/bench/load_arguments.h"
 #include "cli/bench/report_output.h"
+#include "cli/huge_page_allocator.h"
 #include "cli/read_options.h"
 #include "client/threaded/credentials.h"
 #include "client/threaded/endpoint.h"
@@ -23,6 +24,7 @@ ExitStatus run_bench(const BenchArguments& arguments, Output& output) {
   if (!coordinators) return output.report_usage_error(coordinators.error().message);
   const Result<NetworkDecorator> decorator = load_credentials(arguments.connection.credentials);
   if (!decorator) return output.report_error(decorator.error());
+  install_huge_page_allocator();
   bench::ClusterTarget target(*coordinators, *decorator);
   return run_load(arguments.load, target, output);
 }

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/huge_page_allocator.h"
 #include "core/names.h"
 #include "server/boot_id.h"
 #include "server/configuration.h"
@@ -53,6 +54,7 @@ ExitStatus run_server_command(const ServerArguments& arguments, Output& output) 
   if (arguments.should_list_settings) return list_settings(output);
   const Result<ServerOptions> options = resolve_options(arguments);
   if (!options) return output.report_usage_error(options.error().message);
+  install_huge_page_allocator();
   const Result<void> result = run_server(*options);
   if (result) return ExitStatus::kSuccess;
   const Error& error = result.error();

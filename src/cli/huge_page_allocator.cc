@@ -1,4 +1,4 @@
-#include "runtime/linux/huge_page_allocator.h"
+#include "cli/huge_page_allocator.h"
 
 #include <gperftools/malloc_extension.h>
 #include <sys/mman.h>
@@ -7,7 +7,9 @@
 
 #include "core/units.h"
 
-namespace storylog {
+namespace storylog::cli {
+
+#ifdef STORYLOG_USES_TCMALLOC
 namespace {
 
 class HugePageAllocator final : public SysAllocator {
@@ -32,5 +34,8 @@ class HugePageAllocator final : public SysAllocator {
 
 // The allocator is never destroyed, because memory is allocated until the process ends.
 void install_huge_page_allocator() { MallocExtension::instance()->SetSystemAllocator(new HugePageAllocator); }
+#else
+void install_huge_page_allocator() {}
+#endif
 
-}  // namespace storylog
+}  // namespace storylog::cli
