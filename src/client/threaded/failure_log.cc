@@ -18,6 +18,7 @@ WriterError make_writer_error(std::vector<FailedEvent> events) {
 }
 
 void FailureLog::print_failures() {
+  const std::lock_guard lock(print_mutex_);
   if (const FlushResult result = take_all_failures(); !result) {
     std::cerr << "storylog: a buffered append failed: " << get_error_name(result.error().code) << ": "
               << result.error().message << '\n';

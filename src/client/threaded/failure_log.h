@@ -26,6 +26,7 @@ class FailureLog {
   FlushResult take_all_failures();
 
  private:
+  std::mutex print_mutex_;  // No thread ends the process while another one prints the failures.
   std::mutex mutex_;
   std::atomic<bool> has_failures_ = false;  // Keeps the lock off the path of successful appends.
   std::map<uint64_t, std::vector<FailedEvent>> events_;
