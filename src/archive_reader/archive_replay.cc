@@ -165,9 +165,8 @@ class ArchivePlanner {
   Timestamp get_complete_through(const ArchivedStory& story) const {
     const Timestamp start = std::max({start_, story.record.story.created_at, get_expired_through(story)});
     const std::vector<Extent>& extents = story.catalog.extents;
-    const auto gap = std::ranges::find_if(extents, [&](const Extent& extent) {
-      return extent.is_lost && !extent.file && extent.start >= story.archived_through && extent.end > start;
-    });
+    const auto gap = std::ranges::find_if(
+        extents, [&](const Extent& extent) { return story.is_unproven_gap(extent) && extent.end > start; });
     return std::max({gap == extents.end() ? story.catalog.merged_through : gap->start, story.record.story.created_at,
                      story.record.expired_through});
   }

@@ -117,11 +117,11 @@ class Verifier {
   static void add_unexplained_losses(const ArchivedStory& story, const TimeSet& explained_times,
                                      std::vector<ArchiveLoss>& losses) {
     for (const Extent& extent : story.catalog.extents) {
-      if (!is_retained(story, extent) || (extent.level == 0 && extent.file && extent.empty_through == extent.end))
-        continue;
+      const bool is_empty = extent.level == 0 && extent.empty_through == extent.end;
+      if (!is_retained(story, extent) || is_empty || story.is_unproven_gap(extent)) continue;
       const TimeSet missing_times =
           TimeSet(make_interval(std::max(extent.start, story.catalog.expired_through), extent.end)) - explained_times;
-      ArchiveLoss loss{.cause = "the catalog has this range, but no object holds it"};
+      ArchiveLoss loss{.cause = "the catalog has this range, but no object in segments/ holds it"};
       if (extent.file && extent.level == 0) loss.object_key = make_archive_key(extent.file);
       for (const auto& interval : missing_times) {
         loss.ranges.push_back(

@@ -16,6 +16,10 @@ struct ArchivedStory {
   // Everything below it had been archived before the objects were listed. A later gap may be no loss: a listing is no
   // snapshot, and extents are archived out of order.
   Timestamp archived_through = Timestamp::max();
+
+  bool is_unproven_gap(const Extent& extent) const {
+    return extent.is_lost && !extent.file && extent.start >= archived_through;
+  }
 };
 
 // Reads the stories of an archive without a cluster, which may also be running. Returns one element for each path, in

@@ -6,6 +6,7 @@ import time
 import pytest
 
 import storylog
+from support.cli import run_storylog
 from support.recovery import (
     SETTINGS,
     append_events,
@@ -95,6 +96,7 @@ def test_idle_time_that_the_backup_proves_is_not_lost(start_cluster):
         events = append_events(client, "c/idle")
     end = events[-1][0] + 10**9
     wait_until_chronicle_archived(cluster, "c", end)
+    run_storylog("archive", "verify", f"--set=archive.directory={cluster.directory / 'archive'}")
     for _ in range(2):
         restore_archive(cluster)
         with storylog.connect(cluster.endpoint, timeout=60) as client:
@@ -191,11 +193,14 @@ def test_gap_in_the_archive_is_a_loss_only_if_it_was_once_archived(start_cluster
     finish_backup(cluster, backup)
     for path in objects[1] - objects[0]:
         (backup / path).unlink()
+    shutil.rmtree(backup / "summaries")
 
     event, verdict = replay_archive(backup, "c/s", expected_status=3).records
     assert event["operation_id"] == events[0][1]
     assert verdict["complete_through"] <= storylog.format_timestamp(events[1][0])
     event, _ = replay_archive(backup, "c/s", f"--start={events[2][0]}", expected_status=0).records
     assert event["operation_id"] == events[2][1]
+    run_storylog("archive", "verify", f"--set=archive.directory={backup}")
     start_backup(cluster, backup)
+    run_storylog("archive", "verify", f"--set=archive.directory={backup}", expected_status=1)
     assert replay_archive(backup, "c/s", expected_status=1).records[-1]["error"] == "DATA_LOSS"
