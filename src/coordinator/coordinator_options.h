@@ -13,7 +13,7 @@ struct CoordinatorOptions {
   Duration retention{};
   uint64_t expected_rate_per_shard = 20'000;
   Duration replace_after = 45s;
-  double max_utilization = 0.65;
+  double max_utilization = 0.55;
   uint64_t max_shard_count = 64;
   Duration merge_after = 1min;
 

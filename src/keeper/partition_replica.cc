@@ -28,6 +28,7 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
         make_error(ErrorCode::kDataLoss, "partition={} cannot apply the entry at index={}: {}", partition_.id,
                    entry.index, applied.error().message));
   }
+  if (leadership_) leadership_->load_meter.count_commit(partition_.keeper.node.clock.get_time() - entry.clock);
   if (leadership_) leadership_->proposer.handle_applied_entry(entry.index);
   if (leadership_ && partition_.state.has_ended_shard()) {
     leadership_->appender.handle_shard_end();

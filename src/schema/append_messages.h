@@ -78,8 +78,6 @@ struct AppendRequest {
   // The same in all attempts to store an event. The request is rejected unless the shard is closed through it, and no
   // id at or above it has expired that could decide an outcome. So each attempt finds what another one stored.
   Timestamp id_horizon;
-  // For the balancer: on several shards, keeping the order of the offered events would lower their rate.
-  bool is_unsplittable = false;
   // The story's shard that contains hash 0. Required if the request has a caller-chosen id, and `shard` is another
   // shard with `routes_by_writer`.
   std::optional<ShardReference> id_owner;
@@ -88,8 +86,7 @@ struct AppendRequest {
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
-                  (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (14, is_unsplittable),
-                  (15, id_owner), (18, waits_for_tick))
+                  (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick))
 };
 
 }  // namespace storylog

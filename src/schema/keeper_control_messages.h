@@ -192,23 +192,24 @@ struct AppendLoad {
   uint64_t events_per_second = 0;  // Stored.
   uint64_t bytes_per_second = 0;
   uint64_t requests_per_second = 0;
-  uint64_t offered_events_per_second = 0;       // Reported by writers; at least events_per_second.
-  uint64_t backlog_event_count = 0;             // Reported by writers as not sent yet.
-  uint64_t shed_requests_per_second = 0;        // Rejected by admission control.
-  uint64_t unsplittable_events_per_second = 0;  // Of the offered ones. See AppendRequest.
+  uint64_t backlog_event_count = 0;       // Reported by writers as not sent yet.
+  uint64_t shed_requests_per_second = 0;  // Rejected by admission control.
 
-  STORYLOG_FIELDS((1, events_per_second), (2, bytes_per_second), (3, requests_per_second),
-                  (4, offered_events_per_second), (5, backlog_event_count), (6, shed_requests_per_second),
-                  (7, unsplittable_events_per_second))
+  STORYLOG_FIELDS((1, events_per_second), (2, bytes_per_second), (3, requests_per_second), (5, backlog_event_count),
+                  (6, shed_requests_per_second))
 };
 
 struct ShardLoad {
   StoryId story;
   ShardDescriptor shard;
   AppendLoad load;
-  bool is_overloaded = false;  // Admission control delays or sheds its appends.
+  bool is_overloaded = false;              // Admission control delays or sheds its appends.
+  uint64_t offered_events_per_second = 0;  // Reported by writers. It omits bursts, and is 0 for the first 400 ms.
+  uint64_t offered_rate_growth = 0;        // The rise of that rate per second, or 0 unless it rises steadily.
+  uint32_t writer_count = 0;  // The number of equally busy writers that would spread the events as evenly, up to 64.
 
-  STORYLOG_FIELDS((1, story), (2, shard), (3, load), (4, is_overloaded))
+  STORYLOG_FIELDS((1, story), (2, shard), (3, load), (4, is_overloaded), (5, offered_events_per_second),
+                  (6, offered_rate_growth), (7, writer_count))
 };
 
 struct PartitionLoad {
@@ -221,22 +222,29 @@ struct PartitionLoad {
   std::vector<ShardLoad> busiest_shards;  // Up to 32 open shards with traffic, by descending offered rate.
   Timestamp committed_through;            // The clock of the last applied entry, or the epoch if none.
   Duration commit_lag{};                  // The age of `committed_through`.
-  std::string loss_cause;                 // Not empty while committed entries are lost on every keeper.
+  Duration commit_latency{};  // The mean time from the creation of a recent entry to its commit. Zero unless leading.
+  std::string loss_cause;     // Not empty while committed entries are lost on every keeper.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, is_leader), (4, is_caught_up), (5, shard_count), (6, load),
-                  (7, busiest_shards), (8, committed_through), (9, commit_lag), (20, loss_cause))
+                  (7, busiest_shards), (8, committed_through), (9, commit_lag), (10, commit_latency), (20, loss_cause))
 };
 
 struct KeeperLoad {
-  double loop_utilization = 0;  // The share of time that the event loop was busy, from 0 to 1.
+  // A stolen millisecond delays every request, whereas a busy one delays only those that need its core.
+  static constexpr double kStolenTimeWeight = 2;
+
+  // See ResourceMonitor. Each is between 0 and 1.
+  double own_utilization = 0;
+  double cpu_utilization = 0;
+  double stolen_share = 0;
   uint64_t wal_bytes = 0;
   uint64_t index_bytes = 0;
   std::string back_pressure_cause;  // Not empty while appends are rejected for lack of disk space or memory.
   std::vector<PartitionLoad> partitions;
   Duration clock_error{};
 
-  STORYLOG_FIELDS((1, loop_utilization), (2, wal_bytes), (3, index_bytes), (4, back_pressure_cause), (5, partitions),
-                  (6, clock_error))
+  STORYLOG_FIELDS((1, own_utilization), (2, wal_bytes), (3, index_bytes), (4, back_pressure_cause), (5, partitions),
+                  (6, clock_error), (10, cpu_utilization), (11, stolen_share))
 };
 
 struct GetKeeperLoadRequest {

@@ -4,6 +4,7 @@
 #include <limits>
 #include <unordered_map>
 
+#include "coordinator/cluster/load_averages.h"
 #include "core/bytes.h"
 #include "core/hash.h"
 #include "core/logging.h"
@@ -11,104 +12,142 @@
 namespace storylog {
 namespace {
 
-constexpr double kFollowerShare = 0.4;  // A follower's work, relative to the leader's.
-// The slowest keeper does this much work. It keeps an idle keeper's overhead from being attributed to a low-rate shard.
-constexpr double kMinKeeperWorkRate = 10'000;
-
-const PartitionLoad* find_replica_load(const NodeView& keeper, PartitionId partition) {
-  const auto replica = std::ranges::find(keeper.load.partitions, partition, &PartitionLoad::partition);
-  return replica == keeper.load.partitions.end() ? nullptr : &*replica;
+// A least-squares fit, in which the overhead of keepers with little work has little weight.
+double fit_unit_cost(const ClusterView& view) {
+  // The slowest keeper does this much work. It keeps an idle cluster's overhead from being attributed to its shards.
+  constexpr double kMinKeeperWorkRate = 10'000;
+  std::unordered_map<std::string_view, double> work_rates = compute_keeper_work_rates(view);
+  double product_sum = 0;
+  double square_sum = 1;
+  for (const auto& [name, node] : view.nodes) {
+    const double work_rate = node.status.is_live ? work_rates[name] : 0;
+    product_sum += work_rate * get_own_utilization(node.load);
+    square_sum += work_rate * work_rate;
+  }
+  return std::min(product_sum / square_sum, 1 / kMinKeeperWorkRate);
 }
 
 }  // namespace
 
-double compute_work_rate(const AppendLoad& load) {
-  constexpr uint64_t kWorkPerRequest = 8;
-  const uint64_t work_rate =
-      load.events_per_second + load.bytes_per_second / kKiB + load.requests_per_second * kWorkPerRequest;
-  return static_cast<double>(work_rate);
-}
-
-LoadModel::LoadModel(const ClusterView& view, uint64_t seed) {
-  constexpr double kMaxTieBreaker = 0.01;
+LoadModel::LoadModel(const ClusterView& view, uint64_t seed) : unit_cost_(fit_unit_cost(view)) {
   std::unordered_map<std::string_view, size_t> keeper_indexes;
+  keepers_.emplace_back();  // Index 0 stands for every member that is not registered.
   for (const auto& [name, node] : view.nodes) {
     if (node.status.node.role != NodeRole::kKeeper) continue;
+    const LoadAverages& averages = node.averages;
+    // The cost of the current work is added below.
+    const double utilization =
+        averages.utilization + KeeperLoad::kStolenTimeWeight * averages.stolen_share - unit_cost_ * averages.work_rate;
     keeper_indexes[name] = keepers_.size();
-    keepers_.push_back({node.utilization, node.load.back_pressure_cause.empty() ? node.utilization : 1});
+    keepers_.push_back({utilization, node.is_slow(), !node.load.back_pressure_cause.empty()});
   }
   for (const auto& [id, record] : view.partitions) {
     if (!view.has_live_leader(record)) continue;
-    const std::vector<EpochMember>& members = record.epochs.back().members;
-    const PartitionLoad* load = find_replica_load(*view.find_node(members.front().node.name), id);
-    const double work_rate = load != nullptr ? compute_work_rate(load->load) : 0;
     PartitionEstimate& partition = partitions_[id];
-    partition.shard_count = load != nullptr ? load->shard_count : 0;
-    partition.tie_breaker = kMaxTieBreaker * static_cast<uint32_t>(compute_hash64(view_bytes(id), seed)) / UINT32_MAX;
-    max_shard_count_ = std::max(max_shard_count_, partition.shard_count);
-    for (const EpochMember& member : members) {
-      const auto index = keeper_indexes.find(member.node.name);
-      if (index == keeper_indexes.end()) continue;
-      keepers_[index->second].work_rate += partition.member_indexes.empty() ? work_rate : work_rate * kFollowerShare;
-      partition.member_indexes.push_back(index->second);
+    partition.placed_count = 1.0 * static_cast<uint32_t>(compute_hash64(view_bytes(id), seed)) / UINT32_MAX;
+    for (const EpochMember& member : record.epochs.back().members) {
+      partition.member_indexes.push_back(keeper_indexes[member.node.name]);
     }
+    ++keepers_[partition.member_indexes.front()].led_partition_count;
+    const PartitionLoad* load = view.find_leader_load(record);
+    if (load == nullptr) continue;
+    partition.shard_count = load->shard_count;
+    max_shard_count_ = std::max(max_shard_count_, partition.shard_count);
+    double cost = unit_cost_ * compute_work_rate(load->load);
+    for (const ShardLoad& shard : load->busiest_shards) {
+      cost += estimate_cost(shard) - unit_cost_ * compute_work_rate(shard.load);
+    }
+    add_cost(id, cost);
   }
 }
 
-// The busiest member matters because it can delay commits, and the shard count because idle stories can become busy.
-double LoadModel::compute_score(const PartitionEstimate& partition) const {
-  constexpr double kBusiestMemberWeight = 0.5;
-  constexpr double kShardCountWeight = 0.2;
+double LoadModel::compute_mean_utilization() const {
+  double sum = 0;
+  int leader_count = 0;
+  for (const KeeperEstimate& keeper : keepers_) {
+    if (keeper.is_slow || keeper.led_partition_count == 0) continue;
+    sum += keeper.utilization;
+    ++leader_count;
+  }
+  return sum / std::max(leader_count, 1);
+}
+
+double LoadModel::estimate_cost(const ShardLoad& shard, Duration forecast_time) const {
+  // A new or rarely used shard has no steady offered rate.
+  if (shard.offered_events_per_second == 0) return unit_cost_ * compute_work_rate(shard.load);
+  const double work_per_event =
+      compute_work_rate(shard.load) / std::max(static_cast<double>(shard.load.events_per_second), 1.0);
+  const double rise = static_cast<double>(shard.offered_rate_growth) * forecast_time / 1s;
+  return unit_cost_ * work_per_event * (static_cast<double>(shard.offered_events_per_second) + rise);
+}
+
+// The busiest member matters too, because it serves reads and can delay commits.
+double LoadModel::compute_load(const PartitionEstimate& partition) const {
   double max_utilization = 0;
+  bool is_full = false;
   for (const size_t index : partition.member_indexes) {
     max_utilization = std::max(max_utilization, keepers_[index].utilization);
+    is_full |= keepers_[index].is_full;
   }
-  return keepers_[partition.member_indexes.front()].utilization + kBusiestMemberWeight * max_utilization +
-         kShardCountWeight * static_cast<double>(partition.shard_count) / static_cast<double>(max_shard_count_) +
-         partition.tie_breaker;
+  const double leader_utilization = keepers_[partition.member_indexes.front()].utilization;
+  return (1 - kFollowerShare) * leader_utilization + kFollowerShare * max_utilization + (is_full ? 1 : 0);
 }
 
-PartitionId LoadModel::choose_partition(const ShardCounts& shard_counts) const {
+// The shard count matters because idle stories can become busy.
+double LoadModel::compute_placement_weight(const PartitionEstimate& partition) const {
+  constexpr double kMinSpareCapacity = 0.01;
+  const KeeperEstimate& leader = keepers_[partition.member_indexes.front()];
+  const double spare_capacity = std::max(leader.is_slow ? 0 : 1 - compute_load(partition), kMinSpareCapacity);
+  const double shard_share = static_cast<double>(partition.shard_count) / static_cast<double>(max_shard_count_);
+  // A faster machine has more capacity left, and also needs less of it for each shard.
+  return spare_capacity * spare_capacity * (3 - shard_share) / leader.led_partition_count;
+}
+
+PartitionId LoadModel::place_shard(ShardCounts& shard_counts) {
   STORYLOG_CHECK(!partitions_.empty());
   PartitionId best_partition;
   std::pair<uint32_t, double> best_rank(std::numeric_limits<uint32_t>::max(), 0);
   for (const auto& [id, partition] : partitions_) {
     const auto count = shard_counts.find(id);
-    const std::pair rank(count == shard_counts.end() ? 0 : count->second, compute_score(partition));
+    const std::pair rank(count == shard_counts.end() ? 0 : count->second,
+                         partition.placed_count / compute_placement_weight(partition));
     if (rank >= best_rank) continue;
     best_partition = id;
     best_rank = rank;
   }
+  ++shard_counts[best_partition];
+  ++partitions_.at(best_partition).placed_count;
   return best_partition;
 }
 
-PartitionId LoadModel::place_shard(ShardCounts& shard_counts, double cost) {
-  const PartitionId partition = choose_partition(shard_counts);
-  ++shard_counts[partition];
-  add_cost(partition, cost);
-  return partition;
-}
-
-size_t LoadModel::count_partitions_below(double utilization, const ShardCounts& excluded) const {
-  return std::ranges::count_if(partitions_, [&](const auto& entry) {
-    return !excluded.contains(entry.first) && keepers_[entry.second.member_indexes.front()].utilization < utilization;
-  });
+std::optional<PartitionId> LoadModel::find_destination(const ShardCounts& excluded) const {
+  std::optional<PartitionId> destination;
+  double min_load = std::numeric_limits<double>::max();
+  for (const auto& [id, partition] : partitions_) {
+    const double load = compute_load(partition);
+    const KeeperEstimate& leader = keepers_[partition.member_indexes.front()];
+    if (load >= min_load || leader.is_slow || leader.is_full || excluded.contains(id)) continue;
+    destination = id;
+    min_load = load;
+  }
+  return destination;
 }
 
 double LoadModel::get_leader_utilization(PartitionId partition) const {
   return keepers_[partitions_.at(partition).member_indexes.front()].utilization;
 }
 
-double LoadModel::estimate_cost(PartitionId partition, const AppendLoad& load) const {
-  const KeeperEstimate& leader = keepers_[partitions_.at(partition).member_indexes.front()];
-  const double unit_cost = leader.reported_utilization / std::max(leader.work_rate, 1.0);
-  return compute_work_rate(load) * std::min(unit_cost, 1 / kMinKeeperWorkRate);
+double LoadModel::estimate_promoted_utilization(PartitionId partition, size_t member_index) const {
+  const PartitionEstimate& estimate = partitions_.at(partition);
+  return keepers_[estimate.member_indexes.at(member_index)].utilization + (1 - kFollowerShare) * estimate.cost;
 }
 
 void LoadModel::add_cost(PartitionId partition, double cost) {
-  const std::vector<size_t>& member_indexes = partitions_.at(partition).member_indexes;
-  for (const size_t index : member_indexes) {
-    keepers_[index].utilization += index == member_indexes.front() ? cost : cost * kFollowerShare;
+  PartitionEstimate& estimate = partitions_.at(partition);
+  estimate.cost += cost;
+  double share = 1;
+  for (const size_t index : estimate.member_indexes) {
+    keepers_[index].utilization += cost * std::exchange(share, kFollowerShare);
   }
 }
 

@@ -2,61 +2,71 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "coordinator/cluster/cluster_view.h"
 
 namespace storylog {
 
-// How many shards of one story, or of one split, each partition has.
+// How many shards of one story each partition has.
 using ShardCounts = std::map<PartitionId, uint32_t>;
 
-// Returns the work that appends cause on their leader each second, in units of one small event in a batch.
-double compute_work_rate(const AppendLoad& load);
-
-// Estimates the keepers' utilization from their last reports and the placements made since then. It covers the
-// partitions that have a live leader. A cost is a fraction of one keeper's time.
+// Estimates the utilization that the offered events will cause on each keeper, including the placements made since its
+// construction. It covers the partitions that have a live leader. A cost is a fraction of a typical keeper's capacity.
+//
+// An estimate is the keeper's average utilization, plus the cost of the work that exceeds its average work. So it
+// follows the writers at once, and noisy measurements of CPU time only slowly.
 class LoadModel {
  public:
+  // For this long, a rising rate is assumed to keep rising. It covers the age of a report and a handoff.
+  static constexpr Duration kForecastTime = 1s;
+
   LoadModel() = default;
-  // `seed` breaks ties, so that several coordinators do not all choose the same partition.
+  // `seed` varies the order of placements, so that several coordinators do not all choose the same partitions.
   LoadModel(const ClusterView& view, uint64_t seed);
 
   size_t get_partition_count() const { return partitions_.size(); }
   bool has_partition(PartitionId partition) const { return partitions_.contains(partition); }
+  // Of the leaders that are not slow.
+  double compute_mean_utilization() const;
 
-  // Returns the least loaded of the partitions with the fewest shards in `shard_counts`. Requires a partition.
-  PartitionId choose_partition(const ShardCounts& shard_counts) const;
-  // Like choose_partition, and accounts for a shard with `cost` there, in the model and in `shard_counts`.
-  PartitionId place_shard(ShardCounts& shard_counts, double cost = kNewShardCost);
-  // Counts the partitions outside `excluded` whose leader's utilization is below `utilization`.
-  size_t count_partitions_below(double utilization, const ShardCounts& excluded) const;
+  // Returns what the events that are offered to `shard` after `forecast_time` will cost its leader.
+  double estimate_cost(const ShardLoad& shard, Duration forecast_time = kForecastTime) const;
+
+  // Chooses a partition for a shard of unknown rate, among those with the fewest `shard_counts`, and counts it there.
+  // Successive calls spread shards in proportion to the keepers' spare capacity. Requires a partition.
+  PartitionId place_shard(ShardCounts& shard_counts);
+  // Returns the least loaded partition outside `excluded` whose leader is not slow.
+  std::optional<PartitionId> find_destination(const ShardCounts& excluded) const;
 
   // These require has_partition(`partition`).
   double get_leader_utilization(PartitionId partition) const;
-  // Returns the share of the leader's reported utilization that `load` causes.
-  double estimate_cost(PartitionId partition, const AppendLoad& load) const;
+  // Returns the utilization of the member with `member_index` in the active epoch if it became the leader.
+  double estimate_promoted_utilization(PartitionId partition, size_t member_index) const;
   // `cost` is negative for load that leaves the partition.
   void add_cost(PartitionId partition, double cost);
 
  private:
-  static constexpr double kNewShardCost = 0.02;
-
   struct KeeperEstimate {
-    double reported_utilization = 0;
     double utilization = 0;
-    double work_rate = 0;
+    bool is_slow = false;
+    bool is_full = false;  // It rejects appends for lack of disk space or memory.
+    int led_partition_count = 0;
   };
   struct PartitionEstimate {
     std::vector<size_t> member_indexes;  // Into keepers_. The first is the leader.
+    double cost = 0;
     uint64_t shard_count = 0;
-    double tie_breaker = 0;
+    double placed_count = 0;  // Starts at a random fraction.
   };
 
-  double compute_score(const PartitionEstimate& partition) const;
+  double compute_load(const PartitionEstimate& partition) const;
+  double compute_placement_weight(const PartitionEstimate& partition) const;
 
   std::vector<KeeperEstimate> keepers_;
   std::map<PartitionId, PartitionEstimate> partitions_;
+  double unit_cost_ = 0;  // Of one unit of work per second.
   uint64_t max_shard_count_ = 1;
 };
 

@@ -4,115 +4,213 @@
 #include <cmath>
 
 #include "coordinator/balancer/shard_planner.h"
+#include "coordinator/cluster/load_averages.h"
 #include "coordinator/stories/story_record.h"
 
 namespace storylog {
 namespace {
 
 // A shard below either limit is not worth a handoff.
-constexpr double kMinShardCost = 0.04;
+constexpr double kMinShardCost = 0.015;
 constexpr double kMinShardWorkRate = 2000;
 
-// A destination's leader must be this much less busy than the source's.
-constexpr double kMinUtilizationGap = 0.15;
-constexpr double kMaxDemandFactor = 8;
-// The rate of a story that has just overloaded its only shard is still rising, and later splits give unequal shards.
-constexpr double kFirstSplitFactor = 4;
-// Ends the splitting of a story whose load has few routing keys.
-constexpr double kMaxShardSurplusFactor = 4;
+// A split's successors each need this share of balancer.max_utilization. The other two are relative to that cost, and
+// the gap between them keeps a story from being split and joined in turn.
+constexpr double kTargetShardShare = 0.4;
+constexpr double kLargeShardFactor = 1.5;
+constexpr double kJoinedShardFactor = 0.67;
 
-size_t count_required_shards(double demand) { return static_cast<size_t>(std::ceil(demand / kTargetShardCost)); }
+// A story's first split is sized for the rate after this time, so that a ramp needs no second one.
+constexpr Duration kFirstSplitForecastTime = 2s;
+constexpr double kMaxForecastShardCount = 15;  // Limits the damage of a wrong forecast.
+
+constexpr double kNormalDeviation = 0.08;  // From the mean utilization.
+// A move must leave its destination this far below the limit, or else this far below the source.
+constexpr double kLimitMargin = 0.02;
+constexpr double kMinUtilizationGap = 0.12;
+constexpr double kSlowKeeperExcess = 0.05;
+
+ShardCounts count_shards(const std::vector<ShardDescriptor>& shards) {
+  ShardCounts shard_counts;
+  for (const ShardDescriptor& shard : shards) ++shard_counts[shard.partition];
+  return shard_counts;
+}
 
 }  // namespace
 
 OverloadPlanner::OverloadPlanner(const ClusterView& view, LoadModel& model, StoryFinder find_story,
-                                 size_t max_shard_count)
-    : model_(model), find_story_(std::move(find_story)), max_shard_count_(max_shard_count) {
-  for (const auto& [name, node] : view.nodes) {
-    for (const ShardEstimate& estimate : estimate_shards(node)) story_demands_[estimate.story] += estimate.demand;
-  }
-}
-
-double OverloadPlanner::get_story_demand(StoryId story) const {
-  const auto demand = story_demands_.find(story);
-  return demand == story_demands_.end() ? 0 : demand->second;
-}
-
-std::vector<OverloadPlanner::ShardEstimate> OverloadPlanner::estimate_shards(const NodeView& keeper) const {
-  std::vector<ShardEstimate> estimates;
-  for (const PartitionLoad& partition : keeper.load.partitions) {
-    if (!partition.is_leader || !model_.has_partition(partition.partition)) continue;
-    for (const ShardLoad& shard : partition.busiest_shards) {
-      const AppendLoad& load = shard.load;
-      // The backlog counts as if it had to be stored within one second.
-      const double demand_factor = static_cast<double>(load.offered_events_per_second + load.backlog_event_count) /
-                                   std::max(static_cast<double>(load.events_per_second), 1.0);
-      const double cost = model_.estimate_cost(partition.partition, load);
-      estimates.push_back({shard.story, shard.shard, compute_work_rate(load), cost,
-                           cost * std::clamp(demand_factor, 1.0, kMaxDemandFactor),
-                           2 * load.unsplittable_events_per_second <= load.offered_events_per_second});
+                                 const CoordinatorOptions& options)
+    : view_(view), model_(model), find_story_(std::move(find_story)), options_(options) {
+  for (const auto& [id, partition] : view.partitions) {
+    const PartitionLoad* load = view.find_leader_load(partition);
+    if (load == nullptr || !model.has_partition(id)) continue;
+    for (const ShardLoad& shard : load->busiest_shards) {
+      keeper_shards_[partition.epochs.back().members.front().node.name].push_back(&shard);
+      story_shards_[shard.story].push_back(&shard);
     }
   }
-  return estimates;
-}
-
-bool OverloadPlanner::reduce_keeper_load(const NodeView& keeper, double max_utilization) {
-  if (keeper.utilization <= max_utilization) return false;
-  std::vector<ShardEstimate> estimates = estimate_shards(keeper);
-  std::ranges::stable_sort(estimates, std::greater(), &ShardEstimate::demand);
-  bool has_planned = false;
-  for (const ShardEstimate& estimate : estimates) {
-    if (model_.get_leader_utilization(estimate.shard.partition) <= max_utilization) break;
-    if (estimate.cost >= kMinShardCost && estimate.work_rate >= kMinShardWorkRate && plan_handoff(estimate)) {
-      has_planned = true;
-    }
+  for (auto& [keeper, shards] : keeper_shards_) {
+    std::ranges::stable_sort(shards, std::greater(),
+                             [&](const ShardLoad* shard) { return model.estimate_cost(*shard); });
   }
-  return has_planned;
 }
 
-ShardCounts OverloadPlanner::count_other_shards(const ShardEstimate& source, const StoryRecord& record) const {
+double OverloadPlanner::get_target_shard_cost() const { return kTargetShardShare * compute_utilization_limit(); }
+
+double OverloadPlanner::compute_utilization_limit() const {
+  return std::max(options_.max_utilization, model_.compute_mean_utilization() + kNormalDeviation);
+}
+
+uint32_t OverloadPlanner::count_required_shards(StoryId story) const {
+  const auto shards = story_shards_.find(story);
+  if (shards == story_shards_.end()) return 1;
+  double cost = 0;
+  for (const ShardLoad* shard : shards->second) cost += model_.estimate_cost(*shard);
+  return 1 +
+         static_cast<uint32_t>(std::min<double>(cost / (kJoinedShardFactor * get_target_shard_cost()), kMaxShardCount));
+}
+
+void OverloadPlanner::assume_costs(StoryId story, const std::map<PartitionId, double>& costs) {
+  unreported_stories_.insert(story);
+  for (const auto& [partition, cost] : costs) {
+    if (model_.has_partition(partition)) model_.add_cost(partition, cost);
+  }
+  for (const ShardLoad* shard : story_shards_[story]) {
+    if (costs.contains(shard->shard.partition)) model_.add_cost(shard->shard.partition, -model_.estimate_cost(*shard));
+  }
+}
+
+std::vector<std::string_view> OverloadPlanner::list_leaders() const {
+  std::vector<std::string_view> keepers;
+  keepers.reserve(keeper_shards_.size());
+  for (const auto& [keeper, shards] : keeper_shards_) keepers.push_back(keeper);
+  std::ranges::stable_sort(keepers, std::greater(),
+                           [this](std::string_view keeper) { return get_utilization(keeper); });
+  return keepers;
+}
+
+double OverloadPlanner::get_utilization(std::string_view keeper) const {
+  return model_.get_leader_utilization(keeper_shards_.at(keeper).front()->shard.partition);
+}
+
+double OverloadPlanner::compute_excess(std::string_view keeper) const {
+  const double excess = get_utilization(keeper) - compute_utilization_limit();
+  return view_.find_node(keeper)->is_slow() ? std::max(excess, kSlowKeeperExcess) : excess;
+}
+
+std::vector<ShardDescriptor> OverloadPlanner::list_planned_shards(const StoryRecord& record) const {
   std::vector<ShardDescriptor> shards = record.shards;
-  if (const auto planned = handoffs_.find(source.story); planned != handoffs_.end()) {
-    for (const HandoffIntent& handoff : planned->second) apply_handoff(shards, handoff);
+  if (const auto plan = plans_.find(record.story.id); plan != plans_.end()) {
+    for (const HandoffIntent& handoff : plan->second.handoffs) apply_handoff(shards, handoff);
   }
-  ShardCounts shard_counts;
-  for (const ShardDescriptor& shard : shards) {
-    if (shard != source.shard) ++shard_counts[shard.partition];
-  }
-  return shard_counts;
+  return shards;
 }
 
-// A second shard of the story in one partition adds no capacity, and doubles the requests of the story's followers.
-size_t OverloadPlanner::choose_successor_count(const ShardEstimate& source, const ShardCounts& other_shards) const {
-  size_t shard_count = 1;
-  for (const auto& [partition, count] : other_shards) shard_count += count;
-  const size_t max_shard_count =
-      std::min(max_shard_count_, count_required_shards(kMaxShardSurplusFactor * get_story_demand(source.story)));
-  if (!source.is_splittable || source.demand <= kTargetShardCost || shard_count >= max_shard_count) return 1;
-  const size_t destination_count = model_.count_partitions_below(
-      model_.get_leader_utilization(source.shard.partition) - kMinUtilizationGap, other_shards);
-  return std::min({count_required_shards(source.demand * (shard_count == 1 ? kFirstSplitFactor : 1)),
-                   max_shard_count - shard_count + 1, destination_count + 1, get_hash_count(source.shard.hash_range)});
-}
-
-bool OverloadPlanner::plan_handoff(const ShardEstimate& source) {
+const StoryRecord* OverloadPlanner::find_changeable_story(const ShardLoad& source) const {
+  if (source.offered_events_per_second == 0 || model_.estimate_cost(source) < kMinShardCost ||
+      compute_work_rate(source.load) < kMinShardWorkRate || unreported_stories_.contains(source.story)) {
+    return nullptr;
+  }
   const StoryRecord* record = find_story_(source.story);
-  if (record == nullptr || !is_settled(*record) || std::ranges::count(record->shards, source.shard) == 0) return false;
-  ShardCounts shard_counts = count_other_shards(source, *record);
-  const size_t successor_count = record->is_shard_count_pinned ? 1 : choose_successor_count(source, shard_counts);
-  if (successor_count == 1) {
-    // A move must lower the peak, or the shard would move back and forth.
-    const double expected_utilization =
-        model_.get_leader_utilization(model_.choose_partition(shard_counts)) + source.demand;
-    if (expected_utilization + kMinUtilizationGap > model_.get_leader_utilization(source.shard.partition)) return false;
+  const bool is_changeable =
+      record != nullptr && is_settled(*record) && std::ranges::count(list_planned_shards(*record), source.shard) > 0;
+  return is_changeable ? record : nullptr;
+}
+
+void OverloadPlanner::split_large_shards(std::string_view keeper) {
+  const double target_cost = get_target_shard_cost();
+  const double max_cost = kLargeShardFactor * target_cost;
+  for (const ShardLoad* large_shard : keeper_shards_.at(keeper)) {
+    if (model_.estimate_cost(*large_shard) <= max_cost || compute_excess(keeper) <= 0) return;
+    const StoryRecord* record = find_changeable_story(*large_shard);
+    if (record == nullptr) continue;
+    // The first split has already allowed for growth, and a second forecast would reach past the end of a ramp.
+    const bool is_first_split = record->shards.size() == 1;
+    if (!is_first_split && model_.estimate_cost(*large_shard, 0s) <= max_cost) continue;
+    const Duration forecast_time = is_first_split ? kFirstSplitForecastTime : LoadModel::kForecastTime;
+    // A story has one set of handoffs at a time, so its other large shards do not wait until their keepers are busy.
+    for (const ShardLoad* shard : story_shards_.at(large_shard->story)) {
+      const double cost = std::min(model_.estimate_cost(*shard, forecast_time),
+                                   model_.estimate_cost(*shard, 0s) + kMaxForecastShardCount * target_cost);
+      if (cost <= max_cost) continue;
+      split_shard(*shard, std::lround(std::min<double>(cost / target_cost, kMaxShardCount)), cost);
+    }
   }
-  model_.add_cost(source.shard.partition, -source.cost);
-  std::vector<PartitionId> partitions(successor_count);
-  for (PartitionId& partition : partitions) {
-    partition = model_.place_shard(shard_counts, source.demand / static_cast<double>(successor_count));
+}
+
+bool OverloadPlanner::split_shard(const ShardLoad& source, size_t successor_count, double cost) {
+  const StoryRecord* record = find_changeable_story(source);
+  if (record == nullptr || record->is_shard_count_pinned) return false;
+  const std::vector<ShardDescriptor> shards = list_planned_shards(*record);
+  // A writer's events go to one shard, so a successor without a writer would stay idle.
+  successor_count = std::min<size_t>({successor_count, source.writer_count, get_hash_count(source.shard.hash_range)});
+  // A second shard of the story in one partition adds no capacity, and doubles the requests of the story's readers.
+  ShardCounts excluded = count_shards(shards);
+  const double max_utilization = model_.get_leader_utilization(source.shard.partition) - kMinUtilizationGap;
+  // The first successor stays, since it needs no copy of the ids, and may be the story's id owner.
+  std::vector<PartitionId> partitions = {source.shard.partition};
+  while (partitions.size() < successor_count && shards.size() + partitions.size() <= options_.max_shard_count) {
+    const std::optional<PartitionId> destination = model_.find_destination(excluded);
+    if (!destination || model_.get_leader_utilization(*destination) > max_utilization) break;
+    partitions.push_back(*destination);
+    ++excluded[*destination];
   }
-  handoffs_[source.story].push_back({{source.shard}, divide_hash_range(source.shard.hash_range, partitions)});
-  return true;
+  if (partitions.size() > 1) add_handoff(source, partitions, cost);
+  return partitions.size() > 1;
+}
+
+std::optional<PartitionId> OverloadPlanner::find_move_destination(const StoryRecord& record,
+                                                                  double max_utilization) const {
+  const std::optional<PartitionId> destination = model_.find_destination(count_shards(list_planned_shards(record)));
+  return destination && model_.get_leader_utilization(*destination) <= max_utilization ? destination : std::nullopt;
+}
+
+bool OverloadPlanner::move_shard(std::string_view keeper) {
+  const bool is_slow = view_.find_node(keeper)->is_slow();
+  const double limit = compute_utilization_limit();
+  // A move must lower the peak, or the shard would move back and forth. Nothing moves back to a slow keeper.
+  const double max_utilization =
+      std::max(is_slow ? limit + kNormalDeviation : limit - kLimitMargin, get_utilization(keeper) - kMinUtilizationGap);
+  const double sufficient_cost = is_slow ? 1 : compute_excess(keeper) + 2 * kLimitMargin;
+  // Chooses the smallest shard that removes the excess, or else the largest that fits.
+  std::optional<std::pair<const ShardLoad*, PartitionId>> move;
+  for (const ShardLoad* shard : keeper_shards_.at(keeper)) {
+    const double cost = model_.estimate_cost(*shard);
+    if (move && cost < sufficient_cost) break;
+    const StoryRecord* record = find_changeable_story(*shard);
+    if (record == nullptr) continue;
+    // Moving the id owner of a split story would copy the registrations of all of its shards.
+    const bool is_id_owner = record->shards.size() > 1 && shard->shard.hash_range.contains(0);
+    if (const auto destination = find_move_destination(*record, max_utilization - cost); destination && !is_id_owner) {
+      move.emplace(shard, *destination);
+    }
+  }
+  if (move) {
+    add_handoff(*move->first, {move->second}, model_.estimate_cost(*move->first));
+    return true;
+  }
+  const ShardLoad& largest = *keeper_shards_.at(keeper).front();
+  const double cost = model_.estimate_cost(largest, 0s);
+  const StoryRecord* record = find_changeable_story(largest);
+  return record != nullptr && cost > get_target_shard_cost() &&
+         find_move_destination(*record, max_utilization - cost / 2) && split_shard(largest, 2, cost);
+}
+
+void OverloadPlanner::add_handoff(const ShardLoad& source, const std::vector<PartitionId>& partitions, double cost) {
+  StoryHandoffs& plan = plans_[source.story];
+  plan.handoffs.push_back({{source.shard}, divide_shard(source.shard, partitions)});
+  plan.description += fmt::format(
+      " [partition={} utilization={:.2f} limit={:.2f} offered_rate={} growth={} cost={:.2f} successor_count={}]",
+      source.shard.partition, model_.get_leader_utilization(source.shard.partition), compute_utilization_limit(),
+      source.offered_events_per_second, source.offered_rate_growth, cost, partitions.size());
+  plan.costs.try_emplace(source.shard.partition);
+  model_.add_cost(source.shard.partition, -model_.estimate_cost(source));
+  // Registrations make up for the id owner's smaller hash range.
+  const double successor_cost = cost / static_cast<double>(partitions.size());
+  for (const PartitionId partition : partitions) {
+    plan.costs[partition] += successor_cost;
+    model_.add_cost(partition, successor_cost);
+  }
 }
 
 }  // namespace storylog

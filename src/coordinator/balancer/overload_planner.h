@@ -3,55 +3,76 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
+#include <string_view>
 #include <vector>
 
 #include "coordinator/balancer/load_model.h"
+#include "coordinator/coordinator_options.h"
 #include "schema/story.h"
 
 namespace storylog {
 
-// The fraction of a keeper's time that each successor of a split should need.
-constexpr double kTargetShardCost = 0.2;
+struct StoryHandoffs {
+  std::vector<HandoffIntent> handoffs;
+  std::map<PartitionId, double> costs;  // Of the story afterwards, in each partition that gains or loses a shard.
+  std::string description;              // The measurements behind each handoff, for the log.
+};
 
-// Decides, from one round of load reports, which shards of busy keepers to split or move. The arguments of the
-// constructor outlive it.
+// Returns null for a story that is unknown or must not change.
+using StoryFinder = std::function<const StoryRecord*(StoryId)>;
+
+// Chooses, from one round of load reports, the shards to split or move and their destinations. HandoffScheduler decides
+// when. The arguments of the constructor outlive it.
 class OverloadPlanner {
  public:
-  // Returns null for a story that is unknown.
-  using StoryFinder = std::function<const StoryRecord*(StoryId)>;
+  OverloadPlanner(const ClusterView& view, LoadModel& model, StoryFinder find_story, const CoordinatorOptions& options);
 
-  OverloadPlanner(const ClusterView& view, LoadModel& model, StoryFinder find_story, size_t max_shard_count);
+  // Returns the number of shards to which the story can be joined without being split again after a small rise.
+  uint32_t count_required_shards(StoryId story) const;
 
-  // Returns the leader time that the story's writers ask for, in keepers, summed over its reported shards.
-  double get_story_demand(StoryId story) const;
+  // Replaces the story's reported costs by those of handoffs that the reports do not reflect yet, and plans no other
+  // handoffs of that story.
+  void assume_costs(StoryId story, const std::map<PartitionId, double>& costs);
 
-  // Plans handoffs until the estimated utilization of `keeper` is at most `max_utilization`, as far as less busy
-  // keepers exist. Returns whether it planned any.
-  bool reduce_keeper_load(const NodeView& keeper, double max_utilization);
+  double compute_mean_utilization() const { return model_.compute_mean_utilization(); }
+  // Returns the keepers that lead a shard with traffic, busiest first. The following functions require one of them.
+  std::vector<std::string_view> list_leaders() const;
+  // Returns by how much the keeper's utilization exceeds both balancer.max_utilization and the cluster's normal range.
+  // It is always positive for a slow keeper.
+  double compute_excess(std::string_view keeper) const;
+  // Splits each story of which the keeper leads a shard that is too large to share a keeper with others.
+  void split_large_shards(std::string_view keeper);
+  // Moves one shard, or else half of one, to a keeper with room for it. Returns whether that is possible.
+  bool move_shard(std::string_view keeper);
 
-  const std::map<StoryId, std::vector<HandoffIntent>>& get_handoffs() const { return handoffs_; }
+  const std::map<StoryId, StoryHandoffs>& get_plans() const { return plans_; }
 
  private:
-  struct ShardEstimate {
-    StoryId story;
-    ShardDescriptor shard;
-    double work_rate = 0;
-    double cost = 0;    // Of the stored events.
-    double demand = 0;  // Of the offered events.
-    bool is_splittable = true;
-  };
+  using ShardList = std::vector<const ShardLoad*>;
 
-  std::vector<ShardEstimate> estimate_shards(const NodeView& keeper) const;
-  // Counts the story's shards other than `source`, as they will be after the planned handoffs.
-  ShardCounts count_other_shards(const ShardEstimate& source, const StoryRecord& record) const;
-  size_t choose_successor_count(const ShardEstimate& source, const ShardCounts& other_shards) const;
-  bool plan_handoff(const ShardEstimate& source);
+  double get_utilization(std::string_view keeper) const;
+  double get_target_shard_cost() const;
+  double compute_utilization_limit() const;
+  // Returns the story of `source` if that shard is worth a handoff, and can have one in this round.
+  const StoryRecord* find_changeable_story(const ShardLoad& source) const;
+  // Returns the story's shards as they will be after the planned handoffs.
+  std::vector<ShardDescriptor> list_planned_shards(const StoryRecord& record) const;
+  // Plans up to `successor_count` successors, as far as the story and the keepers allow. Returns whether it split.
+  bool split_shard(const ShardLoad& source, size_t successor_count, double cost);
+  // Returns the best partition without a shard of the story, if its leader has at most `max_utilization`.
+  std::optional<PartitionId> find_move_destination(const StoryRecord& record, double max_utilization) const;
+  // `cost` is that of all successors together.
+  void add_handoff(const ShardLoad& source, const std::vector<PartitionId>& partitions, double cost);
 
+  const ClusterView& view_;
   LoadModel& model_;
   StoryFinder find_story_;
-  size_t max_shard_count_;
-  std::map<StoryId, double> story_demands_;
-  std::map<StoryId, std::vector<HandoffIntent>> handoffs_;
+  const CoordinatorOptions& options_;
+  std::map<std::string_view, ShardList> keeper_shards_;  // By descending cost.
+  std::map<StoryId, ShardList> story_shards_;
+  std::set<StoryId> unreported_stories_;
+  std::map<StoryId, StoryHandoffs> plans_;
 };
 
 }  // namespace storylog

@@ -4,6 +4,7 @@
 #include <limits>
 #include <unordered_map>
 
+#include "coordinator/balancer/load_model.h"
 #include "core/coverage.h"
 #include "core/hash.h"
 #include "core/logging.h"
@@ -34,6 +35,7 @@ struct KeeperUsage {
   // Includes the partition that a keeper without one is about to get.
   int get_home_count() const { return follower_count + std::max(leader_count, 1); }
   bool is_live() const { return node != nullptr && node->status.is_live; }
+  bool is_slow() const { return node != nullptr && node->is_slow(); }
   bool is_decommissioned() const { return node == nullptr || node->status.state != NodeState::kActive; }
   NodeEndpoint get_endpoint() const { return {node->status.node.name, node->status.node.address}; }
 };
@@ -60,6 +62,7 @@ int compute_home_cost(const KeeperUsage& keeper, const KeeperList& peers) {
 }
 
 int compute_leader_cost(const KeeperUsage& keeper, const KeeperList& peers) {
+  if (keeper.is_slow()) return std::numeric_limits<int>::max();
   return compute_cost(keeper, 0, peers) + keeper.leader_count * kExcessPartitionCost;
 }
 
@@ -257,13 +260,38 @@ class PartitionPlanner {
   // Makes the home that leads the fewest partitions the preferred leader. Returns whether that is a change.
   bool promote_home(PartitionRecord& partition) {
     const auto leader = std::ranges::min_element(partition.homes, {}, [this](const NodeEndpoint& home) {
-      return std::pair(get_keeper(home).is_evicted, get_keeper(home).leader_count);
+      return std::tuple(get_keeper(home).is_evicted, get_keeper(home).is_slow(), get_keeper(home).leader_count);
     });
     std::iter_swap(partition.homes.begin(), leader);
     return leader != partition.homes.begin();
   }
 
+  // Promotes the follower with the most room. If neither has enough, the shard balancer first moves shards away.
+  bool demote_slow_leader(PartitionRecord& partition) {
+    constexpr double kMaxPromotedUtilization = 0.62;
+    if (!load_model_) load_model_.emplace(view_, 0);
+    if (!load_model_->has_partition(partition.id)) return false;
+    const std::vector<EpochMember>& members = partition.epochs.back().members;
+    auto successor = partition.homes.end();
+    double min_utilization = kMaxPromotedUtilization;
+    for (size_t index = 1; index < members.size(); ++index) {
+      const auto home = std::ranges::find(partition.homes, members[index].node.name, &NodeEndpoint::name);
+      const double utilization = load_model_->estimate_promoted_utilization(partition.id, index);
+      const KeeperUsage& keeper = get_keeper(members[index].node);
+      // The estimate lacks a second partition that the keeper is only about to lead.
+      if (home == partition.homes.end() || keeper.is_slow() || keeper.leader_count > 1 ||
+          utilization >= min_utilization)
+        continue;
+      successor = home;
+      min_utilization = utilization;
+    }
+    if (successor == partition.homes.end()) return false;
+    std::iter_swap(partition.homes.begin(), successor);
+    return true;
+  }
+
   bool balance_leader(PartitionRecord& partition) {
+    if (get_keeper(partition.homes.front()).is_slow()) return demote_slow_leader(partition);
     if (get_keeper(partition.homes.front()).leader_count == 0) return false;
     if (promote_home(partition)) return true;
     const int leader_count = get_keeper(partition.homes.front()).leader_count;
@@ -354,7 +382,8 @@ class PartitionPlanner {
 
   const ClusterView& view_;
   std::unordered_map<std::string, KeeperUsage> keepers_;
-  KeeperList available_keepers_;  // Sorted by name.
+  std::optional<LoadModel> load_model_;  // Built on first use.
+  KeeperList available_keepers_;         // Sorted by name.
 };
 
 }  // namespace

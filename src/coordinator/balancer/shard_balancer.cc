@@ -1,7 +1,6 @@
 #include "coordinator/balancer/shard_balancer.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "coordinator/balancer/shard_planner.h"
 #include "coordinator/stories/new_shards.h"
@@ -11,35 +10,30 @@
 namespace storylog {
 namespace {
 
-constexpr Duration kKeeperCooldown = 1s;  // Until a keeper's reports reflect a handoff.
-constexpr Duration kResumeDelay = 2s;     // Lets the coordinator that started an operation finish it.
+constexpr Duration kResumeDelay = 2s;  // Lets the coordinator that started an operation finish it.
 constexpr size_t kMaxBackgroundChangeCount = 64;
 
 }  // namespace
 
 void ShardBalancer::balance_shards() {
   const MonotonicTime now = context_.node.runtime.get_monotonic_time();
-  OverloadPlanner planner(
-      context_.cluster.get_view(), context_.cluster.get_load_model(),
-      [this](StoryId story) {
-        return changing_stories_.contains(story) ? nullptr : context_.stories.find_story(story);
-      },
-      context_.options.max_shard_count);
-  reduce_keeper_loads(planner, now);
+  const StoryFinder find_story = [this](StoryId story) {
+    return changing_stories_.contains(story) ? nullptr : context_.stories.find_story(story);
+  };
+  // The cached model may be older than the reports.
+  LoadModel model(context_.cluster.get_view(), 0);
+  OverloadPlanner planner(context_.cluster.get_view(), model, find_story, context_.options);
+  if (context_.options.max_utilization < 1) scheduler_.schedule_handoffs(planner, find_story, now);
+  start_handoffs(planner);
   join_underloaded_stories(planner, now);
   resume_operations(now);
 }
 
-void ShardBalancer::reduce_keeper_loads(OverloadPlanner& planner, MonotonicTime now) {
-  std::erase_if(last_handoff_times_, [now](const auto& entry) { return now - entry.second >= kKeeperCooldown; });
-  for (const auto& [name, node] : context_.cluster.get_view().nodes) {
-    if (last_handoff_times_.contains(name) || !planner.reduce_keeper_load(node, context_.options.max_utilization))
-      continue;
-    STORYLOG_LOG(kInfo, "handing off shards of keeper={} at utilization={:.2f}", name, node.utilization);
-    last_handoff_times_[name] = now;
-  }
-  for (const auto& [story, planned_handoffs] : planner.get_handoffs()) {
-    std::vector<HandoffIntent> handoffs = planned_handoffs;
+void ShardBalancer::start_handoffs(const OverloadPlanner& planner) {
+  for (const auto& [story, plan] : planner.get_plans()) {
+    STORYLOG_LOG(kInfo, "handing off shards of story={:?}:{}", context_.stories.find_story(story)->story.path,
+                 plan.description);
+    std::vector<HandoffIntent> handoffs = plan.handoffs;
     for (HandoffIntent& handoff : handoffs) initialize_successors(handoff, context_.node.runtime);
     change_settled_story(*context_.stories.find_story(story), [handoffs](StoryRecord& record) {
       record.handoffs = handoffs;
@@ -52,10 +46,7 @@ void ShardBalancer::join_underloaded_stories(const OverloadPlanner& planner, Mon
   std::map<StoryId, LowLoadPeriod> periods;
   for (const StoryId story : context_.stories.get_split_stories()) {
     const StoryRecord& record = *context_.stories.find_story(story);
-    // Merged shards get half the load of split ones, so that a small rise does not split them again.
-    const auto required_count =
-        std::max(record.min_shard_count,
-                 static_cast<uint32_t>(std::ceil(2 * planner.get_story_demand(story) / kTargetShardCost)));
+    const uint32_t required_count = std::max(record.min_shard_count, planner.count_required_shards(story));
     if (record.is_shard_count_pinned || !is_settled(record) || required_count > record.shards.size() / 2) continue;
     LowLoadPeriod period = low_load_periods_.try_emplace(story, LowLoadPeriod{now}).first->second;
     period.required_shard_count = std::max(period.required_shard_count, required_count);

@@ -2,9 +2,8 @@
 
 #include <map>
 #include <set>
-#include <string>
 
-#include "coordinator/balancer/overload_planner.h"
+#include "coordinator/balancer/handoff_scheduler.h"
 #include "coordinator/stories/story_driver.h"
 
 namespace storylog {
@@ -25,7 +24,7 @@ class ShardBalancer {
     uint32_t required_shard_count = 0;  // The maximum over the period.
   };
 
-  void reduce_keeper_loads(OverloadPlanner& planner, MonotonicTime now);
+  void start_handoffs(const OverloadPlanner& planner);
   void join_underloaded_stories(const OverloadPlanner& planner, MonotonicTime now);
   void resume_operations(MonotonicTime now);
   // Applies `change` unless the story is unsettled, or its shards or pin differ from those of `expected`.
@@ -35,7 +34,7 @@ class ShardBalancer {
   CoordinatorContext& context_;
   StoryDriver& driver_;
   std::set<StoryId> changing_stories_;
-  std::map<std::string, MonotonicTime> last_handoff_times_;  // By source keeper.
+  HandoffScheduler scheduler_;
   std::map<StoryId, LowLoadPeriod> low_load_periods_;
   std::map<StoryId, MonotonicTime> resume_times_;
   CallbackScope scope_;

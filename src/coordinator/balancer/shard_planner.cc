@@ -13,6 +13,19 @@ HashRange get_hash_range(const ShardGroup& group) {
   return {group.front().hash_range.first, group.back().hash_range.last};
 }
 
+// Returns a shard with all hashes of `group`.
+ShardDescriptor join_shards(const ShardGroup& group) {
+  ShardDescriptor shard = group.front();
+  shard.hash_range = get_hash_range(group);
+  return shard;
+}
+
+// Returns the size of the id owner's hash range, relative to that of its siblings, whose ids it registers.
+double compute_id_owner_weight(size_t sibling_count) {
+  constexpr double kMinWeight = 0.125;
+  return std::clamp((11 - static_cast<double>(sibling_count)) * kMinWeight, kMinWeight, 1.0);
+}
+
 std::vector<HandoffIntent> plan_splits(const std::vector<ShardDescriptor>& shards, size_t target_count,
                                        LoadModel& model) {
   struct Split {
@@ -30,12 +43,14 @@ std::vector<HandoffIntent> plan_splits(const std::vector<ShardDescriptor>& shard
   }
   ShardCounts shard_counts;
   for (const Split& split : splits) {
-    if (split.successor_count == 1) ++shard_counts[split.source.partition];
+    ++shard_counts[split.source.partition];
   }
   std::vector<HandoffIntent> handoffs;
   for (const auto& [source, successor_count] : splits) {
     if (successor_count == 1) continue;
-    handoffs.push_back({{source}, place_shards(source.hash_range, successor_count, model, shard_counts)});
+    std::vector<PartitionId> partitions = {source.partition};
+    while (partitions.size() < successor_count) partitions.push_back(model.place_shard(shard_counts));
+    handoffs.push_back({{source}, divide_shard(source, partitions)});
   }
   return handoffs;
 }
@@ -64,27 +79,35 @@ std::vector<HandoffIntent> plan_joins(const std::vector<ShardDescriptor>& shards
   std::vector<HandoffIntent> moves;
   std::vector<HandoffIntent> joins;
   std::vector<ShardGroup> groups = group_shards(shards, target_count);
-  // Small groups have the fewest partitions to choose from, so they choose first.
-  std::ranges::stable_sort(groups, {}, [](const ShardGroup& group) { return group.size(); });
+  // Small groups have the fewest partitions to choose from, so they choose first, after the id owner.
+  std::ranges::stable_sort(groups.begin() + 1, groups.end(), {}, [](const ShardGroup& group) { return group.size(); });
   ShardCounts shard_counts;
   for (const ShardGroup& group : groups) {
     const auto count_shards = [&](const ShardDescriptor& shard) { return shard_counts[shard.partition]; };
-    const PartitionId partition = std::ranges::min(group, {}, count_shards).partition;
+    const bool has_id_owner = group.front().hash_range.contains(0);
+    const PartitionId partition = (has_id_owner ? group.front() : std::ranges::min(group, {}, count_shards)).partition;
     ++shard_counts[partition];
     for (const ShardDescriptor& shard : group) {
-      if (shard.partition != partition) moves.push_back({{shard}, divide_hash_range(shard.hash_range, {partition})});
+      if (shard.partition != partition) moves.push_back({{shard}, divide_shard(shard, {partition})});
     }
-    if (group.size() > 1) joins.push_back({group, divide_hash_range(get_hash_range(group), {partition})});
+    if (group.size() > 1) joins.push_back({group, divide_shard(join_shards(group), {partition})});
   }
   return moves.empty() ? joins : moves;
 }
 
 }  // namespace
 
-std::vector<ShardDescriptor> divide_hash_range(HashRange range, const std::vector<PartitionId>& partitions) {
+std::vector<ShardDescriptor> divide_shard(const ShardDescriptor& source, const std::vector<PartitionId>& partitions) {
+  const HashRange range = source.hash_range;
   STORYLOG_CHECK(!partitions.empty() && partitions.size() <= get_hash_count(range));
-  const auto get_boundary = [&](size_t index) {
-    return range.first + get_hash_count(range) * index / partitions.size();
+  const size_t sibling_count = partitions.size() - 1;
+  const double first_weight = range.contains(0) ? compute_id_owner_weight(sibling_count) : 1;
+  const double first_share = first_weight / (first_weight + static_cast<double>(sibling_count));
+  const auto first_size =
+      static_cast<uint64_t>(std::max(first_share * static_cast<double>(get_hash_count(range)), 1.0));
+  const auto get_boundary = [&](size_t index) -> uint64_t {
+    if (index <= 1) return range.first + index * first_size;
+    return range.first + first_size + (get_hash_count(range) - first_size) * (index - 1) / sibling_count;
   };
   std::vector<ShardDescriptor> shards;
   for (size_t index = 0; index < partitions.size(); ++index) {
@@ -95,10 +118,11 @@ std::vector<ShardDescriptor> divide_hash_range(HashRange range, const std::vecto
   return shards;
 }
 
-std::vector<ShardDescriptor> place_shards(HashRange range, size_t count, LoadModel& model, ShardCounts& shard_counts) {
+std::vector<ShardDescriptor> place_shards(size_t count, LoadModel& model) {
+  ShardCounts shard_counts;
   std::vector<PartitionId> partitions(count);
   for (PartitionId& partition : partitions) partition = model.place_shard(shard_counts);
-  return divide_hash_range(range, partitions);
+  return divide_shard({}, partitions);
 }
 
 std::vector<HandoffIntent> plan_resharding(const std::vector<ShardDescriptor>& shards, size_t target_count,

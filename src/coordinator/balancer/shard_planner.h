@@ -12,14 +12,16 @@ namespace storylog {
 
 inline uint64_t get_hash_count(HashRange range) { return uint64_t{range.last} - range.first + 1; }
 
-// Divides `range` equally between `partitions`, of which there are between 1 and get_hash_count(range).
-std::vector<ShardDescriptor> divide_hash_range(HashRange range, const std::vector<PartitionId>& partitions);
+// Returns the successors of `source`, one in each of `partitions`, of which there are between 1 and the number of its
+// hashes. They get equal hash ranges, except that the id owner's shrinks as the number of its siblings grows.
+std::vector<ShardDescriptor> divide_shard(const ShardDescriptor& source, const std::vector<PartitionId>& partitions);
 
-// Divides `range` into `count` shards, on the least loaded of the partitions with the fewest `shard_counts`.
-std::vector<ShardDescriptor> place_shards(HashRange range, size_t count, LoadModel& model, ShardCounts& shard_counts);
+// Returns the `count` shards of a new story.
+std::vector<ShardDescriptor> place_shards(size_t count, LoadModel& model);
 
 // Returns the next handoffs, which can run concurrently, on the way from `shards` to `target_count` shards. Splitting
-// takes one such step. Merging takes two, since the shards must first move to one partition.
+// takes one such step. Merging takes two, since the shards must first move to one partition. The id owner, which is the
+// shard with hash 0, stays in its partition.
 std::vector<HandoffIntent> plan_resharding(const std::vector<ShardDescriptor>& shards, size_t target_count,
                                            LoadModel& model);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "coordinator/cluster/load_averages.h"
 #include "metadata/keys.h"
 #include "metadata/partition_route.h"
 #include "schema/clock_messages.h"
@@ -13,32 +14,9 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kPollTimeout = 2s;
 
-// Admission control also sheds load when the disk or the network is the limit. A full disk is not solved by a split.
-double get_utilization(const KeeperLoad& load) {
-  const auto is_overloaded = [](const PartitionLoad& partition) {
-    return std::ranges::any_of(partition.busiest_shards, &ShardLoad::is_overloaded);
-  };
-  return load.back_pressure_cause.empty() && std::ranges::any_of(load.partitions, is_overloaded)
-             ? 1
-             : load.loop_utilization;
-}
-
-uint64_t sum_offered_rates(const KeeperLoad& load) {
-  uint64_t offered_rate = 0;
-  for (const PartitionLoad& partition : load.partitions) offered_rate += partition.load.offered_events_per_second;
-  return offered_rate;
-}
-
-// One high report may be a stall of the host, so it counts only if a surge of the offered rate explains it.
-double estimate_utilization(const KeeperLoad& previous, const KeeperLoad& current) {
-  const bool is_surge = 2 * sum_offered_rates(current) > 3 * sum_offered_rates(previous);
-  return is_surge ? get_utilization(current) : std::min(get_utilization(previous), get_utilization(current));
-}
-
 // Each overload returns whether the node answered.
 bool apply_reply(NodeView& node, Result<KeeperLoad> load) {
   const bool has_answered = load.has_value();
-  node.utilization = has_answered ? estimate_utilization(node.load, *load) : 0;
   node.load = has_answered ? std::move(*load) : KeeperLoad{};
   return has_answered;
 }
@@ -109,6 +87,7 @@ void ClusterMonitor::apply_partition_record(const PartitionRecord* previous, con
 
 void ClusterMonitor::poll_nodes(Duration keeper_interval) {
   const MonotonicTime now = runtime_.get_monotonic_time();
+  update_load_averages(view_, now - std::exchange(last_poll_time_, now));
   for (auto& [name, node] : view_.nodes) {
     PollState& poll = polls_.at(name);
     node.status.absent_for = now - poll.first_failure_time.value_or(now);

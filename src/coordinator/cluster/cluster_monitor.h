@@ -57,6 +57,7 @@ class ClusterMonitor {
   Session& session_;
   ClusterView view_;
   std::map<std::string, PollState> polls_;
+  MonotonicTime last_poll_time_ = runtime_.get_monotonic_time();
   std::optional<LoadModel> load_model_;
   std::map<NodeRole, std::vector<NodeStatus>> nodes_by_role_;
   RecordCache<NodeRecord> nodes_;

@@ -115,7 +115,7 @@ std::vector<NodeDescription> describe_nodes(const ClusterView& view) {
                             .machine = get_machine_name(record),
                             .partition_count = home_counts[name],
                             .led_partition_count = leader_counts[name],
-                            .utilization = node.load.loop_utilization,
+                            .utilization = node.load.own_utilization,
                             .events_per_second = sum_partition_rates(node.load, &AppendLoad::events_per_second),
                             .clock_error = node.load.clock_error});
   }

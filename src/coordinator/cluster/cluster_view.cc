@@ -21,6 +21,14 @@ bool ClusterView::has_live_leader(const PartitionRecord& partition) const {
   return node != nullptr && node->status.is_live && node->status.node.incarnation == leader.incarnation;
 }
 
+const PartitionLoad* ClusterView::find_leader_load(const PartitionRecord& partition) const {
+  if (!has_live_leader(partition)) return nullptr;
+  const std::vector<PartitionLoad>& loads =
+      find_node(partition.epochs.back().members.front().node.name)->load.partitions;
+  const auto load = std::ranges::find(loads, partition.id, &PartitionLoad::partition);
+  return load == loads.end() ? nullptr : &*load;
+}
+
 bool ClusterView::is_caught_up(const PartitionRecord& partition, std::string_view keeper_name) const {
   const NodeView* keeper = find_node(keeper_name);
   const EpochRecord& epoch = get_active_epoch(partition);

@@ -15,12 +15,25 @@ namespace storylog {
 constexpr size_t kHomeCount = 3;
 constexpr size_t kMinHomeCount = 2;
 
+// Exponential moving averages of a keeper's reports. See update_load_averages.
+struct LoadAverages {
+  double utilization = 0;  // Without stolen time.
+  double work_rate = 0;
+  double stolen_share = 0;
+  // These omit the reports in which the keeper's own load was high.
+  double normal_stolen_share = 0;
+  double normal_commit_seconds = 0;
+};
+
 struct NodeView {
   NodeStatus status;
-  KeeperLoad load;         // Empty unless the node is a live keeper.
-  double utilization = 0;  // The lower of the last two reports, where a report of overload counts as 1.
+  KeeperLoad load;  // Empty unless the node is a live keeper.
+  LoadAverages averages;
+  Duration remaining_slow_time{};
   MergerStatus merger_status;
 
+  // Returns whether the node is a keeper that would be much slower than the others at the same load.
+  bool is_slow() const { return remaining_slow_time > 0s; }
   // Returns whether the node is a keeper that may get more partitions.
   bool is_available_keeper() const {
     return status.node.role == NodeRole::kKeeper && status.is_live && status.state == NodeState::kActive;
@@ -39,6 +52,8 @@ struct ClusterView {
 
   // Returns whether the leader of the partition's active epoch is live, and has not restarted.
   bool has_live_leader(const PartitionRecord& partition) const;
+  // Returns the report of the partition's live leader, or null.
+  const PartitionLoad* find_leader_load(const PartitionRecord& partition) const;
   // Returns whether the keeper is a member of the partition's active epoch and reports that it has the whole log.
   bool is_caught_up(const PartitionRecord& partition, std::string_view keeper_name) const;
   // Returns whether the node is draining, and nothing depends on its disk any more.

@@ -35,8 +35,7 @@ StoryRecord StoryDriver::make_story_record(const std::string& path, const StoryS
   const uint64_t required_count = (expected_rate - 1) / std::max<uint64_t>(options.expected_rate_per_shard, 1) + 1;
   record.target_shard_count = std::min<uint64_t>({required_count, model.get_partition_count(), kMaxShardCount});
   record.min_shard_count = record.target_shard_count;
-  ShardCounts shard_counts;
-  record.shards = place_shards(HashRange{}, record.target_shard_count, model, shard_counts);
+  record.shards = place_shards(record.target_shard_count, model);
   initialize_first_shards(record.shards, context_.node.runtime);
   return record;
 }

@@ -2,11 +2,26 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
+
+#include "core/bytes.h"
+#include "core/hash.h"
 
 namespace storylog::keeper {
 namespace {
 
 constexpr double kMinRequestRate = 0.1;  // Per second. A shard below it is no longer tracked.
+
+// Returns n for n equal counts, and little more than 1 if one count dominates.
+double compute_effective_count(std::span<const float> counts) {
+  double sum = 0;
+  double square_sum = 0;
+  for (const double count : counts) {
+    sum += count;
+    square_sum += count * count;
+  }
+  return sum * sum / std::max(square_sum, 1.0);
+}
 
 }  // namespace
 
@@ -14,7 +29,10 @@ void LoadMeter::count_request(const AppendRequest& request) {
   ShardMeter& meter = shards_[request.shard];
   ++meter.counts[kRequests];
   meter.counts[kOfferedEvents] += request.offered_event_count;
-  if (request.is_unsplittable) meter.counts[kUnsplittableEvents] += request.offered_event_count;
+  // The seed changes, so that two writers do not keep sharing a counter.
+  const uint64_t writer_hash = compute_hash64(view_bytes(request.writer), interval_count_);
+  meter.writer_event_counts[writer_hash % meter.writer_event_counts.size()] +=
+      static_cast<float>(request.offered_event_count);
   if (request.backlog_event_count > 0) {
     meter.writer_backlogs[request.writer] = request.backlog_event_count;
   } else {
@@ -28,7 +46,17 @@ void LoadMeter::count_stored_events(ShardId shard, size_t event_count, size_t si
   meter.counts[kBytes] += static_cast<double>(size_bytes);
 }
 
+void LoadMeter::count_commit(Duration latency) {
+  commit_latency_sum_ += std::max(latency, 0ns);
+  ++commit_count_;
+}
+
 void LoadMeter::finish_interval(Duration interval) {
+  ++interval_count_;
+  interval_ = interval;
+  if (commit_count_ > 0) {
+    commit_latency_ = (commit_latency_ + std::exchange(commit_latency_sum_, 0s) / std::exchange(commit_count_, 0)) / 2;
+  }
   const double interval_seconds = std::chrono::duration<double>(interval).count();
   for (auto& [shard, meter] : shards_) {
     for (size_t index = 0; index < kQuantityCount; ++index) {
@@ -37,6 +65,9 @@ void LoadMeter::finish_interval(Duration interval) {
     meter.backlog_event_count = 0;
     for (const auto& [writer, event_count] : meter.writer_backlogs) meter.backlog_event_count += event_count;
     meter.is_overloaded = meter.counts[kShedRequests] + meter.counts[kDelayedRequests] > 0;
+    meter.offered_rate.add_sample(meter.counts[kOfferedEvents] / interval_seconds);
+    meter.writer_count.add_sample(compute_effective_count(meter.writer_event_counts));
+    meter.writer_event_counts = {};
     meter.counts = {};
     meter.writer_backlogs.clear();
   }
@@ -48,10 +79,8 @@ AppendLoad LoadMeter::make_append_load(const Quantities& rates, uint64_t backlog
   return {.events_per_second = get_rate(kEvents),
           .bytes_per_second = get_rate(kBytes),
           .requests_per_second = get_rate(kRequests),
-          .offered_events_per_second = std::max(get_rate(kOfferedEvents), get_rate(kEvents)),
           .backlog_event_count = backlog_event_count,
-          .shed_requests_per_second = get_rate(kShedRequests),
-          .unsplittable_events_per_second = get_rate(kUnsplittableEvents)};
+          .shed_requests_per_second = get_rate(kShedRequests)};
 }
 
 void LoadMeter::fill_report(const PartitionState& state, PartitionLoad& report) const {
@@ -74,7 +103,10 @@ void LoadMeter::fill_report(const PartitionState& state, PartitionLoad& report) 
     if (shard == nullptr || !shard->record.is_open()) continue;
     const ShardMeter& meter = shards_.at(candidates.back().second);
     const AppendLoad load = make_append_load(meter.rates, meter.backlog_event_count);
-    report.busiest_shards.push_back({shard->record.story.id, shard->record.shard, load, meter.is_overloaded});
+    report.busiest_shards.push_back({shard->record.story.id, shard->record.shard, load, meter.is_overloaded,
+                                     static_cast<uint64_t>(meter.offered_rate.compute_rate()),
+                                     static_cast<uint64_t>(meter.offered_rate.compute_growth(interval_)),
+                                     static_cast<uint32_t>(std::lround(meter.writer_count.compute_rate()))});
   }
 }
 

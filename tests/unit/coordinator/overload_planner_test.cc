@@ -1,7 +1,7 @@
-#include "coordinator/balancer/overload_planner.h"
-
 #include <gmock/gmock.h>
 
+#include "coordinator/balancer/handoff_scheduler.h"
+#include "coordinator/cluster/load_averages.h"
 #include "unit/coordinator/cluster_view_builder.h"
 
 namespace storylog {
@@ -15,29 +15,47 @@ class OverloadPlannerTest : public testing::Test, public ClusterViewBuilder {
  protected:
   OverloadPlannerTest() { start_keepers(100); }
 
-  StoryRecord& add_story(uint64_t stored_rate, uint64_t offered_rate, uint64_t unsplittable_rate = 0) {
-    PartitionLoad& partition = *std::ranges::find(get_keeper(0).load.partitions, true, &PartitionLoad::is_leader);
+  PartitionLoad& get_led_partition(int keeper_index = 0) {
+    return *std::ranges::find(get_keeper(keeper_index).load.partitions, true, &PartitionLoad::is_leader);
+  }
+
+  StoryRecord& add_story(uint64_t stored_rate, uint64_t offered_rate, uint32_t writer_count = 64) {
+    PartitionLoad& partition = get_led_partition();
     const StoryId story{stories_.size() + 1};
     const ShardDescriptor shard{{story.value}, partition.partition};
-    partition.busiest_shards.push_back({story,
-                                        shard,
-                                        {.events_per_second = stored_rate,
-                                         .offered_events_per_second = offered_rate,
-                                         .unsplittable_events_per_second = unsplittable_rate}});
+    partition.busiest_shards.push_back({.story = story,
+                                        .shard = shard,
+                                        .load = {.events_per_second = stored_rate},
+                                        .offered_events_per_second = offered_rate,
+                                        .writer_count = writer_count});
     partition.load.events_per_second += stored_rate;
     return stories_[story] = {.story = {story}, .state = StoryState::kActive, .shards = {shard}};
   }
 
+  void repeat_reports(Duration duration) {
+    for (; duration > 0s; duration -= 250ms) update_load_averages(get_view(), 250ms);
+  }
+
+  // Returns the first handoffs that are planned within 10 s.
   std::vector<HandoffIntent> plan_handoffs(double utilization, size_t max_shard_count = 256) {
-    get_keeper(0).utilization = utilization;
-    LoadModel model(get_view(), 1);
-    OverloadPlanner planner(
-        get_view(), model, [this](StoryId story) { return &stories_.at(story); }, max_shard_count);
-    planner.reduce_keeper_load(get_keeper(0), 0.65);
+    get_keeper(0).load.own_utilization = utilization;
+    repeat_reports(10s);
+    const CoordinatorOptions options{.max_shard_count = max_shard_count};
+    const StoryFinder find_story = [this](StoryId story) { return &stories_.at(story); };
+    HandoffScheduler scheduler;
     std::vector<HandoffIntent> handoffs;
-    for (const auto& [story, planned] : planner.get_handoffs())
-      handoffs.insert(handoffs.end(), planned.begin(), planned.end());
+    for (MonotonicTime now; handoffs.empty() && now < MonotonicTime(10s); now += 250ms) {
+      LoadModel model(get_view(), 1);
+      OverloadPlanner planner(get_view(), model, find_story, options);
+      scheduler.schedule_handoffs(planner, find_story, now);
+      for (const auto& [story, plan] : planner.get_plans())
+        handoffs.insert(handoffs.end(), plan.handoffs.begin(), plan.handoffs.end());
+    }
     return handoffs;
+  }
+
+  bool is_leader(int keeper_index) {
+    return std::ranges::any_of(get_keeper(keeper_index).load.partitions, &PartitionLoad::is_leader);
   }
 
  private:
@@ -51,7 +69,8 @@ TEST_F(OverloadPlannerTest, SplitsForTheOfferedRateInOneStep) {
   std::set<PartitionId> partitions;
   for (const ShardDescriptor& shard : handoffs.front().successors) partitions.insert(shard.partition);
   EXPECT_THAT(handoffs.front().successors, SizeIs(partitions.size()));
-  EXPECT_GE(partitions.size(), 20U);
+  EXPECT_THAT(partitions, SizeIs(16));
+  EXPECT_EQ(handoffs.front().successors.front().partition, handoffs.front().sources.front().partition);
 }
 
 TEST_F(OverloadPlannerTest, StopsSplittingAtTheShardLimit) {
@@ -64,10 +83,16 @@ TEST_F(OverloadPlannerTest, KeepsShardOnKeeperThatIsFastEnough) {
   EXPECT_THAT(plan_handoffs(0.4), IsEmpty());
 }
 
-TEST_F(OverloadPlannerTest, KeepsShardIfAllKeepersAreBusy) {
-  for (auto& [name, node] : get_view().nodes) node.utilization = 0.9;
-  add_story(50'000, 200'000);
+TEST_F(OverloadPlannerTest, KeepsShardIfAllKeepersAreEquallyBusy) {
+  for (auto& [name, node] : get_view().nodes) node.load.own_utilization = 0.9;
+  add_story(50'000, 50'000);
   EXPECT_THAT(plan_handoffs(1), IsEmpty());
+}
+
+TEST_F(OverloadPlannerTest, SplitsForASaturatedLoopOnAMachineThatAllKeepersShare) {
+  for (auto& [name, node] : get_view().nodes) node.load.cpu_utilization = 1;
+  add_story(50'000, 50'000);
+  EXPECT_THAT(plan_handoffs(1).at(0).successors, SizeIs(4));
 }
 
 TEST_F(OverloadPlannerTest, SplitsOnlyOntoPartitionsWithoutTheStory) {
@@ -90,19 +115,61 @@ TEST_F(OverloadPlannerTest, DoesNotSplitPinnedStoryOrMoveItWithoutGain) {
   EXPECT_THAT(plan_handoffs(1), IsEmpty());
 }
 
-TEST_F(OverloadPlannerTest, DoesNotSplitShardWhoseWritersWouldSlowDown) {
-  add_story(50'000, 200'000, 150'000);
+TEST_F(OverloadPlannerTest, DoesNotSplitShardWithOneDominantWriter) {
+  add_story(50'000, 200'000, 1);
   EXPECT_THAT(plan_handoffs(1), IsEmpty());
 }
 
+TEST_F(OverloadPlannerTest, SplitsIntoNoMoreShardsThanWriters) {
+  add_story(50'000, 200'000, 3);
+  EXPECT_THAT(plan_handoffs(1).at(0).successors, SizeIs(3));
+}
+
 TEST_F(OverloadPlannerTest, MovesOnlyEnoughSmallShards) {
-  for (int index = 0; index < 9; ++index) add_story(5000, 5000);
-  const std::vector<HandoffIntent> handoffs = plan_handoffs(0.9);
+  for (int index = 0; index < 8; ++index) add_story(5000, 5000);
+  const std::vector<HandoffIntent> handoffs = plan_handoffs(0.8);
   EXPECT_THAT(handoffs, SizeIs(3));
   for (const HandoffIntent& handoff : handoffs) {
     ASSERT_THAT(handoff.successors, SizeIs(1));
     EXPECT_NE(handoff.successors.front().partition, handoff.sources.front().partition);
   }
+}
+
+TEST_F(OverloadPlannerTest, MovesShardOffSlowKeeperThatIsNotBusy) {
+  for (int index = 1; index < 100; ++index) get_led_partition(index).load.events_per_second = 5000;
+  for (auto& [name, node] : get_view().nodes) node.load.own_utilization = 0.2;
+  add_story(5000, 5000);
+  EXPECT_THAT(plan_handoffs(0.2), IsEmpty());
+  get_led_partition().commit_latency = 50ms;
+  EXPECT_THAT(plan_handoffs(0.2), SizeIs(1));
+}
+
+TEST_F(OverloadPlannerTest, TakesLeadershipFromSlowKeeperAndReturnsItLater) {
+  get_keeper(0).load.stolen_share = 0.2;
+  repeat_reports(5s);
+  EXPECT_EQ(apply_plan(), 1U);
+  EXPECT_FALSE(is_leader(0));
+  repeat_reports(4min);
+  EXPECT_EQ(apply_plan(), 0U);
+  repeat_reports(2min);
+  EXPECT_EQ(apply_plan(), 1U);
+  EXPECT_TRUE(is_leader(0));
+}
+
+TEST_F(OverloadPlannerTest, KeeperIsNotSlowBecauseOfOneStallOrItsOwnLoad) {
+  get_keeper(1).load.stolen_share = 0.3;
+  get_keeper(1).load.own_utilization = 0.7;
+  repeat_reports(20s);
+  get_keeper(0).load.stolen_share = 1;
+  get_led_partition().commit_latency = 1s;
+  repeat_reports(1s);
+  EXPECT_THAT(plan_changes(), IsEmpty());
+}
+
+TEST_F(OverloadPlannerTest, NoKeeperIsSlowIfAllLoseTime) {
+  for (auto& [name, node] : get_view().nodes) node.load.stolen_share = 0.2;
+  repeat_reports(20s);
+  for (const auto& [name, node] : get_view().nodes) EXPECT_FALSE(node.is_slow());
 }
 
 }  // namespace

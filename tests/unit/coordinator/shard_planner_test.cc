@@ -36,39 +36,48 @@ class ShardPlannerTest : public testing::Test, public ClusterViewBuilder {
         apply_handoff(shards, handoff);
       }
       expect_whole_hash_space(shards);
+      EXPECT_EQ(shards.front().partition, PartitionId{1}) << "the id owner moved";
     }
     return step_count;
   }
 };
 
 TEST_F(ShardPlannerTest, ReachesAnyCountInAtMostTwoSteps) {
-  std::vector<ShardDescriptor> shards = divide_hash_range({}, {PartitionId{1}});
+  std::vector<ShardDescriptor> shards = divide_shard({}, {PartitionId{1}});
   for (const size_t target_count : {7, 3, 4, 256, 255, 5, 1, 2}) EXPECT_LE(reshard_story(shards, target_count), 2);
 }
 
 TEST_F(ShardPlannerTest, KeepsShardsOnDistinctPartitions) {
-  std::vector<ShardDescriptor> shards = divide_hash_range({}, {PartitionId{1}});
+  std::vector<ShardDescriptor> shards = divide_shard({}, {PartitionId{1}});
   for (const size_t target_count : {3, 8, 4, 6, 2}) {
     reshard_story(shards, target_count);
     EXPECT_EQ(count_partitions(shards), target_count);
   }
 }
 
-TEST_F(ShardPlannerTest, SpreadsNewStoriesAndAvoidsBusyMembersAndAbsentLeaders) {
-  get_keeper(0).utilization = 0.9;
+TEST_F(ShardPlannerTest, GivesTheIdOwnerOfALargeStoryASmallHashRange) {
+  const std::vector<ShardDescriptor> shards = divide_shard({}, std::vector<PartitionId>(16));
+  expect_whole_hash_space(shards);
+  EXPECT_EQ(get_hash_count(shards[15].hash_range) / (get_hash_count(shards[0].hash_range) - 1), 8U);
+  const std::vector<ShardDescriptor> parts = divide_shard({.hash_range = {16, 31}}, std::vector<PartitionId>(16));
+  for (const ShardDescriptor& part : parts) EXPECT_EQ(get_hash_count(part.hash_range), 1U);
+}
+
+TEST_F(ShardPlannerTest, SpreadsNewStoriesAndAvoidsBusySlowAndAbsentLeaders) {
+  get_keeper(0).averages.utilization = 0.95;
   stop_keeper(1, 1s);
-  LoadModel model(get_view(), 1);
-  std::set<PartitionId> expected_partitions;
-  for (const auto& [id, partition] : get_view().partitions) {
-    if (!contains_node(partition.homes, get_name(0)) && partition.homes.front().name != get_name(1))
-      expected_partitions.insert(id);
+  get_keeper(2).remaining_slow_time = 1s;
+  get_keeper(3).averages.utilization = 0.1;
+  std::map<std::string, int> story_counts;
+  // Each coordinator builds a new model every round, from reports that lack the new stories.
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    LoadModel model(get_view(), seed);
+    for (int index = 0; index < 5; ++index) {
+      ++story_counts[get_view().partitions.at(place_shards(1, model).front().partition).homes.front().name];
+    }
   }
-  std::set<PartitionId> partitions;
-  for (int index = 0; index < 30; ++index) {
-    ShardCounts shard_counts;
-    partitions.insert(model.place_shard(shard_counts));
-  }
-  EXPECT_EQ(partitions, expected_partitions);
+  for (int index = 0; index < 3; ++index) EXPECT_LT(story_counts[get_name(index)], 5) << index;
+  for (int index = 3; index < 8; ++index) EXPECT_NEAR(story_counts[get_name(index)], 200, 90) << index;
 }
 
 }  // namespace

@@ -1,0 +1,117 @@
+#include "coordinator/cluster/load_averages.h"
+
+#include <algorithm>
+
+#include "core/logging.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kUtilizationTimeConstant = 1500ms;
+constexpr Duration kSlownessTimeConstant = 5s;
+// These limit what one stall of a keeper, or of this process, adds to an average.
+constexpr Duration kMaxInterval = 500ms;
+constexpr double kMaxStolenShare = 0.25;
+constexpr double kMaxCommitSeconds = 0.08;
+
+// A keeper is slow if an average exceeds both its threshold and this multiple of the cluster's median.
+constexpr double kSlowMedianFactor = 2.5;
+constexpr double kSlowStolenShare = 0.08;
+constexpr double kSlowCommitSeconds = 0.025;
+constexpr size_t kKeepersPerSlowKeeper = 4;
+// A keeper without load looks fast, so only time lets it lead again.
+constexpr Duration kSlowDuration = 5min;
+
+void add_sample(double& average, double sample, Duration interval, Duration time_constant) {
+  average += (sample - average) * (1.0 * std::min(interval, kMaxInterval) / time_constant);
+}
+
+void add_report(NodeView& keeper, double work_rate, double mean_work_rate, Duration interval) {
+  const KeeperLoad& load = keeper.load;
+  LoadAverages& averages = keeper.averages;
+  const double own_utilization = get_own_utilization(load);
+  // The keeper competes for the CPU time that other processes use, and would get about half of it.
+  add_sample(averages.utilization, own_utilization + std::max(load.cpu_utilization - own_utilization, 0.0) / 2,
+             interval, kUtilizationTimeConstant);
+  add_sample(averages.work_rate, work_rate, interval, kUtilizationTimeConstant);
+
+  // A keeper's own overload also delays commits and makes its host throttle it. Any other keeper would do no better.
+  constexpr double kMaxUtilization = 0.6;
+  constexpr double kMaxWorkFactor = 1.5;
+  const bool is_load_normal = own_utilization <= kMaxUtilization && work_rate <= kMaxWorkFactor * mean_work_rate;
+  Duration commit_latency{};
+  for (const PartitionLoad& replica : load.partitions)
+    commit_latency = std::max(commit_latency, replica.commit_latency);
+  const double stolen_share = std::min(load.stolen_share, kMaxStolenShare);
+  add_sample(averages.stolen_share, stolen_share, interval, kSlownessTimeConstant);
+  if (!is_load_normal) return;
+  add_sample(averages.normal_stolen_share, stolen_share, interval, kSlownessTimeConstant);
+  add_sample(averages.normal_commit_seconds, std::min(1.0 * commit_latency / 1s, kMaxCommitSeconds), interval,
+             kSlownessTimeConstant);
+}
+
+void mark_slow_keepers(std::vector<NodeView*> keepers, double LoadAverages::*average, double threshold) {
+  std::ranges::stable_sort(keepers, std::greater(), [&](const NodeView* keeper) { return keeper->averages.*average; });
+  threshold = std::max(threshold, kSlowMedianFactor * keepers[keepers.size() / 2]->averages.*average);
+  size_t slow_count = std::ranges::count_if(keepers, &NodeView::is_slow);
+  for (NodeView* keeper : keepers) {
+    if (keeper->averages.*average <= threshold) break;
+    if (!keeper->is_slow()) {
+      if (++slow_count > keepers.size() / kKeepersPerSlowKeeper) continue;
+      STORYLOG_LOG(kInfo, "keeper={} is slow: stolen_share={:.2f} commit_seconds={:.3f}", keeper->status.node.name,
+                   keeper->averages.normal_stolen_share, keeper->averages.normal_commit_seconds);
+    }
+    keeper->remaining_slow_time = kSlowDuration;
+  }
+}
+
+}  // namespace
+
+double compute_work_rate(const AppendLoad& load) {
+  constexpr uint64_t kWorkPerRequest = 8;
+  // The reported requests include those that stored nothing.
+  const uint64_t request_rate = std::min(load.requests_per_second, load.events_per_second);
+  const uint64_t work_rate = load.events_per_second + load.bytes_per_second / kKiB + request_rate * kWorkPerRequest;
+  return static_cast<double>(work_rate);
+}
+
+std::unordered_map<std::string_view, double> compute_keeper_work_rates(const ClusterView& view) {
+  std::unordered_map<std::string_view, double> work_rates;
+  for (const auto& [id, partition] : view.partitions) {
+    const PartitionLoad* load = view.find_leader_load(partition);
+    if (load == nullptr) continue;
+    double share = 1;
+    for (const EpochMember& member : partition.epochs.back().members) {
+      work_rates[member.node.name] += compute_work_rate(load->load) * std::exchange(share, kFollowerShare);
+    }
+  }
+  return work_rates;
+}
+
+// Admission control also acts when the disk or the network is the limit. A full disk is not solved by a split.
+double get_own_utilization(const KeeperLoad& load) {
+  const auto is_overloaded = [](const PartitionLoad& partition) {
+    return std::ranges::any_of(partition.busiest_shards, &ShardLoad::is_overloaded);
+  };
+  return load.back_pressure_cause.empty() && std::ranges::any_of(load.partitions, is_overloaded) ? 1
+                                                                                                 : load.own_utilization;
+}
+
+void update_load_averages(ClusterView& view, Duration interval) {
+  std::unordered_map<std::string_view, double> work_rates = compute_keeper_work_rates(view);
+  std::vector<NodeView*> keepers;
+  double total_work_rate = 0;
+  for (auto& [name, node] : view.nodes) {
+    node.remaining_slow_time -= std::min(node.remaining_slow_time, interval);
+    if (node.status.node.role != NodeRole::kKeeper || !node.status.is_live) continue;
+    keepers.push_back(&node);
+    total_work_rate += work_rates[name];
+  }
+  if (keepers.empty()) return;
+  const double mean_work_rate = total_work_rate / static_cast<double>(keepers.size());
+  for (NodeView* keeper : keepers) add_report(*keeper, work_rates[keeper->status.node.name], mean_work_rate, interval);
+  mark_slow_keepers(keepers, &LoadAverages::normal_stolen_share, kSlowStolenShare);
+  mark_slow_keepers(keepers, &LoadAverages::normal_commit_seconds, kSlowCommitSeconds);
+}
+
+}  // namespace storylog

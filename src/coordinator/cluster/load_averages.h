@@ -1,0 +1,26 @@
+// Derives the keepers' work and their long-term state from their load reports. No I/O.
+#pragma once
+
+#include <string_view>
+#include <unordered_map>
+
+#include "coordinator/cluster/cluster_view.h"
+
+namespace storylog {
+
+constexpr double kFollowerShare = 0.25;  // A follower's work, relative to the leader's.
+
+// Returns the work that the stored events cause on their leader each second, in units of one small event in a batch.
+double compute_work_rate(const AppendLoad& load);
+
+// Returns each keeper's work as a leader and as a follower. The keys point into `view`.
+std::unordered_map<std::string_view, double> compute_keeper_work_rates(const ClusterView& view);
+
+// Returns the utilization that the keeper's own work causes. It is 1 while admission control limits that work.
+double get_own_utilization(const KeeperLoad& load);
+
+// Adds the last report of each live keeper to its averages, and decides which keepers are slow. `interval` is the time
+// since the previous call.
+void update_load_averages(ClusterView& view, Duration interval);
+
+}  // namespace storylog
