@@ -78,6 +78,8 @@ void add_report_metrics(MetricSet& metrics, const MethodStatistics& statistics) 
 void add_report_metrics(MetricSet& metrics, const KeeperStatistics& statistics) {
   metrics.add_sample("storylog_keeper_tick_seconds", "The tick that the keeper announces.",
                      convert_to_seconds(statistics.tick));
+  metrics.add_histogram("storylog_keeper_tick_offset_seconds",
+                        "Time from a tick until each of its requests is ready for the log.", statistics.tick_offset);
   metrics.add_histogram("storylog_keeper_time_to_close_seconds",
                         "Age of the oldest time that each entry of a leader closes, less the acceptance window.",
                         statistics.time_to_close);

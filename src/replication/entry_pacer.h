@@ -18,6 +18,8 @@ class EntryPacer {
 
   explicit EntryPacer(Duration idle_interval) : idle_interval_(idle_interval) {}
 
+  Duration get_tick() const { return tick_; }
+
   // As in ReplicatedLog.
   void set_tick(Duration tick);
   void request_entry(EntryTiming timing, Instant now);

@@ -81,7 +81,10 @@ EntryPacer::Instant Leader::read_clocks() const {
 }
 
 void Leader::request_entry(EntryTiming timing) {
-  pacer_.request_entry(timing, read_clocks());
+  const EntryPacer::Instant now = read_clocks();
+  if (const Duration tick = pacer_.get_tick(); tick > 0ns && timing != EntryTiming::kImmediate)
+    state_.context.node.keeper_statistics->tick_offset.add_sample(now.cluster_time.time_since_epoch() % tick);
+  pacer_.request_entry(timing, now);
   schedule_entry();
 }
 

@@ -18,6 +18,7 @@ namespace storylog {
 // What a keeper measures for its metrics alone.
 struct KeeperStatistics {
   DurationHistogram time_to_close;  // For each entry that a leader applies, the age of the previous entry's clock.
+  DurationHistogram tick_offset;    // For each request that waits for a slot, the time since the last tick.
   Duration tick{};
 };
 
