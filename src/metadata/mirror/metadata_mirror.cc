@@ -50,7 +50,7 @@ MetadataMirror::MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectSto
 }
 
 void MetadataMirror::resume_copy(Result<std::optional<MirrorObject>> stored) {
-  if (!stored || !*stored) return start_watcher({});
+  if (!stored || !*stored || (*stored)->is_truncated) return start_watcher({});
   const auto copy = std::make_shared<MirrorObject>(std::move(**stored));
   store_.list_keys(kClusterKey, scope_.bind([this, copy](const Result<KeyListing>& cluster) {
     if (!cluster || !is_earlier_state(*copy, make_snapshot(*cluster))) return start_watcher({});
