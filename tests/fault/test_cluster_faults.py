@@ -53,9 +53,11 @@ def test_fails_over_while_etcd_leader_is_paused(run_under_load):
         etcd_leader = wait_until(lambda: find_etcd_leader(cluster))
         with cluster.keep_paused(etcd_leader):
             load.wait_for_progress()
-            cluster.wait_until_healthy()
+            problem = f"node coordinator-0 gets no answer from etcd member {etcd_leader} at any of its etcd.endpoints"
+            cluster.wait_for_record(lambda status: status["problems"] == [problem], "status")
             with cluster.keep_killed("keeper-0"):
                 load.wait_for_progress()
+        cluster.wait_until_healthy()
 
 
 @pytest.mark.parametrize("role", ["coordinator", "etcd"])
