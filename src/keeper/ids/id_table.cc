@@ -1,8 +1,11 @@
 #include "keeper/ids/id_table.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
+
+#include "runtime/prefetch.h"
 
 namespace storylog::keeper {
 namespace {
@@ -51,7 +54,7 @@ void IdTable::link_pending_entries() {
     prefetch_bucket(get_slot(sequence).record.fingerprint);
   }
   for (; first_unlinked_sequence_ < end_sequence; ++first_unlinked_sequence_) link_slot(first_unlinked_sequence_);
-  while (slots_.size() > buckets_.size()) add_bucket();
+  while (slots_.size() > buckets_.size()) add_buckets();
 }
 
 void IdTable::pop_front() {
@@ -101,10 +104,28 @@ void IdTable::link_detached_slots() {
   detached_sequences_.clear();
 }
 
-void IdTable::add_bucket() {
-  detach_chain(get_parent_index(buckets_.size()));
-  buckets_.emplace_back();
-  link_detached_slots();
+void IdTable::add_buckets() {
+  // Reading a chain costs one cache miss per entry, so the chains of several buckets are first loaded side by side.
+  constexpr size_t kMaxCount = 32;
+  constexpr int kPrefetchDepth = 4;
+  const size_t count = std::min(kMaxCount, buckets_.size() / 4 + 1);
+  std::array<uint64_t, kMaxCount> sequences{};
+  for (int depth = 0; depth < kPrefetchDepth; ++depth) {
+    for (size_t index = 0; index < count; ++index) {
+      uint64_t& sequence = sequences[index];
+      if (depth == 0) {
+        sequence = buckets_[get_parent_index(buckets_.size() + index)].newest_sequence;
+      } else if (sequence >= first_sequence_) {
+        sequence = get_slot(sequence).previous_sequence;
+      }
+      if (sequence >= first_sequence_) prefetch_object(get_slot(sequence));
+    }
+  }
+  for (size_t index = 0; index < count; ++index) {
+    detach_chain(get_parent_index(buckets_.size()));
+    buckets_.emplace_back();
+    link_detached_slots();
+  }
 }
 
 void IdTable::remove_excess_buckets() {

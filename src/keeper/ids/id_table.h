@@ -25,7 +25,7 @@ struct IdMatch {
 
 // A queue of operation ids with lookup by fingerprint. Entries have consecutive sequence numbers.
 //
-// Every operation takes constant time: the buckets grow and shrink one at a time (linear hashing), so a table of
+// Every operation takes constant time: the buckets grow and shrink a few at a time (linear hashing), so a table of
 // millions of ids never stalls the event loop with a rehash. Each bucket chains its entries from newest to oldest,
 // and a chain ends at the first sequence number that has left the queue, so removal needs no search.
 class IdTable {
@@ -67,7 +67,7 @@ class IdTable {
   void link_slot(uint64_t sequence);
   void detach_chain(size_t bucket_index);
   void link_detached_slots();
-  void add_bucket();
+  void add_buckets();
   void remove_excess_buckets();
 
   BlockDeque<Slot> slots_;
