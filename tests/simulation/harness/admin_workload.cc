@@ -13,11 +13,17 @@ constexpr Duration kTimeout = 2s;
 }  // namespace
 
 AdminWorkload::AdminWorkload(ClientContext& client)
-    : client_(client), timer_(client, kMaxInterval, [this] { start_random_operation(); }) {}
+    : client_(client), timer_(client, kMaxInterval, [this] { start_random_operation(); }) {
+  if (client.scenario.contended_story_count == 0) return;
+  contended_story_timer_.emplace(client, client.random.draw_choice<Duration>({2s, kMaxInterval}), [this] {
+    reshard_story(client_.draw_contended_story(), {1, 2, 3, 4, 6});
+  });
+}
 
 void AdminWorkload::start_random_operation() {
   const Scenario& scenario = client_.scenario;
-  if (scenario.has_resharding && client_.random.draw_bool(0.7)) reshard_story();
+  if (scenario.has_resharding && client_.random.draw_bool(0.7))
+    reshard_story(client_.random.draw_element(scenario.stories), {{}, 1, 1, 2, 3, 5});
   if (scenario.has_drains && client_.random.draw_bool(0.3)) change_random_node();
   if (scenario.temporary_story.empty()) return;
   if (scenario.retention) return change_retention(*scenario.retention);
@@ -25,9 +31,9 @@ void AdminWorkload::start_random_operation() {
   if (scenario.has_recreation) create_temporary_story();
 }
 
-void AdminWorkload::reshard_story() {
-  const std::string& story = client_.random.draw_element(client_.scenario.stories);
-  const auto shard_count = client_.random.draw_choice<std::optional<uint32_t>>({{}, 1, 1, 2, 3, 5});
+void AdminWorkload::reshard_story(const std::string& story,
+                                  std::initializer_list<std::optional<uint32_t>> shard_counts) {
+  const std::optional<uint32_t> shard_count = client_.random.draw_choice(shard_counts);
   STORYLOG_LOG(kInfo, "resharding story={} to shard_count={}", story, shard_count.value_or(0));
   client_.session.call_coordinator(ReshardStoryRequest{story, shard_count}, kTimeout,
                                    [](const Result<StorySummary>& summary) {

@@ -12,7 +12,7 @@ class AdminWorkload {
 
  private:
   void start_random_operation();
-  void reshard_story();
+  void reshard_story(const std::string& story, std::initializer_list<std::optional<uint32_t>> shard_counts);
   void change_random_node();
   void delete_temporary_story();
   void create_temporary_story();
@@ -20,6 +20,7 @@ class AdminWorkload {
 
   ClientContext& client_;
   WorkloadTimer timer_;
+  std::optional<WorkloadTimer> contended_story_timer_;
 };
 
 }  // namespace storylog::simulation

@@ -1,5 +1,7 @@
 #include "simulation/harness/append_workload.h"
 
+#include <span>
+
 #include "core/coverage.h"
 #include "core/logging.h"
 
@@ -11,6 +13,7 @@ constexpr size_t kMaxBurstCount = 12;
 constexpr size_t kMaxHotBurstCount = 200;
 constexpr size_t kClaimsPerId = 4;
 constexpr size_t kAppendsPerFlush = 8;
+constexpr size_t kRacingWriterCount = 5;
 
 }  // namespace
 
@@ -19,11 +22,17 @@ AppendWorkload::AppendWorkload(ClientContext& client)
       random_(client.random),
       history_(client.state.history),
       timer_(client, client.scenario.max_append_interval, [this] { start_random_call(); }) {
-  for (const std::string& story : client_.scenario.stories) {
-    const StoryWriterOptions options{.is_ordered = random_.draw_bool(0.8), .waits_for_tick = writers_.size() % 3 != 2};
-    writers_[story] = {.writer = std::make_unique<StoryWriter>(client_.session, story, options),
-                       .ordered_writer = options.is_ordered ? random_.draw_integer(1, UINT64_MAX) : 0};
+  const std::vector<std::string>& stories = client_.scenario.stories;
+  for (const std::string& story : stories) writers_[story] = create_writer(story);
+  for (const std::string& story : std::span(stories).first(client_.scenario.contended_story_count)) {
+    while (racing_writers_[story].size() < kRacingWriterCount) racing_writers_[story].push_back(create_writer(story));
   }
+}
+
+AppendWorkload::Writer AppendWorkload::create_writer(const std::string& story) {
+  const StoryWriterOptions options{.is_ordered = random_.draw_bool(0.8), .waits_for_tick = random_.draw_bool(0.7)};
+  return {.writer = std::make_unique<StoryWriter>(client_.session, story, options),
+          .ordered_writer = options.is_ordered ? random_.draw_integer(1, UINT64_MAX) : 0};
 }
 
 Timestamp AppendWorkload::get_progress_time() const {
@@ -37,7 +46,8 @@ Timestamp AppendWorkload::get_progress_time() const {
 
 void AppendWorkload::start_random_call() {
   if (get_pending_count() >= kMaxPendingCount) return;
-  if (random_.draw_bool(0.05)) return start_claim();
+  if (!racing_writers_.empty() && random_.draw_bool(0.3)) return start_random_race();
+  if (random_.draw_bool(0.05)) return start_random_claim();
   if (!history_.appends.empty() && random_.draw_bool(0.3)) return repeat_operation_id();
   if (client_.scenario.has_hot_story && random_.draw_bool(0.8))
     return append_burst(client_.scenario.stories.front(), random_.draw_integer(1, kMaxHotBurstCount));
@@ -70,25 +80,68 @@ void AppendWorkload::append_new_event(const std::string& story) {
   send_append(std::move(request), draw_payload());
 }
 
-void AppendWorkload::repeat_operation_id() {
+size_t AppendWorkload::draw_earlier_call() {
   const size_t call_count = history_.appends.size();
-  const size_t max_distance = std::min(call_count, random_.draw_choice<size_t>({2, 30, call_count}));
-  const size_t index = call_count - random_.draw_integer(1, max_distance);
+  const size_t max_distance = std::min(call_count, random_.draw_choice<size_t>({2, 30, 300, call_count}));
+  return call_count - random_.draw_integer(1, max_distance);
+}
+
+void AppendWorkload::repeat_operation_id() {
+  const size_t index = draw_earlier_call();
   const AppendCall& original = history_.appends[index];
   if (original.operation_id.empty()) return;
   send_append({.story = original.story, .operation_id = original.operation_id, .content = original.content},
               random_.draw_bool(0.8) ? std::string(client_.state.payloads[index]) : draw_payload());
 }
 
-void AppendWorkload::start_claim() {
+void AppendWorkload::start_race(const std::string& story, const std::function<void(Writer&)>& attempt) {
+  // The delays are within a commit, within a tick, or around the bound of a registration.
+  const auto max_delay = random_.draw_choice<Duration>({1ms, 20ms, 600ms});
+  const size_t first_index = random_.draw_integer(0, kRacingWriterCount - 1);
+  for (size_t count = random_.draw_integer(2, 3); count > 0; --count) {
+    Writer& writer = racing_writers_.at(story)[(first_index + count) % kRacingWriterCount];
+    client_.session.schedule_task(random_.draw_duration({0ms, max_delay}), [this, &writer, attempt] {
+      if (!client_.state.end_timestamp) attempt(writer);
+    });
+  }
+}
+
+void AppendWorkload::start_random_race() {
+  AppendCall request{.story = client_.draw_contended_story(),
+                     .operation_id = fmt::format("{}-race", client_.state.race_count++),
+                     .content = {.kind = client_.draw_kind(), .run_id = client_.draw_run_id()}};
+  if (may_claim(request.story) && random_.draw_bool(0.15))
+    return start_race(request.story, [this, request](Writer&) { start_claim(request.story, request.operation_id); });
+  std::string payload = request.operation_id;
+  if (!history_.appends.empty() && random_.draw_bool(0.4)) {
+    const size_t index = draw_earlier_call();
+    const AppendCall& original = history_.appends[index];
+    if (!original.operation_id.empty() && racing_writers_.contains(original.story)) {
+      request = {.story = original.story, .operation_id = original.operation_id, .content = original.content};
+      payload = client_.state.payloads[index];
+    }
+  }
+  start_race(request.story, [this, request, payload](Writer& writer) {
+    send_append(request, random_.draw_bool(0.6) ? payload : draw_payload(), &writer);
+  });
+}
+
+// A claim can be won again once its event is gone.
+bool AppendWorkload::may_claim(const std::string& story) const {
   const Scenario& scenario = client_.scenario;
-  std::vector<std::string> stories = scenario.stories;
-  // A claim can be won again once its event is gone.
-  if (scenario.retention || scenario.has_recreation) std::erase(stories, scenario.temporary_story);
+  return story != scenario.temporary_story || (!scenario.retention && !scenario.has_recreation);
+}
+
+void AppendWorkload::start_random_claim() {
+  std::vector<std::string> stories = client_.scenario.stories;
+  std::erase_if(stories, [this](const std::string& story) { return !may_claim(story); });
   const size_t id_index = history_.claims.size() / kClaimsPerId;
-  ClaimCall& call = history_.claims.emplace_back(ClaimCall{.story = stories[id_index % stories.size()],
-                                                           .operation_id = fmt::format("{}-claim", id_index),
-                                                           .owner = fmt::format("owner-{}", history_.claims.size())});
+  start_claim(stories[id_index % stories.size()], fmt::format("{}-claim", id_index));
+}
+
+void AppendWorkload::start_claim(const std::string& story, const std::string& operation_id) {
+  ClaimCall& call =
+      history_.claims.emplace_back(ClaimCall{story, operation_id, fmt::format("owner-{}", history_.claims.size())});
   claims_.try_emplace(call.owner, client_.session, ClaimRequest{call.story, call.operation_id, call.owner},
                       [this, &call](const ClaimResult& result) {
                         if (result) {
@@ -105,10 +158,10 @@ std::string AppendWorkload::draw_payload() {
   return fmt::format("{:.<{}}", history_.appends.size(), random_.draw_integer(1, client_.scenario.max_payload_bytes));
 }
 
-void AppendWorkload::send_append(AppendCall request, const std::string& payload) {
+void AppendWorkload::send_append(AppendCall request, const std::string& payload, Writer* racing_writer) {
   AppendCall& call = history_.appends.emplace_back(std::move(request));
   client_.state.payloads.push_back(payload);
-  Writer& writer = writers_.at(call.story);
+  Writer& writer = racing_writer != nullptr ? *racing_writer : writers_.at(call.story);
   const Timestamp call_time = client_.simulator.get_time();
   call.content.payload_hash = compute_hash64(payload);
   call.ordered_writer = writer.ordered_writer;

@@ -9,7 +9,8 @@
 
 namespace storylog::simulation {
 
-// Appends, retries and contradicts any client's appends, and claims; records each call in the history.
+// Appends, retries and contradicts any client's appends, races writers for one id, and claims; records each call in the
+// history.
 class AppendWorkload {
  public:
   explicit AppendWorkload(ClientContext& client);
@@ -25,21 +26,30 @@ class AppendWorkload {
     Timestamp acknowledged_call_time;
   };
 
+  Writer create_writer(const std::string& story);
   void start_random_call();
   const std::string& draw_story();
   void append_burst(const std::string& story, size_t event_count);
   void append_new_event(const std::string& story);
+  // Returns an index into the history's appends, which must not be empty.
+  size_t draw_earlier_call();
   void repeat_operation_id();
-  void start_claim();
+  // Runs `attempt` with several of the story's racing writers, each after a random delay.
+  void start_race(const std::string& story, const std::function<void(Writer&)>& attempt);
+  void start_random_race();
+  bool may_claim(const std::string& story) const;
+  void start_random_claim();
+  void start_claim(const std::string& story, const std::string& operation_id);
   std::string draw_payload();
-  void send_append(AppendCall request, const std::string& payload);
+  void send_append(AppendCall request, const std::string& payload, Writer* racing_writer = nullptr);
   void record_result(AppendCall& call, const AppendResult& result);
 
   ClientContext& client_;
   SeededRandom& random_;
   History& history_;
   std::map<std::string, Writer> writers_;
-  std::map<std::string, ClaimOperation> claims_;  // By owner.
+  std::map<std::string, std::vector<Writer>> racing_writers_;  // By contended story.
+  std::map<std::string, ClaimOperation> claims_;               // By owner.
   size_t pending_append_count_ = 0;
   size_t story_counter_ = 0;
   WorkloadTimer timer_;

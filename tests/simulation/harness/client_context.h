@@ -15,6 +15,7 @@ struct WorkloadState {
   History history;
   std::vector<std::string> payloads;    // Of `history.appends`, for retries.
   std::set<std::string> removed_nodes;  // The operator has started to remove them.
+  size_t race_count = 0;
   bool are_drains_suspended = false;
   // Once set, clients start no more calls, and followers stop after they pass this cluster time.
   std::optional<Timestamp> end_timestamp;
@@ -30,6 +31,10 @@ struct ClientContext {
   Timestamp seen_through;  // See AppendCall.
 
   std::string draw_kind() { return random.draw_choice({"", "launch", "probe", "probe", "probe"}); }
+  // Requires that the scenario has one.
+  const std::string& draw_contended_story() {
+    return scenario.stories.at(random.draw_integer(1, scenario.contended_story_count) - 1);
+  }
   std::string draw_run_id() { return random.draw_choice({"", "run-1", "run-2"}); }
 };
 

@@ -50,7 +50,7 @@ FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, Sim
     add_kind(3, {"roll_back_machine", &FaultInjector::roll_back_machine});
   }
   if (!scenario.exceeds_fault_model) add_kind(1, {"destroy_metadata", &FaultInjector::destroy_metadata});
-  if (scenario.has_hot_story) add_kind(16, {"overload_cpu", &FaultInjector::overload_cpu});
+  add_kind(scenario.has_hot_story ? 16 : 1, {"overload_cpu", &FaultInjector::overload_cpu});
   if (scenario_.exceeds_fault_model) {
     enabled_kinds_.insert(enabled_kinds_.end(), 8, {"damage_disk", &FaultInjector::damage_disk});
     add_kind(4, {"lose_keepers", &FaultInjector::lose_keepers});
@@ -91,10 +91,13 @@ void FaultInjector::pause_process(Host& host, Duration duration) {
   schedule_healing(duration, [process = host.process] { process->resume(); });
 }
 
-// The host only reports the load, which makes the balancer split and move its shards.
+// The host only reports the load, which lengthens its tick and makes the balancer split and move its shards.
 void FaultInjector::overload_cpu(Host& host, Duration duration) {
   host.process->set_utilization(0.95);
-  schedule_healing(duration + 1s, [process = host.process] { process->set_utilization(0); });
+  schedule_healing(duration + 1s, [process = host.process,
+                                   utilization = host.role == NodeRole::kKeeper ? scenario_.keeper_utilization : 0] {
+    process->set_utilization(utilization);
+  });
 }
 
 void FaultInjector::cut_power(Host& host, Duration duration) {

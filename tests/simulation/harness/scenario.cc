@@ -117,6 +117,8 @@ Scenario draw_scenario(SeededRandom& random) {
                     .fault_phase_duration = random.draw_duration({3s, 20s}),
                     .max_fault_interval = random.draw_choice<Duration>({400ms, 400ms, 2s, 5s}),
                     .exceeds_fault_model = random.draw_bool(0.08)};
+  if (random.draw_bool(0.4)) scenario.contended_story_count = scenario.temporary_story.empty() ? 1 : 2;
+  if (random.draw_bool(0.2)) scenario.keeper_utilization = 0.55;
   vary_setting(random, scenario.network_latency.max, {1ms, 3ms});
   vary_setting(random, scenario.merger_job_latency.max, {10ms, 40ms});
   draw_special_workload(random, scenario);

@@ -21,6 +21,7 @@ struct Scenario {
   // High latencies make a scan last long enough to overlap with moves of its segments.
   DurationRange network_latency = NetworkFaults().latency;
   DurationRange merger_job_latency = DiskFaults().job_latency;
+  double keeper_utilization = 0;                     // What keepers report without a fault. It selects the tick.
   std::map<std::string, std::string> machine_names;  // By host name. Any other host has a machine of its own.
   bool has_machine_labels = false;                   // Otherwise only the boot id identifies a machine.
 
@@ -35,6 +36,8 @@ struct Scenario {
   bool has_permanent_follows = false;
   bool has_resharding = false;
   bool has_drains = false;
+  // The first stories are resharded often, and several writers send them the same operation id at about the same time.
+  size_t contended_story_count = 0;
 
   size_t fault_phase_count = 1;  // The cluster repairs itself between them.
   Duration fault_phase_duration{};

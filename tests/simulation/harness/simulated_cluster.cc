@@ -94,6 +94,7 @@ void SimulatedCluster::start_process(Host& host) {
     host.client = &process.emplace<SimulatedClient>(simulator_, session, scenario_, workload_);
     return;
   }
+  if (host.role == NodeRole::kKeeper) process.set_utilization(scenario_.keeper_utilization);
   NodeOptions options = scenario_.node_options;
   options.role = *host.role;
   options.name = host.get_name();

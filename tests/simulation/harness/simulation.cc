@@ -33,10 +33,7 @@ Result<void> Simulation::run_all_phases() {
   for (size_t index = 1; index < scenario_.fault_phase_count; ++index) {
     if (Result<void> replaced = replace_disks(); !replaced) return replaced;
     if (Result<void> progressed = wait_for_progress(); !progressed) return progressed;
-    if (Result<void> repaired =
-            operator_.wait_for_repair(kRecoveryTimeout, scenario_.node_options.merger.archive_grace);
-        !repaired)
-      return repaired;
+    if (Result<void> repaired = wait_for_repair(); !repaired) return repaired;
     run_fault_phase();
   }
   if (Result<void> replaced = replace_disks(); !replaced) return replaced;
@@ -48,13 +45,15 @@ Result<void> Simulation::replace_disks() {
   if (!simulator_.run_until([&] { return !operator_.is_replacing_node(); }, kRecoveryTimeout))
     return Error{ErrorCode::kUnavailable, "the removal of a node does not finish"};
   for (int count = simulator_.get_random().draw_choice({0, 0, 2, 6}); count > 0; --count) {
-    if (Result<void> repaired =
-            operator_.wait_for_repair(kRecoveryTimeout, scenario_.node_options.merger.archive_grace);
-        !repaired)
-      return repaired;
+    if (Result<void> repaired = wait_for_repair(); !repaired) return repaired;
     operator_.damage_random_disk();
   }
   return {};
+}
+
+Result<void> Simulation::wait_for_repair() {
+  return operator_.wait_for_repair(kRecoveryTimeout,
+                                   scenario_.has_archive ? scenario_.node_options.merger.archive_grace : 0s);
 }
 
 void Simulation::run_fault_phase() {

@@ -37,6 +37,7 @@ class Simulation {
   void run_fault_phase();
   // Waits for the removal of a node, and then damages some disks, each at the first healthy status.
   Result<void> replace_disks();
+  Result<void> wait_for_repair();
   void read_remaining_data();
   // Reads the timestamp of each event whose id was stored again, which the checker requires to be lost.
   void read_repeated_events();
