@@ -44,6 +44,7 @@ TEST(EntryFormatTest, WritesDigestsInTheDocumentedLayout) {
   EXPECT_EQ(body, std::string("\x01\0\0\0"
                               "\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x04\0\0\x40\x05\0\x06\0"sv) +
                       frames);
+  EXPECT_EQ(view_bytes(EventDigest{.needs_id_record = 1}).substr(24, 4), "\0\0\0\x80"sv);
   EXPECT_EQ(view_bytes(parse_compressed_events(body)->digests.at(0)), view_bytes(digest));
   EXPECT_EQ(*decompress_zstd_frame(parse_compressed_events(body)->frames[1]), "rare");
   for (size_t size = 0; size < body.size(); ++size) EXPECT_FALSE(parse_compressed_events(body.substr(0, size)));
