@@ -9,7 +9,7 @@
 namespace storylog {
 
 struct CoordinatorOptions {
-  Duration acceptance_window = 15ms;
+  Duration acceptance_window{};
   Duration retention{};
   uint64_t expected_rate_per_shard = 20'000;
   Duration replace_after = 45s;
@@ -17,10 +17,14 @@ struct CoordinatorOptions {
   uint64_t max_shard_count = 64;
   Duration merge_after = 1min;
 
+  Duration get_default_window() const { return acceptance_window > 0s ? acceptance_window : Duration(15ms); }
+
   std::vector<Setting> list_settings() {
     return {
-        {"stories.acceptance_window", &acceptance_window, "Acceptance window of a story that is created without one",
-         "1ms..1h"},
+        {"stories.acceptance_window", &acceptance_window,
+         "Acceptance window of a story that is created without one; with 0s, it is 15ms from the first supplied "
+         "timestamp on",
+         "0s..1h"},
         {"stories.retention", &retention, "Retention of a story that is created without one; 0s keeps events forever"},
         {"stories.expected_rate_per_shard", &expected_rate_per_shard,
          "Events per second of a new story's expected rate for which it gets one shard", "1..1000000000"},

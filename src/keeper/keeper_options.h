@@ -21,8 +21,6 @@ struct KeeperOptions {
   uint64_t commit_backlog_bytes = 4 * kMiB;  // Of a partition's uncommitted log. Appends are queued above it.
   uint64_t min_commit_backlog_bytes = 512 * kKiB;
   uint64_t min_compressed_entry_bytes = 4 * kKiB;
-  Duration page_interval = 10ms;
-  uint64_t shard_pages_per_second = 5000;
   Duration max_queue_delay = 400ms;  // Writers slow down by themselves at 100 ms, which is cheaper than shedding.
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
@@ -37,10 +35,6 @@ struct KeeperOptions {
          "8KiB..1GiB"},
         {"keeper.min_compressed_entry_bytes", &min_compressed_entry_bytes,
          "Size from which a keeper compresses a log entry that clients have not compressed"},
-        {"keeper.page_interval", &page_interval, "Shortest time range of a page for a reader that waits for events",
-         "0s..1s"},
-        {"keeper.shard_pages_per_second", &shard_pages_per_second,
-         "Rate above which a replica sends a shard's waiting readers fewer, longer pages", "100..100000"},
         {"keeper.max_queue_delay", &max_queue_delay, "Queueing delay above which a story's appends are rejected",
          "1ms..1m"},
         {"keeper.snapshot_interval", &snapshot_interval, "Time between snapshots of a partition with little traffic",

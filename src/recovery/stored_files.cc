@@ -41,7 +41,8 @@ void StoredFiles::add_file(const SegmentFileTable& table) {
   for (const SegmentFileEntry& entry : table.entries) {
     if (entry.extent.level == 0) segments[entry.story].push_back(entry.extent);
   }
-  for (const StoryDescriptor& story : table.stories) stories.try_emplace(story.id, story);
+  for (const StoryDescriptor& story : table.stories)
+    stories.try_emplace(story.id, story).first->second.is_window_narrow &= story.is_window_narrow;
 }
 
 Result<std::vector<SegmentFileTable>> read_archive_tables(ObjectStore& store, size_t directory_index) {

@@ -25,11 +25,23 @@ struct ResolveStoryRequest {
   static constexpr MethodId kMethod = 80;
   using Reply = ResolveStoryReply;
 
-  std::string path;                 // "CHRONICLE/STORY", or "CHRONICLE/" to read the registry story.
-  bool creates_if_missing = false;  // Set for appends. Never revives a deleted story.
-  StoryId expected_story;           // If set, and that story was deleted, the reply is kExpired.
+  std::string path;                  // "CHRONICLE/STORY", or "CHRONICLE/" to read the registry story.
+  bool creates_if_missing = false;   // Set for appends. Never revives a deleted story.
+  StoryId expected_story;            // If set, and that story was deleted, the reply is kExpired.
+  bool supplies_timestamps = false;  // A story that this request creates does not start with a narrow window.
 
-  STORYLOG_FIELDS((1, path), (2, creates_if_missing), (3, expected_story))
+  STORYLOG_FIELDS((1, path), (2, creates_if_missing), (3, expected_story), (4, supplies_timestamps))
+};
+
+// From a keeper that has widened the window of one shard. Widens it on all shards and in the story's record.
+struct WidenStoryWindowRequest {
+  static constexpr MethodId kMethod = 46;
+  using Reply = EmptyReply;
+
+  std::string path;
+  StoryId story;
+
+  STORYLOG_FIELDS((1, path), (2, story))
 };
 
 // What may be discarded of a story.

@@ -187,6 +187,17 @@ struct LowerMinRetentionRequest {
   STORYLOG_FIELDS((1, partition), (2, shard), (3, min_retention))
 };
 
+// Tells an open shard that its story's window is no longer narrow.
+struct WidenShardWindowRequest {
+  static constexpr MethodId kMethod = 45;
+  using Reply = ControlReply;
+
+  PartitionId partition;
+  ShardId shard;
+
+  STORYLOG_FIELDS((1, partition), (2, shard))
+};
+
 // Measured at the leader over the last few hundred milliseconds.
 struct AppendLoad {
   uint64_t events_per_second = 0;  // Stored.

@@ -23,9 +23,10 @@ struct ShardInheritance {
   Timestamp ids_expired_through;
   std::optional<Duration> min_retention;
   Timestamp highest_bound;
+  bool is_window_narrow = false;
 
   STORYLOG_FIELDS((1, predecessor), (2, floor), (3, min_stamp), (4, trimmed_through), (5, highest_future_id_time),
-                  (6, ids_expired_through), (7, min_retention), (8, highest_bound), (20, lost_through),
+                  (6, ids_expired_through), (7, min_retention), (8, highest_bound), (16, is_window_narrow), (20, lost_through),
                   (21, accepted_loss_through))
 };
 

@@ -47,12 +47,13 @@ struct ReadShardReply {
   // If not empty, an array of RecordLocation, in timestamp order. The attachment then holds unchanged parts of the log,
   // and the client applies refine_page to the located records.
   std::string record_locations;
-  TimeRange lost_range;  // The shard may lack events in it.
+  TimeRange lost_range;      // The shard may lack events in it.
+  Duration open_duration{};  // StoryDescriptor::get_open_duration at `applied_index`. It can increase later.
 
   // Field 12 is reserved.
   STORYLOG_FIELDS((1, rejection), (2, trimmed_through), (3, next_position), (4, closed_through), (5, predecessors),
                   (6, shard_end), (7, close_delay), (8, epoch), (9, cluster_time), (10, applied_index),
-                  (11, highest_timestamp), (13, record_locations), (20, lost_range))
+                  (11, highest_timestamp), (13, record_locations), (14, open_duration), (20, lost_range))
 };
 
 // Reads one page of committed events from any caught-up replica. The keeper keeps no state between pages.

@@ -31,15 +31,22 @@ inline Error make_lost_range_error(const TimeRange& range) {
                     range.start, range.end);
 }
 
-// The properties of a story that are fixed at creation.
+// The properties of a story. All are fixed at creation, except that `is_window_narrow` can become false.
 struct StoryDescriptor {
   StoryId id;
   std::string path;  // "CHRONICLE/STORY", or "CHRONICLE/" for the chronicle's internal registry story.
   Duration acceptance_window{};
   Timestamp created_at;            // The floor of the first shards: no event is earlier.
   bool may_repeat_claims = false;  // A story that a recovery has lost may have had this path.
+  // No event has had a supplied timestamp, so the window does not extend into the past, and an entry closes its own
+  // events.
+  bool is_window_narrow = false;
 
-  STORYLOG_FIELDS((1, id), (2, path), (3, acceptance_window), (4, created_at), (20, may_repeat_claims))
+  // Returns how long a time stays open after the partition clock has passed it.
+  Duration get_open_duration() const { return is_window_narrow ? Duration() : acceptance_window; }
+
+  STORYLOG_FIELDS((1, id), (2, path), (3, acceptance_window), (4, created_at), (5, is_window_narrow),
+                  (20, may_repeat_claims))
 };
 
 struct ShardReference {

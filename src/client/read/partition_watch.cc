@@ -41,6 +41,7 @@ void PartitionWatch::set_wake_clock(Subscription shard, Timestamp wake_clock) {
 
 bool PartitionWatch::is_covered_by_request(const IdleShard& shard) const {
   return shard.index >= request_.after_index && std::ranges::binary_search(request_.chronicles, shard.chronicle) &&
+         std::ranges::binary_search(request_.open_durations, shard.open_duration) &&
          (request_.shards.empty() || std::ranges::count(request_.shards, shard.id) > 0);
 }
 
@@ -59,17 +60,20 @@ void PartitionWatch::schedule_request() {
 
 void PartitionWatch::send_request() {
   std::set<std::string_view> chronicles;
+  std::set<Duration> open_durations;
   request_.shards.clear();
   request_.after_index = std::numeric_limits<LogIndex>::max();
   request_.wait_clock = Timestamp::max();
   for (IdleShard& shard : shards_) {
     shard.is_requested = true;
     chronicles.insert(shard.chronicle);
+    open_durations.insert(shard.open_duration);
     if (shards_.size() <= kMaxListedShardCount) request_.shards.push_back(shard.id);
     request_.after_index = std::min(request_.after_index, shard.index);
     request_.wait_clock = std::min(request_.wait_clock, shard.wake_clock);
   }
   request_.chronicles = {chronicles.begin(), chronicles.end()};
+  request_.open_durations = {open_durations.begin(), open_durations.end()};
   request_.wait_clock == Timestamp::max() ? call_.cancel_call() : call_.start_call(kLongPollHedgeDelay, kCallTimeout);
 }
 
@@ -82,6 +86,8 @@ void PartitionWatch::send_attempt(const NodeEndpoint& node) {
 }
 
 void PartitionWatch::handle_reply(const std::string& node_name, const WatchPartitionReply& reply) {
+  if (reply.closed_times.size() != request_.open_durations.size())
+    return call_.report_failure(node_name, {ErrorCode::kUnavailable, "closed_times does not match open_durations"});
   last_reply_time_ = session_.get_runtime().get_monotonic_time();
   if (reply.partition_clock < reply.cluster_time - kMaxReplicaLag) call_.report_lag(node_name);
   if (reply.applied_index <= request_.after_index) {
@@ -107,7 +113,8 @@ void PartitionWatch::advance_shards(const WatchPartitionReply& reply) {
       shard = release_shard(shard);
     } else {
       shard->index = std::max(shard->index, reply.applied_index);
-      shard->subscriber->handle_idle_progress(reply.partition_clock);
+      const auto open_duration = std::ranges::lower_bound(request_.open_durations, shard->open_duration);
+      shard->subscriber->handle_idle_progress(reply.closed_times.at(open_duration - request_.open_durations.begin()));
       if (shard->wake_clock <= max_wake_clock) {
         shard->wake_clock = Timestamp::max();
         shard->context->schedule_story_update(shard->story);

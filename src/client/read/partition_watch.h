@@ -19,7 +19,7 @@ class PartitionWatch final : private HedgedCall::Handler {
    public:
     virtual ~Subscriber() = default;
 
-    virtual void handle_idle_progress(Timestamp partition_clock) = 0;
+    virtual void handle_idle_progress(Timestamp closed_through) = 0;
     // The shard may have changed, and is no longer watched.
     virtual void handle_shard_change() = 0;
   };
@@ -31,6 +31,7 @@ class PartitionWatch final : private HedgedCall::Handler {
     ShardId id;
     std::string chronicle;
     LogIndex index = 0;
+    Duration open_duration{};                 // As of `index`.
     Timestamp wake_clock = Timestamp::max();  // The partition clock at which `story` is updated.
     MonotonicTime waiting_since;
     bool is_requested = false;  // The pending request would report its changes.

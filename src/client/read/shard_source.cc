@@ -25,7 +25,8 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
     : PageSource(context, story, std::move(position), context.get_parameters().end),
       observer_(observer),
       shard_(shard),
-      is_caught_up_(handoff_time != Timestamp()) {
+      is_caught_up_(handoff_time != Timestamp()),
+      open_duration_(story.layout.story.get_open_duration()) {
   buffer_.set_floor(handoff_time);
   // A story can have many filtered follows, which need all of its replicas.
   if (context.is_follow() && is_empty_filter(story.filter)) call_.prefer_leader();
@@ -61,12 +62,12 @@ void ShardSource::request_page() {
 }
 
 void ShardSource::wait_for_close() {
-  const Duration remaining_wait = context_.get_remaining_wait(story_.layout.story.acceptance_window);
+  const Duration remaining_wait = context_.get_remaining_wait(open_duration_);
   if (remaining_wait == 0ns) return start_barrier();
   if (watch_ == nullptr && should_join_watch()) join_watch();
   if (watch_ != nullptr) {
     const Timestamp wait_through = context_.choose_wait_through(buffer_.get_final_through());
-    return watch_->set_wake_clock(subscription_, wait_through + story_.layout.story.acceptance_window);
+    return watch_->set_wake_clock(subscription_, wait_through + open_duration_);
   }
 
   const size_t source_count = context_.get_usage().source_count;
@@ -91,8 +92,9 @@ void ShardSource::join_watch() {
   Session& session = context_.get_session();
   call_.cancel_call();
   watch_ = &session.get_read_state().watches.try_emplace(shard_.partition, session, shard_.partition).first->second;
-  subscription_ = watch_->add_shard({this, &context_, story_.index, shard_.id,
-                                     std::string(get_chronicle_name(story_.layout.story.path)), *idle_index_});
+  subscription_ =
+      watch_->add_shard({this, &context_, story_.index, shard_.id,
+                         std::string(get_chronicle_name(story_.layout.story.path)), *idle_index_, open_duration_});
 }
 
 void ShardSource::leave_watch() {
@@ -105,8 +107,7 @@ void ShardSource::handle_shard_change() {
   idle_index_.reset();
 }
 
-void ShardSource::handle_idle_progress(Timestamp partition_clock) {
-  const Timestamp closed_through = partition_clock - story_.layout.story.acceptance_window;
+void ShardSource::handle_idle_progress(Timestamp closed_through) {
   was_last_page_empty_ = true;
   buffer_.record_progress({std::min(closed_through, buffer_.get_end())}, closed_through);
 }
@@ -220,6 +221,7 @@ void ShardSource::accept_page(const ReadShardReply& reply) {
   is_caught_up_ = buffer_.get_fetch_position() >= closed_position;
   const bool is_idle = is_caught_up_ && reply.closed_through == buffer_.get_closed_through() &&
                        reply.highest_timestamp < buffer_.get_fetch_position().timestamp;
+  open_duration_ = reply.open_duration;
   idle_index_ = is_idle ? std::optional(reply.applied_index) : std::nullopt;
   if (includes_provisional() && buffer_.get_fetch_position() > closed_position && buffer_.freeze_progress()) {
     estimate_closing_time(reply.close_delay, phase_ == Phase::kLeaderless || is_overdue(reply));
@@ -235,12 +237,12 @@ bool ShardSource::is_behind_barrier(const ReadShardReply& reply) const {
 }
 
 bool ShardSource::is_overdue(const ReadShardReply& reply) const {
-  return reply.closed_through < reply.cluster_time - story_.layout.story.acceptance_window - kMaxReplicaLag;
+  return reply.closed_through < reply.cluster_time - reply.open_duration - kMaxReplicaLag;
 }
 
 void ShardSource::estimate_closing_time(Duration close_delay, bool is_leader_overdue) {
   Session& session = context_.get_session();
-  const Duration delay = story_.layout.story.acceptance_window + close_delay;
+  const Duration delay = open_duration_ + close_delay;
   const Timestamp due_time = std::min(context_.get_parameters().end, Timestamp::max() - delay) + delay;
   const Duration min_delay = is_leader_overdue ? kExpectedRecoveryDuration : close_delay;
   context_.get_tracker().raise_closing_time(std::max(due_time, session.estimate_cluster_time() + min_delay));

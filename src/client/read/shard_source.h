@@ -51,7 +51,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   void send_attempt(const NodeEndpoint& node) override;
   void handle_call_delay() override;
   void handle_call_failure(const Error& error) override;
-  void handle_idle_progress(Timestamp partition_clock) override;
+  void handle_idle_progress(Timestamp closed_through) override;
   void handle_shard_change() override;
 
   bool includes_provisional() const { return phase_ == Phase::kProvisional || phase_ == Phase::kLeaderless; }
@@ -72,7 +72,8 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   Observer& observer_;
   ShardDescriptor shard_;
   Phase phase_ = Phase::kFinal;
-  bool is_caught_up_;  // The last page reached closed_through.
+  bool is_caught_up_;       // The last page reached closed_through.
+  Duration open_duration_;  // Of the last page. It predicts when a time closes, and never shows that it has.
   bool has_failed_ = false;
   bool was_last_page_empty_ = true;
   bool is_reported_unknown_ = false;

@@ -56,7 +56,7 @@ void LookupService::resolve_story(const ResolveStoryRequest& request, const Resp
       (is_expected ? cached->state != StoryState::kCreating : !request.expected_story && is_active(*cached))) {
     return responder.send_result(make_resolve_reply(request, *cached));
   }
-  if (request.creates_if_missing && !request.expected_story) return create_story(request.path, responder);
+  if (request.creates_if_missing && !request.expected_story) return create_story(request, responder);
   driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated,
                      [this, request, responder](const Result<StoryRecord>& record) {
                        responder.send_result(record ? make_resolve_reply(request, *record) : record.error());
@@ -64,14 +64,16 @@ void LookupService::resolve_story(const ResolveStoryRequest& request, const Resp
 }
 
 // Thousands of writers ask for a new campaign's story at once, and share one creation.
-void LookupService::create_story(const std::string& path, const Responder<ResolveStoryReply>& responder) {
+void LookupService::create_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder) {
+  const std::string& path = request.path;
   const auto pending = creations_.get_requests().find(path);
   if (pending != creations_.get_requests().end() && pending->second.callbacks.size() >= kMaxCreationWaiterCount) {
     return responder.send_error(make_error(ErrorCode::kOverloaded, "{} requests wait for the creation of story {:?}",
                                            kMaxCreationWaiterCount, path));
   }
-  const auto create = [this, path](const Callback<ResolveStoryReply>& callback) {
-    driver_.create_story(path, std::nullopt, [=, this](const Result<StoryRecord>& record) {
+  const auto create = [this, path,
+                       supplies_timestamps = request.supplies_timestamps](const Callback<ResolveStoryReply>& callback) {
+    driver_.create_story(path, std::nullopt, supplies_timestamps, [=, this](const Result<StoryRecord>& record) {
       callback(record ? make_resolve_reply({path, true}, *record) : record.error());
     });
   };

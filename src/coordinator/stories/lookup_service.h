@@ -19,7 +19,7 @@ class LookupService {
   using StoryCallback = Callback<std::optional<StoryRecord>>;
 
   void resolve_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
-  void create_story(const std::string& path, const Responder<ResolveStoryReply>& responder);
+  void create_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
   Result<ResolveStoryReply> make_resolve_reply(const ResolveStoryRequest& request, const StoryRecord& record);
   void get_story(const GetStoryRequest& request, const Responder<GetStoryReply>& responder);
   void get_story_statuses(const GetStoryStatusesRequest& request, const Responder<GetStoryStatusesReply>& responder);

@@ -108,6 +108,7 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
   register_story_handler(&StoryAdminService::delete_story);
   register_story_handler(&StoryAdminService::reshard_story);
   register_story_handler(&StoryAdminService::set_retention);
+  register_story_handler(&StoryAdminService::widen_window);
   context.node.server.register_handler<ListStoriesRequest>(
       [this](const ListStoriesRequest& request, const Responder<Page<StorySummary>>& responder) {
         responder.send_result(list_stories(context_.stories, request, responder));
@@ -120,8 +121,22 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
 
 void StoryAdminService::create_story(const CreateStoryRequest& request, const Responder<StorySummary>& responder) {
   if (auto valid = validate_settings(request.settings); !valid) return responder.send_error(valid.error());
-  driver_.create_story(request.path, request.settings, [request, responder](const Result<StoryRecord>& record) {
-    responder.send_result(record ? summarize_created_story(*record, request.settings) : record.error());
+  driver_.create_story(request.path, request.settings, false, [=, this](const Result<StoryRecord>& record) {
+    const Result<StorySummary> summary = record ? summarize_created_story(*record, request.settings) : record.error();
+    if (summary && request.settings.acceptance_window && record->story.is_window_narrow)
+      return driver_.widen_window(*record, make_summary_sender(responder));
+    responder.send_result(summary);
+  });
+}
+
+void StoryAdminService::widen_window(const WidenStoryWindowRequest& request, const Responder<EmptyReply>& responder) {
+  const auto send_result = [responder](const Result<StoryRecord>& record) {
+    record ? responder.send_reply({}) : responder.send_error(record.error());
+  };
+  driver_.read_story(request.path, Wait::kUntilCreated, [=, this](const Result<StoryRecord>& record) {
+    const bool is_narrow =
+        record && record->story.id == request.story && is_active(*record) && record->story.is_window_narrow;
+    is_narrow ? driver_.widen_window(*record, send_result) : send_result(record);
   });
 }
 

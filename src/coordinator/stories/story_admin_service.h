@@ -22,6 +22,7 @@ class StoryAdminService {
   void delete_story(const DeleteStoryRequest& request, const Responder<EmptyReply>& responder);
   void reshard_story(const ReshardStoryRequest& request, const Responder<StorySummary>& responder);
   void set_retention(const SetRetentionRequest& request, const Responder<StorySummary>& responder);
+  void widen_window(const WidenStoryWindowRequest& request, const Responder<EmptyReply>& responder);
 
   // Requires that no shard of `story` has a `min_retention` above the new retention.
   void store_retention(const SetRetentionRequest& request, StoryId story, const Responder<StorySummary>& responder);

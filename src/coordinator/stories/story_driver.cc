@@ -5,6 +5,7 @@
 #include "coordinator/balancer/shard_planner.h"
 #include "coordinator/cluster/machine_checks.h"
 #include "coordinator/stories/new_shards.h"
+#include "coordinator/stories/open_shard_calls.h"
 #include "coordinator/stories/story_record.h"
 #include "metadata/keys.h"
 #include "metadata/unknown_time.h"
@@ -22,9 +23,11 @@ bool StoryDriver::Waiter::is_satisfied(const StoryRecord& record) const {
 
 StoryRecord StoryDriver::make_story_record(const std::string& path, const StorySettings& settings) {
   const CoordinatorOptions& options = context_.options;
+  const bool is_window_narrow = !settings.acceptance_window && options.acceptance_window == 0s;
   StoryRecord record{.story = {.id = {context_.node.runtime.generate_random()},
                                .path = path,
-                               .acceptance_window = settings.acceptance_window.value_or(options.acceptance_window)}};
+                               .acceptance_window = settings.acceptance_window.value_or(options.get_default_window()),
+                               .is_window_narrow = is_window_narrow}};
   if (is_registry_path(path)) {
     record.story.created_at = context_.node.clock.get_confirmed_time() - context_.node.clock.get_max_offset();
   } else if (const Duration retention = settings.retention.value_or(options.retention); retention > 0s) {
@@ -41,15 +44,16 @@ StoryRecord StoryDriver::make_story_record(const std::string& path, const StoryS
 }
 
 void StoryDriver::create_story(const std::string& path, const std::optional<StorySettings>& settings,
-                               Callback<StoryRecord> callback) {
-  const auto mutation = [this, path, settings](bool may_repeat_claims, std::optional<StoryRecord>& record,
-                                               Transaction& transaction) {
+                               bool supplies_timestamps, Callback<StoryRecord> callback) {
+  const auto mutation = [=, this](bool may_repeat_claims, std::optional<StoryRecord>& record,
+                                  Transaction& transaction) {
     const bool is_path_free = !record || (settings && record->state == StoryState::kDeleted);
     if (!is_path_free || context_.cluster.get_load_model().get_partition_count() == 0) return false;
     const Timestamp deleted_at = record ? record->deleted_at : Timestamp();
     record = make_story_record(path, settings.value_or(StorySettings()));
     record->expired_through = deleted_at;
     record->unknown_ranges = context_.node.unknown_ranges;
+    if (supplies_timestamps) record->story.is_window_narrow = false;
     record->story.may_repeat_claims = may_repeat_claims;
     transaction.writes.push_back({make_story_path_key(record->story.id), serialize_versioned(StoryPathRecord{path})});
     return true;
@@ -79,6 +83,17 @@ void StoryDriver::change_story(const std::string& path, StoryChange change, Wait
 void StoryDriver::read_story(const std::string& path, Wait wait, Callback<StoryRecord> callback) {
   const auto keep_record = [](StoryRecord&) { return false; };
   change_story(path, keep_record, wait, std::move(callback));
+}
+
+void StoryDriver::widen_window(const StoryRecord& record, const Callback<StoryRecord>& callback) {
+  const auto widen_record = [story = record.story.id](StoryRecord& stored) {
+    return stored.story.id == story && std::exchange(stored.story.is_window_narrow, false);
+  };
+  call_open_shards(context_.session, record.shards, WidenShardWindowRequest(),
+                   scope_.bind([=, this, path = record.story.path](const Result<void>& result) {
+                     result ? change_story(path, widen_record, Wait::kUntilCreated, callback)
+                            : callback(result.error());
+                   }));
 }
 
 void StoryDriver::update_and_wait(const std::string& path, RecordMutation<StoryRecord> mutation, Waiter waiter) {

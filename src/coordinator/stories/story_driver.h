@@ -22,12 +22,14 @@ class StoryDriver {
 
   // Yields the story with `path`, which it first creates if there is none. Given `settings`, it also replaces a
   // deleted story.
-  void create_story(const std::string& path, const std::optional<StorySettings>& settings,
+  void create_story(const std::string& path, const std::optional<StorySettings>& settings, bool supplies_timestamps,
                     Callback<StoryRecord> callback);
 
   // Applies `change` to the current record, and yields the record once `wait` is satisfied, or kNotFound.
   void change_story(const std::string& path, StoryChange change, Wait wait, Callback<StoryRecord> callback);
   void read_story(const std::string& path, Wait wait, Callback<StoryRecord> callback);
+  // Widens the narrow window of an active story: first on its shards, so that a failed call can be repeated.
+  void widen_window(const StoryRecord& record, const Callback<StoryRecord>& callback);
 
  private:
   struct Waiter {

@@ -4,6 +4,7 @@
 #include "core/logging.h"
 #include "core/names.h"
 #include "keeper/rejections.h"
+#include "keeper/shards/window_widening.h"
 
 namespace storylog::keeper {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kMinHoldDuration = 50us;
 
 // With a short retention, the horizon lies midway between its limits, so that it remains valid for a while.
 Duration compute_id_lookback(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) {
-  const Timestamp closed_through = shard.record.get_closed_through(partition_clock);
+  const Timestamp closed_through = shard.record.get_window_start(partition_clock);
   return partition_clock - closed_through +
          std::min(kDefaultIdLookback, (closed_through - append.get_id_check().get_min_id_horizon(shard)) / 2);
 }
@@ -98,7 +99,7 @@ bool Appender::require_sequence(const AppendCall& call, uint64_t last_sequence) 
 
 bool Appender::require_id_horizon(const CheckedAppend& append, const StoredShard& shard,
                                   Timestamp partition_clock) const {
-  const Result<void> valid = append.validate_id_horizon(shard, shard.record.get_closed_through(partition_clock));
+  const Result<void> valid = append.validate_id_horizon(shard, shard.record.get_window_start(partition_clock));
   if (valid) return true;
   append.get_call().responder.send_reply(
       {.rejection = Rejection{RejectionReason::kInvalidIdHorizon, valid.error().message},
@@ -278,6 +279,8 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
 
 void Appender::store_events(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) {
   const AppendCall& call = append.get_call();
+  if (shard.record.story.is_window_narrow && append.has_supplied_timestamp())
+    widen_story_window(partition_, proposer_, call.request.shard);
   CheckedAppend::Decision decision = append.store_events(shard, partition_clock, proposer_);
   decision.reply.id_lookback = compute_id_lookback(append, shard, partition_clock);
   load_meter_.count_stored_events(call.request.shard, decision.stored_count, decision.stored_bytes);

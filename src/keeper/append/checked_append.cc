@@ -107,6 +107,10 @@ const IdRecord* CheckedAppend::find_original(const StoredShard& shard, size_t in
   return id_check_.find_original(shard, id_check_.get_ids()[index]);
 }
 
+bool CheckedAppend::has_supplied_timestamp() const {
+  return std::ranges::any_of(events_, [](const EventView& event) { return event.timestamp != kUnstamped; });
+}
+
 bool CheckedAppend::has_new_event(const StoredShard& shard) const {
   return has_matching_index(events_.size(), [&](size_t index) { return find_original(shard, index) == nullptr; });
 }
@@ -200,7 +204,7 @@ SharedBytes CheckedAppend::encode_with_digests(const StoredShard& shard) const {
 CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Timestamp partition_clock,
                                                     Proposer& proposer) const {
   Decision decision;
-  decision.reply.window_start = shard.record.get_closed_through(partition_clock);
+  decision.reply.window_start = proposer.find_shard(call_.request.shard)->get_window_start(partition_clock);
   decision.reply.window_end = shard.record.get_window_end(partition_clock);
   decision.reply.cluster_time = partition_clock;
 

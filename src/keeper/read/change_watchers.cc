@@ -10,8 +10,6 @@ namespace {
 
 constexpr size_t kMaxLoggedShardCount = 16384;
 constexpr size_t kMaxWatchCount = 4096;
-// Lets one reply carry several changes. Their events are not final yet, so it rarely delays a reader.
-constexpr Duration kCoalescingDelay = 5ms;
 
 }  // namespace
 
@@ -26,15 +24,14 @@ void ChangeWatchers::watch_partition(const WatchPartitionRequest& request, Respo
       watches_.insert(watches_.end(), {.responder = std::move(responder),
                                        .chronicles = {request.chronicles.begin(), request.chronicles.end()},
                                        .shards = request.shards,
+                                       .open_durations = request.open_durations,
                                        .after_index = request.after_index,
                                        .wake_clock = request.wait_clock,
                                        .timer = partition_.keeper.node.runtime.create_timer()});
   std::ranges::sort(watch->shards);
-  if (!partition_.log.check_readable() || request.after_index < change_log_.get_known_after_index()) {
+  if (!partition_.log.check_readable() || request.after_index < change_log_.get_known_after_index() ||
+      !list_changes(*watch).empty()) {
     return finish_watch(watch);
-  }
-  if (!list_changes(*watch).empty()) {
-    watch->wake_clock = std::min(watch->wake_clock, partition_.state.get_clock() + kCoalescingDelay);
   }
   watch->timer->start(std::clamp<Duration>(request.max_wait, 0ns, kMaxReadWait),
                       [this, watch] { finish_watch(watch); });
@@ -60,9 +57,9 @@ void ChangeWatchers::handle_new_events(ShardId shard, std::span<const IndexEntry
   next_observer_.handle_new_events(shard, events);
 }
 
-void ChangeWatchers::handle_shard_end(ShardId shard) {
+void ChangeWatchers::handle_shard_change(ShardId shard) {
   changed_shards_.push_back(shard);
-  next_observer_.handle_shard_end(shard);
+  next_observer_.handle_shard_change(shard);
 }
 
 void ChangeWatchers::handle_applied_entry() {
@@ -77,7 +74,7 @@ void ChangeWatchers::record_change(ShardId shard) {
   if (stored_shard == nullptr) return;
   const std::string_view chronicle = get_chronicle_name(stored_shard->record.story.path);
   change_log_.record_change(shard, chronicle);
-  const Timestamp wake_clock = partition_.state.get_clock() + kCoalescingDelay;
+  const Timestamp wake_clock = partition_.state.get_clock();
   for (Watch& watch : watches_) {
     if (wake_clock < watch.wake_clock && watch.includes_shard(shard) && watch.chronicles.contains(chronicle)) {
       watch.wake_clock = wake_clock;
@@ -104,13 +101,18 @@ void ChangeWatchers::finish_watch(std::list<Watch>::iterator watch) {
   if (const Result<void> readable = partition_.log.check_readable(); !readable) {
     send_rejection(watch->responder, make_wrong_keeper_rejection(readable.error().message, route));
   } else {
+    std::vector<Timestamp> closed_times;
+    closed_times.reserve(watch->open_durations.size());
+    for (const Duration open_duration : watch->open_durations)
+      closed_times.push_back(compute_closed_time(partition_.state.get_clock(), open_duration));
     watch->responder.send_reply(
         {.changes = list_changes(*watch),
          .listed_after_index = std::max(watch->after_index, change_log_.get_known_after_index()),
          .applied_index = partition_.state.get_applied_index(),
          .partition_clock = partition_.state.get_clock(),
          .epoch = route.epoch,
-         .cluster_time = partition_.keeper.node.clock.get_time()});
+         .cluster_time = partition_.keeper.node.clock.get_time(),
+         .closed_times = std::move(closed_times)});
   }
   watches_.erase(watch);
 }

@@ -20,7 +20,7 @@ class ChangeWatchers final : public ShardObserver {
   void reject_watches(const Rejection& rejection);
 
   void handle_new_events(ShardId shard, std::span<const IndexEntry> events) override;
-  void handle_shard_end(ShardId shard) override;
+  void handle_shard_change(ShardId shard) override;
   // Must be called after each entry was applied. Does not call the log.
   void handle_applied_entry();
 
@@ -29,6 +29,7 @@ class ChangeWatchers final : public ShardObserver {
     Responder<WatchPartitionReply> responder;
     ChronicleSet chronicles;
     std::vector<ShardId> shards;  // Sorted.
+    std::vector<Duration> open_durations;
     LogIndex after_index = 0;
     Timestamp wake_clock;
     std::unique_ptr<Timer> timer;

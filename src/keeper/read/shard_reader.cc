@@ -10,7 +10,6 @@ namespace {
 constexpr size_t kMaxDelayedReadCount = 100'000;
 constexpr size_t kMaxQueuedReplyBytes = 16 * kMiB;
 constexpr Duration kColdReadAge = 1s;
-constexpr Duration kMaxSharedPageInterval = 80ms;  // Below the duration of a client's long poll.
 
 Result<void> validate_read(const ReadShardRequest& request) {
   if (request.max_bytes > kMaxPageBytes) {
@@ -24,50 +23,30 @@ Result<void> validate_read(const ReadShardRequest& request) {
   return validate_filter(request.filter);
 }
 
-Timestamp add_saturating(Timestamp time, Duration duration) {
-  return std::min(time, Timestamp::max() - duration) + duration;
-}
-
 }  // namespace
 
 Timestamp ShardReader::Read::compute_required_close(Timestamp timestamp) const {
-  return request.includes_provisional ? Timestamp() : std::max(timestamp + 1ns, min_page_end);
-}
-
-Timestamp ShardReader::compute_min_page_end(const ReadShardRequest& request) const {
-  const KeeperOptions& options = partition_.keeper.options;
-  const Duration interval_per_reader = Duration(1s) / static_cast<int64_t>(options.shard_pages_per_second);
-  Duration interval{};
-  for (auto element = delayed_reads_.lower_bound({request.shard, 0});
-       element != delayed_reads_.end() && element->first.first == request.shard && interval < kMaxSharedPageInterval;
-       ++element) {
-    interval += interval_per_reader;
-  }
-  return add_saturating(request.position.timestamp, std::max(interval, options.page_interval));
+  return request.includes_provisional ? Timestamp() : timestamp + 1ns;
 }
 
 void ShardReader::read_shard(ReadShardRequest request, Responder<ReadShardReply> responder) {
   if (auto valid = validate_read(request); !valid) return responder.send_error(valid.error());
   HashedFilter filter(request.filter);
-  const Timestamp min_page_end = compute_min_page_end(request);
-  auto read =
-      std::make_shared<const Read>(Read{std::move(request), std::move(responder), std::move(filter), min_page_end});
+  auto read = std::make_shared<const Read>(Read{std::move(request), std::move(responder), std::move(filter)});
   const StoredShard* shard = require_readable_shard(*read);
   if (shard == nullptr) return;
 
   const ShardRecord& record = shard->record;
   const StoryPosition& position = read->request.position;
   const Timestamp closed_through = record.get_closed_through(partition_.state.get_clock());
-  Timestamp required_close = std::min(std::max(read->request.wait_through, min_page_end), read->request.end);
+  Timestamp required_close = std::min(read->request.wait_through, read->request.end);
   if (read->request.max_wait > 0ns && record.is_open() && position.timestamp >= record.trimmed_through &&
       required_close > closed_through) {
     if (const auto first_match = shard->index.find_first_match({position, read->request.end, read->filter})) {
       required_close = std::min(required_close, read->compute_required_close(*first_match));
     }
-    const Duration window = record.story.acceptance_window;
-    if (required_close > closed_through) {
-      return delay_read(std::move(read), window, add_saturating(required_close, window));
-    }
+    if (required_close > closed_through)
+      return delay_read(std::move(read), record.story.get_open_duration(), required_close);
   }
   const bool is_cold = position.timestamp < closed_through - kColdReadAge;
   schedule_read(std::move(read), is_cold);
@@ -89,14 +68,15 @@ const StoredShard* ShardReader::require_readable_shard(const Read& read) const {
   return nullptr;
 }
 
-void ShardReader::delay_read(std::shared_ptr<const Read> read, Duration acceptance_window, Timestamp wake_clock) {
+void ShardReader::delay_read(std::shared_ptr<const Read> read, Duration open_duration, Timestamp required_close) {
   if (delayed_reads_.size() >= kMaxDelayedReadCount) {
     return send_rejection(read->responder, make_overload_rejection("too many reads wait on this replica"));
   }
+  const Timestamp wake_clock = compute_closing_clock(required_close, open_duration);
   const ReadKey key(read->request.shard, ++delayed_read_count_);
   std::unique_ptr<Timer> timer = partition_.keeper.node.runtime.create_timer();
   timer->start(std::min(read->request.max_wait, kMaxReadWait), [this, key] { wake_read(key); });
-  delayed_reads_.emplace(key, DelayedRead{std::move(read), acceptance_window, wake_clock, std::move(timer)});
+  delayed_reads_.emplace(key, DelayedRead{std::move(read), open_duration, wake_clock, std::move(timer)});
   wake_order_.emplace(wake_clock, key);
   if (is_close_awaited()) partition_.log.request_frequent_closes();
 }
@@ -123,7 +103,7 @@ void ShardReader::handle_new_events(ShardId shard, std::span<const IndexEntry> e
     DelayedRead& delayed_read = element->second;
     const Read& read = *delayed_read.read;
     const auto compute_wake_clock = [&](Timestamp timestamp) {
-      return add_saturating(read.compute_required_close(timestamp), delayed_read.acceptance_window);
+      return compute_closing_clock(read.compute_required_close(timestamp), delayed_read.open_duration);
     };
     if (compute_wake_clock(lowest_timestamp) >= delayed_read.wake_clock) continue;
     Timestamp first_match = read.request.end;
@@ -139,7 +119,7 @@ void ShardReader::handle_new_events(ShardId shard, std::span<const IndexEntry> e
   }
 }
 
-void ShardReader::handle_shard_end(ShardId shard) {
+void ShardReader::handle_shard_change(ShardId shard) {
   auto element = delayed_reads_.lower_bound({shard, 0});
   for (; element != delayed_reads_.end() && element->first.first == shard; ++element) {
     lower_wake_clock(element->first, element->second, Timestamp());
@@ -191,6 +171,7 @@ ReadShardReply ShardReader::make_reply(const ShardRecord& record, const StoryPos
   reply.shard_end = record.get_end();
   if (record.lost_range.end > position.timestamp) reply.lost_range = record.lost_range;
   reply.close_delay = close_delay_;
+  reply.open_duration = record.story.get_open_duration();
   reply.epoch = epoch_;
   reply.cluster_time = partition_.keeper.node.clock.get_time();
   reply.applied_index = partition_.state.get_applied_index();

@@ -24,14 +24,13 @@ class ShardReader final : public ShardObserver {
   // `previous_clock` is the partition clock of the entry before it.
   void handle_applied_entry(Timestamp previous_clock);
   void handle_new_events(ShardId shard, std::span<const IndexEntry> events) override;
-  void handle_shard_end(ShardId shard) override;
+  void handle_shard_change(ShardId shard) override;
 
  private:
   struct Read {
     ReadShardRequest request;
     Responder<ReadShardReply> responder;
     HashedFilter filter;
-    Timestamp min_page_end;
 
     // Returns the time through which the shard must be closed to send an event at `timestamp`.
     Timestamp compute_required_close(Timestamp timestamp) const;
@@ -39,18 +38,16 @@ class ShardReader final : public ShardObserver {
 
   struct DelayedRead {
     std::shared_ptr<const Read> read;
-    Duration acceptance_window{};
+    Duration open_duration{};
     Timestamp wake_clock;
     std::unique_ptr<Timer> timeout_timer;
   };
 
   using ReadKey = std::pair<ShardId, uint64_t>;
 
-  // A reader that has just received a page waits for the next, and longer if many readers wait for the shard.
-  Timestamp compute_min_page_end(const ReadShardRequest& request) const;
   // Answers the read with a rejection or an error if it returns null.
   const StoredShard* require_readable_shard(const Read& read) const;
-  void delay_read(std::shared_ptr<const Read> read, Duration acceptance_window, Timestamp wake_clock);
+  void delay_read(std::shared_ptr<const Read> read, Duration open_duration, Timestamp required_close);
   void lower_wake_clock(const ReadKey& key, DelayedRead& delayed_read, Timestamp wake_clock);
   bool is_close_awaited() const;
   void wake_read(ReadKey key);

@@ -5,6 +5,7 @@
 #include "core/coverage.h"
 #include "keeper/rejections.h"
 #include "keeper/shards/shard_restoration.h"
+#include "keeper/shards/window_widening.h"
 #include "schema/shard_coverage.h"
 
 namespace storylog::keeper {
@@ -357,12 +358,22 @@ Result<ControlReply> ShardCommands::execute_request(const AcceptShardLossRequest
   return ControlReply();
 }
 
+std::optional<Rejection> ShardCommands::check_open(ShardId shard) const {
+  const ShardRecord* record = proposer_.find_shard(shard);
+  if (record == nullptr || record->state == ShardState::kImporting) return make_not_open_rejection(shard);
+  if (record->has_ended()) return make_ended_rejection(*record);
+  return std::nullopt;
+}
+
+Result<ControlReply> ShardCommands::execute_request(const WidenShardWindowRequest& request) {
+  if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
+  widen_shard_window(partition_, proposer_, request.shard);
+  return ControlReply();
+}
+
 Result<ControlReply> ShardCommands::execute_request(const LowerMinRetentionRequest& request) {
-  const ShardRecord* current_record = proposer_.find_shard(request.shard);
-  if (current_record == nullptr || current_record->state == ShardState::kImporting)
-    return ControlReply{make_not_open_rejection(request.shard)};
-  if (current_record->has_ended()) return ControlReply{make_ended_rejection(*current_record)};
-  ShardRecord record = *current_record;
+  if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
+  ShardRecord record = *proposer_.find_shard(request.shard);
   record.min_retention = std::min(record.min_retention.value_or(kMinRetention), request.min_retention);
   proposer_.update_shard(std::move(record));
   return ControlReply();

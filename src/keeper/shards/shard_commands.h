@@ -25,6 +25,7 @@ class ShardCommands {
   Result<RestoreShardReply> execute_request(const RestoreShardRequest& request);
   Result<ControlReply> execute_request(const AcceptShardLossRequest& request);
   Result<ControlReply> execute_request(const LowerMinRetentionRequest& request);
+  Result<ControlReply> execute_request(const WidenShardWindowRequest& request);
 
  private:
   ShardDescription describe_shard(const ShardRecord& record) const;
@@ -32,6 +33,7 @@ class ShardCommands {
   // Rejects a change of the shard table while it may lack shards.
   std::optional<Rejection> check_repaired() const;
   std::optional<Rejection> check_table_space() const;
+  std::optional<Rejection> check_open(ShardId shard) const;
   std::optional<Rejection> check_new_shard(Timestamp deadline) const;
   // Returns nullopt if `source` can be given `successors`, or already has them.
   std::optional<Rejection> check_source(const ShardRecord& source,

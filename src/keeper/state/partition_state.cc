@@ -128,7 +128,7 @@ Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySec
     for (auto& [shard_id, shard] : shards_) {
       if (shard.record.has_ended()) continue;
       suspend_shard(shard.record, entry.clock);
-      observer.handle_shard_end(shard_id);
+      observer.handle_shard_change(shard_id);
     }
     return {};
   }
@@ -165,7 +165,8 @@ void PartitionState::apply_shard_record(ShardRecord record, ShardObserver& obser
   } else {
     unpublished_shards_.erase(shard_id);
   }
-  if (record.has_ended()) observer.handle_shard_end(shard_id);
+  const bool is_widened = shard.record.story.is_window_narrow && !record.story.is_window_narrow;
+  if (record.has_ended() || is_widened) observer.handle_shard_change(shard_id);
   has_ended_shard_ |= record.has_ended() && shard.record.is_open();
   shard.ids = &story.ids;
   shard.record = std::move(record);

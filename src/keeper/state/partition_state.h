@@ -25,15 +25,16 @@ class ShardObserver {
   virtual ~ShardObserver() = default;
 
   virtual void handle_new_events(ShardId shard, std::span<const IndexEntry> events) = 0;
-  virtual void handle_shard_end(ShardId shard) = 0;
+  // The shard has ended or was suspended, or its window was widened.
+  virtual void handle_shard_change(ShardId shard) = 0;
 };
 
 // The committed state of one partition: a function of the applied entries, apart from the leader's id reservations.
 // The cost of an entry does not depend on the number of shards. Pointers into it are valid until the next entry.
 //
 // Invariants of appending and closing, which make a complete range final:
-// - An open shard is closed through the applied clock minus its acceptance window, and at least through its floor.
-//   Neither decreases, and only a committed entry raises them, so no failover can take a closed time back.
+// - An open shard is closed through ShardRecord::get_closed_through of the applied clock. That never decreases,
+//   and only a committed entry raises it, so no failover can take a closed time back.
 // - No entry has an event below the time that the previous entry closed. The leader accepts and stamps events by a
 //   clock that is at least that entry's, and puts them all into the next one.
 // - An operation id is stored once. The leader reserves it when it accepts the event, and replies to a duplicate only

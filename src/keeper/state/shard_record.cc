@@ -14,8 +14,23 @@ void remove_trimmed_predecessors(ShardRecord& record) {
 
 }  // namespace
 
+// The next stamp is above the clock, so a narrow window closes the clock's own nanosecond too.
+Timestamp compute_closed_time(Timestamp partition_clock, Duration open_duration) {
+  return open_duration > 0ns ? partition_clock - open_duration : partition_clock + 1ns;
+}
+
+Timestamp compute_closing_clock(Timestamp closed_time, Duration open_duration) {
+  if (open_duration == 0ns) return closed_time - 1ns;
+  return std::min(closed_time, Timestamp::max() - open_duration) + open_duration;
+}
+
 Timestamp ShardRecord::get_closed_through(Timestamp partition_clock) const {
-  return is_open() ? std::max(floor, partition_clock - story.acceptance_window) : floor;
+  if (!is_open()) return floor;
+  return std::max(get_window_start(partition_clock), compute_closed_time(partition_clock, story.get_open_duration()));
+}
+
+Timestamp ShardRecord::get_window_start(Timestamp partition_clock) const {
+  return is_open() ? std::max({floor, widened_at, partition_clock - story.acceptance_window}) : floor;
 }
 
 std::optional<ShardEnd> ShardRecord::get_end() const {
@@ -28,6 +43,9 @@ void ShardRecord::check_transition(const ShardRecord& next) const {
       next.state >= state && next.min_stamp >= min_stamp && (has_ended() ? next.floor == floor : next.floor >= floor),
       "shard={} changes from state={} floor={} to state={} floor={}", next.shard.id, static_cast<int>(state), floor,
       static_cast<int>(next.state), next.floor);
+  STORYLOG_CHECK(
+      next.widened_at >= widened_at && (!is_open() || story.is_window_narrow || !next.story.is_window_narrow),
+      "the window of shard={} narrows", next.shard.id);
 }
 
 ShardInheritance ShardRecord::get_inheritance() const {
@@ -41,12 +59,14 @@ ShardInheritance ShardRecord::get_inheritance() const {
           accepted_loss_through,
           ids_expired_through,
           min_retention,
-          highest_bound};
+highest_bound,
+          story.is_window_narrow};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   min_retention = is_open() ? std::min(min_retention, inheritance.min_retention) : inheritance.min_retention;
   state = ShardState::kOpen;
+  story.is_window_narrow &= inheritance.is_window_narrow;
   floor = std::max(floor, inheritance.floor);
   min_stamp = std::max(min_stamp, inheritance.min_stamp);
   highest_timestamp = std::max(highest_timestamp, inheritance.predecessor.highest_timestamp);
@@ -58,6 +78,12 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   highest_bound = std::max(highest_bound, inheritance.highest_bound);
   predecessors.push_back(inheritance.predecessor);
   remove_trimmed_predecessors(*this);
+}
+
+void ShardRecord::widen_window(Timestamp partition_clock) {
+  STORYLOG_CHECK(is_open() && story.is_window_narrow, "shard={}", shard.id);
+  widened_at = get_closed_through(partition_clock);
+  story.is_window_narrow = false;
 }
 
 void ShardRecord::end_at(Timestamp partition_clock, ShardState end_state) {

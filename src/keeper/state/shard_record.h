@@ -13,6 +13,11 @@ inline bool is_id_owner(const ShardDescriptor& shard) {
   return shard.routes_by_writer ? shard.hash_range.contains(0) : shard.hash_range == HashRange();
 }
 
+// Returns the time through which an entry closes a shard with this StoryDescriptor::get_open_duration, at least.
+Timestamp compute_closed_time(Timestamp partition_clock, Duration open_duration);
+// Returns the lowest partition clock for which compute_closed_time reaches `closed_time`.
+Timestamp compute_closing_clock(Timestamp closed_time, Duration open_duration);
+
 // The replicated state of one shard, apart from its events and ids. The leader logs the whole record at each change,
 // except that events raise `highest_timestamp` implicitly, and registrations `highest_bound`.
 //
@@ -46,6 +51,7 @@ struct ShardRecord {
   Timestamp accepted_loss_through;
   // No younger event has expired. Absent if unknown, as in a restored shard or one that an earlier release logged.
   std::optional<Duration> min_retention;
+  Timestamp widened_at;  // The shard was closed through it when its narrow window was widened.
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
@@ -61,8 +67,10 @@ struct ShardRecord {
   // Returns the latest supplied timestamp that the shard accepts. It never decreases, or a void registration would
   // revive.
   Timestamp get_window_end(Timestamp partition_clock) const { return partition_clock + story.acceptance_window; }
-  // Returns the handoff time if the shard has ended.
+  // The record must be that of the entry with `partition_clock`. Returns the handoff time if the shard has ended.
   Timestamp get_closed_through(Timestamp partition_clock) const;
+  // Returns a time through which an entry with `partition_clock` closes the shard, even if the window is widened first.
+  Timestamp get_window_start(Timestamp partition_clock) const;
   std::optional<ShardEnd> get_end() const;
   // Aborts if replacing this record by `next` would reopen the shard or a closed range.
   void check_transition(const ShardRecord& next) const;
@@ -71,6 +79,8 @@ struct ShardRecord {
 
   // Opens the shard as a successor. A join calls it once for each source.
   void inherit_from(const ShardInheritance& inheritance);
+  // Requires a narrow window. `partition_clock` is at least that of every entry before the one that logs the change.
+  void widen_window(Timestamp partition_clock);
   // `end_state` is kEnding or kEnded.
   void end_at(Timestamp partition_clock, ShardState end_state);
   // Returns whether `trimmed_through` rose. It never passes get_event_end().
@@ -79,7 +89,7 @@ struct ShardRecord {
   STORYLOG_FIELDS((1, story), (2, shard), (3, state), (4, floor), (5, min_stamp), (6, highest_timestamp),
                   (7, trimmed_through), (8, skipped_ids_through), (9, prefetched_ids_through), (10, changed_at),
                   (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
-                  (15, highest_bound), (20, is_suspended), (21, lost_range), (22, lost_through),
+                  (15, highest_bound), (16, widened_at), (20, is_suspended), (21, lost_range), (22, lost_through),
                   (23, accepted_loss_through), (24, min_retention))
 };
 

@@ -166,8 +166,9 @@ void AppendWorkload::send_append(AppendCall request, const std::string& payload,
   call.content.payload_hash = compute_hash64(payload);
   call.ordered_writer = writer.ordered_writer;
   call.seen_through = client_.seen_through;
-  if (writer.acknowledged_call_time != Timestamp{} && random_.draw_bool(0.15)) {
-    const Duration max_offset = client_.scenario.node_options.coordinator.acceptance_window * 3 / 2;
+  if (writer.acknowledged_call_time != Timestamp{} &&
+      client_.simulator.get_elapsed_time() >= client_.scenario.supplied_timestamp_delay && random_.draw_bool(0.15)) {
+    const Duration max_offset = client_.scenario.node_options.coordinator.get_default_window() * 3 / 2;
     // Rounding produces events with equal timestamps.
     call.supplied_timestamp = std::chrono::round<std::chrono::milliseconds>(
         client_.session.estimate_cluster_time() + random_.draw_duration({-max_offset, max_offset}));

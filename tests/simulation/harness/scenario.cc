@@ -123,6 +123,8 @@ Scenario draw_scenario(SeededRandom& random) {
   vary_setting(random, scenario.merger_job_latency.max, {10ms, 40ms});
   draw_special_workload(random, scenario);
   if (random.draw_bool(0.4)) draw_machines(random, scenario);
+  if (scenario.node_options.coordinator.acceptance_window == 0s && random.draw_bool(0.8))
+    scenario.supplied_timestamp_delay = random.draw_duration({0s, scenario.fault_phase_duration * 3 / 2});
   return scenario;
 }
 

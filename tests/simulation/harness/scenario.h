@@ -32,7 +32,8 @@ struct Scenario {
   Duration max_append_interval{};     // Per client, as is the next.
   Duration max_read_interval{};
   size_t max_payload_bytes = 0;
-  bool has_hot_story = false;  // The first story gets enough events for an automatic split.
+  Duration supplied_timestamp_delay{};  // Until then all events get keeper stamps, so default windows stay narrow.
+  bool has_hot_story = false;           // The first story gets enough events for an automatic split.
   bool has_permanent_follows = false;
   bool has_resharding = false;
   bool has_drains = false;

@@ -154,6 +154,7 @@ ReadShardReply StoryModel::read_shard(const ReadShardRequest& request, Timestamp
   const Shard& shard = entry->second;
   ReadShardReply reply{.trimmed_through = shard.trimmed_through, .closed_through = view_time - kWindow};
   reply.applied_index = get_index(view_time);
+  reply.open_duration = kWindow;
   reply.highest_timestamp = shard.get_highest_timestamp(view_time);
   if (request.position.timestamp < shard.trimmed_through) return reply;
   if (shard.ended_at < view_time) {
@@ -193,6 +194,7 @@ ResolveNowReply StoryModel::resolve_now(ShardId shard_id) const {
 WatchPartitionReply StoryModel::list_changes(const WatchPartitionRequest& request, Timestamp view_time) const {
   WatchPartitionReply reply{
       .listed_after_index = request.after_index, .applied_index = get_index(view_time), .partition_clock = view_time};
+  for (const Duration open_duration : request.open_durations) reply.closed_times.push_back(view_time - open_duration);
   for (const auto& [id, shard] : shards_) {
     if (shard.partition != request.partition) continue;
     Timestamp changed_at = shard.ended_at < view_time ? shard.ended_at : Timestamp();

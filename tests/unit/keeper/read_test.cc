@@ -70,17 +70,13 @@ TEST_F(KeeperReadTest, ReportsProgressOfAnIdleShardAtWaitThroughOrMaxWait) {
   EXPECT_GT(wait_for_reply(timed_out_response)->closed_through, start + request.max_wait - 2 * kWindow);
 }
 
-TEST_F(KeeperReadTest, SendsLongerPagesWhenManyReadersWaitForAShard) {
+TEST_F(KeeperReadTest, SendsAPageForTheNextCommit) {
   simulator_.run_for(100ms);
-  const auto measure_page_duration = [&] {
-    ReadShardRequest request = make_follow_request();
-    request.position = wait_for_reply(send_read(make_read_request()))->next_position;
-    request.wait_through = request.position.timestamp + 1ns;
-    return wait_for_reply(send_read(request))->closed_through - request.position.timestamp;
-  };
-  EXPECT_THAT(measure_page_duration(), testing::AllOf(testing::Ge(options_.page_interval), testing::Lt(20ms)));
-  for (uint64_t index = 0; index < options_.shard_pages_per_second / 20; ++index) send_read(make_follow_request());
-  EXPECT_GE(measure_page_duration(), 50ms);
+  const ReadShardReply page = *wait_for_reply(send_read(make_read_request()));
+  ReadShardRequest request = make_follow_request();
+  request.position = page.next_position;
+  request.wait_through = page.closed_through + 1ns;
+  EXPECT_EQ(wait_for_reply(send_read(request))->applied_index, page.applied_index + 1);
 }
 
 TEST_F(KeeperReadTest, WakesAReadWhenItsShardEnds) {
