@@ -182,8 +182,12 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     if (std::exchange(is_resolving_, true)) return;
     // The call ends before the oldest event expires, so that the event's error names the coordinator's cause.
     const Duration timeout = session_.get_time_until(unresolved_events_.front().delivery.deadline.local_time) / 2;
-    session_.resolve_story({story_path_, true}, std::clamp<Duration>(timeout, 1s, 10s),
-                           scope_.bind([this](const Result<StoryLayout>& layout) { handle_layout(layout); }));
+    const bool supplies_timestamps =
+        std::ranges::any_of(unresolved_events_, [](const HeldEvent& event) { return !event.append.is_keeper_stamped; });
+    session_.resolve_story(
+        {.path = story_path_, .creates_if_missing = true, .supplies_timestamps = supplies_timestamps},
+        std::clamp<Duration>(timeout, 1s, 10s),
+        scope_.bind([this](const Result<StoryLayout>& layout) { handle_layout(layout); }));
   }
 
   void refresh_layout() override {

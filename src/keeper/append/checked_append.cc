@@ -107,10 +107,6 @@ const IdRecord* CheckedAppend::find_original(const StoredShard& shard, size_t in
   return id_check_.find_original(shard, id_check_.get_ids()[index]);
 }
 
-bool CheckedAppend::has_supplied_timestamp() const {
-  return std::ranges::any_of(events_, [](const EventView& event) { return event.timestamp != kUnstamped; });
-}
-
 bool CheckedAppend::has_new_event(const StoredShard& shard) const {
   return has_matching_index(events_.size(), [&](size_t index) { return find_original(shard, index) == nullptr; });
 }

@@ -59,7 +59,7 @@ ShardInheritance ShardRecord::get_inheritance() const {
           accepted_loss_through,
           ids_expired_through,
           min_retention,
-highest_bound,
+          highest_bound,
           story.is_window_narrow};
 }
 

@@ -9,6 +9,7 @@
 namespace storylog::simulation {
 namespace {
 
+constexpr std::string_view kReopenCommand = "`storylog partition reopen ";
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kStatusInterval = 20ms;
 
@@ -165,8 +166,12 @@ void ClusterOperator::accept_story_loss(const std::string& story) {
   session_.call_coordinator(AcceptStoryLossRequest{story}, kRequestTimeout, [](const Result<EmptyReply>&) {});
 }
 
+bool ClusterOperator::is_reopening_advised() {
+  return std::ranges::any_of(
+      fetch_problems(), [](const std::string& problem) { return problem.find(kReopenCommand) != std::string::npos; });
+}
+
 Result<void> ClusterOperator::reopen_partitions(Duration timeout) {
-  constexpr std::string_view kCommand = "`storylog partition reopen ";
   for (const Timestamp deadline = simulator_.get_time() + timeout;; simulator_.run_for(10 * kStatusInterval)) {
     std::vector<std::string> problems = fetch_problems();
     std::erase_if(problems, [](const std::string& problem) {
@@ -175,11 +180,11 @@ Result<void> ClusterOperator::reopen_partitions(Duration timeout) {
     if (problems.empty()) return {};
     if (simulator_.get_time() > deadline) return make_error(ErrorCode::kUnavailable, "{}", fmt::join(problems, "; "));
     for (const std::string& problem : problems) {
-      const size_t offset = problem.find(kCommand);
+      const size_t offset = problem.find(kReopenCommand);
       if (offset == std::string::npos) continue;
       STORYLOG_COVER("operator.partition_reopened");
       STORYLOG_LOG(kInfo, "following the advice: {}", problem);
-      reopen_partition({std::stoull(problem.substr(offset + kCommand.size()))});
+      reopen_partition({std::stoull(problem.substr(offset + kReopenCommand.size()))});
     }
   }
 }

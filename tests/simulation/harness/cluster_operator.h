@@ -31,6 +31,7 @@ class ClusterOperator {
   void restore_archive_marker();
   // Runs each `partition reopen` that the status names, until it reports no problem with a partition.
   Result<void> reopen_partitions(Duration timeout);
+  bool is_reopening_advised();
 
   // Takes the copies to which DiskChange::kRollBack returns. Without a copy, it leaves an empty disk.
   void save_disks();

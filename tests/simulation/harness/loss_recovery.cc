@@ -45,7 +45,7 @@ std::vector<StoryTime> list_repeated_events(const History& history) {
 
 }  // namespace
 
-Result<void> Simulation::recover_from_loss() {
+Result<void> Simulation::recover_from_loss(int max_round_count) {
   workload_.history.may_lose_data = true;
   operator_.restore_archive_marker();
   if (Result<void> reopened = operator_.reopen_partitions(kRecoveryTimeout); !reopened) return reopened;
@@ -63,6 +63,8 @@ Result<void> Simulation::recover_from_loss() {
     for (const std::string& story : scenario_.stories) operator_.accept_story_loss(story);
   }
   simulator_.run_for(2s);
+  // The first status may precede the restart that reveals a loss, while a story's other shards accept appends.
+  if (max_round_count > 1 && operator_.is_reopening_advised()) return recover_from_loss(max_round_count - 1);
   workload_.end_timestamp = Timestamp();
   simulator_.run_for(2s);
   STORYLOG_LOG(kInfo, "reading the stories after the loss");

@@ -27,7 +27,7 @@ class Simulation {
   // Fails if the cluster does not recover from the faults.
   Result<void> run_all_phases();
   // Follows the status's advice, and requires that every story accepts appends and serves them again.
-  Result<void> recover_from_loss();
+  Result<void> recover_from_loss(int max_round_count = 3);
   // Ends the workload, waits until all events are in the lowest tier, and replays them.
   Result<void> run_final_phase();
   // Checks the history. `recovered` is the first failure of a phase, if any; after one, it first replays what it can.
