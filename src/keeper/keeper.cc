@@ -8,10 +8,10 @@ namespace storylog {
 struct Keeper::Implementation {
   Implementation(const NodeContext& node, const KeeperOptions& options)
       : session(node.runtime, node.coordinators),
-        published_ids(node, session, options.id_filter_bytes, options.id_run_interval),
+        published_ids(session, options.id_filter_bytes),
         service(
             node, options, session,
-            [this](StoryId story, HashRange range) { return published_ids.create_published_ids(story, range); },
+            [this](StoryId story, HashRange /*range*/) { return published_ids.create_published_ids(story); },
             [this] { return replication.get_wal_bytes(); }),
         replication(node, options.replication, service) {}
 

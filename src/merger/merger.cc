@@ -1,7 +1,9 @@
 #include "merger/merger.h"
 
 #include "core/logging.h"
+#include "merger/ids/id_maintainer.h"
 #include "merger/ids/id_service.h"
+#include "merger/ids/old_id_file_collector.h"
 #include "merger/maintenance/archive_collector.h"
 #include "merger/maintenance/archive_health_check.h"
 #include "merger/maintenance/copy_verifier.h"
@@ -27,13 +29,14 @@ struct Merger::Components {
 
   MergerStatus get_status() const {
     const LocalFileStore& local_files = tiers.local_files;
-    MergerStatus status{.is_drained = tiers.directory.is_draining(tiers.self.disk) && local_files.is_empty(),
-                        .file_count = local_files.get_files().size(),
-                        .unpublished_bytes = scheduler.get_unpublished_bytes(),
-                        .archive_error = archive_health.find_problem(),
-                        .has_archive = tiers.archive.is_configured(),
-                        .upload_copy_count = local_files.get_upload_copies().size(),
-                        .lost_archive_ranges = archive_scrubber.list_lost_ranges()};
+    MergerStatus status{
+        .is_drained = tiers.directory.is_draining(tiers.self.disk) && local_files.is_empty() && id_index.is_empty(),
+        .file_count = local_files.get_files().size(),
+        .unpublished_bytes = scheduler.get_unpublished_bytes(),
+        .archive_error = archive_health.find_problem(),
+        .has_archive = tiers.archive.is_configured(),
+        .upload_copy_count = local_files.get_upload_copies().size(),
+        .lost_archive_ranges = archive_scrubber.list_lost_ranges()};
     for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;
     return status;
   }
@@ -55,10 +58,13 @@ struct Merger::Components {
   TierReadService read_service{tiers, scans, archive_scrubber};
   EmptyTailArchiver empty_tails{tiers};
   IdSectionReader id_sections{tiers};
-  IdIndex id_index{tiers, id_sections};
-  IdService id_service{tiers, id_sections, id_index, scans};
+  IdIndex id_index{tiers};
+  IdIndexer id_indexer{tiers, id_sections, id_index};
+  IdService id_service{tiers, id_index, id_indexer, scans};
+  IdMaintainer id_maintainer{tiers, id_index, id_indexer};
+  OldIdFileCollector old_id_files{tiers};
   LostSegmentService lost_segments{tiers, id_sections};
-  UploadVerifier uploads{tiers, id_index};
+  UploadVerifier uploads{tiers};
   MetadataArchiver metadata_archiver{tiers};
 };
 

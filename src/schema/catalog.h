@@ -63,9 +63,10 @@ struct CatalogRecord {
   std::vector<Extent> extents;  // Contiguous. They cover [expired_through, merged_through).
 
   bool is_deleted() const { return expired_through == Timestamp::max(); }
-  Timestamp lost_through;  // The end of the last lost extent.
+  Timestamp lost_through;     // The end of the last lost extent.
+  uint8_t id_slice_bits = 0;  // IdSlice::bit_count of the slices that are kept current. Never decreases.
 
-  STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (10, lost_through))
+  STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (10, lost_through), (11, id_slice_bits))
 };
 
 struct CatalogChunkReference {
@@ -84,8 +85,10 @@ struct CatalogHead {
   std::vector<Extent> extents;  // They follow those of the chunks.
   std::vector<CatalogChunkReference> chunks;
   Timestamp lost_through;
+  uint8_t id_slice_bits = 0;
 
-  STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (4, chunks), (10, lost_through))
+  STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (4, chunks), (10, lost_through),
+                  (11, id_slice_bits))
 };
 
 }  // namespace storylog

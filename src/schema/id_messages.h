@@ -1,4 +1,4 @@
-// Id files, and the requests by which keepers deduplicate against published events. Any merger can answer them.
+// The requests by which keepers deduplicate against published events, and by which mergers keep the id index current.
 #pragma once
 
 #include <cstdint>
@@ -7,105 +7,134 @@
 #include "core/fields.h"
 #include "core/identifiers.h"
 #include "rpc/message.h"
+#include "schema/catalog.h"
 #include "schema/id_record.h"
+#include "schema/story.h"
 
 namespace storylog {
 
-// A keeper waits this long for the reply to any of these requests.
+// The caller's timeout of each request that may wait for indexing.
 constexpr Duration kIdRequestTimeout = 3s;
+constexpr uint8_t kMaxIdSliceBits = 5;
 
-// One object of an id file, with the keys from `first_key` through `last_key`.
-struct IdFilePart {
-  uint64_t first_key = 0;
-  uint64_t last_key = 0;
-  uint32_t id_count = 0;
-
-  STORYLOG_FIELDS((1, first_key), (2, last_key), (3, id_count))
-};
-
-// The indexed ids of one story's events in [start, end), sorted by key. Its content depends on that range alone.
-struct IdFile {
-  static constexpr uint8_t kFormatVersion = 1;
-
+// The ids of a story whose fingerprints have `index` in their lowest `bit_count` bits. By default, all of its ids.
+struct IdSlice {
   StoryId story;
-  Timestamp start;
-  Timestamp end;
-  std::vector<IdFilePart> parts;
+  uint8_t bit_count = 0;
+  uint8_t index = 0;
 
-  STORYLOG_FIELDS((1, story), (2, start), (3, end), (4, parts))
+  bool is_valid() const { return bit_count <= kMaxIdSliceBits && index >> bit_count == 0; }
+  auto operator<=>(const IdSlice&) const = default;
+
+  STORYLOG_FIELDS((1, story), (2, bit_count), (3, index))
 };
 
-struct IdFilePartReference {
-  StoryId story;
-  Timestamp start;
-  Timestamp end;
-  uint32_t part_index = 0;
-  uint32_t id_count = 0;
-
-  auto operator<=>(const IdFilePartReference&) const = default;
-
-  STORYLOG_FIELDS((1, story), (2, start), (3, end), (4, part_index), (5, id_count))
-};
-
-// Id files, possibly overlapping, that cover every unexpired event below `end`. The oldest is first.
-struct IdFileChain {
-  std::vector<IdFile> id_files;
-  Timestamp end;
-  Timestamp expired_through;  // The id files may lack the ids below it.
-
-  STORYLOG_FIELDS((1, id_files), (2, end), (3, expired_through))
-};
-
-// Indexes a bounded amount of the story's published events, if its chain ends below `through`, and returns the chain.
-// If that takes too long, the reply is an empty chain and the indexing continues.
-struct GetIdFilesRequest {
-  static constexpr MethodId kMethod = 150;
-  using Reply = IdFileChain;
-
-  StoryId story;
-  Timestamp through;
-
-  STORYLOG_FIELDS((1, story), (2, through))
-};
-
-// The attachment of the reply is the part's filter. Fails if the id file was compacted in the meantime.
-struct GetIdFilterRequest {
-  static constexpr MethodId kMethod = 151;
-  using Reply = EmptyReply;
-
-  IdFilePartReference part;
-
-  STORYLOG_FIELDS((1, part))
-};
+inline IdSlice select_id_slice(StoryId story, uint8_t bit_count, IdFingerprint fingerprint) {
+  return {story, bit_count, static_cast<uint8_t>(fingerprint.low & ((1U << bit_count) - 1))};
+}
 
 struct SearchedId {
   IdFingerprint fingerprint;
-  Timestamp id_time;  // The epoch unless the id is generated.
+  Timestamp id_time;  // Unless it is the epoch, the events around it are read too.
 
   STORYLOG_FIELDS((1, fingerprint), (2, id_time))
 };
 
-struct FindIdsReply {
-  std::vector<IdRecord> records;  // Of the ids that were found or may be lost. The last of an id counts.
-  Timestamp expired_through;      // Events below it may have been ignored.
+// Asks for the newest unexpired event in the published `range` that has each of the ids.
+struct IdSearch {
+  IdSlice slice;
+  std::vector<SearchedId> ids;
+  TimeRange range;
+  TimeRange indexed_range;  // The caller's filters exclude an indexed id outside it. May be empty.
 
-  STORYLOG_FIELDS((1, records), (2, expired_through))
+  STORYLOG_FIELDS((1, slice), (2, ids), (3, range), (4, indexed_range))
 };
 
-// Finds the unexpired events below the published watermark `through` that have one of the ids.
+enum class IdSearchStatus : uint8_t {
+  kComplete,
+  kNeedsRead,    // This merger can answer a ReadIdsRequest soon.
+  kNotIndexed,   // This merger lacks much of the range.
+  kOtherSlices,  // The story has more slices, as `slice_bits` says.
+};
+
+struct IdSearchResult {
+  IdSearchStatus status = IdSearchStatus::kComplete;
+  std::vector<IdRecord> records;  // Of the ids that were found or may be lost. The last of an id counts.
+  Timestamp expired_through;      // Events below it may have been ignored.
+  uint8_t slice_bits = 0;
+
+  STORYLOG_FIELDS((1, status), (2, records), (3, expired_through), (4, slice_bits))
+};
+
+struct FindIdsReply {
+  std::vector<IdSearchResult> results;
+
+  STORYLOG_FIELDS((3, results))
+};
+
+// Reads only the merger's own id files, so no search delays another.
 struct FindIdsRequest {
-  static constexpr MethodId kMethod = 152;
+  static constexpr MethodId kMethod = 100;
   using Reply = FindIdsReply;
 
-  StoryId story;
-  std::vector<SearchedId> ids;
-  Timestamp through;
-  // The caller's filters exclude an indexed id outside [indexed_start, indexed_end).
-  Timestamp indexed_start;
-  Timestamp indexed_end;
-  Timestamp start;  // The caller knows that the events below it have expired.
+  std::vector<IdSearch> searches;
 
-  STORYLOG_FIELDS((1, story), (2, ids), (3, through), (4, indexed_start), (5, indexed_end), (6, start))
+  STORYLOG_FIELDS((7, searches))
+};
+
+// Indexes whatever the search needs, and reads events. Any merger answers it, with kComplete or kOtherSlices.
+struct ReadIdsRequest {
+  static constexpr MethodId kMethod = 101;
+  using Reply = IdSearchResult;
+
+  IdSearch search;
+
+  STORYLOG_FIELDS((1, search))
+};
+
+struct GetIdFilterReply {
+  uint32_t block_count = 0;   // Zero if the filter is too large, or the story has several slices.
+  Timestamp expired_through;  // The part may lack the ids below it.
+
+  STORYLOG_FIELDS((1, block_count), (2, expired_through))
+};
+
+// The attachment of the reply is one part of an IdFilter of the story's indexed ids below the published `end`.
+// The parts of a filter may come from different mergers.
+struct GetIdFilterRequest {
+  static constexpr MethodId kMethod = 102;
+  using Reply = GetIdFilterReply;
+
+  StoryId story;
+  Timestamp end;
+  uint32_t block_count = 0;  // For part 0 this is only a limit, and the reply has the value for the other parts.
+  uint32_t part_index = 0;
+
+  STORYLOG_FIELDS((2, story), (3, end), (4, block_count), (5, part_index))
+};
+
+struct PublishedSlice {
+  IdSlice slice;
+  CatalogRecord record;  // With only its newest extents.
+
+  STORYLOG_FIELDS((1, slice), (2, record))
+};
+
+struct IndexIdsReply {
+  bool is_complete = false;  // For all of the slices.
+
+  STORYLOG_FIELDS((1, is_complete))
+};
+
+// Makes a holder index each slice through its record's merged_through. The reply waits for the slices that need no
+// other extents than the record's.
+struct IndexIdsRequest {
+  static constexpr MethodId kMethod = 103;
+  using Reply = IndexIdsReply;
+
+  std::vector<PublishedSlice> slices;
+
+  STORYLOG_FIELDS((1, slices))
 };
 
 }  // namespace storylog

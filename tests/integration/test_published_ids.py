@@ -1,7 +1,5 @@
 """A retry gets its original timestamp after the event has left the keepers."""
 
-import shutil
-
 import pytest
 
 from support.waiting import wait_until
@@ -11,7 +9,6 @@ FAST_TIERS = {
     "tiers.merge_after": "100ms",
     "tiers.archive_after": "200ms",
     "keeper.snapshot_interval": "100ms",
-    "keeper.id_run_interval": "100ms",
 }
 
 
@@ -46,7 +43,7 @@ def check_retries(cluster, events, timestamps):
     ("settings", "watermark"),
     [
         pytest.param({}, "archived_through", id="filters_in_memory"),
-        pytest.param({"keeper.memory_bytes": "128MiB"}, "archived_through", id="filters_on_disk"),
+        pytest.param({"keeper.memory_bytes": "128MiB"}, "archived_through", id="no_filters"),
         pytest.param({"archive.directory": ""}, "merged_through", id="no_archive"),
     ],
 )
@@ -62,15 +59,16 @@ def test_retry_gets_original_timestamp_across_restart(start_cluster, settings, w
 
 
 @pytest.mark.parametrize("damage", ["zeroed", "deleted"])
-def test_damaged_id_runs_are_rebuilt(start_cluster, damage):
+def test_damaged_id_files_are_rebuilt(start_cluster, damage):
     cluster = start_cluster(settings=FAST_TIERS)
     events, timestamps = publish_events(cluster, "archived_through")
-    run_directory = wait_until(lambda: list((cluster.directory / "archive").rglob("*.run")))[0].parent
     cluster.stop_nodes()
-    if damage == "deleted":
-        shutil.rmtree(run_directory)
-    else:
-        for path in run_directory.glob("*.0"):
+    paths = list(cluster.directory.rglob("*.ids"))
+    assert paths
+    for path in paths:
+        if damage == "deleted":
+            path.unlink()
+        else:
             path.write_bytes(bytes(path.stat().st_size))
     cluster.start_nodes()
     check_retries(cluster, events, timestamps)

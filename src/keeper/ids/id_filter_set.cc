@@ -3,70 +3,98 @@
 #include <algorithm>
 
 namespace storylog::keeper {
+namespace {
 
-std::span<const IdFileFilters::Part> IdFileFilters::find_parts(IdKey key) const {
-  const auto first = std::ranges::lower_bound(parts, key, {}, &Part::last_key);
-  return {first, std::find_if(first, parts.end(), [key](const Part& part) { return part.first_key > key; })};
+constexpr size_t kMaxPendingKeyCount = 16;
+constexpr size_t kMinBlockCount = 16;
+// Each filter adds its false positives to those of the others. Filters up to this size therefore grow faster and are
+// filled only by half, which makes theirs negligible.
+constexpr size_t kSmallFilterBlockCount = 16384;
+constexpr size_t kKeysPerBlock = 21;
+constexpr size_t kKeysPerAllocatedPart = 256;
+
+}  // namespace
+
+void IdFilterSet::add_key(IdKey key, Timestamp start, Timestamp end) {
+  if (end <= skipped_through_) return;
+  if (free_key_count_ == 0) allocate_next_filter();
+  --free_key_count_;
+  filters_.back().filter.prefetch_block(pending_keys_.emplace_back(key));
+  filters_.back().times.add_interval(start, end);
+  if (pending_keys_.size() == kMaxPendingKeyCount) add_pending_keys();
 }
 
-void IdFilterSet::add_recent_key(IdKey key, Timestamp start, Timestamp end) {
-  constexpr size_t kMaxKeyCapacity = size_t{1} << 18;
-  constexpr size_t kGrowthFactor = 8;
-  constexpr size_t kMaxPendingKeyCount = 16;
-  if (end <= covered_through_) return;
-  if (recent_filters_.empty() || recent_filters_.back().key_count == recent_filters_.back().key_capacity) {
-    add_pending_keys();
-    next_key_capacity_ = std::clamp(kGrowthFactor * recent_key_count_, next_key_capacity_, kMaxKeyCapacity);
-    recent_filters_.push_back({IdFilter(next_key_capacity_), next_key_capacity_});
+// A large filter is allocated one part at a time, while its predecessor takes a few more keys.
+void IdFilterSet::allocate_next_filter() {
+  add_pending_keys();
+  if (!next_filter_) {
+    size_t block_count = 0;
+    for (const auto& [filter, times] : filters_)
+      block_count += times.end > loaded_through_ ? filter.get_block_count() : 0;
+    block_count = std::max({kMinBlockCount, std::min(8 * block_count, kSmallFilterBlockCount), 2 * block_count});
+    const size_t max_block_count =
+        filters_.empty() ? std::min(max_block_count_, kBlocksPerFilterPart) : max_block_count_;
+    size_bytes_ += next_filter_.emplace(std::min(block_count, max_block_count)).get_size_bytes();
   }
-  RecentFilter& recent = recent_filters_.back();
-  recent.filter.prefetch_block(IdFilterProbe(pending_keys_.emplace_back(key)));
-  if (pending_keys_.size() == kMaxPendingKeyCount) add_pending_keys();
-  recent.times.add_interval(start, end);
-  ++recent.key_count;
-  ++recent_key_count_;
+  next_filter_->append_part(IdFilterPart(next_filter_->count_next_part_blocks()));
+  free_key_count_ = kKeysPerAllocatedPart;
+  if (!next_filter_->is_complete()) return;
+  const size_t block_count = next_filter_->get_block_count();
+  free_key_count_ = block_count * kKeysPerBlock / (block_count <= kSmallFilterBlockCount ? 2 : 1);
+  filters_.push_back({std::move(*next_filter_)});
+  next_filter_.reset();
 }
 
 void IdFilterSet::add_pending_keys() {
-  for (const IdKey key : pending_keys_) recent_filters_.back().filter.add_key(key);
+  for (const IdFilterProbe& probe : pending_keys_) filters_.back().filter.add_key(probe);
   pending_keys_.clear();
 }
 
-void IdFilterSet::replace_id_files(std::vector<IdFileFilters> id_files, Timestamp covered_through) {
-  add_pending_keys();
-  if (covered_through < covered_through_) return;
-  id_files_ = std::move(id_files);
-  covered_through_ = covered_through;
-  std::erase_if(recent_filters_, [this](const RecentFilter& recent) { return recent.times.end <= covered_through_; });
-  recent_key_count_ = 0;
-  for (RecentFilter& recent : recent_filters_) {
-    recent.key_capacity = recent.key_count;  // It takes no more keys, so that the next id files cover it.
-    recent_key_count_ += recent.key_count;
+void IdFilterSet::skip_through(Timestamp timestamp) {
+  if (timestamp <= skipped_through_) return;
+  skipped_through_ = timestamp;
+  drop_filters();
+}
+
+void IdFilterSet::drop_filters() {
+  for (const auto& [filter, times] : std::exchange(filters_, {}))
+    skipped_through_ = std::max(skipped_through_, times.end);
+  pending_keys_ = std::vector<IdFilterProbe>();
+  loading_filter_.reset();
+  next_filter_.reset();
+  free_key_count_ = 0;
+  size_bytes_ = 0;
+  loaded_through_ = Timestamp();
+}
+
+void IdFilterSet::drop_expired_filters(Timestamp expired_through) {
+  while (filters_.size() > 1 && filters_.front().times.end <= expired_through) {
+    size_bytes_ -= filters_.front().filter.get_size_bytes();
+    filters_.erase(filters_.begin());
   }
 }
 
-TimeHull IdFilterSet::probe_key(IdKey key, std::vector<const IdFileFilters::Part*>& spilled_parts) {
+void IdFilterSet::add_loaded_part(size_t block_count, IdFilterPart part) {
+  if (!loading_filter_) size_bytes_ += loading_filter_.emplace(block_count).get_size_bytes();
+  loading_filter_->append_part(std::move(part));
+  if (!loading_filter_->is_complete()) return;
+  loaded_through_ = skipped_through_;
+  filters_.insert(filters_.begin(), {std::move(*loading_filter_), {Timestamp(), loaded_through_}});
+  loading_filter_.reset();
+}
+
+TimeHull IdFilterSet::probe_key(IdKey key) {
   add_pending_keys();
-  TimeHull times;
-  if (has_gap()) times.add_interval(covered_through_, skipped_through_);
-  if (id_files_.empty() && recent_filters_.empty()) return times;
+  TimeHull matching_times;
+  if (has_gap()) matching_times.add_interval(Timestamp(), skipped_through_);
+  if (filters_.empty()) return matching_times;
 
   const IdFilterProbe probe(key);
-  for (const RecentFilter& recent : recent_filters_) recent.filter.prefetch_block(probe);
-  resident_parts_.clear();
-  for (const IdFileFilters& id_file : id_files_) {
-    for (const IdFileFilters::Part& part : id_file.find_parts(key)) {
-      (part.filter->resident ? resident_parts_ : spilled_parts).push_back(&part);
-      if (part.filter->resident) part.filter->resident->prefetch_block(probe);
-    }
+  for (const auto& [filter, times] : filters_) filter.prefetch_block(probe);
+  for (const auto& [filter, times] : filters_) {
+    if (filter.may_contain(probe)) matching_times.add_interval(times.start, times.end);
   }
-  for (const RecentFilter& recent : recent_filters_) {
-    if (recent.filter.may_contain(probe)) times.add_interval(recent.times.start, recent.times.end);
-  }
-  for (const IdFileFilters::Part* part : resident_parts_) {
-    if (part->filter->resident->may_contain(probe)) times.add_interval(part->reference.start, part->reference.end);
-  }
-  return times;
+  return matching_times;
 }
 
 }  // namespace storylog::keeper

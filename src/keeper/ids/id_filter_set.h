@@ -1,9 +1,9 @@
 #pragma once
 
-#include <span>
+#include <optional>
 #include <vector>
 
-#include "keeper/ids/id_filter_cache.h"
+#include "storage/id_file/id_filter.h"
 
 namespace storylog::keeper {
 
@@ -19,57 +19,48 @@ struct TimeHull {
   }
 };
 
-// The filters of those parts of an id file that overlap a shard's hash range.
-struct IdFileFilters {
-  struct Part {
-    IdKey first_key = 0;
-    IdKey last_key = 0;
-    CachedFilterPointer filter;
-    IdFilePartReference reference;
-  };
-
-  std::vector<Part> parts;
-
-  std::span<const Part> find_parts(IdKey key) const;
-};
-
-// Says when an indexed id of one shard may have been stored: filters of id files cover the older events, and filters
-// built from the ids that left this keeper's memory cover the newer ones. No I/O.
+// Says when a trimmed, indexed id may have been stored. It builds filters of growing size from the keys that it is
+// given. Every key matches the time for which it skipped keys, until it gets a filter for that time. No I/O.
 class IdFilterSet {
  public:
+  explicit IdFilterSet(size_t max_filter_bytes) : max_block_count_(max_filter_bytes / sizeof(IdFilterBlock) + 1) {}
+
   // The event of `key` lies in [start, end).
-  void add_recent_key(IdKey key, Timestamp start, Timestamp end);
-  // Notes that the keys of events below `timestamp` were not added.
-  void skip_through(Timestamp timestamp) { skipped_through_ = std::max(skipped_through_, timestamp); }
-  // Takes the id files that cover everything below `covered_through`, unless the present ones reach further.
-  void replace_id_files(std::vector<IdFileFilters> id_files, Timestamp covered_through);
+  void add_key(IdKey key, Timestamp start, Timestamp end);
+  // Notes that the keys of some events below `timestamp` were not added. If that is new, it also calls drop_filters.
+  void skip_through(Timestamp timestamp);
+  // Frees all memory. The keys that were added then count as skipped.
+  void drop_filters();
+  void drop_expired_filters(Timestamp expired_through);
 
-  Timestamp get_covered_through() const { return covered_through_; }
-  // Returns whether some events are covered by no filter, so that every key matches.
-  bool has_gap() const { return skipped_through_ > covered_through_; }
-  size_t get_recent_key_count() const { return recent_key_count_; }
+  Timestamp get_skipped_through() const { return skipped_through_; }
+  bool has_gap() const { return skipped_through_ > loaded_through_; }
+  // Returns the incomplete filter of the keys below get_skipped_through, or null.
+  const IdFilter* get_loading_filter() const { return loading_filter_ ? &*loading_filter_ : nullptr; }
+  // Adds that filter's next part. Requires has_gap.
+  void add_loaded_part(size_t block_count, IdFilterPart part);
 
-  // Returns the times of the matching filters in memory, and appends the parts whose filters are on disk.
-  TimeHull probe_key(IdKey key, std::vector<const IdFileFilters::Part*>& spilled_parts);
+  size_t get_size_bytes() const { return size_bytes_; }
+  TimeHull probe_key(IdKey key);
 
  private:
-  struct RecentFilter {
+  struct TimedFilter {
     IdFilter filter;
-    size_t key_capacity = 0;
-    size_t key_count = 0;
     TimeHull times;
   };
 
+  void allocate_next_filter();
   void add_pending_keys();
 
-  std::vector<IdFileFilters> id_files_;
-  std::vector<RecentFilter> recent_filters_;
-  std::vector<IdKey> pending_keys_;  // For the last recent filter, whose blocks are being prefetched.
-  size_t recent_key_count_ = 0;
-  size_t next_key_capacity_ = 20;
-  Timestamp covered_through_;
+  const size_t max_block_count_;
+  std::vector<TimedFilter> filters_;
+  std::optional<IdFilter> loading_filter_;
+  std::optional<IdFilter> next_filter_;      // Incomplete.
+  std::vector<IdFilterProbe> pending_keys_;  // For the last filter, whose blocks are being prefetched.
+  size_t free_key_count_ = 0;                // Of the last filter.
+  size_t size_bytes_ = 0;                    // Counts incomplete filters in full.
   Timestamp skipped_through_;
-  std::vector<const IdFileFilters::Part*> resident_parts_;  // Scratch space of probe_key.
+  Timestamp loaded_through_;
 };
 
 }  // namespace storylog::keeper

@@ -1,48 +1,58 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <utility>
 #include <variant>
 #include <vector>
 
 #include "client/session.h"
-#include "metadata/merger_ranking.h"
+#include "metadata/id_holders.h"
 #include "runtime/request_coalescer.h"
 
 namespace storylog::keeper {
 
-// Sends a story's requests to the merger that the story prefers, whose caches are then warm.
+// Knows the live mergers, and sends a slice's requests to one that is likely to have its id files.
 class MergerCaller {
  public:
   template <typename Request>
   using ReplyHandler = std::function<void(Result<typename Request::Reply>, SharedBytes)>;
+  using Ranking = std::shared_ptr<const std::vector<NodeEndpoint>>;
 
   explicit MergerCaller(Session& session) : session_(session) {}
 
-  // Makes one attempt. A merger that fails it is avoided for a while.
+  // Returns the result of rank_id_holders, which is empty until a coordinator has listed the mergers.
+  Ranking get_ranking(IdSlice slice);
+  // Asks a coordinator for the mergers. `callback` may be empty.
+  void refresh_mergers(Callback<void> callback);
+  // Makes call_merger avoid the merger for a while.
+  void mark_failed(const std::string& merger_name) { health_.mark_failed(merger_name, get_time()); }
+
+  // Makes one attempt, at the first merger that has not failed recently: `preferred_name`, then the others by rank.
   template <typename Request>
-  void call_merger(StoryId story, Request request, Duration timeout, ReplyHandler<Request> callback) {
-    const auto send_request = [this, request = std::move(request), timeout,
-                               callback = std::move(callback)](const std::optional<NodeEndpoint>& merger) {
+  void call_merger(IdSlice slice, Request request, ReplyHandler<Request> callback,
+                   const std::string& preferred_name = {}) {
+    const auto send_request = [=, this, request = std::move(request), callback = std::move(callback)] {
+      const std::optional<NodeEndpoint> merger = select_merger(slice, preferred_name);
       if (!merger) return callback(Error{ErrorCode::kUnavailable, "no merger is known to be live"}, {});
       const auto on_reply = [this, name = merger->name, callback](Result<typename Request::Reply> reply,
                                                                   SharedBytes attachment) {
-        if (!reply) health_.mark_failed(name, session_.get_runtime().get_monotonic_time());
+        if (!reply) mark_failed(name);
         callback(std::move(reply), std::move(attachment));
       };
-      session_.get_rpc_client().call(merger->address, request, timeout, scope_.bind(on_reply));
+      session_.get_rpc_client().call(merger->address, request, kIdRequestTimeout, scope_.bind(on_reply));
     };
-    const std::optional<NodeEndpoint> merger = select_merger(story);
-    if (!merger) return refresh_mergers([=, this](const Result<void>&) { send_request(select_merger(story)); });
-    if (session_.get_runtime().get_monotonic_time() >= next_refresh_time_) refresh_mergers({});
-    send_request(merger);
+    if (!get_ranking(slice)->empty()) return send_request();
+    refresh_mergers([send_request](const Result<void>& /*refreshed*/) { send_request(); });
   }
 
  private:
-  std::optional<NodeEndpoint> select_merger(StoryId story) const;
-  void refresh_mergers(Callback<void> callback);
+  MonotonicTime get_time() const { return session_.get_runtime().get_monotonic_time(); }
+  std::optional<NodeEndpoint> select_merger(IdSlice slice, const std::string& preferred_name);
 
   Session& session_;
   std::vector<NodeStatus> mergers_;
+  std::map<IdSlice, Ranking> rankings_;  // A cache for `mergers_`.
   NodeHealth health_;
   MonotonicTime next_refresh_time_;
   RequestCoalescer<std::monostate, void> refreshes_;

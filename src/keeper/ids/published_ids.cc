@@ -1,79 +1,77 @@
 #include "keeper/ids/published_ids.h"
 
-#include <deque>
-
 #include "core/coverage.h"
 #include "keeper/append/expiry_checker.h"
 #include "keeper/ids/id_filter_set.h"
-#include "keeper/ids/merger_caller.h"
+#include "keeper/ids/id_searcher.h"
 #include "runtime/periodic_timer.h"
-#include "storage/id_file/id_file_store.h"
+#include "runtime/post_result.h"
 
 namespace storylog {
 namespace keeper {
 namespace {
 
-// A shard asks for newer id files once it has trimmed this many indexed ids, or this much time, beyond its id files.
-constexpr size_t kRefreshKeyCount = size_t{1} << 18;
-constexpr size_t kMaxActiveRefreshes = 2;  // A shard that is in use queues behind those of all keepers at the merger.
-constexpr size_t kMaxFetchesPerRefresh = 4;
-constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kTickInterval = 1s;
+constexpr int kIdleTickCount = 600;    // Unused filters are dropped after so many ticks.
+constexpr int kEvictedTickCount = 60;  // A story whose filters did not fit has none for so many ticks.
+constexpr size_t kMaxFilterLoadCount = 8;
+
+class ShardPublishedIds;
 
 // What the shards of one keeper share.
 struct SharedIdState {
-  SharedIdState(const NodeContext& node, Session& session, uint64_t memory_quota_bytes, Duration id_run_interval)
-      : refresh_age(id_run_interval),
-        filters(node.runtime, node.data_directory + "/id_filters", memory_quota_bytes),
+  SharedIdState(Session& session, uint64_t memory_budget_bytes)
+      : runtime(session.get_runtime()),
+        budget_bytes(memory_budget_bytes),
         mergers(session),
+        searcher(session, mergers),
         expiry_checker(session),
-        retry_timer(node.runtime, kRetryInterval, [this] {
-          for (const Task& retry : std::exchange(retries, {})) retry();
-          if (std::exchange(has_released_filters, false)) filters.evict_unreferenced_filters();
-          start_refreshes();
-        }) {}
+        timer(runtime, kTickInterval, [this] { run_tick(); }) {}
 
-  void start_refreshes() {
-    while (!queued_refreshes.empty() && active_refresh_count < kMaxActiveRefreshes) {
-      const Task start = std::move(queued_refreshes.front());
-      queued_refreshes.pop_front();
-      start();
-    }
+  void run_tick();
+  // Evicts the largest filters until the rest fit. One story's lookups then share packets, unlike those of many.
+  void enforce_budget() const;
+  // A filter is loaded only into half of the free budget, so that it is not evicted again soon.
+  uint32_t count_loadable_blocks() const {
+    return std::min<uint64_t>((budget_bytes - used_bytes) / 2 / sizeof(IdFilterBlock), UINT32_MAX);
   }
 
-  const Duration refresh_age;
-  IdFilterCache filters;
+  Runtime& runtime;
+  const uint64_t budget_bytes;
+  uint64_t used_bytes = 0;
+  uint64_t last_shard_number = 0;
+  std::map<uint64_t, ShardPublishedIds*> active_shards;  // By number.
   MergerCaller mergers;
+  IdSearcher searcher;
   ExpiryChecker expiry_checker;
-  std::deque<Task> queued_refreshes;
-  std::vector<Task> retries;
-  size_t active_refresh_count = 0;
-  bool has_released_filters = false;
-  PeriodicTimer retry_timer;
+  RequestCoalescer<uint64_t, void> filter_loads{kMaxFilterLoadCount};
+  PeriodicTimer timer;
 };
 
+// Its filters are only a cache. Only a leader checks ids, so followers have none.
 class ShardPublishedIds final : public PublishedIds {
  public:
-  ShardPublishedIds(SharedIdState& shared, StoryId story, HashRange hash_range)
-      : shared_(shared), story_(story), hash_range_(hash_range) {}
+  ShardPublishedIds(SharedIdState& shared, StoryId story)
+      : shared_(shared), number_(++shared.last_shard_number), story_(story), filters_(shared.budget_bytes / 8) {}
 
   ~ShardPublishedIds() override {
-    if (state_ == RefreshState::kActive) --shared_.active_refresh_count;
-    shared_.has_released_filters = true;
+    shared_.used_bytes -= counted_bytes_;
+    shared_.active_shards.erase(number_);
   }
 
   void add_trimmed_id(IdFingerprint fingerprint, TimeRange range) override {
-    filters_.add_recent_key(make_id_key(fingerprint), range.start, range.end);
-    queue_refresh_if_needed();
+    if (state_ != CacheState::kCaching) return filters_.skip_through(range.end);
+    filters_.add_key(make_id_key(fingerprint), range.start, range.end);
+    update_used_bytes();
   }
 
   void advance_trim_point(Timestamp published_through) override {
-    if (first_trim_point_ == Timestamp()) first_trim_point_ = published_through;
     trim_point_ = std::max(trim_point_, published_through);
-    queue_refresh_if_needed();
   }
 
   void skip_trim_point(Timestamp published_through) override {
     filters_.skip_through(published_through);
+    update_used_bytes();
     advance_trim_point(published_through);
   }
 
@@ -82,215 +80,175 @@ class ShardPublishedIds final : public PublishedIds {
   }
 
   bool may_contain(IdFingerprint fingerprint, Timestamp id_time, Timestamp start) override {
-    if (trim_point_ <= start) return false;
-    std::vector<const IdFileFilters::Part*> spilled_parts;
-    TimeHull times = filters_.probe_key(make_id_key(fingerprint), spilled_parts);
-    for (const IdFileFilters::Part* part : spilled_parts)
-      times.add_interval(part->reference.start, part->reference.end);
-    return times.end > start || has_trimmed_time(id_time, start);
+    if (trim_point_ > start && has_trimmed_time(id_time, start)) return true;
+    use_filters();
+    return trim_point_ > start && filters_.probe_key(make_id_key(fingerprint)).end > start;
   }
 
   void find_ids(std::vector<QueriedId> ids, Timestamp start,
                 Callback<std::vector<std::optional<IdRecord>>> callback) override {
-    if (state_ == RefreshState::kQueued) start_refresh();  // A shard that is in use does not wait for its turn.
-    auto lookup = std::make_shared<Lookup>(Lookup{std::move(ids), start, std::move(callback)});
-    // Without filters, every id costs archive reads, which would delay the refresh that makes them unnecessary.
-    if (filters_.has_gap() && !has_refresh_failed_) return waiting_lookups_.push_back(std::move(lookup));
-    probe_filters(lookup);
+    IdSearch search = plan_search(ids, start);
+    auto on_result =
+        scope_.bind([this, ids = std::move(ids), callback = std::move(callback)](Result<IdSearchResult> result) {
+          if (!result) return callback(describe_search_error(result.error()));
+          raise_expired_through(result->expired_through);
+          callback(select_originals(ids, std::move(result->records)));
+        });
+    if (search.ids.empty()) return post_result(shared_.runtime, std::move(on_result), IdSearchResult());
+    searched_through_ = std::max(searched_through_, search.range.end);
+    STORYLOG_COVER("ids.merger_lookup");
+    shared_.searcher.search_story(std::move(search), std::move(on_result));
   }
 
   void check_expiry(Timestamp timestamp, Callback<ExpiryStatus> callback) override {
     shared_.expiry_checker.check_expiry(story_, timestamp, scope_.bind(std::move(callback)));
   }
 
- private:
-  enum class RefreshState { kIdle, kQueued, kActive, kDelayed };
+  size_t get_size_bytes() const { return counted_bytes_; }
 
-  struct Lookup {
-    std::vector<QueriedId> ids;
-    Timestamp start;
-    Callback<std::vector<std::optional<IdRecord>>> callback;
-    std::vector<TimeHull> times;  // Where the filters admit each id.
-  };
+  void evict_filters() {
+    STORYLOG_COVER("ids.filters_evicted");
+    drop_filters(CacheState::kEvicted);
+    remaining_tick_count_ = kEvictedTickCount;
+  }
+
+  // Returns whether the shard has become idle.
+  bool run_tick() {
+    --remaining_tick_count_ > 0 ? queue_filter_load() : drop_filters(CacheState::kIdle);
+    return state_ == CacheState::kIdle;
+  }
+
+ private:
+  enum class CacheState { kIdle, kCaching, kEvicted };
 
   // Returns whether the id is generated, and its own time admits an event in [start, trim point).
-  bool has_trimmed_time(Timestamp id_time, Timestamp start = {}) const {
+  bool has_trimmed_time(Timestamp id_time, Timestamp start) const {
     return id_time != Timestamp() && id_time - kMaxIdLead < trim_point_ && id_time > start - kMaxIdLag;
   }
 
-  void probe_filters(const std::shared_ptr<Lookup>& lookup) {
-    std::vector<IdFilterCache::SpilledProbe> probes;
-    std::vector<std::pair<size_t, IdFilePartReference>> probe_sources;
-    for (const QueriedId& id : lookup->ids) {
-      const IdKey key = make_id_key(id.fingerprint);
-      std::vector<const IdFileFilters::Part*> spilled_parts;
-      lookup->times.push_back(filters_.probe_key(key, spilled_parts));
-      for (const IdFileFilters::Part* part : spilled_parts) {
-        probes.push_back({part->filter, key});
-        probe_sources.emplace_back(lookup->times.size() - 1, part->reference);
-      }
-    }
-    shared_.filters.probe_spilled_filters(
-        std::move(probes),
-        scope_.bind([this, lookup, probe_sources = std::move(probe_sources)](const std::vector<bool>& matches) {
-          for (size_t index = 0; index < matches.size(); ++index) {
-            const auto& [id_index, part] = probe_sources[index];
-            if (matches[index]) lookup->times[id_index].add_interval(part.start, part.end);
-          }
-          ask_merger(lookup);
-        }));
-  }
-
-  void ask_merger(const std::shared_ptr<Lookup>& lookup) {
-    FindIdsRequest request{.story = story_, .through = trim_point_, .start = lookup->start};
-    TimeHull times;
-    for (size_t index = 0; index < lookup->ids.size(); ++index) {
-      const auto& [fingerprint, id_time, unfiltered_range] = lookup->ids[index];
+  IdSearch plan_search(const std::vector<QueriedId>& ids, Timestamp start) {
+    IdSearch search{.slice = {story_}, .range = {start, trim_point_}};
+    TimeHull all_times;
+    for (const auto& [fingerprint, id_time, unfiltered_range] : ids) {
+      TimeHull times = filters_.probe_key(make_id_key(fingerprint));
       if (unfiltered_range.start < unfiltered_range.end) {
-        lookup->times[index].add_interval(unfiltered_range.start, unfiltered_range.end);
-        request.through = std::max(request.through, unfiltered_range.end);
+        times.add_interval(unfiltered_range.start, unfiltered_range.end);
+        search.range.end = std::max(search.range.end, unfiltered_range.end);
       }
-      if (lookup->times[index].is_empty() && !has_trimmed_time(id_time)) continue;
-      request.ids.push_back({fingerprint, id_time});
-      times.add_interval(lookup->times[index].start, lookup->times[index].end);
+      const bool reads_events = has_trimmed_time(id_time, start);
+      if (times.end > start) all_times.add_interval(times.start, times.end);
+      if (times.end > start || reads_events) search.ids.push_back({fingerprint, reads_events ? id_time : Timestamp()});
     }
-    request.indexed_start = times.start;
-    request.indexed_end = times.end;
-    if (request.ids.empty()) return report_originals(*lookup, {});
-    searched_through_ = std::max(searched_through_, request.through);
-    STORYLOG_COVER("ids.merger_lookup");
-    shared_.mergers.call_merger(
-        story_, std::move(request), kIdRequestTimeout,
-        scope_.bind([this, lookup](const Result<FindIdsReply>& reply, const SharedBytes& /*attachment*/) {
-          if (reply) expired_through_ = std::max(expired_through_, reply->expired_through);
-          if (reply) return report_originals(*lookup, reply->records);
-          lookup->callback(
-              make_error(ErrorCode::kUnavailable, "cannot check the id against published events: {}{}", reply.error(),
-                         reply.error().code == ErrorCode::kDataLoss
-                             ? "; if no copy can be restored, run `storylog story accept-loss` for the story"
-                             : ""));
-        }));
+    search.indexed_range = {all_times.start, std::min(all_times.end, search.range.end)};
+    return search;
   }
 
-  static void report_originals(const Lookup& lookup, const std::vector<IdRecord>& records) {
-    std::map<IdFingerprint, std::optional<IdRecord>> records_by_id;
-    for (const IdRecord& record : records) records_by_id[record.fingerprint] = record;
-    std::vector<std::optional<IdRecord>> originals;
-    originals.reserve(lookup.ids.size());
-    for (const QueriedId& id : lookup.ids) originals.push_back(records_by_id[id.fingerprint]);
-    lookup.callback(std::move(originals));
+  static Error describe_search_error(const Error& error) {
+    return make_error(ErrorCode::kUnavailable, "cannot check the id against published events: {}{}", error,
+                      error.code == ErrorCode::kDataLoss
+                          ? "; if no copy can be restored, run `storylog story accept-loss` for the story"
+                          : "");
   }
 
-  void queue_refresh_if_needed() {
-    if (state_ != RefreshState::kIdle || trim_point_ <= filters_.get_covered_through()) return;
-    const Duration age = trim_point_ - std::max(filters_.get_covered_through(), first_trim_point_);
-    if (!filters_.has_gap() && filters_.get_recent_key_count() < kRefreshKeyCount && age < shared_.refresh_age) return;
-    if (!waiting_lookups_.empty()) return start_refresh();
-    state_ = RefreshState::kQueued;
-    shared_.queued_refreshes.emplace_back(scope_.bind([this] {
-      if (state_ == RefreshState::kQueued) start_refresh();
-    }));
-    shared_.start_refreshes();
-  }
-
-  void start_refresh() {
-    state_ = RefreshState::kActive;
-    has_refresh_failed_ = false;
-    ++shared_.active_refresh_count;
-    shared_.mergers.call_merger(
-        story_, GetIdFilesRequest{story_, trim_point_}, kIdRequestTimeout,
-        scope_.bind([this](const Result<IdFileChain>& chain, const SharedBytes& /*attachment*/) {
-          if (!chain) return finish_refresh(false);
-          expired_through_ = std::max(expired_through_, chain->expired_through);
-          load_filters(*chain);
-        }));
-  }
-
-  void select_parts(const IdFile& id_file) {
-    IdFileFilters selected;
-    for (size_t index = 0; index < id_file.parts.size(); ++index) {
-      const IdFilePart& part = id_file.parts[index];
-      if (part.last_key < get_first_id_key(hash_range_) || part.first_key > get_last_id_key(hash_range_)) continue;
-      selected.parts.push_back({part.first_key, part.last_key, nullptr, make_part_reference(id_file, index)});
+  static std::vector<std::optional<IdRecord>> select_originals(const std::vector<QueriedId>& ids,
+                                                               std::vector<IdRecord> records) {
+    std::ranges::stable_sort(records, {}, &IdRecord::fingerprint);
+    std::vector<std::optional<IdRecord>> originals(ids.size());
+    for (size_t index = 0; index < ids.size(); ++index) {
+      const auto end = std::ranges::upper_bound(records, ids[index].fingerprint, {}, &IdRecord::fingerprint);
+      if (end != records.begin() && end[-1].fingerprint == ids[index].fingerprint) originals[index] = end[-1];
     }
-    if (!selected.parts.empty()) loading_id_files_.push_back(std::move(selected));
+    return originals;
   }
 
-  void load_filters(const IdFileChain& chain) {
-    loading_id_files_.clear();
-    loading_through_ = chain.end;
-    for (const IdFile& id_file : chain.id_files) select_parts(id_file);
-    for (IdFileFilters& id_file : loading_id_files_) {
-      for (IdFileFilters::Part& part : id_file.parts) {
-        part.filter = shared_.filters.find_filter(part.reference);
-        if (!part.filter) missing_parts_.push_back(&part);
-      }
+  void raise_expired_through(Timestamp expired_through) {
+    expired_through_ = std::max(expired_through_, expired_through);
+    filters_.drop_expired_filters(expired_through_);
+    update_used_bytes();
+  }
+
+  void use_filters() {
+    if (state_ == CacheState::kEvicted) return;
+    remaining_tick_count_ = kIdleTickCount;
+    if (std::exchange(state_, CacheState::kCaching) == CacheState::kCaching) return;
+    shared_.active_shards.emplace(number_, this);
+    queue_filter_load();
+  }
+
+  void drop_filters(CacheState state) {
+    state_ = state;
+    filters_.drop_filters();
+    shared_.used_bytes -= std::exchange(counted_bytes_, 0);
+  }
+
+  void update_used_bytes() {
+    shared_.used_bytes += filters_.get_size_bytes() - std::exchange(counted_bytes_, filters_.get_size_bytes());
+    shared_.enforce_budget();
+  }
+
+  // Returns nothing unless the filter of the skipped ids needs another part.
+  std::optional<GetIdFilterRequest> make_filter_request() const {
+    if (state_ != CacheState::kCaching || !filters_.has_gap()) return std::nullopt;
+    GetIdFilterRequest request{story_, filters_.get_skipped_through(), shared_.count_loadable_blocks()};
+    if (const IdFilter* filter = filters_.get_loading_filter()) {
+      request.block_count = filter->get_block_count();
+      request.part_index = filter->get_part_count();
     }
-    fetch_missing_filters();
+    return request;
   }
 
-  void fetch_missing_filters() {
-    for (; !missing_parts_.empty() && fetch_count_ < kMaxFetchesPerRefresh; missing_parts_.pop_back()) {
-      fetch_filter(*missing_parts_.back());
-    }
-    if (fetch_count_ > 0) return;
-    STORYLOG_COVER("ids.id_files_loaded");
-    filters_.replace_id_files(std::exchange(loading_id_files_, {}), loading_through_);
-    finish_refresh(true);
-    shared_.start_refreshes();
+  // After a failure, the next tick continues the load.
+  void queue_filter_load() {
+    if (!make_filter_request()) return;
+    const auto send_request = [&shared = shared_, number = number_](const Callback<void>& on_done) {
+      ShardPublishedIds* shard = shared.active_shards.contains(number) ? shared.active_shards.at(number) : nullptr;
+      const std::optional<GetIdFilterRequest> request = shard != nullptr ? shard->make_filter_request() : std::nullopt;
+      if (!request) return post_result(shared.runtime, on_done, Result<void>());
+      auto add_part = shard->scope_.bind(std::bind_front(&ShardPublishedIds::add_filter_part, shard, *request));
+      shared.mergers.call_merger({request->story}, *request,
+                                 [=](const Result<GetIdFilterReply>& reply, const SharedBytes& bytes) mutable {
+                                   on_done({});
+                                   if (reply) add_part(*reply, bytes);
+                                 });
+    };
+    shared_.filter_loads.join_request(number_, send_request, {});
   }
 
-  void fetch_filter(IdFileFilters::Part& part) {
-    ++fetch_count_;
-    const auto on_cached = fetch_scope_.bind([this, &part](CachedFilterPointer filter) {
-      part.filter = std::move(filter);
-      --fetch_count_;
-      fetch_missing_filters();
-    });
-    shared_.mergers.call_merger(
-        story_, GetIdFilterRequest{part.reference}, kIdRequestTimeout,
-        fetch_scope_.bind([this, &part, on_cached](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
-          auto filter = reply ? IdFilter::decode_filter(bytes.view()) : reply.error();
-          if (!filter) return finish_refresh(false);
-          shared_.filters.insert_filter(part.reference, std::move(*filter), on_cached);
-        }));
-  }
-
-  void finish_refresh(bool has_succeeded) {
-    has_refresh_failed_ = !has_succeeded;
-    fetch_scope_.cancel_callbacks();
-    fetch_count_ = 0;
-    missing_parts_.clear();
-    state_ = RefreshState::kDelayed;
-    --shared_.active_refresh_count;
-    shared_.has_released_filters = true;
-    shared_.retries.emplace_back(scope_.bind([this] {
-      state_ = RefreshState::kIdle;
-      queue_refresh_if_needed();
-    }));
-    if (filters_.has_gap() && has_succeeded) return;
-    for (const std::shared_ptr<Lookup>& lookup : std::exchange(waiting_lookups_, {})) probe_filters(lookup);
+  void add_filter_part(const GetIdFilterRequest& request, const GetIdFilterReply& reply, const SharedBytes& bytes) {
+    const std::optional<GetIdFilterRequest> expected = make_filter_request();
+    if (!expected || expected->end != request.end || expected->part_index != request.part_index) return;
+    if (reply.block_count == 0 || reply.block_count > expected->block_count) return evict_filters();
+    IdFilterPart part = load_array<IdFilterBlock>(bytes.view());
+    const uint32_t block_count = request.part_index == 0 ? reply.block_count : expected->block_count;
+    if (part.size() != count_filter_part_blocks(block_count, request.part_index)) return;
+    STORYLOG_COVER("ids.filter_part_loaded");
+    filters_.add_loaded_part(block_count, std::move(part));
+    raise_expired_through(reply.expired_through);
+    queue_filter_load();
   }
 
   SharedIdState& shared_;
+  const uint64_t number_;
   const StoryId story_;
-  const HashRange hash_range_;
   IdFilterSet filters_;
-  Timestamp first_trim_point_;
+  size_t counted_bytes_ = 0;  // This shard's share of `shared_.used_bytes`.
+  CacheState state_ = CacheState::kIdle;
+  int remaining_tick_count_ = 0;  // Until the state becomes kIdle.
   Timestamp trim_point_;
   Timestamp searched_through_;
   Timestamp expired_through_;
-  RefreshState state_ = RefreshState::kIdle;
-  bool has_refresh_failed_ = false;  // Lookups then work without filters, which may need the unreachable archive.
-  std::vector<IdFileFilters>
-      loading_id_files_;  // After a failure, they keep the fetched filters cached for the next refresh.
-  Timestamp loading_through_;
-  std::vector<IdFileFilters::Part*> missing_parts_;
-  size_t fetch_count_ = 0;
-  std::vector<std::shared_ptr<Lookup>> waiting_lookups_;
-  CallbackScope fetch_scope_;
   CallbackScope scope_;
 };
+
+void SharedIdState::run_tick() {
+  std::erase_if(active_shards, [](const auto& entry) { return entry.second->run_tick(); });
+}
+
+void SharedIdState::enforce_budget() const {
+  const auto get_size_bytes = [](const auto& entry) { return entry.second->get_size_bytes(); };
+  while (used_bytes > budget_bytes)
+    std::ranges::max_element(active_shards, {}, get_size_bytes)->second->evict_filters();
+}
 
 }  // namespace
 }  // namespace keeper
@@ -299,14 +257,13 @@ struct PublishedIdService::Implementation : keeper::SharedIdState {
   using SharedIdState::SharedIdState;
 };
 
-PublishedIdService::PublishedIdService(const NodeContext& node, Session& session, uint64_t memory_quota_bytes,
-                                       Duration id_run_interval)
-    : implementation_(std::make_unique<Implementation>(node, session, memory_quota_bytes, id_run_interval)) {}
+PublishedIdService::PublishedIdService(Session& session, uint64_t memory_budget_bytes)
+    : implementation_(std::make_unique<Implementation>(session, memory_budget_bytes)) {}
 
 PublishedIdService::~PublishedIdService() = default;
 
-std::unique_ptr<PublishedIds> PublishedIdService::create_published_ids(StoryId story, HashRange hash_range) {
-  return std::make_unique<keeper::ShardPublishedIds>(*implementation_, story, hash_range);
+std::unique_ptr<PublishedIds> PublishedIdService::create_published_ids(StoryId story) {
+  return std::make_unique<keeper::ShardPublishedIds>(*implementation_, story);
 }
 
 }  // namespace storylog

@@ -37,7 +37,7 @@ class PublishedIds {
   // be passed to add_trimmed_id gradually.
   virtual void advance_trim_point(Timestamp published_through) = 0;
   // Raises the trim point past ids that this replica never held: those before a snapshot, or those that a
-  // predecessor had trimmed. Starts loading their filters, and is correct before they arrive.
+  // predecessor had trimmed.
   virtual void skip_trim_point(Timestamp published_through) = 0;
 
   // Returns the time, at most a published one, below which the answers so far may have omitted expired events.
@@ -46,7 +46,7 @@ class PublishedIds {
   // Returns false only if no event in [start, trim point) has this id, given that the id is not in memory.
   virtual bool may_contain(IdFingerprint fingerprint, Timestamp id_time, Timestamp start) = 0;
 
-  // Asks a merger for each id's event in [start, trim point). Waits for skipped ids' filters that are loading.
+  // Asks a merger for each id's event in [start, trim point).
   // An error proves nothing about the ids.
   virtual void find_ids(std::vector<QueriedId> ids, Timestamp start,
                         Callback<std::vector<std::optional<IdRecord>>> callback) = 0;
@@ -55,13 +55,13 @@ class PublishedIds {
   virtual void check_expiry(Timestamp timestamp, Callback<ExpiryStatus> callback) = 0;
 };
 
-// Shares connections and a memory quota between the PublishedIds of one keeper, and outlives them.
+// Shares connections and a memory budget between the PublishedIds of one keeper, and outlives them.
 class PublishedIdService {
  public:
-  PublishedIdService(const NodeContext& node, Session& session, uint64_t memory_quota_bytes, Duration id_run_interval);
+  PublishedIdService(Session& session, uint64_t memory_budget_bytes);
   ~PublishedIdService();
 
-  std::unique_ptr<PublishedIds> create_published_ids(StoryId story, HashRange hash_range);
+  std::unique_ptr<PublishedIds> create_published_ids(StoryId story);
 
  private:
   struct Implementation;

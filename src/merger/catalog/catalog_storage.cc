@@ -1,5 +1,7 @@
 #include "merger/catalog/catalog_storage.h"
 
+#include <charconv>
+
 #include <algorithm>
 #include <map>
 
@@ -44,6 +46,7 @@ Result<CatalogVersion> assemble_version(StoryId story, const Entries& entries, c
   if (!head) return head.error();
   const auto record = std::make_shared<CatalogRecord>(CatalogRecord{head->expired_through, head->merged_through});
   record->lost_through = head->lost_through;
+  record->id_slice_bits = head->id_slice_bits;
   const auto add_extents = [&](Extents extents) { std::ranges::copy(extents, std::back_inserter(record->extents)); };
   const std::map<uint64_t, Extents> known_chunks = index_chunks(known);
   for (const CatalogChunkReference& reference : head->chunks) {
@@ -127,6 +130,7 @@ void read_catalog_version(Runtime& runtime, MetadataStore& metadata, StoryId sto
 CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, CatalogRecord record) {
   CatalogHead head{record.expired_through, record.merged_through};
   head.lost_through = record.lost_through;
+  head.id_slice_bits = record.id_slice_bits;
   CatalogWrite write{.transaction = {.conditions = {{make_catalog_key(story), previous.revision}}},
                      .version = {std::make_shared<CatalogRecord>(std::move(record))}};
   Extents previous_extents = previous.record->extents;
@@ -150,6 +154,12 @@ CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, C
   head.chunks = write.version.chunks;
   write.transaction.writes.push_back({make_catalog_key(story), seal_record(head)});
   return write;
+}
+
+StoryId parse_story_id_suffix(std::string_view key) {
+  StoryId story;
+  std::from_chars(key.begin() + (key.rfind('/') + 1), key.end(), story.value, 16);
+  return story;
 }
 
 }  // namespace storylog

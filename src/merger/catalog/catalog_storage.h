@@ -37,4 +37,7 @@ void read_catalog_version(Runtime& runtime, MetadataStore& metadata, StoryId sto
 // within kMaxEditedExtentCount consecutive ones.
 CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, CatalogRecord record);
 
+// Returns the story id that follows the last '/' of a metadata or object key, in hexadecimal.
+StoryId parse_story_id_suffix(std::string_view key);
+
 }  // namespace storylog

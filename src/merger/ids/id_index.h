@@ -2,69 +2,79 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
-#include "merger/ids/id_section_reader.h"
-#include "runtime/request_coalescer.h"
-#include "storage/id_file/id_file_store.h"
+#include "merger/merger_context.h"
+#include "runtime/periodic_timer.h"
+#include "storage/id_file/id_file_directory.h"
 
 namespace storylog {
 
-// Builds, compacts and deletes id files, when keepers ask for them. The id files are in the archive or, if none is
-// configured, on this merger's disk.
+// What a merger has of one slice. The files of a copy stay on the disk, so a worker thread may read them.
+struct IdSliceState {
+  std::vector<IdFilePointer> id_files;  // Ascending in both start and end. They may overlap or leave gaps.
+  // From the newest catalog record that this process has seen.
+  Timestamp expired_through;
+  std::optional<Timestamp> lost_through;  // Absent until it has seen one.
+  uint8_t story_slice_bits = 0;
+
+  // Returns the time below which the files have every unexpired, indexed id.
+  Timestamp get_indexed_through() const;
+};
+
+// Keeps this merger's id files: adds, compacts and removes them.
+//
+// An id file is derived from the published segments of its range, so any files that cover a range are correct, and
+// mergers need no coordination. Removing a file only lowers get_indexed_through.
 class IdIndex {
  public:
-  IdIndex(Tiers& tiers, IdSectionReader& sections);
+  // Lists the existing files before it returns.
+  explicit IdIndex(const MergerContext& context);
+  ~IdIndex() { directory_.cancel_writes(); }
 
-  // Yields the story's chain, which is a cached one if that reaches `through`.
-  void load_chain(StoryId story, Timestamp expired_through, Timestamp through, const Callback<IdFileChain>& callback);
-  // Like load_chain, but first adds one id file if the chain ends below `through`.
-  void extend_chain(StoryId story, Timestamp through, Callback<IdFileChain> callback);
+  const IdFileDirectory& get_directory() const { return directory_; }
+  IdSliceState get_state(IdSlice slice) const;
+  // These list only what has id files.
+  std::vector<IdSlice> list_slices(StoryId story) const;
+  std::set<StoryId> list_stories() const;
+  bool is_empty() const { return id_files_.empty(); }
 
-  // `keys` are sorted.
-  void find_keys(StoryId story, std::vector<IdFile> id_files, std::vector<IdKey> keys,
-                 const Callback<std::vector<IdLocation>>& callback);
-  void read_filter(const IdFilePartReference& part, const Callback<std::string>& callback);
+  // Removes the story's files that are expired or have too few slice bits. `record` may be stale.
+  void apply_record(StoryId story, const CatalogRecord& record);
+  // `draft` has a slice, a range and the id sections of that range.
+  void add_ids(IdFileDirectory::Draft draft, const Callback<void>& callback);
+  // Makes a slice that is searched for most new ids keep fewer files, at the cost of more writes.
+  void count_searched_ids(IdSlice slice, size_t id_count);
+  // Call it after a read of the slice's files has failed.
+  void remove_damaged_files(IdSlice slice);
+  void remove_slice(IdSlice slice);
+
+  // The stories whose ids could not be indexed, or were found damaged, since the last take_failed_stories.
+  void mark_failed(StoryId story) { failed_stories_.insert(story); }
+  std::set<StoryId> take_failed_stories() { return std::exchange(failed_stories_, {}); }
 
  private:
-  struct CachedIdFile {
-    size_t search_count = 0;
-    IdLocationsPointer locations;  // Null until the id file is loaded.
-  };
+  void write_file(WorkerPool& pool, IdFileDirectory::Draft draft, uint64_t reserve_bytes,
+                  const Callback<void>& callback);
+  void remove_obsolete_files(IdSlice slice);
+  // Passes the files to `predicate` from the newest to the oldest.
+  void remove_files_if(IdSlice slice, const std::function<bool(const IdFile&)>& predicate);
+  void start_compaction(IdSlice slice);
+  void delete_unused_files();
 
-  // A failure also discards the cached chain of `story`.
-  template <typename T, typename Job>
-  void run_job(WorkerPool& pool, StoryId story, Job job, const Callback<T>& callback);
-
-  // Returns null if `id_file` is not in memory. Starts loading an id file of one part once its searches have cost about
-  // as much.
-  IdLocationsPointer find_cached_id_file(const IdFile& id_file);
-  void id_file_extension(StoryId story, const Callback<IdFileChain>& callback);
-  void add_id_file(StoryId story, const CatalogRecordPointer& record, Timestamp start,
-                   const Callback<IdFileChain>& callback);
-  void compact_id_files(StoryId story, Timestamp expired_through, const IdFileChain& chain);
-  void delete_obsolete_id_files(std::vector<StoryId> stories, bool is_sweep, Task on_done);
-  void collect_garbage();
-
-  Tiers& tiers_;
-  IdSectionReader& sections_;
-  const std::unique_ptr<ObjectStore> local_store_;
-  const IdFileStore store_;
-  LruCache<StoryId, IdFileChain> chains_;
-  LruCache<IdFilePartReference, std::shared_ptr<CachedIdFile>> id_files_;
-  RequestCoalescer<StoryId, IdFileChain> extensions_;
-  std::multimap<StoryId, Timestamp> compaction_ends_;  // Of the compactions in progress.
-  // Compacted id files are deleted a little later, so that keepers can finish loading their filters.
-  std::deque<std::pair<MonotonicTime, StoryId>> pending_deletions_;
-  // Each story's expired_through and merged_through at its last sweep. A listing finds nothing new until they change.
-  std::map<StoryId, std::pair<Timestamp, Timestamp>> swept_ranges_;
-  MonotonicTime next_sweep_time_;
-  bool is_collecting_ = false;
-  PeriodicTimer collect_timer_;
-  std::unique_ptr<WorkerPool> read_pool_;
-  std::unique_ptr<WorkerPool> search_pool_;  // Separate, so that lookups do not delay the loading of filters.
+  const MergerContext& context_;
+  IdFileDirectory directory_;
+  std::map<IdSlice, std::vector<IdFilePointer>> id_files_;  // No vector is empty.
+  std::map<StoryId, IdSliceState> story_states_;            // Without files.
+  std::map<IdSlice, size_t> searched_id_counts_;            // Since the slice's last compaction was planned.
+  std::multimap<IdSlice, Timestamp> compaction_ends_;       // Of the compactions in progress.
+  std::vector<IdFilePointer> removed_files_;                // Each is deleted once nothing else refers to it.
+  std::set<StoryId> failed_stories_;
+  PeriodicTimer deletion_timer_;
   std::unique_ptr<WorkerPool> write_pool_;
   std::unique_ptr<WorkerPool> compaction_pool_;
+  std::unique_ptr<WorkerPool> large_compaction_pool_;
 };
 
 }  // namespace storylog

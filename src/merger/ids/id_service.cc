@@ -6,133 +6,195 @@ namespace storylog {
 namespace {
 
 // Keepers retry a lookup that times out. Without a limit, abandoned lookups would delay all later ones indefinitely.
-constexpr size_t kMaxPendingLookupCount = 256;
+constexpr size_t kMaxPendingRequestCount = 256;
+constexpr size_t kSearchThreadCount = 8;
+// An index that is further behind is probably being rebuilt.
+constexpr Duration kMaxIndexLag = 1min;
+
+Result<void> check_pending_count(size_t request_count) {
+  if (request_count < kMaxPendingRequestCount) return {};
+  return make_error(ErrorCode::kOverloaded, "{} id lookups are pending", request_count);
+}
 
 }  // namespace
 
-struct IdService::Lookup {
-  FindIdsRequest request;
-  Responder<FindIdsReply> responder;
-  MonotonicTime deadline;
-  std::vector<IdKey> keys;  // Sorted.
-  Freshness freshness = Freshness::kCached;
-  Timestamp expired_through;
-  std::vector<IdLocation> matches;
-};
-
-IdService::IdService(Tiers& tiers, IdSectionReader& sections, IdIndex& index, ScanPool& scans)
-    : tiers_(tiers), sections_(sections), index_(index), scanner_(tiers, scans) {
-  tiers.server.register_handler<GetIdFilesRequest>([this](const GetIdFilesRequest& request,
-                                                          const Responder<IdFileChain>& responder) {
-    const auto send_first_result = [responder, is_sent = std::make_shared<bool>()](const Result<IdFileChain>& chain) {
-      if (!std::exchange(*is_sent, true)) responder.send_result(chain);
-    };
-    tiers_.session.schedule_task(kIdRequestTimeout / 2, [send_first_result] { send_first_result(IdFileChain()); });
-    index_.extend_chain(request.story, request.through, send_first_result);
-  });
+IdService::IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, ScanPool& scans)
+    : tiers_(tiers),
+      index_(index),
+      indexer_(indexer),
+      scanner_(tiers, scans),
+      search_pool_(tiers.runtime.create_worker_pool("id-search", kSearchThreadCount)),
+      filter_pool_(tiers.runtime.create_worker_pool("id-filter", 1)) {
+  tiers.server.register_handler<FindIdsRequest>(std::bind_front(&IdService::find_ids, this));
+  tiers.server.register_handler<ReadIdsRequest>(std::bind_front(&IdService::read_ids, this));
   tiers.server.register_handler<GetIdFilterRequest>(
-      [this](const GetIdFilterRequest& request, const Responder<EmptyReply>& responder) {
-        index_.read_filter(request.part, [responder](Result<std::string> filter) {
-          filter ? responder.send_reply({}, SharedBytes(std::move(*filter))) : responder.send_error(filter.error());
+      [this](const GetIdFilterRequest& request, const Responder<GetIdFilterReply>& responder) {
+        prepare_index({request.story}, request.end, Freshness::kCached, [=, this](const Result<void>& prepared) {
+          prepared ? send_filter_part(request, responder) : responder.send_error(prepared.error());
         });
       });
-  tiers.server.register_handler<FindIdsRequest>(
-      [this](FindIdsRequest request, const Responder<FindIdsReply>& responder) {
-        if (pending_lookup_count_ >= kMaxPendingLookupCount) {
-          return responder.send_error(
-              make_error(ErrorCode::kOverloaded, "{} id lookups are pending", pending_lookup_count_));
-        }
-        ++pending_lookup_count_;
-        auto lookup = std::make_shared<Lookup>(
-            Lookup{std::move(request), responder, tiers_.runtime.get_monotonic_time() + kIdRequestTimeout});
-        for (const SearchedId& id : lookup->request.ids) lookup->keys.push_back(make_id_key(id.fingerprint));
-        std::ranges::sort(lookup->keys);
-        start_lookup(lookup);
-      });
 }
 
-void IdService::start_lookup(const LookupPointer& lookup) {
-  tiers_.catalog.read_record(
-      lookup->request.story, lookup->freshness, [this, lookup](const Result<CatalogRecordPointer>& record) {
-        if (!record) return handle_error(lookup, record.error());
-        const FindIdsRequest& request = lookup->request;
-        lookup->expired_through = (*record)->expired_through;
-        const Timestamp start = std::max({request.indexed_start, request.start, lookup->expired_through});
-        if (start >= request.indexed_end) return search_events(lookup);
-        chain_loads_.join_request(
-            request.story,
-            std::bind_front(&IdIndex::load_chain, &index_, request.story, lookup->expired_through, request.indexed_end),
-            std::bind_front(&IdService::search_id_files, this, lookup, start));
-      });
-}
-
-// The chain may be too short or unavailable, because the id sections of the segments answer for the time after it.
-void IdService::search_id_files(const LookupPointer& lookup, Timestamp start, Result<IdFileChain> loaded) {
-  IdFileChain chain = loaded ? std::move(*loaded) : IdFileChain();
-  lookup->expired_through = std::max(lookup->expired_through, chain.expired_through);
-  std::erase_if(chain.id_files, [&](const IdFile& id_file) {
-    return id_file.end <= start || id_file.start >= lookup->request.indexed_end;
+void IdService::find_ids(FindIdsRequest request, const Responder<FindIdsReply>& responder) {
+  if (auto admitted = check_pending_count(pending_find_count_); !admitted)
+    return responder.send_error(admitted.error());
+  ++pending_find_count_;
+  run_lookups(std::move(request.searches), [this, responder](std::vector<Lookup> lookups) {
+    --pending_find_count_;
+    FindIdsReply reply;
+    for (Lookup& lookup : lookups) reply.results.push_back(std::move(lookup.result));
+    responder.send_reply(reply);
   });
-  index_.find_keys(
-      lookup->request.story, std::move(chain.id_files), lookup->keys,
-      [this, lookup, unindexed_start = std::max(start, chain.end)](Result<std::vector<IdLocation>> matches) {
-        if (!matches) return handle_error(lookup, matches.error());
-        lookup->matches = std::move(*matches);
-        if (!lookup->matches.empty()) STORYLOG_COVER("ids.found_in_id_file");
-        search_sections(lookup, unindexed_start);
+}
+
+void IdService::read_ids(const ReadIdsRequest& request, const Responder<IdSearchResult>& responder) {
+  if (!request.search.slice.is_valid()) return responder.send_error({ErrorCode::kInvalidArgument, "invalid id slice"});
+  if (auto admitted = check_pending_count(pending_read_count_); !admitted)
+    return responder.send_error(admitted.error());
+  ++pending_read_count_;
+  const auto send_result = [this, responder](const Result<IdSearchResult>& result) {
+    --pending_read_count_;
+    responder.send_result(result);
+  };
+  const MonotonicTime deadline = tiers_.get_monotonic_time() + kIdRequestTimeout;
+  attempt_read(request.search, Freshness::kCached, deadline, [=, this](const Result<IdSearchResult>& result) {
+    if (result || tiers_.get_monotonic_time() >= deadline) return send_result(result);
+    // An id file was damaged, or a segment may have expired since the catalog record was cached.
+    attempt_read(request.search, Freshness::kCurrent, deadline, send_result);
+  });
+}
+
+void IdService::attempt_read(const IdSearch& search, Freshness freshness, MonotonicTime deadline,
+                             const Callback<IdSearchResult>& callback) {
+  const auto read_events = [this, deadline, callback](std::vector<Lookup> lookups) {
+    Lookup& lookup = lookups.front();
+    const IdSearchStatus status = lookup.result.status;
+    if (status == IdSearchStatus::kComplete || status == IdSearchStatus::kOtherSlices) return callback(lookup.result);
+    if (status == IdSearchStatus::kNotIndexed || lookup.candidates.empty())
+      return callback(Error{ErrorCode::kUnavailable, "an id file must be rebuilt"});
+    scanner_.find_ids(lookup.search.slice.story, {std::move(lookup.candidates), lookup.search.range.end, deadline},
+                      [result = lookup.result, callback](const Result<std::vector<IdRecord>>& records) mutable {
+                        if (!records) return callback(records.error());
+                        if (!records->empty()) STORYLOG_COVER("ids.found_in_events");
+                        result.status = IdSearchStatus::kComplete;
+                        result.records.insert(result.records.begin(), records->begin(), records->end());
+                        callback(std::move(result));
+                      });
+  };
+  prepare_index(search.slice, search.indexed_range.end, freshness, [=, this](const Result<void>& prepared) {
+    prepared ? run_lookups({search}, read_events) : callback(prepared.error());
+  });
+}
+
+void IdService::prepare_index(IdSlice slice, Timestamp end, Freshness freshness, const Callback<void>& callback) {
+  tiers_.catalog.read_record(slice.story, freshness, [=, this](const Result<CatalogRecordPointer>& record) {
+    if (!record) return callback(record.error());
+    index_.apply_record(slice.story, **record);
+    if (slice.bit_count < index_.get_state(slice).story_slice_bits) return callback({});
+    indexer_.extend_index(slice, end, tiers_.get_monotonic_time() + kIdRequestTimeout / 2, callback);
+  });
+}
+
+void IdService::send_filter_part(const GetIdFilterRequest& request, const Responder<GetIdFilterReply>& responder) {
+  IdSliceState state = index_.get_state({request.story});
+  if (state.story_slice_bits > 0) return responder.send_reply({});
+  if (state.get_indexed_through() < request.end)
+    return responder.send_error({ErrorCode::kUnavailable, "an id file must be rebuilt"});
+  std::erase_if(state.id_files, [&](const IdFilePointer& id_file) { return id_file->range.start >= request.end; });
+  uint64_t id_count = 0;
+  for (const IdFilePointer& id_file : state.id_files) id_count += id_file->id_count;
+  const size_t block_count = request.part_index == 0 ? count_filter_blocks(id_count) : request.block_count;
+  if (block_count > request.block_count) return responder.send_reply({});
+  const GetIdFilterReply reply{static_cast<uint32_t>(block_count), state.expired_through};
+  filter_pool_->compute_result(
+      [=, this] {
+        return index_.get_directory().build_filter_part(state.id_files, reply.block_count, request.part_index);
+      },
+      [=, this](const Result<IdFilterPart>& part) {
+        if (part) return responder.send_reply(reply, SharedBytes(std::string(view_array<IdFilterBlock>(*part))));
+        index_.remove_damaged_files({request.story});
+        responder.send_error(part.error());
       });
 }
 
-void IdService::search_sections(const LookupPointer& lookup, Timestamp start) {
-  if (start >= lookup->request.indexed_end) return search_events(lookup);
-  sections_.read_ids(
-      lookup->request.story, start, lookup->request.indexed_end, [this, lookup, start](const Result<SegmentIds>& ids) {
-        if (!ids) return handle_error(lookup, ids.error());
-        for (const IdLocationsPointer& segment : ids->segments)
-          select_id_locations(*segment, lookup->keys, lookup->matches);
-        if (ids->end == start || tiers_.runtime.get_monotonic_time() > lookup->deadline) {
-          return handle_error(lookup,
-                              make_error(ErrorCode::kUnavailable, "the ids from {} on are not indexed yet", ids->end));
-        }
-        search_sections(lookup, ids->end);
-      });
-}
-
-void IdService::search_events(const LookupPointer& lookup) {
-  const FindIdsRequest& request = lookup->request;
-  std::ranges::sort(lookup->matches);
-  std::vector<IdCandidate> candidates;
-  for (const SearchedId& id : request.ids) {
-    const auto add_candidate = [&](Timestamp start, Timestamp end) {
-      const IdCandidate candidate{std::max({start, request.start, lookup->expired_through}),
-                                  std::min(end, request.through), id.fingerprint};
-      if (candidate.start < candidate.end) candidates.push_back(candidate);
-    };
-    std::vector<IdLocation> locations;
-    select_id_locations(lookup->matches, std::array{make_id_key(id.fingerprint)}, locations);
-    for (const IdLocation& location : locations) add_candidate(location.timestamp, location.timestamp + 1ns);
-    if (id.id_time > Timestamp() && id.id_time <= Timestamp::max() - kMaxIdLag) {
-      add_candidate(id.id_time - kMaxIdLead, id.id_time + kMaxIdLag);
-    }
+void IdService::run_lookups(std::vector<IdSearch> searches, std::function<void(std::vector<Lookup>)> callback) {
+  std::vector<Lookup> lookups;
+  lookups.reserve(searches.size());
+  for (IdSearch& search : searches) {
+    const IdSlice slice = search.slice;
+    index_.count_searched_ids(slice, search.ids.size());
+    lookups.push_back({std::move(search), index_.get_state(slice)});
   }
-  scanner_.find_ids(request.story, {std::move(candidates), request.through, lookup->deadline},
-                    [this, lookup](Result<std::vector<IdRecord>> records) {
-                      if (!records) return handle_error(lookup, records.error());
-                      if (!records->empty()) STORYLOG_COVER("ids.published_original_found");
-                      finish_lookup(*lookup, FindIdsReply{std::move(*records), lookup->expired_through});
-                    });
+  search_pool_->compute_result(
+      [this, lookups = std::move(lookups)]() mutable {
+        for (Lookup& lookup : lookups) lookup.result.status = run_lookup(lookup);
+        return std::move(lookups);
+      },
+      [this, callback = std::move(callback)](std::vector<Lookup> finished) {
+        for (const Lookup& lookup : finished) {
+          if (lookup.result.status == IdSearchStatus::kNotIndexed) index_.remove_damaged_files(lookup.search.slice);
+          if (!lookup.result.records.empty()) STORYLOG_COVER("ids.found_in_id_file");
+        }
+        callback(std::move(finished));
+      });
 }
 
-void IdService::handle_error(const LookupPointer& lookup, const Error& error) {
-  // A segment or id file may have moved or expired since the catalog record was cached.
-  const bool is_first_error = std::exchange(lookup->freshness, Freshness::kCurrent) == Freshness::kCached;
-  if (is_first_error && tiers_.runtime.get_monotonic_time() < lookup->deadline) return start_lookup(lookup);
-  finish_lookup(*lookup, error);
+IdSearchStatus IdService::run_lookup(Lookup& lookup) const {
+  IdSearch& search = lookup.search;
+  lookup.result.expired_through = lookup.state.expired_through;
+  lookup.result.slice_bits = lookup.state.story_slice_bits;
+  if (search.slice.bit_count < lookup.state.story_slice_bits) return IdSearchStatus::kOtherSlices;
+  const Timestamp indexed_through = lookup.state.get_indexed_through();
+  if (indexed_through < search.indexed_range.end) {
+    const bool is_far_behind = search.indexed_range.end - indexed_through > kMaxIndexLag;
+    return is_far_behind ? IdSearchStatus::kNotIndexed : IdSearchStatus::kNeedsRead;
+  }
+  search.range.start = std::max(search.range.start, lookup.state.expired_through);
+  if (!search_id_files(lookup)) return IdSearchStatus::kNotIndexed;
+  for (const SearchedId& id : search.ids) {
+    if (id.id_time <= Timestamp() || id.id_time > Timestamp::max() - kMaxIdLag) continue;
+    const IdCandidate candidate{std::max(id.id_time - kMaxIdLead, search.range.start),
+                                std::min(id.id_time + kMaxIdLag, search.range.end), id.fingerprint};
+    if (candidate.start < candidate.end) lookup.candidates.push_back(candidate);
+  }
+  return lookup.candidates.empty() ? IdSearchStatus::kComplete : IdSearchStatus::kNeedsRead;
 }
 
-void IdService::finish_lookup(const Lookup& lookup, const Result<FindIdsReply>& result) {
-  --pending_lookup_count_;
-  lookup.responder.send_result(result);
+// An id repeats if it was used again after its event expired or was lost, so the newest location decides.
+Result<void> IdService::search_id_files(Lookup& lookup) const {
+  const IdSearch& search = lookup.search;
+  const Timestamp start = std::max(search.range.start, search.indexed_range.start);
+  // An event may have become part of a lost range after it was indexed. Its id is then free again.
+  const Timestamp lost_through = lookup.state.lost_through.value_or(Timestamp::max());
+  std::vector<IdFingerprint> remaining_ids(search.ids.size());
+  std::ranges::transform(search.ids, remaining_ids.begin(), &SearchedId::fingerprint);
+  std::ranges::sort(remaining_ids, {}, make_id_key);
+  std::vector<IdKey> keys;
+  std::vector<IdLocation> matches;
+  const auto resolve_id = [&](IdFingerprint fingerprint) {
+    const auto locations = std::ranges::equal_range(matches, make_id_key(fingerprint), {}, &IdLocation::key);
+    for (auto location = locations.end(); location != locations.begin();) {
+      const Timestamp timestamp = (--location)->timestamp;
+      const bool is_confirmed = location->is_confirmed();
+      if (!search.range.contains(timestamp) || (is_confirmed && location->get_fingerprint() != fingerprint)) continue;
+      if (is_confirmed && timestamp >= lost_through) {
+        lookup.result.records.push_back({fingerprint, timestamp, location->content_checksum});
+        return true;
+      }
+      lookup.candidates.push_back({timestamp, timestamp + 1ns, fingerprint});
+    }
+    return false;
+  };
+  const std::vector<IdFilePointer>& id_files = lookup.state.id_files;
+  for (auto id_file = id_files.rbegin(); id_file != id_files.rend() && !remaining_ids.empty(); ++id_file) {
+    if ((*id_file)->range.end <= start || (*id_file)->range.start >= search.indexed_range.end) continue;
+    keys.resize(remaining_ids.size());
+    std::ranges::transform(remaining_ids, keys.begin(), make_id_key);
+    matches.clear();
+    if (auto found = index_.get_directory().find_keys(**id_file, keys, matches); !found) return found;
+    std::erase_if(remaining_ids, resolve_id);
+  }
+  return {};
 }
 
 }  // namespace storylog

@@ -3,35 +3,44 @@
 #include <memory>
 
 #include "merger/ids/event_id_scanner.h"
-#include "merger/ids/id_index.h"
+#include "merger/ids/id_indexer.h"
 
 namespace storylog {
 
-// Serves the requests of schema/id_messages.h.
-//
-// A lookup collects the times at which each id may be stored: from the id files, from the id sections of later
-// segments, and from a generated id's own time. It then reads the events at those times.
+// Serves the keepers' requests of schema/id_messages.h.
 class IdService {
  public:
-  IdService(Tiers& tiers, IdSectionReader& sections, IdIndex& index, ScanPool& scans);
+  IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, ScanPool& scans);
 
  private:
-  struct Lookup;
-  using LookupPointer = std::shared_ptr<Lookup>;
+  // One IdSearch on one state of the index.
+  struct Lookup {
+    IdSearch search;
+    IdSliceState state;
+    IdSearchResult result;
+    std::vector<IdCandidate> candidates;  // The events that must be read to complete `result`.
+  };
 
-  void start_lookup(const LookupPointer& lookup);
-  void search_id_files(const LookupPointer& lookup, Timestamp start, Result<IdFileChain> loaded);
-  void search_sections(const LookupPointer& lookup, Timestamp start);
-  void search_events(const LookupPointer& lookup);
-  void handle_error(const LookupPointer& lookup, const Error& error);
-  void finish_lookup(const Lookup& lookup, const Result<FindIdsReply>& result);
+  void find_ids(FindIdsRequest request, const Responder<FindIdsReply>& responder);
+  void read_ids(const ReadIdsRequest& request, const Responder<IdSearchResult>& responder);
+  void attempt_read(const IdSearch& search, Freshness freshness, MonotonicTime deadline,
+                    const Callback<IdSearchResult>& callback);
+  void send_filter_part(const GetIdFilterRequest& request, const Responder<GetIdFilterReply>& responder);
+  // Applies the story's catalog record, and then indexes the slice through `end` unless the story has more slices.
+  void prepare_index(IdSlice slice, Timestamp end, Freshness freshness, const Callback<void>& callback);
+  void run_lookups(std::vector<IdSearch> searches, std::function<void(std::vector<Lookup>)> callback);
+  // Both run on a worker thread.
+  IdSearchStatus run_lookup(Lookup& lookup) const;
+  Result<void> search_id_files(Lookup& lookup) const;
 
   Tiers& tiers_;
-  IdSectionReader& sections_;
   IdIndex& index_;
+  IdIndexer& indexer_;
   EventIdScanner scanner_;
-  size_t pending_lookup_count_ = 0;
-  RequestCoalescer<StoryId, IdFileChain> chain_loads_;  // The lookups of a story share one listing of the archive.
+  size_t pending_find_count_ = 0;
+  size_t pending_read_count_ = 0;
+  std::unique_ptr<WorkerPool> search_pool_;
+  std::unique_ptr<WorkerPool> filter_pool_;
 };
 
 }  // namespace storylog

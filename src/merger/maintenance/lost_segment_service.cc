@@ -2,6 +2,7 @@
 
 #include "core/logging.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/ids/id_notifier.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/segment_reader.h"
 
@@ -15,8 +16,8 @@ LostSegmentService::LostSegmentService(Tiers& tiers, IdSectionReader& ids) : tie
 void LostSegmentService::check_segment(StoryId story, const Extent& extent, bool verifies_events,
                                        const Callback<void>& callback) {
   const auto read_ids = [=, this] {
-    ids_.read_ids(story, extent.start, extent.start + 1ns,
-                  [callback](const Result<SegmentIds>& ids) { callback(ids ? Result<void>() : ids.error()); });
+    ids_.read_ids(story, extent,
+                  [callback](const Result<IdLocationsPointer>& ids) { callback(ids ? Result<void>() : ids.error()); });
   };
   // An archive object can be restored, and stops nothing while its summary has the ids.
   if (extent.is_archived()) return read_ids();
@@ -55,14 +56,14 @@ void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& requ
       const auto mutation = [lost_extents](StoryId, CatalogRecord& current) {
         return replace_with_lost_extents(current, *lost_extents);
       };
-      tiers_.catalog.update_records({story}, mutation, [=](const CatalogRecords& records) {
+      tiers_.catalog.update_records({story}, mutation, [=, this](const CatalogRecords& records) {
         // One update changes a bounded number of extents, and the coordinator repeats the request.
         CatalogRecord updated = records.contains(story) ? *records.at(story) : CatalogRecord();
         if (!records.contains(story) || mutation(story, updated))
           return responder.send_error({ErrorCode::kUnavailable, "the catalog does not name all lost segments yet"});
         if (!lost_extents->empty())
           STORYLOG_LOG(kWarning, "gave up {} segments of story {}", lost_extents->size(), story);
-        responder.send_reply({});
+        notify_id_holders(tiers_, records, [responder] { responder.send_reply({}); });
       });
     });
   });

@@ -31,8 +31,8 @@ Result<VerifiedUpload> verify_upload(ObjectStore& store, const ArchiveObject& ob
 
 }  // namespace
 
-UploadVerifier::UploadVerifier(Tiers& tiers, IdIndex& ids)
-    : tiers_(tiers), ids_(ids), timer_(tiers.runtime, 200ms, [this] {
+UploadVerifier::UploadVerifier(Tiers& tiers)
+    : tiers_(tiers), timer_(tiers.runtime, 200ms, [this] {
         poll_uploaders();
         start_checks();
       }) {
@@ -202,10 +202,6 @@ void UploadVerifier::handle_check(SegmentFileId file, MonotonicTime start_time, 
   if (start_time - copy.grace_start < tiers_.options.archive_grace) return finish_check(file);
   STORYLOG_COVER("merger.upload_confirmed");
   confirmation_times_[file] = tiers_.get_monotonic_time();
-  // A manifest that is lost with its summary hides the segments below it. Id runs do not depend on it.
-  for (const SegmentFileEntry& entry : verified->entries) {
-    if (entry.extent.level > 0) ids_.extend_chain(entry.story, entry.extent.end, [](const Result<IdFileChain>&) {});
-  }
   finish_check(file, true);
 }
 

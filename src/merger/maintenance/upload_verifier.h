@@ -4,7 +4,7 @@
 #include <set>
 
 #include "merger/catalog/obsolete_entries.h"
-#include "merger/ids/id_index.h"
+#include "merger/tiers.h"
 
 namespace storylog {
 
@@ -29,7 +29,7 @@ struct VerifiedUpload {
 // answered that it is not uploading, or its disk is gone. After a restart, every merger counts as an uploader.
 class UploadVerifier {
  public:
-  UploadVerifier(Tiers& tiers, IdIndex& ids);
+  explicit UploadVerifier(Tiers& tiers);
 
  private:
   void start_checks();
@@ -54,7 +54,6 @@ class UploadVerifier {
   void check_health(const HealthChecks::ProblemsCallback& callback);
 
   Tiers& tiers_;
-  IdIndex& ids_;
   std::set<SegmentFileId> running_checks_;
   std::set<SegmentFileId> uploading_files_;  // From before the announcement until the upload has returned.
   std::set<DiskId> polled_uploaders_;

@@ -1,12 +1,14 @@
 #include "merger/merge/trim_notifier.h"
 
 #include "core/coverage.h"
+#include "merger/ids/id_notifier.h"
 #include "schema/mirror_messages.h"
 
 namespace storylog {
 
 TrimNotifier::TrimNotifier(Tiers& tiers)
     : tiers_(tiers), timer_(tiers.runtime, 100ms, [this] {
+        index_watermarks();
         protect_watermarks();
         send_watermarks();
       }) {}
@@ -14,8 +16,29 @@ TrimNotifier::TrimNotifier(Tiers& tiers)
 void TrimNotifier::add_watermark(PartitionId partition, StoryId story, Timestamp merged_through,
                                  Timestamp lost_through) {
   const bool is_deleted = merged_through == Timestamp::max();
-  unprotected_watermarks_[partition][story] = {story, is_deleted ? Timestamp() : merged_through, is_deleted,
-                                               lost_through};
+  unindexed_watermarks_[partition][story] = {story, is_deleted ? Timestamp() : merged_through, is_deleted,
+                                             lost_through};
+}
+
+// A slow call may replace a later watermark with an earlier one, which has the effect of a failed request.
+void TrimNotifier::index_watermarks() {
+  if (unindexed_watermarks_.empty()) return;
+  CatalogRecords records;
+  for (const auto& [partition, stories] : unindexed_watermarks_) {
+    for (const auto& [story, watermark] : stories) {
+      if (CatalogRecordPointer record = tiers_.catalog.find_cached_record(story)) records[story] = std::move(record);
+    }
+  }
+  notify_id_holders(tiers_, records, [this, watermarks = std::exchange(unindexed_watermarks_, {})] {
+    merge_watermarks(watermarks, unprotected_watermarks_);
+    protect_watermarks();
+  });
+}
+
+void TrimNotifier::merge_watermarks(const Watermarks& source, Watermarks& target) {
+  for (const auto& [partition, stories] : source) {
+    for (const auto& [story, watermark] : stories) target[partition][story] = watermark;
+  }
 }
 
 void TrimNotifier::protect_watermarks() {
@@ -23,9 +46,7 @@ void TrimNotifier::protect_watermarks() {
   auto on_reply = [this, watermarks = std::exchange(unprotected_watermarks_, {})](const Result<EmptyReply>& reply) {
     is_protecting_ = false;
     if (!reply) return;
-    for (const auto& [partition, stories] : watermarks) {
-      for (const auto& [story, watermark] : stories) watermarks_[partition][story] = watermark;
-    }
+    merge_watermarks(watermarks, watermarks_);
     send_watermarks();
   };
   tiers_.session.call_coordinator(ProtectRevisionRequest{tiers_.catalog.get_highest_revision()}, kMergerCallTimeout,

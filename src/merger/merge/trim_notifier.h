@@ -12,7 +12,9 @@ namespace storylog {
 // Sends published watermarks to keepers, in one request per partition at a time. A failed request is not repeated:
 // the keeper goes on listing the shard, which produces the watermark again.
 //
-// A watermark first waits for the coordinators' mirrors, so keepers never trim beyond a catalog that was recovered.
+// A watermark first waits, for a limited time, until the story's holders have indexed its ids, so that no lookup of a
+// trimmed id waits for that. It then waits for the coordinators' mirrors, so keepers never trim beyond a catalog that
+// was recovered.
 class TrimNotifier {
  public:
   explicit TrimNotifier(Tiers& tiers);
@@ -23,10 +25,13 @@ class TrimNotifier {
  private:
   using Watermarks = std::map<PartitionId, std::map<StoryId, StoryWatermark>>;
 
+  static void merge_watermarks(const Watermarks& source, Watermarks& target);
+  void index_watermarks();
   void protect_watermarks();
   void send_watermarks();
 
   Tiers& tiers_;
+  Watermarks unindexed_watermarks_;
   Watermarks unprotected_watermarks_;
   bool is_protecting_ = false;
   Watermarks watermarks_;

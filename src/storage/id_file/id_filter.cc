@@ -1,13 +1,23 @@
 #include "storage/id_file/id_filter.h"
 
-#include <cstring>
+#include <algorithm>
+
+#include "core/logging.h"
 
 namespace storylog {
 
-IdFilterProbe::IdFilterProbe(IdKey key) {
+size_t count_filter_blocks(size_t key_capacity) {
+  constexpr size_t kBytesPerKey = 3;
+  return key_capacity * kBytesPerKey / sizeof(IdFilterBlock) + 1;
+}
+
+size_t count_filter_part_blocks(size_t block_count, size_t part_index) {
+  return std::min(kBlocksPerFilterPart, block_count - std::min(block_count, part_index * kBlocksPerFilterPart));
+}
+
+IdFilterProbe::IdFilterProbe(IdKey key) : key_(key) {
   const Hash128 hash = compute_hash128(view_bytes(key));
-  block_hash_ = hash.high >> 32;
-  // Sets one bit in each word: twelve from the low half of the hash, and four from below the block hash.
+  // Sets one bit in each word: twelve from the low half of the hash, and four from the high half.
   constexpr size_t kLowWordCount = 12;
   for (size_t index = 0; index < mask_.words.size(); ++index) {
     const uint64_t bits = index < kLowWordCount ? hash.low >> 5 * index : hash.high >> 5 * (index - kLowWordCount);
@@ -25,26 +35,9 @@ void IdFilterProbe::add_to_block(IdFilterBlock& block) const {
   for (size_t index = 0; index < mask_.words.size(); ++index) block.words[index] |= mask_.words[index];
 }
 
-size_t IdFilter::compute_size_bytes(size_t key_capacity) {
-  constexpr size_t kBytesPerKey = 3;
-  return (key_capacity * kBytesPerKey / sizeof(IdFilterBlock) + 1) * sizeof(IdFilterBlock);
-}
-
-IdFilter::IdFilter(size_t key_capacity) : blocks_(compute_size_bytes(key_capacity) / sizeof(IdFilterBlock)) {}
-
-Result<IdFilter> IdFilter::decode_filter(std::string_view bytes) {
-  if (bytes.empty() || bytes.size() % sizeof(IdFilterBlock) != 0) {
-    return make_error(ErrorCode::kDataLoss, "an id filter of {} bytes is not a whole number of blocks", bytes.size());
-  }
-  IdFilter filter;
-  filter.blocks_.resize(bytes.size() / sizeof(IdFilterBlock));
-  std::memcpy(filter.blocks_.data(), bytes.data(), bytes.size());
-  return filter;
-}
-
-void IdFilter::add_key(IdKey key) {
-  const IdFilterProbe probe(key);
-  probe.add_to_block(blocks_[probe.get_block_index(blocks_.size())]);
+void IdFilter::append_part(IdFilterPart part) {
+  STORYLOG_CHECK(!part.empty() && part.size() == count_next_part_blocks(), "part has {} blocks", part.size());
+  parts_.push_back(std::move(part));
 }
 
 }  // namespace storylog

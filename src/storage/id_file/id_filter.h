@@ -4,56 +4,68 @@
 
 #include <array>
 #include <cstdint>
-#include <string>
-#include <string_view>
 #include <vector>
 
 #include "storage/id_file/id_location.h"
 
 namespace storylog {
 
+// A filter is built, sent and allocated in parts, so that a large one never stalls an event loop.
+constexpr size_t kBlocksPerFilterPart = 4096;
+
 struct alignas(64) IdFilterBlock {
   std::array<uint32_t, 16> words{};
 };
+
+using IdFilterPart = std::vector<IdFilterBlock>;
+
+size_t count_filter_blocks(size_t key_capacity);
+// Returns zero if a filter of `block_count` blocks has no such part.
+size_t count_filter_part_blocks(size_t block_count, size_t part_index);
 
 // The bits of one key, computed once for probes of several filters.
 class IdFilterProbe {
  public:
   explicit IdFilterProbe(IdKey key);
 
-  size_t get_block_index(size_t block_count) const { return block_hash_ * block_count >> 32; }
+  // Never decreases as the key increases, so a part has a range of keys. Requires block_count < 2^32.
+  size_t get_block_index(size_t block_count) const { return (key_ >> 32) * block_count >> 32; }
   bool matches_block(const IdFilterBlock& block) const;
   void add_to_block(IdFilterBlock& block) const;
 
  private:
-  uint64_t block_hash_;
+  IdKey key_;
   IdFilterBlock mask_;
 };
 
 class IdFilter {
  public:
-  explicit IdFilter(size_t key_capacity);
+  // The filter has no parts yet.
+  explicit IdFilter(size_t block_count) : block_count_(block_count) {}
 
-  // Returns kDataLoss unless `bytes` is a whole, non-zero number of blocks.
-  static Result<IdFilter> decode_filter(std::string_view bytes);
-  static size_t compute_size_bytes(size_t key_capacity);
+  size_t get_block_count() const { return block_count_; }
+  size_t get_size_bytes() const { return block_count_ * sizeof(IdFilterBlock); }
+  size_t get_part_count() const { return parts_.size(); }
+  size_t count_next_part_blocks() const { return count_filter_part_blocks(block_count_, parts_.size()); }
+  bool is_complete() const { return count_next_part_blocks() == 0; }
+  // Requires that `part` has count_next_part_blocks() blocks.
+  void append_part(IdFilterPart part);
 
-  void add_key(IdKey key);
-  bool may_contain(const IdFilterProbe& probe) const {
-    return probe.matches_block(blocks_[probe.get_block_index(blocks_.size())]);
-  }
-  // Starts to load the block that may_contain will read, so that the cache misses of several filters overlap.
-  void prefetch_block(const IdFilterProbe& probe) const {
-    __builtin_prefetch(&blocks_[probe.get_block_index(blocks_.size())]);
-  }
-  std::string_view get_bytes() const {
-    return {reinterpret_cast<const char*>(blocks_.data()), blocks_.size() * sizeof(IdFilterBlock)};
-  }
+  // These require a complete filter.
+  void add_key(const IdFilterProbe& probe) { probe.add_to_block(get_block(*this, probe)); }
+  bool may_contain(const IdFilterProbe& probe) const { return probe.matches_block(get_block(*this, probe)); }
+  // Starts to load the key's block, so that the cache misses of several filters or keys overlap.
+  void prefetch_block(const IdFilterProbe& probe) const { __builtin_prefetch(&get_block(*this, probe)); }
 
  private:
-  IdFilter() = default;
+  template <typename Filter>
+  static auto get_block(Filter& filter, const IdFilterProbe& probe) -> decltype(filter.parts_[0][0]) {
+    const size_t index = probe.get_block_index(filter.block_count_);
+    return filter.parts_[index / kBlocksPerFilterPart][index % kBlocksPerFilterPart];
+  }
 
-  std::vector<IdFilterBlock> blocks_;
+  size_t block_count_;
+  std::vector<IdFilterPart> parts_;
 };
 
 }  // namespace storylog

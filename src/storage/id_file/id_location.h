@@ -7,38 +7,39 @@
 #include <vector>
 
 #include "core/event_record.h"
-#include "core/operation_id.h"
+#include "schema/id_record.h"
 
 namespace storylog {
 
-// 16 bits of an id's routing hash, so that a shard's ids are adjacent, then 48 bits of the id's own hash.
-// Distinct ids may share a key, so a match is confirmed by reading the event.
+// Half of an id's fingerprint: 48 bits of the id's own hash, so that keys are uniform, then 16 of its routing hash.
 using IdKey = uint64_t;
 
-constexpr IdKey kIdHashMask = (IdKey{1} << 48) - 1;
+inline IdKey make_id_key(IdFingerprint fingerprint) { return fingerprint.low << 16 | fingerprint.high >> 48; }
 
-inline IdKey make_id_key(IdFingerprint fingerprint) {
-  return (fingerprint.high & ~kIdHashMask) | (fingerprint.low & kIdHashMask);
-}
-inline IdKey get_first_id_key(HashRange range) { return IdKey{range.first} << 32 & ~kIdHashMask; }
-inline IdKey get_last_id_key(HashRange range) { return IdKey{range.last} << 32 | kIdHashMask; }
-
-// Stored as is.
 struct IdLocation {
   IdKey key = 0;
   Timestamp timestamp;
+  uint64_t fingerprint_remainder = 0;
+  uint64_t content_checksum = 0;
 
+  // A location of version 1 has only a key and a timestamp, so a match must be confirmed by reading the event.
+  bool is_confirmed() const { return fingerprint_remainder != 0 || content_checksum != 0; }
+  IdFingerprint get_fingerprint() const {
+    return {key << 48 | fingerprint_remainder >> 16, fingerprint_remainder << 48 | key >> 16};
+  }
   auto operator<=>(const IdLocation&) const = default;
 };
 
-// Appends the whole locations in `bytes`.
-void decode_id_locations(std::string_view bytes, std::vector<IdLocation>& locations);
+inline IdLocation make_id_location(const IdRecord& record) {
+  const IdFingerprint fingerprint = record.fingerprint;
+  return {make_id_key(fingerprint), record.timestamp, fingerprint.high << 16 | fingerprint.low >> 48,
+          record.content_checksum};
+}
 
-// Appends those of the sorted `locations` whose key is in the sorted `keys`.
-void select_id_locations(std::span<const IdLocation> locations, std::span<const IdKey> keys,
-                         std::vector<IdLocation>& matches);
-
-// Returns the sorted locations of the events for which needs_id_record holds.
+// Returns the locations of the events for which needs_id_record holds.
 std::string build_id_section(std::span<const EventView> events);
+
+// Appends the whole locations in `bytes`, which are concatenated id sections of either version.
+void decode_id_sections(std::string_view bytes, std::vector<IdLocation>& locations);
 
 }  // namespace storylog

@@ -1,64 +1,71 @@
-// Lookups in an id file's part that may be damaged: each gives the right answer or an error.
+// Lookups in an id file that may be damaged: each gives the right answer or an error.
 #include <set>
 
 #include "fuzz/targets/fuzz_target.h"
-#include "simulator/simulated_object_store.h"
-#include "storage/id_file/id_file_part.h"
-#include "storage/id_file/id_filter.h"
-
-template <>
-struct storylog::FieldTable<storylog::IdLocation> {
-  STORYLOG_FIELDS((1, key), (2, timestamp))
-};
+#include "simulator/simulator.h"
+#include "storage/id_file/id_file_directory.h"
 
 namespace storylog::fuzz {
 namespace {
 
-struct PartInput {
-  std::vector<IdLocation> locations;
+struct FileInput {
+  std::string id_section;
   uint8_t repeat_count = 0;  // Lets a short input fill several blocks.
   std::vector<IdKey> keys;
-  std::optional<uint64_t> damage_offset;
+  uint16_t damage_offset = 0;
   std::string damage;
 
-  STORYLOG_FIELDS((1, locations), (2, repeat_count), (3, keys), (4, damage_offset), (5, damage))
+  STORYLOG_FIELDS((1, id_section), (2, repeat_count), (3, keys), (4, damage_offset), (5, damage))
 };
 
-std::vector<IdLocation> list_locations(const PartInput& part) {
-  std::vector<IdLocation> locations;
-  for (int index = 0; index <= part.repeat_count; ++index)
-    decode_id_locations(view_array<IdLocation>(part.locations), locations);
-  std::ranges::sort(locations);
+constexpr TimeRange kRange{Timestamp(), Timestamp::max()};
+
+std::set<IdLocation> list_locations(const FileInput& input) {
+  std::vector<IdLocation> decoded;
+  decode_id_sections(input.id_section, decoded);
+  std::set<IdLocation> locations;
+  for (IdLocation location : decoded) {
+    for (int index = 0; index <= input.repeat_count && kRange.contains(location.timestamp); ++index) {
+      ++location.content_checksum;
+      locations.insert(location);
+    }
+  }
   return locations;
 }
 
 }  // namespace
 
 std::string generate_seed(ValueGenerator& generator) {
-  auto part = generator.draw_value<PartInput>();
-  part.locations.push_back(generator.draw_value<IdLocation>());
-  part.damage.clear();
-  return serialize(part);
+  auto input = generator.draw_value<FileInput>();
+  input.id_section = std::string(view_bytes(generator.draw_value<Hash128>())).append(48, 'a');
+  input.damage.clear();
+  return serialize(input);
 }
 
 bool check_input(std::string_view input) {
-  if (const auto filter = IdFilter::decode_filter(input)) STORYLOG_CHECK(filter->get_bytes() == input);
-  const Result<PartInput> part = deserialize<PartInput>(input);
-  if (!part || part->locations.empty() || part->locations.size() > 32) return false;
-  std::vector<IdLocation> locations = list_locations(*part);
-  SeededRandom random(0);
-  SimulatedObjectStore store(random);
-  std::string& object = store.get_objects()["part"] = encode_id_file_part(locations);
-  if (part->damage_offset) object.replace(*part->damage_offset % object.size(), part->damage.size() * 2, part->damage);
+  const Result<FileInput> file = deserialize<FileInput>(input);
+  if (!file || file->id_section.size() > 512) return false;
+  const std::set<IdLocation> distinct_locations = list_locations(*file);
+  if (distinct_locations.empty()) return false;
+  std::vector locations(distinct_locations.begin(), distinct_locations.end());
+  Simulator simulator;
+  FileSystem& file_system = simulator.start_process("merger").get_file_system();
+  const IdFileDirectory directory(file_system, "/data");
+  const IdFilePointer id_file =
+      *directory.write_file({.range = kRange, .sections = {std::make_shared<std::vector<IdLocation>>(locations)}}, 0);
+  const std::string path = "/data/ids-v2/" + file_system.list_directory("/data/ids-v2")->at(0);
+  STORYLOG_CHECK((*file_system.open_file(path, OpenMode::kReadWrite))
+                     ->write(file->damage_offset, std::array{std::string_view(file->damage)}));
 
-  const IdFilePartReader reader(store, "part", locations.size());
-  if (const Result<std::string> bytes = reader.read_filter()) {
-    const IdFilter filter = *IdFilter::decode_filter(*bytes);
-    for (const IdLocation& location : part->locations) STORYLOG_CHECK(filter.may_contain(IdFilterProbe(location.key)));
+  if (const Result<IdFilterPart> part = directory.build_filter_part({&id_file, 1}, 3, 0)) {
+    IdFilter filter(3);
+    filter.append_part(*part);
+    for (const IdLocation& location : locations) STORYLOG_CHECK(filter.may_contain(IdFilterProbe(location.key)));
   }
-  const std::set<IdKey> keys(part->keys.begin(), part->keys.end());
+  std::set<IdKey> keys(file->keys.begin(), file->keys.end());
+  keys.insert(locations.back().key);
   std::vector<IdLocation> matches;
-  if (!reader.find_keys(std::vector(keys.begin(), keys.end()), matches)) return false;
+  if (!directory.find_keys(*id_file, std::vector(keys.begin(), keys.end()), matches)) return false;
   std::erase_if(locations, [&](const IdLocation& location) { return !keys.contains(location.key); });
   STORYLOG_CHECK(matches == locations);
   return true;

@@ -1,8 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "simulator/simulator.h"
-#include "storage/id_file/id_file_store.h"
-#include "storage/id_file/id_filter.h"
+#include "storage/id_file/id_file_directory.h"
 
 namespace storylog {
 namespace {
@@ -11,19 +10,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 IdKey make_key(int64_t number) { return compute_hash64(view_bytes(number)); }
-
-TEST(IdFilter, HasNoFalseNegativesAndFewFalsePositives) {
-  constexpr int kKeyCount = 500'000;
-  IdFilter filter(kKeyCount);
-  for (int number = 0; number < kKeyCount; ++number) filter.add_key(make_key(number));
-  const IdFilter decoded = *IdFilter::decode_filter(filter.get_bytes());
-  int false_positive_count = 0;
-  for (int number = 0; number < kKeyCount; ++number) {
-    ASSERT_TRUE(decoded.may_contain(IdFilterProbe(make_key(number))));
-    if (decoded.may_contain(IdFilterProbe(make_key(kKeyCount + number)))) ++false_positive_count;
-  }
-  EXPECT_LT(false_positive_count, kKeyCount / 8000);
-}
 
 TEST(IdSection, OmitsGeneratedIdsThatImplyTheirTimestamp) {
   const Timestamp time = make_timestamp(1) + 1h;
@@ -38,100 +24,136 @@ TEST(IdSection, OmitsGeneratedIdsThatImplyTheirTimestamp) {
   EXPECT_EQ(count_locations({time, "chosen"}), 1);
 }
 
+TEST(IdSection, DecodesAMixtureOfBothVersions) {
+  const EventView event{make_timestamp(7), "chosen", "kind", "run", "payload"};
+  const IdFingerprint fingerprint = compute_id_fingerprint(event.operation_id);
+  const std::array<uint64_t, 2> version_1 = {fingerprint.high >> 48 << 48 | fingerprint.low << 16 >> 16, 7};
+  const std::string version_2 = build_id_section({&event, 1});
+  std::vector<IdLocation> locations;
+  decode_id_sections(version_2 + std::string(view_bytes(version_1)) + version_2, locations);
+  const IdLocation confirmed = make_id_location({fingerprint, event.timestamp, compute_content_checksum(event)});
+  ASSERT_THAT(locations, ElementsAre(confirmed, IdLocation{confirmed.key, event.timestamp}, confirmed));
+  EXPECT_EQ(confirmed.get_fingerprint(), fingerprint);
+  EXPECT_TRUE(confirmed.is_confirmed());
+  EXPECT_FALSE(locations[1].is_confirmed());
+}
+
 // The story has one indexed event at every nanosecond.
-class IdFileStoreTest : public testing::Test {
+class IdFileTest : public testing::Test {
  protected:
-  static constexpr StoryId kStory{5};
-
-  void write_id_file(int64_t start, int64_t end) {
-    std::vector<IdLocation> locations;
-    for (int64_t time = start; time < end; ++time) locations.push_back({make_key(time), make_timestamp(time)});
-    ASSERT_TRUE(store_.write_id_file(kStory, make_timestamp(start), make_timestamp(end), locations));
+  static IdFileDirectory::Draft make_draft(int64_t start, int64_t end, IdKey (*get_key)(int64_t) = make_key) {
+    const auto locations = std::make_shared<std::vector<IdLocation>>();
+    for (int64_t time = start; time < end; ++time) locations->push_back({get_key(time), make_timestamp(time)});
+    return {{StoryId{5}}, {make_timestamp(start), make_timestamp(end)}, make_key(end), {}, {locations}};
   }
 
-  IdFileChain load_chain(int64_t expired_through = 0) {
-    return *store_.load_chain(kStory, make_timestamp(expired_through));
-  }
+  IdFilePointer write_file(const IdFileDirectory::Draft& draft) { return *directory_.write_file(draft, 0); }
 
   std::vector<IdLocation> find_key(const IdFile& id_file, IdKey key) {
     std::vector<IdLocation> matches;
-    EXPECT_TRUE(store_.find_keys(id_file, {&key, 1}, matches));
+    EXPECT_TRUE(directory_.find_keys(id_file, {&key, 1}, matches));
     return matches;
   }
 
-  std::vector<ObjectInfo> list_objects() { return *objects_.list_objects("ids-v1/0000000000000005/"); }
-
   Simulator simulator_;
-  ObjectStore& objects_ = simulator_.get_object_store();
-  IdFileStore store_{objects_};
+  FileSystem& file_system_ = simulator_.start_process("merger").get_file_system();
+  IdFileDirectory directory_{file_system_, "/data"};
 };
 
-TEST_F(IdFileStoreTest, ChainEndsAtFirstGap) {
-  write_id_file(0, 10);
-  write_id_file(5, 20);
-  write_id_file(21, 30);
-  EXPECT_EQ(load_chain().end, make_timestamp(20));
-  EXPECT_EQ(load_chain(21).end, make_timestamp(30));
+TEST_F(IdFileTest, CompactionKeepsEachUnexpiredIdOnce) {
+  constexpr int64_t kEnd = 300'000;
+  const IdFilePointer id_file =
+      write_file({.range = {make_timestamp(1000), make_timestamp(kEnd)},
+                  .id_files = {write_file(make_draft(0, 200'000)), write_file(make_draft(150'000, kEnd - 10)),
+                               write_file(make_draft(kEnd - 10, kEnd))}});
+  EXPECT_EQ(id_file->id_count, kEnd - 1000);
+  EXPECT_THAT(find_key(*id_file, make_key(999)), IsEmpty());
+  for (int64_t time = 1000; time < kEnd; time += 7)
+    ASSERT_THAT(find_key(*id_file, make_key(time)), ElementsAre(IdLocation{make_key(time), make_timestamp(time)}));
 }
 
-TEST_F(IdFileStoreTest, MergeKeepsEachUnexpiredIdOnce) {
-  constexpr int64_t kEnd = 700'000;
-  write_id_file(0, 400'000);
-  write_id_file(300'000, kEnd - 10);
-  write_id_file(kEnd - 10, kEnd);
-  ASSERT_TRUE(store_.compact_id_files(load_chain().id_files, make_timestamp(1000)));
-  ASSERT_TRUE(store_.delete_obsolete_id_files(kStory, make_timestamp(1000)));
-  const IdFileChain chain = load_chain(1000);
-  ASSERT_EQ(chain.id_files.size(), 1);
-  EXPECT_EQ(list_objects().size(), chain.id_files[0].parts.size() + 1);
-  EXPECT_THAT(find_key(chain.id_files[0], make_key(999)), IsEmpty());
-  for (int64_t time = 1000; time < kEnd; time += 97) {
-    ASSERT_THAT(find_key(chain.id_files[0], make_key(time)),
-                ElementsAre(IdLocation{make_key(time), make_timestamp(time)}));
-  }
-}
-
-TEST_F(IdFileStoreTest, FindsEqualKeysAcrossBlocks) {
-  std::vector<IdLocation> locations;
-  locations.reserve(3000);
-  for (int time = 0; time < 3000; ++time) locations.push_back({static_cast<IdKey>(time / 1000), make_timestamp(time)});
-  ASSERT_TRUE(store_.write_id_file(kStory, Timestamp(), make_timestamp(3000), locations));
-  EXPECT_EQ(find_key(load_chain().id_files[0], 1).size(), 1000);
-}
-
-TEST_F(IdFileStoreTest, DamagedIdFileLeavesTheChain) {
-  write_id_file(0, 10);
-  const ObjectInfo part = list_objects().front();
-  std::string content = *objects_.read_object(part.key, 0, part.size_bytes);
-  content.back() ^= 1;
-  ASSERT_TRUE(objects_.delete_object(part.key) && objects_.put_object(part.key, content));
+TEST_F(IdFileTest, FindsManyKeysInOnePass) {
+  std::vector<IdKey> keys;
+  for (int64_t time = 0; time < 20'000; ++time) keys.push_back(make_key(time));
+  std::ranges::sort(keys);
   std::vector<IdLocation> matches;
-  EXPECT_EQ(store_.find_keys(load_chain().id_files[0], std::vector{make_key(1)}, matches).error().code,
-            ErrorCode::kUnavailable);
-  EXPECT_EQ(load_chain().end, Timestamp());
+  ASSERT_TRUE(directory_.find_keys(*write_file(make_draft(0, 10'000)), keys, matches));
+  EXPECT_EQ(matches.size(), 10'000);
 }
 
-TEST_F(IdFileStoreTest, DeletedStoryLeavesNoObject) {
-  write_id_file(0, 10);
-  EXPECT_THAT(*store_.list_stories(), ElementsAre(kStory));
-  ASSERT_TRUE(store_.delete_obsolete_id_files(kStory, Timestamp::max()));
-  EXPECT_THAT(list_objects(), IsEmpty());
-  EXPECT_THAT(*store_.list_stories(), IsEmpty());
+TEST_F(IdFileTest, FindsKeysThatOverflowTheirHomeBlock) {
+  const IdFilePointer id_file = write_file(make_draft(0, 3000, [](int64_t time) -> IdKey { return time % 3 - 1; }));
+  for (const IdKey key : {IdKey{0}, IdKey{1}, UINT64_MAX}) EXPECT_EQ(find_key(*id_file, key).size(), 1000);
 }
 
-TEST(IdFileMergePlan, KeepsIdFileCountAndRewritesLogarithmic) {
-  constexpr uint32_t kIdFileIdCount = 100'000;
+TEST_F(IdFileTest, SlicesPartitionTheIds) {
+  IdFileDirectory::Draft draft = make_draft(0, 1000);
+  uint64_t id_count = 0;
+  for (draft.slice.bit_count = 2; draft.slice.is_valid(); ++draft.slice.index) {
+    const IdFilePointer id_file = write_file(draft);
+    EXPECT_GT(id_file->id_count, 200);
+    id_count += id_file->id_count;
+  }
+  EXPECT_EQ(id_count, 1000);
+}
+
+TEST_F(IdFileTest, FilterHasNoFalseNegativesAndFewFalsePositives) {
+  constexpr int kKeyCount = 500'000;
+  const std::array id_files = {write_file(make_draft(0, 1000)), write_file(make_draft(1000, kKeyCount))};
+  IdFilter filter(count_filter_blocks(kKeyCount));
+  while (!filter.is_complete())
+    filter.append_part(*directory_.build_filter_part(id_files, filter.get_block_count(), filter.get_part_count()));
+  int false_positive_count = 0;
+  for (int number = 0; number < kKeyCount; ++number) {
+    ASSERT_TRUE(filter.may_contain(IdFilterProbe(make_key(number))));
+    if (filter.may_contain(IdFilterProbe(make_key(kKeyCount + number)))) ++false_positive_count;
+  }
+  EXPECT_LT(false_positive_count, kKeyCount / 8000);
+}
+
+TEST_F(IdFileTest, LoadsCompleteFilesAndRemovesOthers) {
+  write_file(make_draft(3, 500));
+  ASSERT_TRUE(file_system_.open_file("/data/ids-v2/1.tmp", OpenMode::kTruncate));
+  const std::vector<IdFilePointer> id_files = directory_.load_files();
+  ASSERT_EQ(id_files.size(), 1);
+  EXPECT_EQ(id_files[0]->range.start, make_timestamp(3));
+  EXPECT_EQ(find_key(*id_files[0], make_key(499)).size(), 1);
+  EXPECT_EQ(file_system_.list_directory("/data/ids-v2")->size(), 1);
+}
+
+TEST_F(IdFileTest, ReportsDamageToSearchesAndCompactions) {
+  const IdFilePointer id_file = write_file(make_draft(0, 10));
+  const std::string path = "/data/ids-v2/" + file_system_.list_directory("/data/ids-v2")->at(0);
+  const std::string zeros(4096, '\0');
+  ASSERT_TRUE((*file_system_.open_file(path, OpenMode::kReadWrite))->write(0, std::array{std::string_view(zeros)}));
+  std::vector<IdLocation> matches;
+  EXPECT_FALSE(directory_.find_keys(*id_file, std::vector{make_key(1)}, matches));
+  EXPECT_TRUE(id_file->is_damaged);
+  EXPECT_FALSE(directory_.write_file({.range = id_file->range, .id_files = {id_file}}, 0));
+  EXPECT_EQ(file_system_.list_directory("/data/ids-v2")->size(), 1);
+}
+
+TEST_F(IdFileTest, LeavesTheDiskReserveFree) {
+  EXPECT_EQ(directory_.write_file(make_draft(0, 10), 1024 * kGiB).error().code, ErrorCode::kOverloaded);
+}
+
+TEST(IdFileCompactionPlan, KeepsIdFileCountAndRewritesLogarithmic) {
+  constexpr uint64_t kIdFileIdCount = 100'000;
   constexpr uint64_t kIdFileCount = 10'000;
-  std::vector<IdFile> id_files;
+  std::vector<IdFilePointer> id_files;
+  const auto add_file = [&](uint64_t id_count) {
+    const auto id_file = std::make_shared<IdFile>();
+    id_file->id_count = id_count;
+    id_files.push_back(id_file);
+  };
   uint64_t rewritten_count = 0;
   for (uint64_t index = 0; index < kIdFileCount; ++index) {
-    id_files.push_back({.parts = {{.id_count = kIdFileIdCount}}});
-    const size_t merge_count = plan_id_file_compaction(id_files).size();
-    for (size_t count = 1; count < merge_count; ++count) {
-      id_files[id_files.size() - 2].parts[0].id_count += id_files.back().parts[0].id_count;
-      id_files.pop_back();
-    }
-    if (merge_count > 0) rewritten_count += id_files.back().parts[0].id_count;
+    add_file(kIdFileIdCount);
+    uint64_t id_count = 0;
+    for (size_t count = plan_id_file_compaction(id_files, 2).size(); count > 0; --count, id_files.pop_back())
+      id_count += id_files.back()->id_count;
+    if (id_count > 0) add_file(id_count);
+    rewritten_count += id_count;
     ASSERT_LE(id_files.size(), 18);
   }
   EXPECT_LE(rewritten_count, 9 * kIdFileCount * kIdFileIdCount);

@@ -1,46 +1,65 @@
 #include <gtest/gtest.h>
 
 #include "keeper/ids/id_filter_set.h"
-#include "simulator/simulator.h"
 
 namespace storylog::keeper {
 namespace {
 
-TEST(IdFilterSetTest, MatchesEveryAddedKeyAtItsTime) {
-  for (const IdKey key_count : {1, 16, 21, 5000}) {
-    IdFilterSet filters;
-    for (IdKey key = 0; key < key_count; ++key)
-      filters.add_recent_key(key, Timestamp(Duration(key)), Timestamp(Duration(key + 1)));
-    std::vector<const IdFileFilters::Part*> spilled_parts;
-    for (IdKey key = 0; key < key_count; ++key) {
-      const TimeHull times = filters.probe_key(key, spilled_parts);
-      ASSERT_TRUE(times.start <= Timestamp(Duration(key)) && Timestamp(Duration(key)) < times.end) << key;
-    }
+IdKey make_key(int64_t time) { return compute_hash64(view_bytes(time)); }
+
+void add_keys(IdFilterSet& filters, int64_t start, int64_t end) {
+  for (int64_t time = start; time < end; ++time)
+    filters.add_key(make_key(time), make_timestamp(time), make_timestamp(time + 1));
+}
+
+void expect_matches(IdFilterSet& filters, int64_t start, int64_t end) {
+  for (int64_t time = start; time < end; ++time) {
+    const TimeHull times = filters.probe_key(make_key(time));
+    ASSERT_TRUE(times.start <= make_timestamp(time) && make_timestamp(time) < times.end) << time;
   }
 }
 
-TEST(IdFilterCacheTest, ASpilledFilterIsLoadedAgainOnceItFitsInMemory) {
-  constexpr size_t kKeyCount = 100;
-  Simulator simulator;
-  IdFilterCache cache(simulator.start_process("keeper"), "/filters", IdFilter::compute_size_bytes(kKeyCount));
-  const auto insert_filter = [&](uint32_t part_index) {
-    CachedFilterPointer result;
-    cache.insert_filter({.part_index = part_index}, IdFilter(kKeyCount),
-                        [&](CachedFilterPointer filter) { result = std::move(filter); });
-    simulator.run_until([&] { return result != nullptr; });
-    return result;
-  };
-  CachedFilterPointer resident = insert_filter(0);
-  const CachedFilterPointer spilled = insert_filter(1);
-  EXPECT_FALSE(spilled->resident);
-  EXPECT_EQ(cache.find_filter({.part_index = 1}), spilled);
+TEST(IdFilterSetTest, MatchesEveryAddedKeyAtItsTime) {
+  for (const int64_t key_count : {1, 16, 21, 5000}) {
+    IdFilterSet filters(kMiB);
+    add_keys(filters, 0, key_count);
+    expect_matches(filters, 0, key_count);
+    filters.drop_filters();
+    EXPECT_EQ(filters.get_size_bytes(), 0);
+    expect_matches(filters, 0, key_count);
+  }
+}
 
-  resident.reset();
-  cache.evict_unreferenced_filters();
-  EXPECT_EQ(cache.find_filter({.part_index = 1}), nullptr);
-  resident = insert_filter(1);
-  EXPECT_TRUE(resident->resident);
-  EXPECT_EQ(cache.find_filter({.part_index = 1}), resident);
+TEST(IdFilterSetTest, GrowsWithFewFalsePositives) {
+  constexpr int64_t kKeyCount = 3'000'000;
+  IdFilterSet filters(64 * kMiB);
+  add_keys(filters, 0, kKeyCount);
+  expect_matches(filters, 0, kKeyCount);
+  EXPECT_LT(filters.get_size_bytes(), 10 * kKeyCount);
+  int match_count = 0;
+  for (int64_t time = -1'000'000; time < 0; ++time) match_count += filters.probe_key(make_key(time)).is_empty() ? 0 : 1;
+  EXPECT_LT(match_count, 300);
+}
+
+TEST(IdFilterSetTest, MatchesEveryKeyUntilTheLastPartIsLoaded) {
+  IdFilterSet filters(kMiB);
+  filters.skip_through(make_timestamp(100));
+  add_keys(filters, 100, 200);
+  filters.add_loaded_part(kBlocksPerFilterPart + 1, IdFilterPart(kBlocksPerFilterPart));
+  expect_matches(filters, 0, 200);
+  filters.add_loaded_part(kBlocksPerFilterPart + 1, IdFilterPart(1));
+  EXPECT_TRUE(filters.probe_key(make_key(1)).is_empty());
+  expect_matches(filters, 100, 200);
+  filters.skip_through(make_timestamp(150));
+  expect_matches(filters, 0, 200);
+}
+
+TEST(IdFilterSetTest, FreesExpiredFilters) {
+  IdFilterSet filters(kKiB);
+  add_keys(filters, 0, 10'000);
+  filters.drop_expired_filters(make_timestamp(9900));
+  EXPECT_LT(filters.get_size_bytes(), 3 * kKiB);
+  expect_matches(filters, 9900, 10'000);
 }
 
 }  // namespace

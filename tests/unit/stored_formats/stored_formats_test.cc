@@ -16,7 +16,7 @@
 #include "runtime/files.h"
 #include "schema/coordinator_messages.h"
 #include "simulator/simulator.h"
-#include "storage/id_file/id_file_store.h"
+#include "storage/id_file/id_file_directory.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_file.h"
 #include "storage/segment/segment_reader.h"
@@ -141,10 +141,6 @@ TEST(StoredFormats, DecodesCatalogRecords) {
                                 .content_size_bytes = 4,
                                 .content_checksum = 5,
                                 .entries = {{.story = kStory, .extent = make_extent(), .source_file = {6}}}});
-  check_record("id_run", IdFile{.story = kStory,
-                                .start = kStart,
-                                .end = kStart + 1s,
-                                .parts = {{.first_key = 1, .last_key = 2, .id_count = 3}}});
 }
 
 TEST(StoredFormats, DecodesRecordsForRecovery) {
@@ -185,7 +181,14 @@ TEST(StoredFormats, DecodesSegment) {
   for (const EventView& event : kEvents) append_event_record(expected_records, event);
   EXPECT_EQ(*records, expected_records);
   const ByteRange ids = index->id_sections.at(0).bytes;
-  EXPECT_EQ(segment.substr(ids.offset, ids.size_bytes), build_id_section(kEvents));
+  std::vector<IdLocation> locations;
+  decode_id_sections(segment.substr(ids.offset, ids.size_bytes), locations);
+  const std::string section = build_id_section(kEvents);
+  EXPECT_EQ(load_sample("id_section_2", section), section);
+  std::vector<IdLocation> expected_locations;
+  decode_id_sections(section, expected_locations);
+  for (IdLocation& location : expected_locations) location = {location.key, location.timestamp};
+  EXPECT_TRUE(std::ranges::is_permutation(locations, expected_locations));
 }
 
 TEST(StoredFormats, DecodesArchiveRecords) {
@@ -247,8 +250,18 @@ TEST(StoredFormats, KeepsHashesOfIdsAndContent) {
         .append(view_bytes(compute_content_checksum(event)));
   }
   EXPECT_EQ(load_sample("hashes", hashes), hashes);
-  const std::string part = encode_id_file_part(std::array{IdLocation{1, kStart}, IdLocation{2, kStart + 1s}});
-  EXPECT_EQ(load_sample("id_run_part", part), part);
+}
+
+TEST(StoredFormats, WritesTheSameIdFile) {
+  Simulator simulator;
+  FileSystem& file_system = simulator.start_process("merger").get_file_system();
+  const auto locations = std::make_shared<std::vector<IdLocation>>();
+  decode_id_sections(build_id_section(kEvents), *locations);
+  ASSERT_TRUE(IdFileDirectory(file_system, "").write_file({{kStory}, {kStart, kStart + 1s}, 9, {}, {locations}}, 0));
+  const std::string name = file_system.list_directory("/ids-v2")->at(0);
+  std::string bytes = name + *read_file(file_system, "/ids-v2/" + name);
+  bytes.erase(bytes.find_last_not_of('\0') + 1);
+  EXPECT_EQ(load_sample("id_file_2", bytes), bytes);
 }
 
 }  // namespace

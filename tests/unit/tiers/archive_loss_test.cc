@@ -47,6 +47,14 @@ class ArchiveLoss : public TierCluster {
     expect_all_events(Tier::kArchive);
   }
 
+  void remove_id_files() {
+    for (Host* merger : list_mergers()) {
+      SimulatedDisk& disk = merger->machine.get_disk();
+      for (const std::string& name : disk.list_directory("/data/ids-v2"))
+        disk.relink_file("/data/ids-v2/" + name, "", nullptr);
+    }
+  }
+
   void restart_nodes() {
     for (Host& host : cluster_->get_hosts()) host.process->kill();
     simulator_.run_for(5s);
@@ -411,22 +419,20 @@ TEST_F(ArchiveLoss, MergerHandsItsCopiesOverBeforeItIsRemoved) {
   expect_all_events();
 }
 
-TEST_F(ArchiveLoss, RestoresMarkersAndIdFilesAfterLosingEverythingThatIsNew) {
+TEST_F(ArchiveLoss, RestoresMarkersAndIdsAfterLosingEverythingThatIsNew) {
   options_.archive_grace = 1min;
-  scenario_.node_options.keeper.id_run_interval = 1s;
   start_cluster();
   const Timestamp timestamp = append_ids({"first"}).at(0)->timestamp;
   for (int round = 0; round < 3; ++round) {
     append_events();
     wait_until_archived();
   }
-  ASSERT_THAT(objects_, Contains(testing::Key(testing::EndsWith(".run"))));
   objects_.clear();
   wait_until_confirmed();
+  remove_id_files();
   restart_nodes();
   expect_all_events(Tier::kArchive);
   EXPECT_EQ(append_ids({"first"}).at(0)->timestamp, timestamp);
-  EXPECT_THAT(objects_, Contains(testing::Key(testing::EndsWith(".run"))));
 }
 
 TEST_F(ArchiveLoss, ReplacesALostMarkerWhoseWriterIsWiped) {
@@ -515,11 +521,12 @@ TEST_F(ArchiveLoss, IdleMergerListsTheArchiveOncePerInterval) {
   EXPECT_LE(store_.get_listing_count() - initial_count, 23 * scenario_.merger_count);
 }
 
-TEST_F(ArchiveLoss, LostObjectFailsOnlyTheRetriesOfItsOwnIds) {
+TEST_F(ArchiveLoss, LostObjectFailsOnlyTheRetriesOfItsOwnGeneratedIds) {
   start_cluster();
   simulator_.run_for(10s);
-  append_ids({"lost"});
+  const Timestamp lost_timestamp = append_ids({"lost"}).at(0)->timestamp;
   append_events();
+  const std::string generated_id(decode_event_record(expected_records_.data()).operation_id);
   wait_until_archived();
   // As in an archive of release 0.1.0.
   wait_until_confirmed();
@@ -528,15 +535,17 @@ TEST_F(ArchiveLoss, LostObjectFailsOnlyTheRetriesOfItsOwnIds) {
   append_events();
   wait_until_confirmed();
   erase_objects(get_object_key());
-  erase_objects("ids-v1/");
+  remove_id_files();
   restart_nodes();
-  const std::vector<AppendResult> results = append_ids({"new", "lost", "kept", "newer"});
+  const std::vector<AppendResult> results = append_ids({"new", generated_id, "kept", "newer"});
   ASSERT_TRUE(results.at(0) && results.at(2) && results.at(3));
   EXPECT_FALSE(results.at(0)->duplicate);
   EXPECT_EQ(results.at(2)->timestamp, timestamp);
   ASSERT_FALSE(results.at(1));
   EXPECT_THAT(results.at(1).error().message, HasSubstr("unreadable range"));
-  EXPECT_EQ(append_ids({"lost"}).at(0).error().code, ErrorCode::kDataLoss);
+  EXPECT_EQ(append_ids({generated_id}).at(0).error().code, ErrorCode::kDataLoss);
+  // The summary has all that the retry of an indexed id needs.
+  EXPECT_EQ(append_ids({"lost"}).at(0)->timestamp, lost_timestamp);
 }
 
 TEST_F(ArchiveLoss, LostRegistryObjectsCostNothingWhileAMergerIsStopped) {

@@ -47,6 +47,10 @@ class IdLookup : public TierCluster {
     for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().job_latency = {latency / 2, latency};
   }
 
+  IdSearch make_search(const std::string& operation_id) const {
+    return {{layout_.story.id}, {{compute_id_fingerprint(operation_id)}}, {{}, end_}, {{}, end_}};
+  }
+
   std::deque<StoryWriter> writers_;
 };
 
@@ -83,9 +87,8 @@ TEST_F(IdLookup, AnswersRetriedLookupsThatTogetherExceedTheirTimeout) {
   set_merger_job_latency(40ms);
   size_t found_count = 0;
   std::function<void(const std::string&)> find_id = [&](const std::string& id) {
-    session_->get_rpc_client().call(layout_.mergers.front().address,
-                                    FindIdsRequest{layout_.story.id, {{compute_id_fingerprint(id)}}, end_, {}, end_},
-                                    3s, [&, id](const Result<FindIdsReply>& reply) {
+    session_->get_rpc_client().call(layout_.mergers.front().address, ReadIdsRequest{make_search(id)}, 3s,
+                                    [&, id](const Result<IdSearchResult>& reply) {
                                       if (reply) found_count += reply->records.size();
                                       if (!reply) session_->schedule_task(500ms, [&, id] { find_id(id); });
                                     });
@@ -94,38 +97,11 @@ TEST_F(IdLookup, AnswersRetriedLookupsThatTogetherExceedTheirTimeout) {
   EXPECT_TRUE(simulator_.run_until([&] { return found_count == ids.size(); }, 20s)) << found_count;
 }
 
-TEST_F(IdLookup, AnswersRepeatedSearchesOfARunFromMemory) {
-  constexpr Duration kJobLatency = 200ms;
-  constexpr size_t kIdCount = 50;
-  start_cluster();
-  for (size_t index = 0; index < kIdCount; ++index) {
-    writer_->append_event({.operation_id = std::to_string(index)}, [](const AppendResult&) {});
-  }
-  append_events();
-  wait_until_merged();
-  const auto call_merger = [&]<typename Request>(const Request& request) {
-    using Reply = typename Request::Reply;
-    return wait_for_result<Reply>([&](const Callback<Reply>& callback) {
-      session_->get_rpc_client().call(layout_.mergers.front().address, request, kIdRequestTimeout, callback);
-    });
-  };
-  ASSERT_EQ(call_merger(GetIdFilesRequest{layout_.story.id, end_})->id_files.size(), 1);
-  set_merger_job_latency(kJobLatency);
-  const Timestamp start_time = simulator_.get_time();
-  for (size_t index = 0; index < 2 * kIdCount; ++index) {
-    const auto reply = call_merger(
-        FindIdsRequest{layout_.story.id, {{compute_id_fingerprint(std::to_string(index))}}, end_, {}, end_});
-    ASSERT_TRUE(reply);
-    EXPECT_EQ(reply->records.size(), index < kIdCount ? 1 : 0);
-  }
-  EXPECT_LT(simulator_.get_time() - start_time, 20 * kJobLatency);
-}
-
 TEST_F(IdLookup, RefusesExcessLookupsAndThenRecovers) {
   start_cluster();
   append_events();
   wait_until_merged();
-  const FindIdsRequest request{layout_.story.id, {{compute_id_fingerprint("absent")}}, end_, {}, end_};
+  const FindIdsRequest request{{make_search("absent")}};
   const auto count_refusals = [&](size_t request_count) {
     size_t reply_count = 0;
     size_t refusal_count = 0;

@@ -1,0 +1,123 @@
+#include "merger/ids/id_indexer.h"
+
+#include "core/coverage.h"
+#include "merger/catalog/catalog_edits.h"
+#include "runtime/concurrent_loop.h"
+#include "runtime/post_result.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxUpdateStepCount = 256;
+constexpr size_t kMaxRebuildStepCount = 16;
+constexpr size_t kFetchesPerStep = 16;
+constexpr size_t kSegmentBytesPerStep = 32 * kMiB;
+
+}  // namespace
+
+IdIndexer::IdIndexer(Tiers& tiers, IdSectionReader& sections, IdIndex& index)
+    : tiers_(tiers),
+      sections_(sections),
+      index_(index),
+      update_steps_(kMaxUpdateStepCount),
+      rebuild_steps_(kMaxRebuildStepCount) {
+  tiers.server.register_handler<IndexIdsRequest>(std::bind_front(&IdIndexer::index_slices, this));
+}
+
+void IdIndexer::index_slices(const IndexIdsRequest& request, const Responder<IndexIdsReply>& responder) {
+  for (const auto& [slice, record] : request.slices) {
+    if (slice.is_valid() && record.id_slice_bits <= kMaxIdSliceBits) continue;
+    return responder.send_error(make_error(ErrorCode::kInvalidArgument, "invalid id slice of story {}", slice.story));
+  }
+  const auto reply = std::make_shared<IndexIdsReply>(IndexIdsReply{.is_complete = true});
+  const auto index_slice = [this, request, reply](size_t index, const Task& on_done) {
+    const auto& [slice, record] = request.slices[index];
+    index_.apply_record(slice.story, record);
+    if (index_.get_state(slice).get_indexed_through() >= record.merged_through) return on_done();
+    const auto report_result = [reply, on_done](bool is_complete) {
+      reply->is_complete &= is_complete;
+      on_done();
+    };
+    const bool is_rebuild = select_segments(slice, record.extents).empty();
+    const auto on_extended = [=](const Result<void>& extended) {
+      if (!is_rebuild) report_result(static_cast<bool>(extended));
+    };
+    extend_index(slice, record.merged_through, tiers_.get_monotonic_time() + kIdRequestTimeout, on_extended,
+                 record.extents);
+    if (is_rebuild) report_result(false);
+  };
+  run_concurrent_loop(tiers_.runtime, request.slices.size(), SIZE_MAX, index_slice,
+                      [reply, responder] { responder.send_reply(*reply); });
+}
+
+void IdIndexer::extend_index(IdSlice slice, Timestamp end, MonotonicTime deadline, const Callback<void>& callback,
+                             const std::vector<Extent>& extents) {
+  const IdSliceState state = index_.get_state(slice);
+  if (state.get_indexed_through() >= end) return post_result(tiers_.runtime, callback, Result<void>());
+  if (tiers_.get_monotonic_time() >= deadline || slice.bit_count < state.story_slice_bits) {
+    index_.mark_failed(slice.story);
+    return post_result(
+        tiers_.runtime, callback,
+        make_error(ErrorCode::kUnavailable, "the ids from {} on are not indexed yet", state.get_indexed_through()));
+  }
+  const std::vector<Extent> segments = select_segments(slice, extents);
+  const bool is_update = update_steps_.get_requests().contains(slice) ||
+                         (!segments.empty() && !rebuild_steps_.get_requests().contains(slice));
+  const auto on_step = [=, this](const Result<void>& step) {
+    if (step) return extend_index(slice, end, deadline, callback, extents);
+    // The segments of an update may have moved or expired since they were listed.
+    if (is_update) return extend_index(slice, end, deadline, callback);
+    index_.mark_failed(slice.story);
+    callback(step);
+  };
+  if (is_update) {
+    update_steps_.join_request(slice, std::bind_front(&IdIndexer::index_segments, this, slice, segments), on_step);
+  } else {
+    rebuild_steps_.join_request(slice, std::bind_front(&IdIndexer::index_listed_segments, this, slice), on_step);
+  }
+}
+
+std::vector<Extent> IdIndexer::select_segments(IdSlice slice, std::span<const Extent> extents) const {
+  std::vector<Extent> segments;
+  uint64_t size_bytes = 0;
+  for (const Extent& extent : find_extents_from(extents, index_.get_state(slice).get_indexed_through())) {
+    if (extent.level > 0 || size_bytes >= kSegmentBytesPerStep) break;
+    size_bytes += segments.emplace_back(extent).bytes.size_bytes;
+  }
+  return segments;
+}
+
+void IdIndexer::index_listed_segments(IdSlice slice, const Callback<void>& callback) {
+  STORYLOG_COVER("ids.indexed_from_catalog");
+  const Timestamp start = index_.get_state(slice).get_indexed_through();
+  const auto on_listed = [=, this](const Result<SegmentListing>& listing) {
+    if (!listing) return callback(listing.error());
+    const std::vector<Extent> segments = select_segments(slice, listing->segments);
+    if (!segments.empty()) return index_segments(slice, segments, callback);
+    callback(make_error(ErrorCode::kUnavailable, "story {} has no segment to index at {}", slice.story, start));
+  };
+  tiers_.catalog.read_record(slice.story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
+    if (!record) return callback(record.error());
+    index_.apply_record(slice.story, **record);
+    if (start < (*record)->expired_through) return callback({});
+    tiers_.locator.list_segments(slice.story, start, Freshness::kCached, on_listed);
+  });
+}
+
+void IdIndexer::index_segments(IdSlice slice, const std::vector<Extent>& segments, const Callback<void>& callback) {
+  const auto draft = std::make_shared<IdFileDirectory::Draft>();
+  const Timestamp end = segments.back().end;
+  *draft = {slice, {std::clamp(index_.get_state(slice).get_indexed_through(), segments.front().start, end), end}};
+  const auto read_segment = [=, this](size_t index, const Callback<void>& on_read) {
+    if (!segments[index].file) return post_result(tiers_.runtime, on_read, Result<void>());
+    sections_.read_ids(slice.story, segments[index], [draft, on_read](const Result<IdLocationsPointer>& locations) {
+      if (locations) draft->sections.push_back(*locations);
+      on_read(locations ? Result<void>() : locations.error());
+    });
+  };
+  run_operations(tiers_.runtime, segments.size(), kFetchesPerStep, read_segment, [=, this](const Result<void>& read) {
+    read ? index_.add_ids(std::move(*draft), callback) : callback(read);
+  });
+}
+
+}  // namespace storylog

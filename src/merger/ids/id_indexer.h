@@ -1,0 +1,33 @@
+#pragma once
+
+#include "merger/ids/id_index.h"
+#include "merger/ids/id_section_reader.h"
+
+namespace storylog {
+
+// Adds the id sections of published segments to this merger's IdIndex. Serves IndexIdsRequest.
+class IdIndexer {
+ public:
+  IdIndexer(Tiers& tiers, IdSectionReader& sections, IdIndex& index);
+
+  // Succeeds once the slice is indexed through the published `end`. Starts no further step after `deadline`.
+  // `extents` are some consecutive ones from the catalog. If they contain the missing range, the catalog is not read.
+  void extend_index(IdSlice slice, Timestamp end, MonotonicTime deadline, const Callback<void>& callback,
+                    const std::vector<Extent>& extents = {});
+
+ private:
+  void index_slices(const IndexIdsRequest& request, const Responder<IndexIdsReply>& responder);
+  // Returns the segments among `extents` that one step indexes next, which may be none.
+  std::vector<Extent> select_segments(IdSlice slice, std::span<const Extent> extents) const;
+  void index_listed_segments(IdSlice slice, const Callback<void>& callback);
+  void index_segments(IdSlice slice, const std::vector<Extent>& segments, const Callback<void>& callback);
+
+  Tiers& tiers_;
+  IdSectionReader& sections_;
+  IdIndex& index_;
+  // A slice has one step at a time. Those for new segments never queue behind a rebuild, which reads the archive.
+  RequestCoalescer<IdSlice, void> update_steps_;
+  RequestCoalescer<IdSlice, void> rebuild_steps_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "merger/tiers.h"
+#include "schema/id_messages.h"
+
+namespace storylog {
+
+// Returns the mergers that may hold id files, all marked as live: those that are neither draining nor have been absent
+// for tiers.repair_after.
+std::vector<NodeStatus> list_eligible_id_holders(const Tiers& tiers);
+
+// Returns the holders of `slice` among the `eligible` mergers.
+std::vector<NodeEndpoint> select_id_holders(IdSlice slice, const std::vector<NodeStatus>& eligible);
+
+std::vector<IdSlice> list_id_slices(StoryId story, uint8_t bit_count);
+
+// Makes the holders of `slices` index them as far as `records` say that their stories are published. Yields whether
+// all have done so, after at most kIdRequestTimeout.
+void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
+                       const std::function<void(bool)>& callback);
+
+// Does that for all slices of the stories of `records`.
+void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const Task& on_done);
+
+}  // namespace storylog

@@ -1,0 +1,171 @@
+#include "storage/id_file/id_file_directory.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "core/format.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kBlocksPerSequentialRead = 32;
+
+std::string make_file_name(const IdFile& id_file) {
+  return fmt::format("{:016x}-{:x}-{:x}-{:016x}-{:016x}-{:016x}-{:x}-{:x}-{:x}.ids", id_file.slice.story.value,
+                     id_file.slice.bit_count, id_file.slice.index, get_nanoseconds(id_file.range.start),
+                     get_nanoseconds(id_file.range.end), id_file.nonce, id_file.id_count, id_file.home_block_count,
+                     id_file.block_count);
+}
+
+// Returns null unless make_file_name produces `name`.
+IdFilePointer parse_file_name(std::string_view name) {
+  auto parse_field = [remainder = name]() mutable {
+    uint64_t value = 0;
+    const size_t digit_count = std::from_chars(remainder.begin(), remainder.end(), value, 16).ptr - remainder.begin();
+    remainder.remove_prefix(std::min(remainder.size(), digit_count + 1));
+    return value;
+  };
+  const auto id_file = std::make_shared<IdFile>();
+  id_file->slice = {StoryId{parse_field()}, static_cast<uint8_t>(parse_field()), static_cast<uint8_t>(parse_field())};
+  id_file->range = {Timestamp(Duration(parse_field())), Timestamp(Duration(parse_field()))};
+  for (uint64_t* field : {&id_file->nonce, &id_file->id_count, &id_file->home_block_count, &id_file->block_count})
+    *field = parse_field();
+  return id_file->slice.is_valid() && make_file_name(*id_file) == name ? id_file : nullptr;
+}
+
+std::vector<IdLocation> sort_section_locations(const IdFileDirectory::Draft& draft) {
+  const IdSlice slice = draft.slice;
+  std::vector<IdLocation> locations;
+  for (const auto& section : draft.sections) {
+    std::ranges::copy_if(*section, std::back_inserter(locations), [slice](const IdLocation& location) {
+      return select_id_slice(slice.story, slice.bit_count, location.get_fingerprint()) == slice;
+    });
+  }
+  std::ranges::sort(locations);
+  return locations;
+}
+
+// Returns the input with the lowest location, or null if all have ended.
+IdFileCursor* select_next_input(std::vector<IdFileCursor>& inputs) {
+  IdFileCursor* selected = nullptr;
+  const IdLocation* lowest = nullptr;
+  for (IdFileCursor& input : inputs) {
+    const IdLocation* location = input.get_location();
+    if (location == nullptr || (lowest != nullptr && *lowest <= *location)) continue;
+    selected = &input;
+    lowest = location;
+  }
+  return selected;
+}
+
+}  // namespace
+
+std::string IdFileDirectory::make_path(const IdFile& id_file) const { return path_ + "/" + make_file_name(id_file); }
+
+IdFileCursor IdFileDirectory::open_cursor(const IdFile& id_file, size_t blocks_per_read) const {
+  return {id_file, file_system_.open_file(make_path(id_file), OpenMode::kRead), blocks_per_read};
+}
+
+std::vector<IdFilePointer> IdFileDirectory::load_files() const {
+  std::vector<IdFilePointer> id_files;
+  const auto names = file_system_.list_directory(path_);
+  if (!names) return id_files;
+  for (const std::string& name : *names) {
+    if (IdFilePointer id_file = parse_file_name(name)) {
+      id_files.push_back(std::move(id_file));
+    } else {
+      std::ignore = file_system_.remove_file(path_ + "/" + name);
+    }
+  }
+  return id_files;
+}
+
+void IdFileDirectory::remove_file(const IdFile& id_file) const {
+  std::ignore = file_system_.remove_file(make_path(id_file));
+}
+
+Result<IdFilePointer> IdFileDirectory::write_file(const Draft& draft, uint64_t reserve_bytes) const {
+  std::vector<IdLocation> locations = sort_section_locations(draft);
+  const auto id_file = std::make_shared<IdFile>();
+  id_file->slice = draft.slice;
+  id_file->range = draft.range;
+  id_file->nonce = draft.nonce;
+  id_file->id_count = locations.size();
+  std::vector<IdFileCursor> inputs;
+  inputs.emplace_back(std::move(locations));
+  for (const IdFilePointer& input : draft.id_files) {
+    inputs.push_back(open_cursor(*input, kBlocksPerSequentialRead));
+    id_file->id_count += input->id_count;
+  }
+
+  if (!has_directory_) {
+    if (auto created = file_system_.create_directories(path_); !created) return created.error();
+    has_directory_ = true;
+  }
+  const Result<DiskSpace> space = file_system_.get_disk_space(path_);
+  if (!space) return space.error();
+  if (space->available_bytes < reserve_bytes + id_file->id_count * sizeof(IdLocation) * 5 / 4) {
+    return make_error(ErrorCode::kOverloaded, "the disk has no room for {} ids: available_bytes={}", id_file->id_count,
+                      space->available_bytes);
+  }
+  const std::string temporary_path = fmt::format("{}/{:016x}.tmp", path_, draft.nonce);
+  Result<void> result = write_content(temporary_path, *id_file, std::move(inputs));
+  if (result) result = file_system_.rename_file(temporary_path, make_path(*id_file));
+  if (result && !id_file->is_small()) result = file_system_.sync_directory(path_);
+  if (result) return IdFilePointer(id_file);
+  std::ignore = file_system_.remove_file(temporary_path);
+  remove_file(*id_file);
+  return result.error();
+}
+
+Result<void> IdFileDirectory::write_content(const std::string& path, IdFile& id_file,
+                                            std::vector<IdFileCursor> inputs) const {
+  const auto file = file_system_.open_file(path, OpenMode::kTruncate);
+  if (!file) return file.error();
+  IdFileWriter writer(id_file, **file);
+  std::optional<IdLocation> previous;
+  while (IdFileCursor* input = select_next_input(inputs)) {
+    if (is_cancelled_) return Error{ErrorCode::kUnavailable, "the merger is stopping"};
+    const IdLocation location = *input->get_location();
+    input->advance_position();
+    if (!id_file.range.contains(location.timestamp) || std::exchange(previous, location) == location) continue;
+    if (auto added = writer.add_location(location); !added) return added;
+  }
+  for (const IdFileCursor& input : inputs) {
+    if (auto status = input.get_status(); !status) return status;
+  }
+  return writer.finish_file();
+}
+
+Result<void> IdFileDirectory::find_keys(const IdFile& id_file, std::span<const IdKey> keys,
+                                        std::vector<IdLocation>& matches) const {
+  IdFileCursor cursor = open_cursor(id_file, 1);
+  for (const IdKey key : keys) {
+    cursor.seek_key(key);
+    for (; cursor.get_location() != nullptr && cursor.get_location()->key == key; cursor.advance_position())
+      matches.push_back(*cursor.get_location());
+  }
+  return cursor.get_status();
+}
+
+Result<IdFilterPart> IdFileDirectory::build_filter_part(std::span<const IdFilePointer> id_files, uint32_t block_count,
+                                                        uint32_t part_index) const {
+  IdFilterPart part(count_filter_part_blocks(block_count, part_index));
+  if (part.empty())
+    return make_error(ErrorCode::kInvalidArgument, "block_count={} has no part_index={}", block_count, part_index);
+  const uint64_t first_index = part_index * kBlocksPerFilterPart;
+  for (const IdFilePointer& id_file : id_files) {
+    IdFileCursor cursor = open_cursor(*id_file, kBlocksPerSequentialRead);
+    for (cursor.seek_key((first_index << 32) / block_count << 32); cursor.get_location() != nullptr;
+         cursor.advance_position()) {
+      const IdFilterProbe probe(cursor.get_location()->key);
+      const size_t index = probe.get_block_index(block_count);
+      if (index >= first_index + part.size()) break;
+      if (index >= first_index) probe.add_to_block(part[index - first_index]);
+    }
+    if (auto status = cursor.get_status(); !status) return status.error();
+  }
+  return part;
+}
+
+}  // namespace storylog

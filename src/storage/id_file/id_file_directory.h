@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+
+#include "storage/id_file/id_file.h"
+#include "storage/id_file/id_filter.h"
+
+namespace storylog {
+
+// The id files on one merger's disk. Blocking and thread-safe.
+class IdFileDirectory {
+ public:
+  // What a new id file consists of: the distinct locations of both sources that lie in its slice and range.
+  struct Draft {
+    IdSlice slice;
+    TimeRange range;
+    uint64_t nonce = 0;
+    std::vector<IdFilePointer> id_files;
+    std::vector<std::shared_ptr<const std::vector<IdLocation>>> sections;  // Not sorted.
+  };
+
+  IdFileDirectory(FileSystem& file_system, const std::string& data_directory)
+      : file_system_(file_system), path_(data_directory + "/ids-v2") {}
+
+  // Returns the complete files, and removes the others. Must not overlap with write_file.
+  std::vector<IdFilePointer> load_files() const;
+  // Fails with kOverloaded if it would leave less than `reserve_bytes` of the disk free.
+  Result<IdFilePointer> write_file(const Draft& draft, uint64_t reserve_bytes) const;
+  void remove_file(const IdFile& id_file) const;
+  // Makes running and later calls of write_file fail, since a large one takes minutes.
+  void cancel_writes() { is_cancelled_ = true; }
+
+  // Appends the locations whose key is in the sorted `keys`.
+  Result<void> find_keys(const IdFile& id_file, std::span<const IdKey> keys, std::vector<IdLocation>& matches) const;
+  // Returns one part of the IdFilter with `block_count` blocks that has all keys of `id_files`.
+  Result<IdFilterPart> build_filter_part(std::span<const IdFilePointer> id_files, uint32_t block_count,
+                                         uint32_t part_index) const;
+
+ private:
+  std::string make_path(const IdFile& id_file) const;
+  IdFileCursor open_cursor(const IdFile& id_file, size_t blocks_per_read) const;
+  Result<void> write_content(const std::string& path, IdFile& id_file, std::vector<IdFileCursor> inputs) const;
+
+  FileSystem& file_system_;
+  const std::string path_;
+  mutable std::atomic<bool> has_directory_ = false;
+  std::atomic<bool> is_cancelled_ = false;
+};
+
+}  // namespace storylog

@@ -1,0 +1,234 @@
+// The holders of a story's id index, and the lookups that keepers send to them.
+#include <gmock/gmock.h>
+
+#include "schema/admin_messages.h"
+#include "schema/id_messages.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+class IdIndexTest : public TierCluster {
+ protected:
+  // Every id that is not in a keeper's table then needs a lookup.
+  void disable_filters() { scenario_.node_options.keeper.id_filter_bytes = 1; }
+
+  // Appends `id_count` ids at once, and returns the time until the last is acknowledged. An id that was appended
+  // before must get its original timestamp.
+  Duration append_ids(const std::string& prefix, size_t id_count = 50) {
+    const Timestamp start_time = simulator_.get_time();
+    size_t result_count = 0;
+    for (size_t index = 0; index < id_count; ++index) {
+      writer_->append_event({.operation_id = fmt::format("{}-{}", prefix, index)}, [&](const AppendResult& result) {
+        ++result_count;
+        ASSERT_TRUE(result) << result.error().message;
+        EXPECT_EQ(timestamps_.try_emplace(result->operation_id, result->timestamp).first->second, result->timestamp);
+      });
+    }
+    EXPECT_TRUE(simulator_.run_until([&] { return result_count == id_count; }, 10min));
+    return simulator_.get_time() - start_time;
+  }
+
+  void archive_ids(const std::string& prefix, size_t id_count = 50) {
+    append_ids(prefix, id_count);
+    append_events();
+    wait_until_confirmed();
+  }
+
+  std::vector<std::string> list_id_files(Host& merger) const {
+    std::vector<std::string> paths;
+    for (const std::string& name : merger.machine.get_disk().list_directory("/data/ids-v2")) {
+      if (name.starts_with(fmt::format("{:016x}", layout_.story.id.value))) paths.push_back("/data/ids-v2/" + name);
+    }
+    return paths;
+  }
+
+  std::vector<Host*> list_id_holders() {
+    std::vector<Host*> holders = list_mergers();
+    std::erase_if(holders, [this](Host* merger) { return list_id_files(*merger).empty(); });
+    return holders;
+  }
+
+  void stop_host(Host& host) {
+    host.restart_time = simulator_.get_time() + 1h;
+    host.process->kill();
+  }
+
+  void restart_keepers() {
+    simulator_.run_for(2 * scenario_.node_options.keeper.snapshot_interval);
+    for (Host& host : cluster_->get_hosts()) {
+      if (host.role == NodeRole::kKeeper) host.process->kill();
+    }
+    append_events();
+  }
+
+  void set_archive_outage(bool is_down) { simulator_.get_object_store().set_error_probability(is_down ? 1 : 0); }
+
+  std::vector<std::string> fetch_problems() {
+    return wait_for_result<ClusterStatus>(
+               [&](auto callback) { session_->call_coordinator(GetClusterStatusRequest{}, 10s, callback); })
+        ->problems;
+  }
+
+  std::map<std::string, Timestamp> timestamps_;
+};
+
+TEST_F(IdIndexTest, AnswersRetriesAndConflictsWithoutTheArchiveAndOneHolder) {
+  start_cluster();
+  archive_ids("old");
+  ASSERT_EQ(list_id_holders().size(), 2);
+  set_archive_outage(true);
+  stop_host(find_owner());
+  EXPECT_LT(append_ids("old"), 100ms);
+  std::optional<AppendResult> result;
+  writer_->append_event({.payload = "other", .operation_id = "old-7"},
+                        [&](const AppendResult& value) { result = value; });
+  ASSERT_TRUE(simulator_.run_until([&] { return result.has_value(); }));
+  EXPECT_EQ(result.value().error().code, ErrorCode::kOperationIdConflict);
+}
+
+TEST_F(IdIndexTest, HedgesLookupsWhileAHolderIsPaused) {
+  disable_filters();
+  start_cluster();
+  archive_ids("old");
+  append_ids("old");
+  for (Host* holder : list_id_holders()) {
+    simulator_.run_for(10s);
+    holder->process->pause();
+    EXPECT_LT(append_ids("old"), 50ms);
+    EXPECT_LT(append_ids(holder->get_name()), 50ms);
+    holder->process->resume();
+  }
+}
+
+TEST_F(IdIndexTest, AcceptsNewIdsWithoutMergersOnceTheFilterIsLoaded) {
+  start_cluster();
+  archive_ids("old", 5000);
+  restart_keepers();
+  append_ids("first");
+  simulator_.run_for(1s);
+  append_ids("old", 5000);
+  for (Host* merger : list_mergers()) stop_host(*merger);
+  EXPECT_LT(append_ids("second"), 100ms);
+}
+
+TEST_F(IdIndexTest, FindsIdsThatWereTrimmedWhileTheStoryWasIdle) {
+  start_cluster();
+  archive_ids("old");
+  simulator_.run_for(11min);
+  append_ids("old");
+}
+
+TEST_F(IdIndexTest, AnotherMergerAnswersWhileBothHoldersAreDown) {
+  options_.repair_after = 1h;
+  start_cluster();
+  archive_ids("old");
+  for (Host* holder : list_id_holders()) stop_host(*holder);
+  EXPECT_LT(append_ids("old"), 3s);
+}
+
+TEST_F(IdIndexTest, ReplacesAnAbsentHolderOfAnIdleStoryUntilItReturns) {
+  start_cluster();
+  archive_ids("old");
+  const std::vector<Host*> holders = list_id_holders();
+  set_archive_outage(true);
+  stop_host(*holders[0]);
+  simulator_.run_for(20s);
+  EXPECT_THAT(fetch_problems(), Contains(HasSubstr("operation id index")));
+  set_archive_outage(false);
+  simulator_.run_for(20s);
+  EXPECT_THAT(fetch_problems(), Not(Contains(HasSubstr("operation id index"))));
+  ASSERT_EQ(list_id_holders().size(), 3);
+
+  set_archive_outage(true);
+  stop_host(*holders[1]);
+  EXPECT_LT(append_ids("old"), 100ms);
+  set_archive_outage(false);
+  for (Host* holder : holders) holder->restart_time = {};
+  EXPECT_TRUE(simulator_.run_until([&] { return list_id_holders() == holders; }, 30s));
+}
+
+TEST_F(IdIndexTest, AFormerHolderAnswersUntilTheNewOnesAreComplete) {
+  start_cluster();
+  archive_ids("old");
+  const std::vector<Host*> former_holders = list_id_holders();
+  set_archive_outage(true);
+  for (int count = 0; count < 25; ++count) cluster_->start_host(NodeRole::kMerger);
+  simulator_.run_for(20s);
+  EXPECT_LT(append_ids("old"), 200ms);
+  set_archive_outage(false);
+  simulator_.run_for(20s);
+  EXPECT_EQ(list_id_holders().size(), 2);
+  EXPECT_NE(list_id_holders(), former_holders);
+}
+
+TEST_F(IdIndexTest, RebuildsDamagedFilesOfBothHolders) {
+  start_cluster();
+  archive_ids("old");
+  for (Host* holder : list_id_holders()) {
+    for (const std::string& path : list_id_files(*holder))
+      holder->machine.get_disk().find_file(path)->damage_end(0, true);
+  }
+  EXPECT_LT(append_ids("old"), 1s);
+}
+
+TEST_F(IdIndexTest, KeepsOldIdsThroughAPowerLoss) {
+  start_cluster();
+  for (int round = 0; round < 3; ++round) {
+    archive_ids(std::to_string(round));
+    simulator_.run_for(2min);
+  }
+  for (Host* merger : list_mergers()) merger->machine.cut_power();
+  set_archive_outage(true);
+  simulator_.run_for(10s);
+  for (int round = 0; round < 3; ++round) EXPECT_LT(append_ids(std::to_string(round)), 100ms);
+}
+
+TEST_F(IdIndexTest, RemovesTheFilesOfADeletedStory) {
+  start_cluster();
+  archive_ids("old");
+  ASSERT_TRUE(wait_for_result<DeleteStoryRequest::Reply>([&](auto callback) {
+    session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 1min, callback);
+  }));
+  simulator_.run_for(2min);
+  EXPECT_THAT(list_id_holders(), testing::IsEmpty());
+}
+
+TEST_F(IdIndexTest, DeletesIdFilesOfVersion1) {
+  options_.collect_interval = 20s;
+  start_cluster();
+  auto& objects = simulator_.get_object_store().get_objects();
+  objects[fmt::format("ids-v1/stories/{:016x}", layout_.story.id.value)] = "";
+  objects[fmt::format("ids-v1/{:016x}/0-1.run", layout_.story.id.value)] = "run";
+  archive_ids("old");
+  simulator_.run_for(1min);
+  EXPECT_THAT(objects, Not(Contains(testing::Key(HasSubstr("ids-v1")))));
+}
+
+TEST_F(IdIndexTest, DividesALargeStoryIntoSlices) {
+  scenario_.merger_count = 9;
+  options_.min_sliced_id_count = 500;
+  options_.ids_per_second_per_slice = 1;
+  disable_filters();
+  start_cluster();
+  int round_count = 0;
+  for (; round_count < 100; ++round_count) {
+    append_ids(std::to_string(round_count));
+    EXPECT_LT(append_ids(std::to_string(round_count / 2)), 100ms);
+    simulator_.run_for(1s);
+  }
+  EXPECT_EQ(get_catalog_record().id_slice_bits, 3);
+  EXPECT_GT(list_id_holders().size(), 4);
+  archive_ids("last");
+  restart_keepers();
+  set_archive_outage(true);
+  stop_host(find_owner());
+  for (int round = 0; round < round_count; ++round) EXPECT_LT(append_ids(std::to_string(round)), 100ms);
+}
+
+}  // namespace
+}  // namespace storylog::simulation
