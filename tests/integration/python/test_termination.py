@@ -300,3 +300,22 @@ def test_signal_bounds_the_flush_and_reports_failures(cluster, signal_keepers, s
     process.send_signal(signal_number)
     assert process.wait(60) == -signal_number  # The writer's own timeout is 120 s.
     assert "OUTCOME_UNKNOWN: 100 events failed" in process.stderr.read()
+
+
+@pytest.mark.parametrize(
+    ("last_step", "expected_status"),
+    [("pass", 0), ("signal.raise_signal(signal.SIGTERM)", -signal.SIGTERM), ("writer.flush(); os._exit(0)", 0)],
+)
+def test_events_that_wait_for_a_tick_are_flushed_in_order(count_stored_events, story, last_step, expected_status):
+    source = f"""
+        open_writer()
+        for index in range(4000):  # The rate makes the keeper announce a tick.
+            future = writer.append(str(index).ljust(2**20 if index % 1000 == 500 else 100))
+            if index % 300 == 0:
+                future.result()
+            if index % 4 == 0:
+                time.sleep(0.002)
+        {last_step}
+    """
+    assert count_stored_events(source, expected_status) == 4000
+    assert [event.json() for event in story.replay().events[1:]] == list(range(4000))
