@@ -4,6 +4,7 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "keeper/append/event_section_builder.h"
 #include "keeper/rejections.h"
 
 namespace storylog::keeper {
@@ -172,31 +173,6 @@ AppendOutcome CheckedAppend::decide_outcome(const StoredShard& shard, size_t ind
   return {AppendStatus::kStored, 1, stored_event.timestamp};
 }
 
-// A digest lacks the operation id, which the index needs for an event that is not later than all others.
-bool CheckedAppend::can_store_frames(const ShardRecord& proposed_record, const AppendReply& reply) const {
-  return !call_.record_frames.empty() && reply.outcomes.front().timestamp > proposed_record.highest_timestamp &&
-         !has_supplied_timestamp();
-}
-
-SharedBytes CheckedAppend::encode_with_digests(const StoredShard& shard) const {
-  STORYLOG_COVER("keeper.frames_stored");
-  const IdTable& ids = shard.ids->get_table();
-  std::vector<EventDigest> digests;
-  digests.reserve(events_.size());
-  for (size_t index = 0; index < events_.size(); ++index) {
-    const EventView& event = events_[index];
-    const IdEntry reservation = ids.get_entry(ids.get_end_sequence() - events_.size() + index);
-    digests.push_back({.fingerprint = reservation.record.fingerprint,
-                       .content_checksum = reservation.record.content_checksum,
-                       .record_size = static_cast<uint32_t>(event.get_record_size()),
-                       .frame_index = static_cast<uint8_t>(call_.frame_indexes[index]),
-                       .needs_id_record = reservation.needs_id_record ? 1U : 0U,
-                       .kind_hash = compute_field_hash(event.kind),
-                       .run_id_hash = compute_field_hash(event.run_id)});
-  }
-  return SharedBytes(encode_compressed_events(digests, call_.record_frames.view()));
-}
-
 CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Timestamp partition_clock,
                                                     Proposer& proposer) const {
   Decision decision;
@@ -204,37 +180,23 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
   decision.reply.window_end = shard.record.get_window_end(partition_clock);
   decision.reply.cluster_time = partition_clock;
 
-  // Each run of consecutive accepted records becomes one section, which refers to the request's bytes.
-  size_t run_offset = 0;
-  size_t run_bytes = 0;
-  Timestamp highest_timestamp;
+  EventSectionBuilder sections(call_, has_supplied_timestamp(), proposer);
+  const IdTable& ids = shard.ids->get_table();
   Timestamp future_id_time;
-  const auto propose_run = [&] {
-    if (run_bytes == 0) return;
-    const ShardId shard_id = shard.record.shard.id;
-    if (run_bytes == call_.records.size() && can_store_frames(*proposer.find_shard(shard_id), decision.reply)) {
-      proposer.add_events(shard_id, SectionType::kCompressedEvents, encode_with_digests(shard), highest_timestamp);
-    } else {
-      proposer.add_events(shard_id, SectionType::kEvents, call_.records.substr(run_offset, run_bytes),
-                          highest_timestamp);
-    }
-    decision.stored_bytes += run_bytes;
-  };
   for (size_t index = 0; index < events_.size(); ++index) {
     const Timestamp id_time = id_check_.get_ids()[index].id_time;
     const AppendOutcome outcome = decide_outcome(shard, index, decision.reply, proposer);
     add_outcome(decision.reply.outcomes, outcome);
     if (outcome.status == AppendStatus::kStored) {
       ++decision.stored_count;
-      run_bytes += events_[index].get_record_size();
-      highest_timestamp = std::max(highest_timestamp, outcome.timestamp);
+      decision.stored_bytes += events_[index].get_record_size();
+      sections.add_event(events_[index], ids.get_entry(ids.get_end_sequence() - 1));
       if (id_time > outcome.timestamp + kMaxIdLead) future_id_time = std::max(future_id_time, id_time);
     } else {
-      propose_run();
-      run_offset += std::exchange(run_bytes, 0) + events_[index].get_record_size();
+      sections.skip_event(events_[index]);
     }
   }
-  propose_run();
+  sections.propose_section();
   if (decision.stored_count > 0) proposer.raise_id_times(shard, future_id_time, id_check_.get_min_id_horizon(shard));
   return decision;
 }

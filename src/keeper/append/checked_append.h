@@ -61,9 +61,6 @@ class CheckedAppend {
   const IdRecord* find_original(const StoredShard& shard, size_t index) const;
   AppendOutcome decide_outcome(const StoredShard& shard, size_t index, const AppendReply& bounds,
                                Proposer& proposer) const;
-  // Both require that all events were just stored.
-  bool can_store_frames(const ShardRecord& proposed_record, const AppendReply& reply) const;
-  SharedBytes encode_with_digests(const StoredShard& shard) const;
 
   AppendCall call_;
   std::vector<EventView> events_;

@@ -78,7 +78,8 @@ class EntryBuilder {
 struct EventDigest {
   IdFingerprint fingerprint;
   uint64_t content_checksum;
-  uint32_t record_size : 30;
+  uint32_t record_size : 29;
+  uint32_t is_skipped : 1;  // The record is a duplicate or was refused. Only its size and frame are set.
   uint32_t frame_index : 1;
   uint32_t needs_id_record : 1;
   uint16_t kind_hash;

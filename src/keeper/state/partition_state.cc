@@ -29,6 +29,10 @@ Result<void> index_digests(StoredShard& shard, const LogEntry& entry, const Entr
   for (IndexEntry& next : next_entries) next.content_offset = 0;
   for (const EventDigest& digest : events->digests) {
     IndexEntry& next = next_entries[digest.frame_index];
+    if (digest.is_skipped != 0) {
+      next.content_offset += digest.record_size;
+      continue;
+    }
     next.timestamp = section.first_stamp + Duration(new_events.size());
     next.size = digest.record_size;
     next.kind_hash = digest.kind_hash;

@@ -133,6 +133,25 @@ TEST_F(CompressedAppendTest, ANewLeaderFindsDuplicatesAndConflictsFromTheDigests
   expect_stored_events(kMiB);
 }
 
+TEST_F(CompressedAppendTest, KeepsTheFramesOfABatchWithDuplicatesAndConflicts) {
+  std::vector<TestEvent> events = make_batch("id");
+  const std::vector<EventOutcome> originals = append_batch({events[0], events[7], events[40], events[99]});
+  events[40].payload += "changed";
+  events[60] = events[59];
+  std::vector<EventOutcome> outcomes = append_batch(events);
+  EXPECT_EQ(outcomes[40], EventOutcome(AppendStatus::kConflict, originals[2].second));
+  EXPECT_EQ(stored_events_.size(), 99);
+
+  change_leader(kFirstPartition, 1);
+  for (auto& [status, timestamp] : outcomes) {
+    if (status == AppendStatus::kStored) status = AppendStatus::kDuplicate;
+  }
+  EXPECT_EQ(append_batch(events), outcomes);
+  expect_stored_events(kMiB, {.kinds = {"rare"}});
+  for (const uint32_t max_page_bytes : {1, 1'000'000}) expect_stored_events(max_page_bytes);
+  EXPECT_LT(received_bytes_, encode_events(stored_events_).size() / 4);
+}
+
 TEST_F(CompressedAppendTest, OrdersBatchesWithAndBeforeSuppliedTimestamps) {
   std::vector<TestEvent> events = make_batch("supplied");
   events[10].timestamp = events[20].timestamp = simulator_.get_time() + kWindow;

@@ -36,7 +36,7 @@ TEST(EntryFormatTest, CompressesOnlyAnEntryThatIsMostlyUncompressed) {
 }
 
 TEST(EntryFormatTest, WritesDigestsInTheDocumentedLayout) {
-  const EventDigest digest{{1, 2}, 3, 4, 1, 0, 5, 6};
+  const EventDigest digest{{1, 2}, 3, 4, 0, 1, 0, 5, 6};
   std::string frames;
   append_zstd_frame(frames, "common");
   append_zstd_frame(frames, "rare");
@@ -45,6 +45,8 @@ TEST(EntryFormatTest, WritesDigestsInTheDocumentedLayout) {
                               "\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x04\0\0\x40\x05\0\x06\0"sv) +
                       frames);
   EXPECT_EQ(view_bytes(EventDigest{.needs_id_record = 1}).substr(24, 4), "\0\0\0\x80"sv);
+  EXPECT_EQ(view_bytes(EventDigest{.is_skipped = 1})[27], '\x20');
+  EXPECT_EQ(view_bytes(EventDigest{.needs_id_record = 1})[27], '\x80');
   EXPECT_EQ(view_bytes(parse_compressed_events(body)->digests.at(0)), view_bytes(digest));
   EXPECT_EQ(*decompress_zstd_frame(parse_compressed_events(body)->frames[1]), "rare");
   for (size_t size = 0; size < body.size(); ++size) EXPECT_FALSE(parse_compressed_events(body.substr(0, size)));
