@@ -199,6 +199,7 @@ PartitionLoad PartitionReplica::make_load_report() const {
   report.committed_through = partition_.state.get_clock();
   report.commit_lag = std::max<Duration>(partition_.keeper.node.clock.get_time() - report.committed_through, 0s);
   if (const Result<void> intact = partition_.log.check_intact(); !intact) report.loss_cause = intact.error().message;
+  report.is_table_nearly_full = leadership_ && leadership_->proposer.is_table_nearly_full();
   if (leadership_) leadership_->load_meter.fill_report(partition_.state, report);
   return report;
 }

@@ -2,56 +2,23 @@
 
 #include <algorithm>
 
-#include "schema/keeper_control_messages.h"
-
 namespace storylog::keeper {
-namespace {
-
-constexpr double kMaxUsableCoreCount = 4;  // A keeper gains nothing from further idle cores.
-constexpr double kMaxCoresPerLoop = 8;     // The machine's CPU time for each second of the event loop's.
-
-void add_sample(double& average, double sample) { average = (average + std::clamp(sample, 0.0, 1.0)) / 2; }
-
-}  // namespace
 
 ResourceMonitor::ResourceMonitor(const NodeContext& node, const KeeperOptions& options)
     : node_(node),
       options_(options),
       sample_time_(node.runtime.get_monotonic_time()),
-      busy_time_(node.runtime.get_busy_time()),
-      machine_time_(node.runtime.read_machine_cpu_time()),
+      cpu_meter_(node.runtime.get_busy_time(), node.runtime.read_machine_cpu_time()),
       worker_(node.runtime.create_worker_pool("disk-space", 1)) {
   refresh_disk_space();
 }
 
 Duration ResourceMonitor::take_sample() {
   const MonotonicTime now = node_.runtime.get_monotonic_time();
-  const Duration busy_time = node_.runtime.get_busy_time();
   const Duration interval = std::max<Duration>(now - std::exchange(sample_time_, now), 1ms);
-  const double utilization = std::chrono::duration<double>(busy_time - std::exchange(busy_time_, busy_time)) / interval;
-  add_sample(loop_utilization_, utilization);
-  sample_machine(interval);
+  cpu_meter_.add_sample(interval, node_.runtime.get_busy_time(), node_.runtime.read_machine_cpu_time());
   refresh_disk_space();
   return interval;
-}
-
-void ResourceMonitor::sample_machine(Duration interval) {
-  const MachineCpuTime previous = std::exchange(machine_time_, node_.runtime.read_machine_cpu_time());
-  const double busy_cores = 1.0 * (machine_time_.busy - previous.busy) / interval;
-  const double stolen_cores = 1.0 * (machine_time_.stolen - previous.stolen) / interval;
-  const double idle_cores = 1.0 * (machine_time_.idle - previous.idle) / interval;
-  core_count_ = std::max(busy_cores + stolen_cores + idle_cores, 1.0);
-  const double usable_cores = std::min(core_count_, kMaxUsableCoreCount);
-  add_sample(machine_utilization_, 1 - (core_count_ - busy_cores) / usable_cores);
-  add_sample(stolen_share_, stolen_cores / core_count_);
-}
-
-double ResourceMonitor::get_own_utilization() const {
-  return std::min(get_cpu_utilization(), loop_utilization_ * std::max(kMaxCoresPerLoop / core_count_, 1.0));
-}
-
-double ResourceMonitor::get_utilization() const {
-  return std::min(get_cpu_utilization() + KeeperLoad::kStolenTimeWeight * stolen_share_, 1.0);
 }
 
 void ResourceMonitor::refresh_disk_space() {

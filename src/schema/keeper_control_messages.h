@@ -234,10 +234,12 @@ struct PartitionLoad {
   Timestamp committed_through;            // The clock of the last applied entry, or the epoch if none.
   Duration commit_lag{};                  // The age of `committed_through`.
   Duration commit_latency{};  // The mean time from the creation of a recent entry to its commit. Zero unless leading.
-  std::string loss_cause;     // Not empty while committed entries are lost on every keeper.
+  bool is_table_nearly_full = false;  // No more shards should be placed in the partition. False unless leading.
+  std::string loss_cause;             // Not empty while committed entries are lost on every keeper.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, is_leader), (4, is_caught_up), (5, shard_count), (6, load),
-                  (7, busiest_shards), (8, committed_through), (9, commit_lag), (10, commit_latency), (20, loss_cause))
+                  (7, busiest_shards), (8, committed_through), (9, commit_lag), (10, commit_latency),
+                  (11, is_table_nearly_full), (20, loss_cause))
 };
 
 struct KeeperLoad {

@@ -52,6 +52,7 @@ LoadModel::LoadModel(const ClusterView& view, uint64_t seed) : unit_cost_(fit_un
     const PartitionLoad* load = view.find_leader_load(record);
     if (load == nullptr) continue;
     partition.shard_count = load->shard_count;
+    partition.is_table_nearly_full = load->is_table_nearly_full;
     max_shard_count_ = std::max(max_shard_count_, partition.shard_count);
     double cost = unit_cost_ * compute_work_rate(load->load);
     for (const ShardLoad& shard : load->busiest_shards) {
@@ -59,6 +60,10 @@ LoadModel::LoadModel(const ClusterView& view, uint64_t seed) : unit_cost_(fit_un
     }
     add_cost(id, cost);
   }
+}
+
+size_t LoadModel::count_partitions_with_table_space() const {
+  return std::ranges::count_if(partitions_, [](const auto& entry) { return !entry.second.is_table_nearly_full; });
 }
 
 double LoadModel::compute_mean_utilization() const {
@@ -106,11 +111,11 @@ double LoadModel::compute_placement_weight(const PartitionEstimate& partition) c
 PartitionId LoadModel::place_shard(ShardCounts& shard_counts) {
   STORYLOG_CHECK(!partitions_.empty());
   PartitionId best_partition;
-  std::pair<uint32_t, double> best_rank(std::numeric_limits<uint32_t>::max(), 0);
+  std::tuple<bool, uint32_t, double> best_rank(true, std::numeric_limits<uint32_t>::max(), 0);
   for (const auto& [id, partition] : partitions_) {
     const auto count = shard_counts.find(id);
-    const std::pair rank(count == shard_counts.end() ? 0 : count->second,
-                         partition.placed_count / compute_placement_weight(partition));
+    const std::tuple rank(partition.is_table_nearly_full, count == shard_counts.end() ? 0 : count->second,
+                          partition.placed_count / compute_placement_weight(partition));
     if (rank >= best_rank) continue;
     best_partition = id;
     best_rank = rank;
@@ -126,7 +131,8 @@ std::optional<PartitionId> LoadModel::find_destination(const ShardCounts& exclud
   for (const auto& [id, partition] : partitions_) {
     const double load = compute_load(partition);
     const KeeperEstimate& leader = keepers_[partition.member_indexes.front()];
-    if (load >= min_load || leader.is_slow || leader.is_full || excluded.contains(id)) continue;
+    if (load >= min_load || leader.is_slow || leader.is_full || partition.is_table_nearly_full || excluded.contains(id))
+      continue;
     destination = id;
     min_load = load;
   }

@@ -27,6 +27,7 @@ class LoadModel {
   LoadModel(const ClusterView& view, uint64_t seed);
 
   size_t get_partition_count() const { return partitions_.size(); }
+  size_t count_partitions_with_table_space() const;
   bool has_partition(PartitionId partition) const { return partitions_.contains(partition); }
   // Of the leaders that are not slow.
   double compute_mean_utilization() const;
@@ -35,9 +36,10 @@ class LoadModel {
   double estimate_cost(const ShardLoad& shard, Duration forecast_time = kForecastTime) const;
 
   // Chooses a partition for a shard of unknown rate, among those with the fewest `shard_counts`, and counts it there.
-  // Successive calls spread shards in proportion to the keepers' spare capacity. Requires a partition.
+  // Successive calls spread shards in proportion to the keepers' spare capacity. A partition whose shard table
+  // is nearly full is chosen only if all are. Requires a partition.
   PartitionId place_shard(ShardCounts& shard_counts);
-  // Returns the least loaded partition outside `excluded` whose leader is not slow.
+  // Returns the least loaded partition outside `excluded` that has room for a shard and whose leader is not slow.
   std::optional<PartitionId> find_destination(const ShardCounts& excluded) const;
 
   // These require has_partition(`partition`).
@@ -57,6 +59,7 @@ class LoadModel {
   struct PartitionEstimate {
     std::vector<size_t> member_indexes;  // Into keepers_. The first is the leader.
     double cost = 0;
+    bool is_table_nearly_full = false;
     uint64_t shard_count = 0;
     double placed_count = 0;  // Starts at a random fraction.
   };

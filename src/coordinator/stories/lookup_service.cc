@@ -36,6 +36,7 @@ Error make_overload_error() {
 LookupService::LookupService(CoordinatorContext& context, StoryDriver& driver) : context_(context), driver_(driver) {
   RpcServer& server = context.node.server;
   server.register_handler<ResolveStoryRequest>(std::bind_front(&LookupService::resolve_story, this));
+  server.register_handler<DelegateCreationRequest>(std::bind_front(&LookupService::create_delegated_story, this));
   server.register_handler<GetStoryRequest>(std::bind_front(&LookupService::get_story, this));
   server.register_handler<GetStoryStatusesRequest>(std::bind_front(&LookupService::get_story_statuses, this));
   server.register_handler<ListStoryRecordsRequest>(std::bind_front(&LookupService::list_story_records, this));
@@ -73,11 +74,25 @@ void LookupService::create_story(const ResolveStoryRequest& request, const Respo
   }
   const auto create = [this, path,
                        supplies_timestamps = request.supplies_timestamps](const Callback<ResolveStoryReply>& callback) {
-    driver_.create_story(path, std::nullopt, supplies_timestamps, [=, this](const Result<StoryRecord>& record) {
+    driver_.delegate_or_create_story({path, supplies_timestamps}, [=, this](const Result<StoryRecord>& record) {
       callback(record ? make_resolve_reply({path, true}, *record) : record.error());
     });
   };
   creations_.join_request(path, create, std::bind_front(&Responder<ResolveStoryReply>::send_result, responder));
+}
+
+void LookupService::create_delegated_story(const DelegateCreationRequest& request,
+                                           const Responder<DelegateCreationReply>& responder) {
+  if (auto valid = validate_resolved_path(request.path); !valid) return responder.send_error(valid.error());
+  const auto send_cached_record = [this, responder, key = make_story_key(request.path)] {
+    const StoredRecord<StoryRecord> stored = context_.stories.get_records().get_stored_record(key);
+    responder.send_reply({stored.record.value(), stored.revision});
+  };
+  const StoryRecord* cached = context_.stories.find_story(request.path);
+  if (cached != nullptr && cached->state != StoryState::kCreating) return send_cached_record();
+  driver_.create_story_locally(request, [=](const Result<StoryRecord>& record) {
+    record ? send_cached_record() : responder.send_error(record.error());
+  });
 }
 
 Result<ResolveStoryReply> LookupService::make_resolve_reply(const ResolveStoryRequest& request,

@@ -20,6 +20,8 @@ class LookupService {
 
   void resolve_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
   void create_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
+  void create_delegated_story(const DelegateCreationRequest& request,
+                              const Responder<DelegateCreationReply>& responder);
   Result<ResolveStoryReply> make_resolve_reply(const ResolveStoryRequest& request, const StoryRecord& record);
   void get_story(const GetStoryRequest& request, const Responder<GetStoryReply>& responder);
   void get_story_statuses(const GetStoryStatusesRequest& request, const Responder<GetStoryStatusesReply>& responder);

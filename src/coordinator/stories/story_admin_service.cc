@@ -31,8 +31,9 @@ Result<void> validate_settings(const StorySettings& settings) {
 Result<StorySummary> summarize_created_story(const StoryRecord& record, const StorySettings& settings) {
   const StoryDescriptor& story = record.story;
   if (!is_active(record)) {
-    return make_error(ErrorCode::kUnavailable, "cannot create story {:?}: {}", story.path,
-                      is_settled(record) ? "no partition has a live leader" : "its deletion is unfinished");
+    return make_error(
+        ErrorCode::kUnavailable, "cannot create story {:?}: {}", story.path,
+        is_settled(record) ? "no partition has a live leader and room for a shard" : "its deletion is unfinished");
   }
   if (settings.acceptance_window && settings.acceptance_window != story.acceptance_window) {
     return make_error(ErrorCode::kInvalidArgument, "story {:?} exists with acceptance_window={}, which cannot change",

@@ -33,7 +33,7 @@ void check_transition(const StoryRecord& previous, const StoryRecord& next) {
 }  // namespace
 
 StoryCache::StoryCache(Runtime& runtime, MetadataStore& store)
-    : store_(store),
+    : store_(runtime, store),
       records_(runtime, store, kStoryPrefix, [this](const StoryRecord* previous, const StoryRecord* current) {
         if (previous != nullptr) remove_from_indexes(*previous);
         if (current != nullptr) add_to_indexes(*current);
@@ -56,6 +56,10 @@ void StoryCache::update_story(const CallbackScope& scope, const std::string& pat
         records_.observe_record(key, *stored);
         callback(records_.find_record(key));
       });
+}
+
+void StoryCache::observe_story(const StoryRecord& record, Revision revision) {
+  records_.observe_record(make_story_key(record.story.path), {record, revision});
 }
 
 const StoryRecord* StoryCache::find_story(std::string_view path) const {

@@ -6,6 +6,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "metadata/batching_store.h"
 #include "metadata/record_cache.h"
 #include "schema/story.h"
 
@@ -19,6 +20,9 @@ class StoryCache {
   // Runs update_record, and yields the cached record, or null. It is no older than the result of the update.
   void update_story(const CallbackScope& scope, const std::string& path, RecordMutation<StoryRecord> mutation,
                     Callback<const StoryRecord*> callback);
+
+  // Takes a record that another coordinator has read or written at `revision`, unless the cache is newer.
+  void observe_story(const StoryRecord& record, Revision revision);
 
   const RecordCache<StoryRecord>& get_records() const { return records_; }
   const StoryRecord* find_story(std::string_view path) const;
@@ -35,7 +39,7 @@ class StoryCache {
   void add_to_indexes(const StoryRecord& record);
   void remove_from_indexes(const StoryRecord& record);
 
-  MetadataStore& store_;
+  BatchingStore store_;
   std::unordered_map<StoryId, const StoryRecord*> records_by_id_;
   std::set<StoryId> unsettled_stories_;
   std::set<StoryId> split_stories_;

@@ -13,7 +13,7 @@
 namespace storylog {
 namespace {
 
-constexpr size_t kMaxPendingCallCount = 1024;
+constexpr size_t kMaxPendingCallCount = 8192;
 
 }  // namespace
 
@@ -36,11 +36,20 @@ StoryRecord StoryDriver::make_story_record(const std::string& path, const StoryS
   LoadModel& model = context_.cluster.get_load_model();
   const uint64_t expected_rate = std::max<uint64_t>(settings.expected_events_per_second.value_or(0), 1);
   const uint64_t required_count = (expected_rate - 1) / std::max<uint64_t>(options.expected_rate_per_shard, 1) + 1;
-  record.target_shard_count = std::min<uint64_t>({required_count, model.get_partition_count(), kMaxShardCount});
+  record.target_shard_count =
+      std::min<uint64_t>({required_count, model.count_partitions_with_table_space(), kMaxShardCount});
   record.min_shard_count = record.target_shard_count;
   record.shards = place_shards(record.target_shard_count, model);
   initialize_first_shards(record.shards, context_.node.runtime);
   return record;
+}
+
+Error StoryDriver::make_creation_error(const std::string& path) {
+  const bool has_leader = context_.cluster.get_load_model().get_partition_count() > 0;
+  const std::string cause =
+      has_leader ? "the shard table of every partition is full; add keepers or delete stories"
+                 : find_keeper_machine_problem(context_.cluster.get_view()).value_or("no partition has a live leader");
+  return make_error(ErrorCode::kUnavailable, "cannot create story {:?}: {}", path, cause);
 }
 
 void StoryDriver::create_story(const std::string& path, const std::optional<StorySettings>& settings,
@@ -48,7 +57,7 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
   const auto mutation = [=, this](bool may_repeat_claims, std::optional<StoryRecord>& record,
                                   Transaction& transaction) {
     const bool is_path_free = !record || (settings && record->state == StoryState::kDeleted);
-    if (!is_path_free || context_.cluster.get_load_model().get_partition_count() == 0) return false;
+    if (!is_path_free || context_.cluster.get_load_model().count_partitions_with_table_space() == 0) return false;
     const Timestamp deleted_at = record ? record->deleted_at : Timestamp();
     record = make_story_record(path, settings.value_or(StorySettings()));
     record->expired_through = deleted_at;
@@ -60,9 +69,7 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
   };
   const auto on_created = [this, path, callback = std::move(callback)](Result<StoryRecord> record) {
     if (record || record.error().code != ErrorCode::kNotFound) return callback(std::move(record));
-    callback(make_error(
-        ErrorCode::kUnavailable, "cannot create story {:?}: {}", path,
-        find_keeper_machine_problem(context_.cluster.get_view()).value_or("no partition has a live leader")));
+    callback(make_creation_error(path));
   };
   const auto create_record = [=, this](const Result<StoredRecord<UnknownTimeRecord>>& unknown_time) {
     if (!unknown_time) return on_created(unknown_time.error());
@@ -73,11 +80,27 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
   read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey, scope_.bind(create_record));
 }
 
+void StoryDriver::create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback) {
+  const auto create = [this, request](Callback<StoryRecord> on_created) {
+    create_story(request.path, std::nullopt, request.supplies_timestamps, std::move(on_created));
+  };
+  creations_.join_request(request.path, create, std::move(callback));
+}
+
+void StoryDriver::delegate_or_create_story(const DelegateCreationRequest& request,
+                                           const Callback<StoryRecord>& callback) {
+  if (!delegator_.should_delegate(request.path)) return create_story_locally(request, callback);
+  delegator_.delegate_creation(request, [=, this] {
+    const StoryRecord* record = context_.stories.find_story(request.path);
+    record != nullptr&& is_active(*record) ? callback(*record) : create_story_locally(request, callback);
+  });
+}
+
 void StoryDriver::change_story(const std::string& path, StoryChange change, Wait wait, Callback<StoryRecord> callback) {
   const auto mutation = [change = std::move(change)](std::optional<StoryRecord>& record, Transaction&) {
     return record && change(*record);
   };
-  update_and_wait(path, mutation, {wait, std::move(callback)});
+  update_and_wait(path, mutation, {wait, std::move(callback), /*may_delegate=*/true});
 }
 
 void StoryDriver::read_story(const std::string& path, Wait wait, Callback<StoryRecord> callback) {
@@ -119,6 +142,14 @@ void StoryDriver::update_and_wait(const std::string& path, RecordMutation<StoryR
 }
 
 void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waiter waiter) {
+  if (std::exchange(waiter.may_delegate, false) && context_.stories.find_story(path)->state == StoryState::kCreating &&
+      !operations_.contains(path) && delegator_.should_delegate(path)) {
+    return delegator_.delegate_creation({path}, [=, this] {
+      const StoryRecord* record = context_.stories.find_story(path);
+      if (record == nullptr) return waiter.callback(make_missing_story_error(path, nullptr));
+      waiter.is_satisfied(*record) ? waiter.callback(*record) : add_waiter(path, read_time, waiter);
+    });
+  }
   RunningOperation& running = operations_[path];
   running.waiters.push_back(std::move(waiter));
   if (running.operation) return;

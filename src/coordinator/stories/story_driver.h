@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/stories/creation_delegator.h"
 #include "coordinator/stories/story_operation.h"
 #include "storylog/admin_types.h"
 
@@ -25,6 +26,11 @@ class StoryDriver {
   void create_story(const std::string& path, const std::optional<StorySettings>& settings, bool supplies_timestamps,
                     Callback<StoryRecord> callback);
 
+  // Creates a story for its first append. Concurrent calls share one creation.
+  void create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback);
+  // The same, unless the creator of the story's chronicle does so in time.
+  void delegate_or_create_story(const DelegateCreationRequest& request, const Callback<StoryRecord>& callback);
+
   // Applies `change` to the current record, and yields the record once `wait` is satisfied, or kNotFound.
   void change_story(const std::string& path, StoryChange change, Wait wait, Callback<StoryRecord> callback);
   void read_story(const std::string& path, Wait wait, Callback<StoryRecord> callback);
@@ -35,6 +41,7 @@ class StoryDriver {
   struct Waiter {
     Wait wait = Wait::kUntilSettled;
     Callback<StoryRecord> callback;
+    bool may_delegate = false;  // An unfinished creation is first left to its creator.
 
     bool is_satisfied(const StoryRecord& record) const;
   };
@@ -44,11 +51,15 @@ class StoryDriver {
   };
 
   StoryRecord make_story_record(const std::string& path, const StorySettings& settings);
+  // Explains why no partition can take a new story.
+  Error make_creation_error(const std::string& path);
   void update_and_wait(const std::string& path, RecordMutation<StoryRecord> mutation, Waiter waiter);
   void add_waiter(const std::string& path, Timestamp read_time, Waiter waiter);
   void notify_waiters(const std::string& path, const Result<void>& progress);
 
   CoordinatorContext& context_;
+  CreationDelegator delegator_{context_};
+  RequestCoalescer<std::string, StoryRecord> creations_;  // By path.
   std::map<std::string, RunningOperation> operations_;
   size_t pending_call_count_ = 0;
   CallbackScope scope_;

@@ -45,6 +45,8 @@ void Proposer::update_shard(ShardRecord record) {
 
 bool Proposer::can_add_shard() const { return table_bytes_ < kMaxTableBytes; }
 
+bool Proposer::is_table_nearly_full() const { return table_bytes_ >= kMaxTableBytes - kMaxTableBytes / 6; }
+
 Timestamp Proposer::allocate_stamp() {
   const Timestamp stamp = log_.allocate_timestamp();
   if (allocated_stamps_ == 0ns) first_stamp_ = stamp;

@@ -27,6 +27,8 @@ class Proposer {
   void update_shard(ShardRecord record);
   // Returns false if another shard could make the snapshot exceed the size limit of an entry.
   bool can_add_shard() const;
+  // The remaining space is for the shards that coordinators place before they learn of this, and for handoffs.
+  bool is_table_nearly_full() const;
 
   // Returns the stamp for the next record with kUnstamped in the next call of add_events.
   Timestamp allocate_stamp();

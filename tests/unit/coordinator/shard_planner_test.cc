@@ -63,6 +63,17 @@ TEST_F(ShardPlannerTest, GivesTheIdOwnerOfALargeStoryASmallHashRange) {
   for (const ShardDescriptor& part : parts) EXPECT_EQ(get_hash_count(part.hash_range), 1U);
 }
 
+TEST_F(ShardPlannerTest, PlacesNoShardInANearlyFullTable) {
+  for (auto& [name, node] : get_view().nodes) {
+    for (PartitionLoad& load : node.load.partitions) load.is_table_nearly_full = load.partition != PartitionId{8};
+  }
+  get_view().nodes.at(get_view().partitions.at(PartitionId{8}).homes.front().name).averages.utilization = 0.9;
+  LoadModel model(get_view(), 1);
+  EXPECT_EQ(model.count_partitions_with_table_space(), 1U);
+  for (const ShardDescriptor& shard : place_shards(20, model)) EXPECT_EQ(shard.partition, PartitionId{8});
+  EXPECT_EQ(model.find_destination({}), PartitionId{8});
+}
+
 TEST_F(ShardPlannerTest, SpreadsNewStoriesAndAvoidsBusySlowAndAbsentLeaders) {
   get_keeper(0).averages.utilization = 0.95;
   stop_keeper(1, 1s);

@@ -68,6 +68,30 @@ TEST_F(StoryLifecycleTest, RacingCoordinatorsAgreeDespiteAmbiguousCommits) {
   expect_operation_ids("lab", operation_ids);
 }
 
+TEST_F(StoryLifecycleTest, BurstOfCreationsOnAllCoordinatorsNeedsFewTransactions) {
+  start_cluster(4, 3);
+  simulator_.run_for(2s);
+  std::vector<std::string> paths(1000);
+  for (size_t index = 0; index < paths.size(); ++index) {
+    paths[index] = fmt::format("lab/story-{}", index);
+    send_to_all_coordinators(ResolveStoryRequest{paths[index], true});
+  }
+  for (const std::string& path : paths) ASSERT_TRUE(wait_until([&] { return is_active(read_story_record(path)); }));
+  const MetadataTraffic& traffic = simulator_.get_metadata().get_traffic().at("stories");
+  EXPECT_LT(traffic.read_count + traffic.transaction_count, 100U);
+}
+
+TEST_F(StoryLifecycleTest, CreatesStoryWhileItsCreatorIsPaused) {
+  start_cluster(3, 3);  // The mirrors of the other two suffice.
+  simulator_.run_for(2s);
+  cluster_->get_host("coordinator-1").process->pause();
+  for (int index = 0; index < 16; ++index) send_request(0, ResolveStoryRequest{fmt::format("lab-{}/s", index), true});
+  simulator_.run_for(1s);
+  for (int index = 0; index < 16; ++index) {
+    EXPECT_TRUE(is_active(read_story_record(fmt::format("lab-{}/s", index))));
+  }
+}
+
 TEST_F(StoryLifecycleTest, OnlyExplicitCreationReusesDeletedName) {
   start_cluster(3);
   const Timestamp timestamp = *append_event("lab/sweep", "old");

@@ -128,6 +128,22 @@ TEST_F(KeeperLoadTest, ReportsAShardWithDelayedAppendsAsOverloaded) {
   EXPECT_FALSE(partition.busiest_shards[1].is_overloaded);
 }
 
+TEST_F(KeeperLoadTest, ReportsTheOfferedRateAndWhetherOneWriterDominates) {
+  for (const uint32_t first_writer_event_count : {1, 61}) {
+    for (uint64_t index = 0; index < 400; ++index) {
+      AppendRequest request = make_append_request();
+      request.writer = WriterId{1 + index % 4};
+      request.offered_event_count = index % 4 == 0 ? first_writer_event_count : 1;
+      send_append(request, {{fmt::format("{}/{}", first_writer_event_count, index)}});
+      simulator_.run_for(2500us);
+    }
+    const ShardLoad shard =
+        wait_for_reply(send_request(0, GetKeeperLoadRequest()))->partitions.at(0).busiest_shards.at(0);
+    EXPECT_NEAR(shard.offered_events_per_second / 100.0 / (first_writer_event_count + 3), 1, 0.1);
+    EXPECT_EQ(shard.writer_count, first_writer_event_count == 1 ? 4 : 1);
+  }
+}
+
 TEST_F(KeeperLoadTest, ShedsAppendsWhileCommitsStallAndRejectsTheQueueWhenDeposed) {
   const PendingResponse<AppendReply> queued_response = fill_commit_backlog();
   simulator_.run_for(1s);

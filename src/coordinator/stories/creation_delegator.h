@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+
+#include "coordinator/coordinator_context.h"
+#include "runtime/request_coalescer.h"
+#include "schema/clock_messages.h"
+#include "schema/creation_messages.h"
+
+namespace storylog {
+
+// Leaves the creation of a chronicle's stories to one coordinator, its creator. A new story's writers and readers ask
+// all coordinators at once, which would otherwise repeat each other's steps and make each other's batches fail.
+//
+// This only saves work. Coordinators need not agree on the creator, and any of them may create any story.
+class CreationDelegator {
+ public:
+  explicit CreationDelegator(CoordinatorContext& context) : context_(context) {}
+
+  // Returns whether the creator of the story is another coordinator.
+  bool should_delegate(std::string_view path) { return find_creator(path).name != context_.node.self.name; }
+  // Runs `on_finished` once the creator's record is in the story cache, or the creator has failed or timed out.
+  void delegate_creation(const DelegateCreationRequest& request, Task on_finished);
+
+ private:
+  const NodeRecord& find_creator(std::string_view path);
+  void send_request(const DelegateCreationRequest& request, const Callback<void>& callback);
+
+  CoordinatorContext& context_;
+  RequestCoalescer<std::string, void> requests_;  // By path.
+  RequestCoalescer<Address, GetTimeReply> probes_;
+  Address silent_creator_;  // The last one whose probe failed.
+  MonotonicTime silence_time_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,58 @@
+#include "metadata/batching_store.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "simulator/simulator.h"
+
+namespace storylog {
+namespace {
+
+class BatchingStoreTest : public testing::Test {
+ protected:
+  // Creates all `keys` concurrently, and returns the outcome of each transaction.
+  std::vector<std::optional<Revision>> create_keys(const std::vector<std::string>& keys) {
+    std::vector<std::optional<Revision>> revisions(keys.size());
+    size_t result_count = 0;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      store_.commit_transaction({{{keys[index], Revision{}}}, {{keys[index], std::to_string(index)}}},
+                                [&, index](const Result<std::optional<Revision>>& revision) {
+                                  revisions[index] = *revision;
+                                  ++result_count;
+                                });
+    }
+    EXPECT_TRUE(simulator_.run_until([&] { return result_count == keys.size(); }));
+    return revisions;
+  }
+
+  Simulator simulator_;
+  SimulatedProcess& process_ = simulator_.start_process("host");
+  BatchingStore store_{process_, process_.get_metadata()};
+};
+
+TEST_F(BatchingStoreTest, CommitsConcurrentTransactionsInFullBatches) {
+  std::vector<std::string> keys(1 + 2 * Transaction::kMaxOperationCount);
+  for (size_t index = 0; index < keys.size(); ++index) keys[index] = std::to_string(index);
+  const std::vector<std::optional<Revision>> revisions = create_keys(keys);
+  EXPECT_EQ(std::set(revisions.begin(), revisions.end()).size(), 3U);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    EXPECT_EQ(revisions[index], simulator_.get_metadata().get_key(keys[index]).value().revision);
+  }
+}
+
+TEST_F(BatchingStoreTest, FailedConditionAffectsOnlyItsOwnTransaction) {
+  simulator_.get_metadata().put_key("existing", "old");
+  const std::vector<std::optional<Revision>> revisions = create_keys({"first", "a", "existing", "b"});
+  EXPECT_TRUE(revisions[0] && revisions[1] && !revisions[2] && revisions[3]);
+  EXPECT_EQ(simulator_.get_metadata().get_key("existing").value().value, "old");
+}
+
+TEST_F(BatchingStoreTest, OneOfTwoTransactionsOnAKeyWins) {
+  const std::vector<std::optional<Revision>> revisions = create_keys({"first", "shared", "shared"});
+  ASSERT_NE(revisions[1].has_value(), revisions[2].has_value());
+  EXPECT_EQ(simulator_.get_metadata().get_key("shared").value().value, revisions[1] ? "1" : "2");
+}
+
+}  // namespace
+}  // namespace storylog
