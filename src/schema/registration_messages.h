@@ -16,12 +16,18 @@ namespace storylog {
 // An id owner grants no bound that is further above the end of its own acceptance window.
 constexpr Duration kMaxBoundLead = 5s;
 
+// How a deferred append should be sent again.
+enum class Deferral : uint8_t {
+  kTogether = 1,  // It waits for a merger at most, as all appends do while the owner has no filter.
+  kSeparately = 2,
+};
+
 struct RegisterIdsReply {
   std::optional<Rejection> rejection;
   std::optional<Rejection> append_rejection;  // For the writers of all appends. No id was registered.
   std::map<uint32_t, IdRecord> originals;     // By the index of the fingerprint. All other ids are registered.
-  // The ascending indexes of the appends that would have delayed the others. None of their ids was registered.
-  std::vector<uint32_t> deferred_appends;
+  // By index, the appends that would have delayed the others. None of their ids was registered.
+  std::map<uint32_t, Deferral> deferred_appends;
   Timestamp expired_through;          // Events below it may have been ignored, by this or an earlier check.
   Timestamp unaccepted_lost_through;  // The end of the story's last lost range, or the epoch if that loss is accepted.
 

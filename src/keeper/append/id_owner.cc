@@ -94,9 +94,14 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
   for (uint32_t append_index = 0, end_index = 0; end_index < ids.size(); ++append_index) {
     const uint32_t first_index = end_index;
     end_index += id_counts.empty() ? ids.size() : id_counts[append_index];
-    if (!std::ranges::all_of(ids.subspan(first_index, end_index - first_index), is_decided)) {
+    const std::span<const CheckedId> append_ids = ids.subspan(first_index, end_index - first_index);
+    if (!std::ranges::all_of(append_ids, is_decided)) {
       if (id_counts.empty()) return call.responder.send_reply({.append_rejection = rejection.value()});
-      reply.deferred_appends.push_back(append_index);
+      // A resolution may take long, and an append that has only duplicates must not share the rejection of new ids.
+      const IdStep step = std::ranges::max_element(append_ids, {}, &CheckedId::step)->step;
+      const bool is_separate = step == IdStep::kResolve || (step == IdStep::kSearch && rejection);
+      reply.deferred_appends.emplace_hint(reply.deferred_appends.end(), append_index,
+                                          is_separate ? Deferral::kSeparately : Deferral::kTogether);
       continue;
     }
     for (uint32_t index = first_index; index < end_index; ++index) {

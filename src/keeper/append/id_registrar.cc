@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kRequestTimeout = 4s;  // Above that of the owner's requests to a merger.
 constexpr Duration kTickLinger = 2ms;     // The writers of a tick send at about the same time.
 constexpr size_t kFlushEventCount = 1024;
-constexpr size_t kMaxDeferredRequestCount = 8;  // For the deferred appends of one reply.
+constexpr size_t kMaxSeparateRequestCount = 8;  // For the deferred appends of one reply.
 
 // Returns the time between a shard's requests that keeps the owner at about 4,000 a second, if all shards are as wide.
 Duration compute_request_interval(HashRange range) {
@@ -109,8 +109,8 @@ void IdRegistrar::handle_reply(const QueueKey& key, std::vector<Waiter> waiters,
                                const Result<RegisterIdsReply>& reply) {
   if (!reply) refresh_owner_route(key.owner.partition);
   const std::optional<Rejection> rejection = find_append_rejection(reply);
-  std::array<std::vector<Waiter>, kMaxDeferredRequestCount> deferred_groups;
-  size_t deferred_count = 0;
+  std::array<std::vector<Waiter>, kMaxSeparateRequestCount + 1> deferred_groups;
+  size_t separate_count = 0;
   uint32_t end_index = 0;
   for (size_t index = 0; index < waiters.size(); ++index) {
     Waiter& waiter = waiters[index];
@@ -118,9 +118,10 @@ void IdRegistrar::handle_reply(const QueueKey& key, std::vector<Waiter> waiters,
     if (waiter.lifetime.expired()) continue;
     if (rejection) {
       waiter.on_done(&*rejection);
-    } else if (std::ranges::binary_search(reply->deferred_appends, index)) {
+    } else if (const auto deferral = reply->deferred_appends.find(index); deferral != reply->deferred_appends.end()) {
       STORYLOG_COVER("ids.registration_deferred");
-      deferred_groups[deferred_count++ % deferred_groups.size()].push_back(std::move(waiter));
+      const bool is_separate = deferral->second == Deferral::kSeparately;
+      deferred_groups[is_separate ? 1 + separate_count++ % kMaxSeparateRequestCount : 0].push_back(std::move(waiter));
     } else {
       waiter.check->finish_registration(*reply, first_index, bound);
       waiter.on_done(nullptr);

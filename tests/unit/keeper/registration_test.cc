@@ -167,7 +167,7 @@ TEST_F(RegistrationTest, DefersOnlyTheAppendsThatMustWait) {
   RegisterIdsRequest request = make_registration(kLocal, {"a", "b", "stored", "early-0", "c"});
   request.id_counts = {1, 2, 2};
   const Result<RegisterIdsReply> reply = call_leader(kFirstPartition, request);
-  EXPECT_THAT(reply->deferred_appends, ElementsAre(1));
+  EXPECT_THAT(reply->deferred_appends, ElementsAre(Pair(1, Deferral::kSeparately)));
   EXPECT_THAT(reply->originals, ElementsAre(Pair(3, _)));
   const Timestamp start = simulator_.get_time();
   EXPECT_THAT(append_to(kRemote, {{"b"}}), ElementsAre(Pair(kStored, testing::Lt(start + 50ms))));
@@ -187,6 +187,18 @@ TEST_F(RegistrationTest, AnswersEachAppendOfABatch) {
         index % 2 == 0 ? duplicates[index] : convert_to_duplicates(early_outcomes_)[index / 2];
     EXPECT_THAT(list_outcomes(*wait_for_reply(responses[index])), ElementsAre(Pair(kStored, _), expected));
   }
+}
+
+TEST_F(RegistrationTest, AppendsThatNeedAMergerShareOneLookup) {
+  trim_story(kFirstPartition, publish_events());
+  id_files_.has_false_positives = true;
+  RegisterIdsRequest request = make_registration(kLocal, {"a", "b"});
+  request.id_counts = {1, 1};
+  EXPECT_THAT(call_leader(kFirstPartition, request)->deferred_appends,
+              ElementsAre(Pair(0, Deferral::kTogether), Pair(1, Deferral::kTogether)));
+  const auto response = send_append(make_request(kLocal), {{"a"}});
+  EXPECT_EQ(append_to(kLocal, make_events("early", 20)), convert_to_duplicates(early_outcomes_));
+  EXPECT_THAT(list_outcomes(*wait_for_reply(response)), ElementsAre(Pair(kStored, _)));
 }
 
 TEST_F(RegistrationTest, RejectsMalformedRegistrations) {
