@@ -3,12 +3,11 @@
 #include <algorithm>
 
 namespace storylog {
-namespace {
 
-// How far an idle shard advances between replies, so that a follow reports progress within 100 ms.
-constexpr Duration kIdleProgressInterval = 85ms;
-
-}  // namespace
+Timestamp compute_idle_progress_time(Timestamp closed_through) {
+  // Without the rounding to a tick, a late entry would delay the next reply by a whole tick.
+  return compute_next_tick(closed_through, kLongTick) + 3 * kLongTick;
+}
 
 Error make_expiry_error(std::string_view story_path, std::string_view cause) {
   return make_error(ErrorCode::kExpired, "story {} {}; use a later start, or skip_expired to omit that part",
@@ -21,6 +20,7 @@ ReadContext::ReadContext(Session& session, ReadParameters parameters, Task on_up
       on_update_(std::move(on_update)),
       tracker_(parameters_.start, parameters_.end, is_follow()),
       usage_{.page_bytes = parameters_.page_bytes},
+      pacer_(session.get_runtime().generate_random()),
       deadline_timer_(session.get_runtime().create_timer()) {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
   if (parameters_.wait_deadline > now) {
@@ -81,7 +81,7 @@ Duration ReadContext::get_remaining_wait(Duration acceptance_window) const {
 }
 
 Timestamp ReadContext::choose_wait_through(Timestamp closed_through) const {
-  const Timestamp wait_through = std::min(closed_through + kIdleProgressInterval, parameters_.end);
+  const Timestamp wait_through = std::min(compute_idle_progress_time(closed_through), parameters_.end);
   const std::optional<Timestamp> oldest_buffered = tracker_.get_oldest_buffered();
   if (!is_follow() || oldest_buffered < closed_through) return wait_through;
   return std::min(wait_through, *oldest_buffered + 1ns);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "client/read/follow_pacer.h"
 #include "client/read/verdict_tracker.h"
 #include "client/session.h"
 #include "runtime/callback_scope.h"
@@ -51,6 +52,9 @@ struct ReadUsage {
   void defer_story(StoryIndex story, Timestamp fetch_time) { deferred_stories.emplace(fetch_time, story); }
 };
 
+// Returns the time through which an idle shard closes before its next reply, so that progress takes under 100 ms.
+Timestamp compute_idle_progress_time(Timestamp closed_through);
+
 Error make_expiry_error(std::string_view story_path, std::string_view cause);
 
 // The state that all layers of one read share. It outlives them.
@@ -68,6 +72,7 @@ class ReadContext {
   VerdictTracker& get_tracker() { return tracker_; }
   const std::optional<Error>& get_error() const { return error_; }
   ReadUsage& get_usage() { return usage_; }
+  FollowPacer& get_pacer() { return pacer_; }
   bool is_follow() const { return !parameters_.wait_deadline; }
 
   void schedule_update();
@@ -100,6 +105,7 @@ class ReadContext {
   VerdictTracker tracker_;
   std::optional<Error> error_;
   ReadUsage usage_;
+  FollowPacer pacer_;
   std::vector<StoryIndex> due_stories_;
   bool is_update_scheduled_ = false;
   std::unique_ptr<Timer> deadline_timer_;

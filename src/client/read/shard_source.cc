@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "client/read/page_decoder.h"
-#include "client/read/shared_read_state.h"
 #include "core/coverage.h"
 #include "core/names.h"
 
@@ -12,8 +11,8 @@ namespace storylog {
 namespace {
 
 constexpr Duration kHedgeDelay = 100ms;
-// A session with fewer sources polls each shard, which delivers an event with one request instead of two.
-constexpr size_t kMinWideSourceCount = 16;
+// A session with fewer sources in a partition polls each, which takes one request per event instead of three.
+constexpr size_t kMinWatchedSourceCount = 8;
 // Twice the time within which a failover is expected to finish.
 constexpr Duration kBarrierTimeout = 1s;
 constexpr Duration kExpectedRecoveryDuration = 500ms;
@@ -25,17 +24,18 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
     : PageSource(context, story, std::move(position), context.get_parameters().end),
       observer_(observer),
       shard_(shard),
+      partition_reads_(context.get_session().get_read_state().partitions[shard.partition]),
       is_caught_up_(handoff_time != Timestamp()),
       open_duration_(story.layout.story.get_open_duration()) {
   buffer_.set_floor(handoff_time);
   // A story can have many filtered follows, which need all of its replicas.
   if (context.is_follow() && is_empty_filter(story.filter)) call_.prefer_leader();
-  ++context_.get_session().get_read_state().shard_source_count;
+  ++partition_reads_.source_count;
 }
 
 ShardSource::~ShardSource() {
   leave_watch();
-  --context_.get_session().get_read_state().shard_source_count;
+  --partition_reads_.source_count;
 }
 
 void ShardSource::skip_to(Timestamp timestamp) {
@@ -70,22 +70,29 @@ void ShardSource::wait_for_close() {
     return watch_->set_wake_clock(subscription_, wait_through + open_duration_);
   }
 
-  const size_t source_count = context_.get_usage().source_count;
-  // Replacing the pending request of a busy shard would transfer its next page twice, so the keeper sets the pace.
-  const bool is_busy = (!was_last_page_empty_ || !idle_index_) && source_count > 1 && context_.is_follow();
-  const Timestamp wait_through =
-      is_busy ? buffer_.get_final_through() + 1ns : context_.choose_wait_through(buffer_.get_final_through());
+  const Timestamp wait_through = choose_wait_through();
   if (call_.is_active() && wait_through_ <= wait_through) return;
   wait_through_ = wait_through;
   max_wait_ = std::min(remaining_wait, kLongPollDuration);
   call_.start_call(kLongPollHedgeDelay, context_.get_parameters().timeout + max_wait_);
 }
 
+Timestamp ShardSource::choose_wait_through() {
+  const Timestamp final_through = buffer_.get_final_through();
+  const FollowPacer& pacer = context_.get_pacer();
+  // Another shard's next event needs this shard's progress, and replacing an idle request then costs a second one.
+  if (context_.get_usage().source_count > 1 && pacer.is_busy(final_through))
+    return pacer.get_min_page_end(final_through);
+  const Timestamp wait_through = context_.choose_wait_through(final_through);
+  if (call_.is_active() || wait_through < compute_idle_progress_time(final_through)) return wait_through;
+  Timestamp& progress_time = partition_reads_.progress_time;
+  if (partition_reads_.source_count == 1 || progress_time <= final_through) progress_time = wait_through;
+  return std::min(wait_through, progress_time);
+}
+
 bool ShardSource::should_join_watch() const {
-  if (!idle_index_) return false;
-  if (context_.get_usage().source_count >= kMinWideSourceCount) return true;
-  return context_.is_follow() && was_last_page_empty_ &&
-         context_.get_session().get_read_state().shard_source_count >= kMinWideSourceCount;
+  return idle_index_ && partition_reads_.source_count >= kMinWatchedSourceCount &&
+         (was_last_page_empty_ || !context_.is_follow());
 }
 
 void ShardSource::join_watch() {
@@ -149,7 +156,8 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
                                  .includes_provisional = includes_provisional(),
                                  .wait_through = wait_through_,
                                  .max_wait = max_wait_,
-                                 .includes_lost_range = context_.get_parameters().lost_ranges != nullptr};
+                                 .includes_lost_range = context_.get_parameters().lost_ranges != nullptr,
+                                 .min_page_end = context_.get_pacer().get_min_page_end(buffer_.get_final_through())};
   context_.get_session().get_rpc_client().call(
       node.address, request, max_wait_ + HedgedCall::kAttemptTimeout,
       call_.get_scope().bind(
@@ -222,6 +230,8 @@ void ShardSource::accept_page(const ReadShardReply& reply) {
   const bool is_idle = is_caught_up_ && reply.closed_through == buffer_.get_closed_through() &&
                        reply.highest_timestamp < buffer_.get_fetch_position().timestamp;
   open_duration_ = reply.open_duration;
+  if (context_.is_follow() && !reply.shard_end)
+    context_.get_pacer().record_page(reply.closed_through, reply.page_interval, !was_last_page_empty_);
   idle_index_ = is_idle ? std::optional(reply.applied_index) : std::nullopt;
   if (includes_provisional() && buffer_.get_fetch_position() > closed_position && buffer_.freeze_progress()) {
     estimate_closing_time(reply.close_delay, phase_ == Phase::kLeaderless || is_overdue(reply));

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/read/page_source.h"
-#include "client/read/partition_watch.h"
+#include "client/read/shared_read_state.h"
 #include "schema/read_messages.h"
 
 namespace storylog {
@@ -57,6 +57,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   bool includes_provisional() const { return phase_ == Phase::kProvisional || phase_ == Phase::kLeaderless; }
   void handle_position_change();
   void wait_for_close();
+  Timestamp choose_wait_through();
   bool should_join_watch() const;
   void join_watch();
   void leave_watch();
@@ -71,6 +72,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
 
   Observer& observer_;
   ShardDescriptor shard_;
+  PartitionReads& partition_reads_;
   Phase phase_ = Phase::kFinal;
   bool is_caught_up_;       // The last page reached closed_through.
   Duration open_duration_;  // Of the last page. It predicts when a time closes, and never shows that it has.

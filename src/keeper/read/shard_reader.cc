@@ -3,6 +3,7 @@
 #include "core/coverage.h"
 #include "keeper/rejections.h"
 #include "schema/page_refinement.h"
+#include "schema/tick.h"
 
 namespace storylog::keeper {
 namespace {
@@ -26,7 +27,18 @@ Result<void> validate_read(const ReadShardRequest& request) {
 }  // namespace
 
 Timestamp ShardReader::Read::compute_required_close(Timestamp timestamp) const {
-  return request.includes_provisional ? Timestamp() : timestamp + 1ns;
+  return request.includes_provisional ? Timestamp() : std::max(timestamp + 1ns, request.min_page_end);
+}
+
+Duration ShardReader::compute_page_interval(ShardId shard) const {
+  constexpr size_t kMinPacedReaderCount = 8;
+  constexpr size_t kMinSlowlyPacedReaderCount = 20;
+  size_t reader_count = 0;
+  auto element = delayed_reads_.lower_bound({shard, 0});
+  for (; element != delayed_reads_.end() && element->first.first == shard; ++element) {
+    if (++reader_count == kMinSlowlyPacedReaderCount) return 2 * kLongTick;
+  }
+  return reader_count >= kMinPacedReaderCount ? kLongTick : 0ns;
 }
 
 void ShardReader::read_shard(ReadShardRequest request, Responder<ReadShardReply> responder) {
@@ -143,9 +155,11 @@ void ShardReader::handle_applied_entry(Timestamp previous_clock) {
 
 void ShardReader::wake_due_reads() {
   is_wake_scheduled_ = false;
-  while (!wake_order_.empty() && wake_order_.begin()->first <= partition_.state.get_clock()) {
-    wake_read(wake_order_.begin()->second);
-  }
+  const auto due_end = std::ranges::find_if(
+      wake_order_, [this](const auto& element) { return element.first > partition_.state.get_clock(); });
+  // The reads are removed afterwards, so that compute_page_interval counts all of them for each page.
+  for (auto due = wake_order_.begin(); due != due_end; ++due) schedule_read(delayed_reads_.at(due->second).read, false);
+  for (auto due = wake_order_.begin(); due != due_end; due = wake_order_.erase(due)) delayed_reads_.erase(due->second);
   if (is_close_awaited()) partition_.log.request_frequent_closes();
 }
 
@@ -188,6 +202,7 @@ void ShardReader::send_page(const std::shared_ptr<const Read>& read) {
   const StoredShard* shard = require_readable_shard(*read);
   if (shard == nullptr) return;
   ReadShardReply reply = make_reply(shard->record, request.position);
+  if (!is_empty_filter(request.filter)) reply.page_interval = compute_page_interval(request.shard);
   if (request.position.timestamp < reply.trimmed_through) {
     STORYLOG_COVER("keeper.read_below_trim_point");
     return read->responder.send_reply(reply);

@@ -45,6 +45,8 @@ class ShardReader final : public ShardObserver {
 
   using ReadKey = std::pair<ShardId, uint64_t>;
 
+  // Returns ReadShardReply::page_interval.
+  Duration compute_page_interval(ShardId shard) const;
   // Answers the read with a rejection or an error if it returns null.
   const StoredShard* require_readable_shard(const Read& read) const;
   void delay_read(std::shared_ptr<const Read> read, Duration open_duration, Timestamp required_close);

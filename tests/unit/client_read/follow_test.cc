@@ -43,7 +43,7 @@ class FollowTest : public ReadTest {
 TEST_F(FollowTest, ReportsIdleProgressWithFewRequests) {
   model.replace_shards("c/s", 0, 1, 4);
   const auto read = start_idle_follow();
-  EXPECT_LE(count_requests_in_one_second(), 4 * 12);
+  EXPECT_LE(count_requests_in_one_second(), 4 * 13);
   EXPECT_LE(read->get_longest_freeze(), 100ms);
 }
 
@@ -55,7 +55,7 @@ TEST_F(FollowTest, DeliversAnEventOnceItIsFinalDespiteLowRateShards) {
 TEST_F(FollowTest, WatchesAWideChronicleWithOneRequestPerPartition) {
   create_stories(500);
   const auto read = start_idle_follow({"c"});
-  EXPECT_LE(count_requests_in_one_second(), (StoryModel::kPartitionCount + 1) * 12);
+  EXPECT_LE(count_requests_in_one_second(), (StoryModel::kPartitionCount + 1) * 13);
   expect_prompt_delivery(*read);
   EXPECT_LE(read->get_longest_freeze(), 100ms);
 }
@@ -63,7 +63,7 @@ TEST_F(FollowTest, WatchesAWideChronicleWithOneRequestPerPartition) {
 TEST_F(FollowTest, SeparateIdleFollowsShareOneRequestPerPartition) {
   const auto idle_reads = start_separate_follows(300);
   const auto read = start_idle_follow();
-  EXPECT_LE(count_requests_in_one_second(), StoryModel::kPartitionCount * 12);
+  EXPECT_LE(count_requests_in_one_second(), StoryModel::kPartitionCount * 13);
   expect_prompt_delivery(*read);
   for (const auto& idle_read : idle_reads) EXPECT_LE(idle_read->get_longest_freeze(), 100ms);
 }
