@@ -5,6 +5,7 @@
 
 #include "core/settings.h"
 #include "core/units.h"
+#include "keeper/tick_selector.h"
 #include "replication/replication_options.h"
 
 namespace storylog {
@@ -12,7 +13,7 @@ namespace storylog {
 // Only tests change the fields that neither list_settings nor ServerOptions sets.
 struct KeeperOptions {
   ReplicationOptions replication;
-  uint64_t min_tick_events_per_second = 500;  // Below this rate, only a busy keeper has a tick.
+  keeper::TickThresholds tick_thresholds;
   uint64_t index_bytes = 1088 * kMiB;
   uint64_t id_filter_bytes = 512 * kMiB;
   Duration id_run_interval = 10min;

@@ -16,7 +16,7 @@ struct KeeperContext {
   NodeContext node;
   KeeperOptions options;
   Session& session;
-  TickSelector tick_selector{options.min_tick_events_per_second};
+  TickSelector tick_selector{options.tick_thresholds};
   AppendScheduler append_scheduler{node.runtime, options};
   ReadScheduler read_scheduler{node.runtime};
 };

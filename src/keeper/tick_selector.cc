@@ -9,8 +9,7 @@ namespace storylog::keeper {
 namespace {
 
 constexpr double kSmoothingSeconds = 0.5;
-constexpr double kLongTickStartUtilization = 0.5;
-constexpr double kLongTickEndUtilization = 0.28;
+constexpr double kEndShare = 0.55;  // A tick ends below this share of its threshold.
 
 }  // namespace
 
@@ -19,11 +18,13 @@ void TickSelector::update_tick(Duration interval, double utilization) {
   const double weight = std::min(seconds / kSmoothingSeconds, 1.0);
   mean_events_per_second_ += weight * (std::exchange(event_count_, 0) / seconds - mean_events_per_second_);
   mean_utilization_ += weight * (utilization - mean_utilization_);
-  if (mean_utilization_ >= (tick_ == kLongTick ? kLongTickEndUtilization : kLongTickStartUtilization)) {
+  if (mean_utilization_ >= thresholds_.long_tick_utilization * (tick_ == kLongTick ? kEndShare : 1)) {
     STORYLOG_COVER("keeper.long_tick");
     tick_ = kLongTick;
+  } else if (mean_events_per_second_ >= thresholds_.short_tick_events_per_second * (tick_ > 0ns ? kEndShare : 1)) {
+    tick_ = kShortTick;
   } else {
-    tick_ = mean_events_per_second_ >= min_events_per_second_ * (tick_ == 0ns ? 1 : 0.5) ? kShortTick : 0ns;
+    tick_ = 0ns;
   }
 }
 

@@ -39,13 +39,14 @@ class FreezeMeter {
   Duration longest_freeze_{};
 };
 
-Duration measure_freeze(uint64_t seed, const std::function<void(Simulator&, Host&)>& inject_fault) {
+Duration measure_freeze(uint64_t seed, keeper::TickThresholds tick_thresholds,
+                        const std::function<void(Simulator&, Host&)>& inject_fault) {
   Simulator simulator(seed);
   const Scenario scenario{.keeper_count = 3 + seed % 3,
                           .coordinator_count = 1,
                           .merger_count = 2,
                           .client_count = 1,
-                          .node_options = {.data_directory = "/data"},
+                          .node_options = {.data_directory = "/data", .keeper = {.tick_thresholds = tick_thresholds}},
                           .stories = {"c/1", "c/2", "c/3", "c/4", "c/5", "c/6"},
                           .max_append_interval = 50ms,
                           .max_read_interval = 1s,
@@ -68,7 +69,11 @@ Duration measure_freeze(uint64_t seed, const std::function<void(Simulator&, Host
 }
 
 void expect_short_freezes(const std::function<void(Simulator&, Host&)>& inject_fault) {
-  for (uint64_t seed = 0; seed < 6; ++seed) EXPECT_LE(measure_freeze(seed, inject_fault) / 1ms, 500) << "seed=" << seed;
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    EXPECT_LE(measure_freeze(seed, {}, inject_fault) / 1ms, 500) << "seed=" << seed;
+    EXPECT_LE(measure_freeze(seed, {.long_tick_utilization = 0}, inject_fault) / 1ms, 500)
+        << "long tick, seed=" << seed;
+  }
 }
 
 TEST(FreezeTest, IsShortWhenKeeperPausesAndResumes) {

@@ -15,7 +15,7 @@ class TickSelectorTest : public testing::Test {
     return selector_.get_tick();
   }
 
-  TickSelector selector_{500};
+  TickSelector selector_{TickThresholds()};
 };
 
 TEST_F(TickSelectorTest, EventRateStartsAndEndsTheShortTick) {
