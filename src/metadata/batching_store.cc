@@ -1,6 +1,7 @@
 #include "metadata/batching_store.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "core/coverage.h"
@@ -25,25 +26,24 @@ void BatchingStore::send_queued_requests() {
 
 std::vector<BatchingStore::Request> BatchingStore::take_batch() {
   std::vector<Request> batch;
-  std::set<std::string> batch_keys;
-  size_t operation_count = 0;
+  std::map<std::string, std::optional<std::string>> writes;
+  size_t condition_count = 0;
   size_t size_bytes = 0;
   for (; !queued_requests_.empty(); queued_requests_.pop_front()) {
     const Transaction& transaction = queued_requests_.front().transaction;
-    std::set<std::string> keys;
+    bool has_conflict = false;
     for (const auto& [key, revision] : transaction.conditions) {
-      keys.insert(key);
+      has_conflict |= writes.contains(key);
       size_bytes += key.size();
+      ++condition_count;
     }
     for (const auto& [key, value] : transaction.writes) {
-      keys.insert(key);
+      has_conflict |= writes.try_emplace(key, value).first->second != value;
       size_bytes += key.size() + (value ? value->size() : 0);
     }
-    operation_count += std::max(transaction.conditions.size(), transaction.writes.size());
-    batch_keys.merge(keys);  // Leaves the keys that the batch already has.
-    const bool fits =
-        keys.empty() && operation_count <= Transaction::kMaxOperationCount && size_bytes <= Transaction::kMaxSizeBytes;
-    if (!fits && !batch.empty()) break;
+    const bool is_too_large = std::max(condition_count, writes.size()) > Transaction::kMaxOperationCount ||
+                              size_bytes > Transaction::kMaxSizeBytes;
+    if ((has_conflict || is_too_large) && !batch.empty()) break;
     batch.push_back(std::move(queued_requests_.front()));
   }
   return batch;
@@ -51,9 +51,12 @@ std::vector<BatchingStore::Request> BatchingStore::take_batch() {
 
 void BatchingStore::send_batch(std::vector<Request> batch) {
   Transaction combined;
+  std::set<std::string_view> written_keys;
   for (const Request& request : batch) {
     std::ranges::copy(request.transaction.conditions, std::back_inserter(combined.conditions));
-    std::ranges::copy(request.transaction.writes, std::back_inserter(combined.writes));
+    for (const Transaction::Write& write : request.transaction.writes) {
+      if (written_keys.insert(write.key).second) combined.writes.push_back(write);
+    }
   }
   auto on_result = [this, batch = std::move(batch)](const Result<std::optional<Revision>>& result) {
     if (result && !*result && batch.size() > 1) {

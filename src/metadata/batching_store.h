@@ -9,7 +9,7 @@
 
 namespace storylog {
 
-// Commits concurrent transactions on different keys as one, since a transaction costs etcd and the mirrors much more
+// Commits concurrent transactions that do not conflict as one, since a transaction costs etcd and the mirrors much more
 // than a key does. If a condition of such a batch fails, each transaction is repeated alone.
 //
 // A transaction waits only while an earlier one is pending, and then for a bounded time.

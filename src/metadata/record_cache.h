@@ -37,6 +37,8 @@ class RecordCache {
 
   // Returns false until the first listing has been applied.
   bool is_loaded() const { return is_loaded_; }
+  // Every change through it has been applied.
+  Revision get_revision() const { return revision_; }
   const EntryMap& get_entries() const { return entries_; }
 
   // The pointer is valid until the cache changes.
@@ -116,7 +118,7 @@ class RecordCache {
 
   ChangeHandler on_change_;
   EntryMap entries_;
-  Revision revision_;  // Every change through it has been applied.
+  Revision revision_;
   bool is_loaded_ = false;
   PrefixWatcher watcher_;
 };

@@ -58,10 +58,28 @@ void LookupService::resolve_story(const ResolveStoryRequest& request, const Resp
     return responder.send_result(make_resolve_reply(request, *cached));
   }
   if (request.creates_if_missing && !request.expected_story) return create_story(request, responder);
-  driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated,
-                     [this, request, responder](const Result<StoryRecord>& record) {
-                       responder.send_result(record ? make_resolve_reply(request, *record) : record.error());
-                     });
+  if (cached == nullptr) return resolve_uncached_story(request, responder);
+  if (cached->state == StoryState::kCreating && (is_expected || !request.expected_story)) {
+    return driver_.delegate_or_create_story({request.path}, make_resolve_sender(request, responder));
+  }
+  driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated, make_resolve_sender(request, responder));
+}
+
+void LookupService::resolve_uncached_story(const ResolveStoryRequest& request,
+                                           const Responder<ResolveStoryReply>& responder) {
+  barrier_.wait_for_creations([=, this](const Result<bool>& is_cache_current) {
+    if (!is_cache_current) return responder.send_error(is_cache_current.error());
+    if (context_.stories.find_story(request.path) != nullptr) return resolve_story(request, responder);
+    if (*is_cache_current) return responder.send_error(make_missing_story_error(request.path, nullptr));
+    driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated, make_resolve_sender(request, responder));
+  });
+}
+
+Callback<StoryRecord> LookupService::make_resolve_sender(const ResolveStoryRequest& request,
+                                                         const Responder<ResolveStoryReply>& responder) {
+  return [this, request, responder](const Result<StoryRecord>& record) {
+    responder.send_result(record ? make_resolve_reply(request, *record) : record.error());
+  };
 }
 
 // Thousands of writers ask for a new campaign's story at once, and share one creation.

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "coordinator/stories/creation_barrier.h"
 #include "coordinator/stories/story_driver.h"
 #include "runtime/request_coalescer.h"
 
@@ -19,6 +20,9 @@ class LookupService {
   using StoryCallback = Callback<std::optional<StoryRecord>>;
 
   void resolve_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
+  void resolve_uncached_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
+  Callback<StoryRecord> make_resolve_sender(const ResolveStoryRequest& request,
+                                            const Responder<ResolveStoryReply>& responder);
   void create_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
   void create_delegated_story(const DelegateCreationRequest& request,
                               const Responder<DelegateCreationReply>& responder);
@@ -34,6 +38,7 @@ class LookupService {
   CoordinatorContext& context_;
   StoryDriver& driver_;
   RequestCoalescer<std::string, ResolveStoryReply> creations_;  // By path.
+  CreationBarrier barrier_{context_.node.runtime, context_.node.metadata, context_.stories.get_records()};
   size_t pending_path_read_count_ = 0;
 };
 

@@ -15,7 +15,8 @@ enum class KeyClass {
 };
 
 inline KeyClass classify_key(std::string_view key) {
-  if (key == kBalancerKey || key == kRolledBackKey || key.starts_with("witnesses/") || key.starts_with("recovery/")) {
+  if (key == kBalancerKey || key == kLastCreationKey || key == kRolledBackKey || key.starts_with("witnesses/") ||
+      key.starts_with("recovery/")) {
     return KeyClass::kTransient;
   }
   return key == "clock" || key.starts_with("catalog/") ? KeyClass::kDeferred : KeyClass::kUrgent;

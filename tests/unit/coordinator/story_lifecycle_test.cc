@@ -81,6 +81,29 @@ TEST_F(StoryLifecycleTest, BurstOfCreationsOnAllCoordinatorsNeedsFewTransactions
   EXPECT_LT(traffic.read_count + traffic.transaction_count, 100U);
 }
 
+TEST_F(StoryLifecycleTest, LookupsOfMissingStoriesShareTheirReads) {
+  start_cluster(3);
+  for (int index = 0; index < 1000; ++index) send_request(0, ResolveStoryRequest{fmt::format("lab/story-{}", index)});
+  EXPECT_THAT(call_coordinator(ResolveStoryRequest{"lab/last"}), FailsWith(ErrorCode::kNotFound));
+  const auto& traffic = simulator_.get_metadata().get_traffic();
+  EXPECT_LT(traffic.at("stories").read_count + traffic.at("last-creation").read_count, 20U);
+}
+
+TEST_F(StoryLifecycleTest, CoordinatorWithALaggingCacheFindsANewStory) {
+  start_cluster(3, 3);
+  for (int index = 0; index < 30; ++index) {
+    const std::string path = fmt::format("lab/story-{}", index);
+    simulator_.get_metadata().break_watches();
+    send_request(0, CreateStoryRequest{path});
+    ASSERT_TRUE(simulator_.run_until([&] { return read_story_record(path).story.path == path; }));
+    const auto resolve_story = [&](auto callback) {
+      session_->get_rpc_client().call(cluster_->get_coordinators().at(1), ResolveStoryRequest{path}, kTimeout,
+                                      callback);
+    };
+    EXPECT_THAT(wait_for_callback<ResolveStoryReply>(resolve_story), Succeeds());
+  }
+}
+
 TEST_F(StoryLifecycleTest, CreatesStoryWhileItsCreatorIsPaused) {
   start_cluster(3, 3);  // The mirrors of the other two suffice.
   simulator_.run_for(2s);
