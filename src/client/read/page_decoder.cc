@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kMinStoredBytesPerPart = 48 * kKiB;
 constexpr size_t kMaxPartCount = 4;
+// Smaller pages are requested from many shards at once, so each is one job, which costs the event loop less.
+constexpr size_t kMinDividedPageBytes = kMiB;
 // A selection exceeds its limit by a few records if they have the timestamp of the request's position.
 constexpr size_t kMaxSelectedBytes = 2 * kMaxPageBytes;
 
@@ -21,6 +23,16 @@ using Buffer = char[];  // NOLINT(*-avoid-c-arrays)
 
 std::string_view get_suffix(std::string_view bytes, size_t offset) {
   return bytes.substr(std::min(offset, bytes.size()));
+}
+
+// Other cores wrote the records, and iterating over them would wait for one header at a time.
+void prefetch_record_headers(const SharedBytes& records, const ReadShardReply& reply) {
+  size_t offset = 0;
+  for (const RecordLocation& location : load_array<RecordLocation>(reply.record_locations)) {
+    if (offset >= records.size()) return;
+    __builtin_prefetch(records.data() + offset, 0, 2);
+    offset += location.size;
+  }
 }
 
 // Decompresses a frame once for consecutive records in it.
@@ -60,10 +72,10 @@ struct PagePart {
 // Concatenates the located records of a reply.
 class PageAssembly {
  public:
-  PageAssembly(ReadShardRequest request, const ReadShardReply& reply, SharedBytes attachment)
+  PageAssembly(ReadShardRequest request, const ReadShardReply& reply, SharedBytes attachment, size_t max_part_count)
       : request_(std::move(request)),
         attachment_(std::move(attachment)),
-        parts_(std::clamp<size_t>(attachment_.size() / kMinStoredBytesPerPart, 1, kMaxPartCount)) {
+        parts_(std::clamp<size_t>(attachment_.size() / kMinStoredBytesPerPart, 1, max_part_count)) {
     STORYLOG_COVER("read.frames_decompressed");
     for (const RecordLocation& location : load_array<RecordLocation>(reply.record_locations)) {
       const size_t middle_offset =
@@ -86,10 +98,10 @@ class PageAssembly {
   Result<SharedBytes> assemble_page(ReadShardReply& reply) {
     for (const PagePart& part : parts_) {
       if (!part.result) return part.result.error();
-      // Other cores wrote the records, and iterating over them would wait for one header at a time.
-      for (const auto& [location, offset] : part.output_offsets) __builtin_prefetch(records_.get() + offset, 0, 2);
     }
-    return refine_page({records_, {records_.get(), size_bytes_}}, request_, reply.next_position);
+    SharedBytes records(records_, {records_.get(), size_bytes_});
+    if (parts_.size() > 1) prefetch_record_headers(records, reply);
+    return refine_page(std::move(records), request_, reply.next_position);
   }
 
  private:
@@ -121,8 +133,8 @@ class PageAssembly {
 
 Result<SharedBytes> decode_page(const ReadShardRequest& request, ReadShardReply& reply, SharedBytes attachment) {
   if (reply.record_locations.empty()) return attachment;
-  PageAssembly page(request, reply, std::move(attachment));
-  for (size_t index = 0; index < page.get_part_count(); ++index) page.decode_part(index);
+  PageAssembly page(request, reply, std::move(attachment), 1);
+  page.decode_part(0);
   return page.assemble_page(reply);
 }
 
@@ -133,7 +145,18 @@ bool is_large_page(const ReadShardReply& reply, const SharedBytes& attachment) {
 void decode_large_page(Session& session, const ReadShardRequest& request, ReadShardReply reply, SharedBytes attachment,
                        PageHandler handler) {
   STORYLOG_CHECK(is_large_page(reply, attachment));
-  const auto page = std::make_shared<PageAssembly>(request, reply, std::move(attachment));
+  if (request.max_bytes < kMinDividedPageBytes) {
+    const auto shared_reply = std::make_shared<ReadShardReply>(std::move(reply));
+    return session.get_compression_pool().compute_result(
+        [request, shared_reply, attachment = std::move(attachment)] {
+          return decode_page(request, *shared_reply, attachment);
+        },
+        [shared_reply, handler = std::move(handler)](Result<SharedBytes> records) {
+          if (records) prefetch_record_headers(*records, *shared_reply);
+          handler(*shared_reply, std::move(records));
+        });
+  }
+  const auto page = std::make_shared<PageAssembly>(request, reply, std::move(attachment), kMaxPartCount);
   const auto finish_part =
       std::make_shared<Task>([page, reply = std::move(reply), handler = std::move(handler)]() mutable {
         if (page->finish_part()) handler(reply, page->assemble_page(reply));

@@ -5,6 +5,12 @@
 #include "core/coverage.h"
 
 namespace storylog {
+namespace {
+
+// A page occupies a keeper's event loop and network link while appends wait. This size still holds two whole batches.
+constexpr uint32_t kPageBytes = 512 * kKiB;
+
+}  // namespace
 
 PendingRangeReader::PendingRangeReader(Session& session, const PendingRange& pending_range, Budget consume_budget,
                                        Callback<PendingRangeContent> callback)
@@ -13,7 +19,8 @@ PendingRangeReader::PendingRangeReader(Session& session, const PendingRange& pen
                             .end = pending_range.end,
                             .wait = 500ms,
                             .tier = Tier::kKeeper,
-                            .timeout = 2s},
+                            .timeout = 2s,
+                            .page_bytes = kPageBytes},
               &lost_ranges_),
       content_{pending_range.story.id, pending_range.start, pending_range.end},
       consume_budget_(std::move(consume_budget)),
