@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "core/public_fields.h"
@@ -57,6 +58,15 @@ struct BuildSegmentsRequest {
   STORYLOG_FIELDS((1, pending_ranges))
 };
 
+// The bytes of a new file from `offset` on equal `source` of a merged file.
+struct ReusedRange {
+  uint64_t offset = 0;
+  SegmentFileId source_file;
+  ByteRange source;
+
+  STORYLOG_FIELDS((1, offset), (2, source_file), (3, source))
+};
+
 // Writes the attachment. The reply to the last part confirms that the whole file is verified and fsynced.
 struct WriteFilePartRequest {
   static constexpr MethodId kMethod = 132;
@@ -70,9 +80,11 @@ struct WriteFilePartRequest {
   bool is_upload_copy = false;
   IncarnationId partner;          // With is_upload_copy: of the other holder, if there is one.
   std::vector<DiskId> uploaders;  // With is_upload_copy: the mergers that may be uploading the object again.
+  // In offset order. The holder reads them from its own files, and the attachment has only the bytes between them.
+  std::vector<ReusedRange> reused_ranges;
 
   STORYLOG_FIELDS((2, file), (3, offset), (4, is_last), (5, incarnation), (6, is_upload_copy), (7, partner),
-                  (8, uploaders))
+                  (8, uploaders), (9, reused_ranges))
 };
 
 // The reply's attachment is the concatenation of the ranges.
@@ -121,6 +133,23 @@ struct GetUploadStatesRequest {
   std::vector<SegmentFileId> files;
 
   STORYLOG_FIELDS((1, files))
+};
+
+struct VerifiedUpload {
+  std::string successor_key;  // Empty for the original object.
+
+  STORYLOG_FIELDS((1, successor_key))
+};
+
+// From the other holder of an upload copy. The reply confirms that a read which started after this request arrived has
+// found the whole object and its summary intact. An error proves nothing.
+struct VerifyUploadRequest {
+  static constexpr MethodId kMethod = 129;
+  using Reply = VerifiedUpload;
+
+  SegmentFileId file;
+
+  STORYLOG_FIELDS((1, file))
 };
 
 // A notification. The sender has proof that no segment of the file is published or can ever be.

@@ -19,6 +19,7 @@ struct FileReplicator::Transfer {
   MergerOperation operation = MergerOperation::kStore;
   std::map<DiskId, IncarnationId> partners;  // By holder.
   std::vector<DiskId> uploaders;
+  ReusedRangesByHolder reused_ranges;
   std::optional<Error> error;
 };
 
@@ -39,18 +40,21 @@ void FileReplicator::store_file(SegmentFileDraft draft, const Callback<StoredFil
   });
 }
 
-void FileReplicator::archive_file(SegmentFileDraft draft, const Callback<StoredFile>& callback) {
-  archive_.store_file(std::move(draft), [this, callback](const Result<EncodedFile>& file) {
+void FileReplicator::archive_file(SegmentFileDraft draft, const Callback<StoredFile>& callback,
+                                  ReusedRangesByHolder reused_ranges) {
+  auto on_uploaded = [this, callback, reused_ranges = std::move(reused_ranges)](const Result<EncodedFile>& file) {
     if (!file) return callback(file.error());
-    send_upload_copies(*file, [table = file->table, callback](const Result<std::vector<DiskId>>& holders) {
+    const auto on_sent = [table = file->table, callback](const Result<std::vector<DiskId>>& holders) {
       if (!holders) return callback(holders.error());
       callback(StoredFile{table, holders->size() == 1 ? holders->front() : DiskId()});
-    });
-  });
+    };
+    send_upload_copies(*file, on_sent, reused_ranges);
+  };
+  archive_.store_file(std::move(draft), std::move(on_uploaded));
 }
 
 void FileReplicator::send_upload_copies(const EncodedFile& file, const Callback<std::vector<DiskId>>& callback,
-                                        int attempt_count) {
+                                        ReusedRangesByHolder reused_ranges, int attempt_count) {
   std::vector<NodeRecord> holders = choose_holders(MergerOperation::kKeepUploadCopy);
   if (holders.empty()) {
     const std::vector<const NodeRecord*> mergers = directory_.list_available_mergers(MergerOperation::kKeepUploadCopy);
@@ -61,6 +65,7 @@ void FileReplicator::send_upload_copies(const EncodedFile& file, const Callback<
                                                             file.bytes.substr(content_size_bytes),
                                                             {.file = file.table.file},
                                                             MergerOperation::kKeepUploadCopy});
+  transfer->reused_ranges = std::move(reused_ranges);
   if (const UploadCopy* copy = local_files_.find_upload_copy(file.table.file)) {
     for (const auto& [uploader, announced_at] : copy->uploaders) transfer->uploaders.push_back(uploader);
   }
@@ -72,7 +77,7 @@ void FileReplicator::send_upload_copies(const EncodedFile& file, const Callback<
   }
   send_file(transfer, holders, [=, this] {
     if (transfer->error && attempt_count + 1 == kMaxUploadCopyAttemptCount) return callback(*transfer->error);
-    if (transfer->error) return send_upload_copies(file, callback, attempt_count + 1);
+    if (transfer->error) return send_upload_copies(file, callback, {}, attempt_count + 1);
     UploadCopy* copy = local_files_.find_upload_copy(file.table.file);
     if (copy != nullptr && holders.back().disk != context_.self.disk) copy->partner = holders.back().incarnation;
     std::vector<DiskId> disks(holders.size());
@@ -111,25 +116,47 @@ std::vector<NodeRecord> FileReplicator::choose_holders(MergerOperation operation
 
 void FileReplicator::send_parts(const std::shared_ptr<Transfer>& transfer, const NodeRecord& holder, uint64_t offset,
                                 const Task& on_done) {
-  const WriteFilePartRequest request{transfer->table.file,
-                                     offset,
-                                     offset == transfer->content.size(),
-                                     holder.incarnation,
-                                     transfer->operation == MergerOperation::kKeepUploadCopy,
-                                     transfer->partners[holder.disk],
-                                     transfer->uploaders};
+  WriteFilePartRequest request{transfer->table.file,
+                               offset,
+                               offset == transfer->content.size(),
+                               holder.incarnation,
+                               transfer->operation == MergerOperation::kKeepUploadCopy,
+                               transfer->partners[holder.disk],
+                               transfer->uploaders};
   const SharedBytes part =
       request.is_last ? transfer->trailer : transfer->content.substr(offset, kMaxFileTransferBytes);
-  const auto on_reply = [=, this](const Result<EmptyReply>& reply) {
-    if (reply && !request.is_last) return send_parts(transfer, holder, offset + part.size(), on_done);
-    if (!reply) {
+  const auto on_written = [=, this, is_last = request.is_last](const Result<void>& written) {
+    if (written && !is_last) return send_parts(transfer, holder, offset + part.size(), on_done);
+    // The holder's copy of a source file is missing or damaged, so it needs all bytes.
+    if (!written && written.error().code == ErrorCode::kDataLoss && transfer->reused_ranges.erase(holder.disk) > 0)
+      return send_parts(transfer, holder, 0, on_done);
+    if (!written) {
       directory_.suspend_merger(holder.disk, transfer->operation, kHolderSuspension);
       transfer->error =
-          make_error(ErrorCode::kUnavailable, "cannot store a segment file on {}: {}", holder.name, reply.error());
+          make_error(ErrorCode::kUnavailable, "cannot store a segment file on {}: {}", holder.name, written.error());
     }
     on_done();
   };
-  context_.get_rpc_client().call(holder.address, request, part, kMergerCallTimeout, on_reply);
+  if (holder.disk == context_.self.disk) return write_local_part(request, part, on_written);
+  if (const auto ranges = transfer->reused_ranges.find(holder.disk); ranges != transfer->reused_ranges.end())
+    request.reused_ranges = clip_reused_ranges(ranges->second, {offset, part.size()});
+  context_.get_rpc_client().call(
+      holder.address, request,
+      request.reused_ranges.empty() ? part : SharedBytes(omit_reused_ranges(request, part.view())), kMergerCallTimeout,
+      [on_written](const Result<EmptyReply>& reply) { on_written(reply ? Result<void>() : reply.error()); });
+}
+
+// Has the timeout of a remote write, so that a merger whose disk hangs chooses other holders.
+void FileReplicator::write_local_part(const WriteFilePartRequest& request, const SharedBytes& part,
+                                      Callback<void> callback) {
+  const auto finish_write = [pending_callback =
+                                 std::make_shared<Callback<void>>(std::move(callback))](const Result<void>& written) {
+    if (*pending_callback) std::exchange(*pending_callback, nullptr)(written);
+  };
+  local_files_.write_part(request, part, finish_write);
+  context_.session.schedule_task(kMergerCallTimeout, [finish_write] {
+    finish_write(make_error(ErrorCode::kUnavailable, "a write has not finished within {}", kMergerCallTimeout));
+  });
 }
 
 }  // namespace storylog

@@ -5,6 +5,7 @@
 
 #include "merger/files/archive.h"
 #include "merger/files/local_file_store.h"
+#include "merger/files/reused_ranges.h"
 #include "merger/merger_directory.h"
 
 namespace storylog {
@@ -29,11 +30,12 @@ class FileReplicator {
   void store_file(SegmentFileDraft draft, const Callback<StoredFile>& callback);
 
   // On success the file is in the archive, and send_upload_copies has succeeded.
-  void archive_file(SegmentFileDraft draft, const Callback<StoredFile>& callback);
+  void archive_file(SegmentFileDraft draft, const Callback<StoredFile>& callback,
+                    ReusedRangesByHolder reused_ranges = {});
   // Stores upload copies of `file` on two mergers, or on one if two are not available. Their grace
   // periods start when they arrive, and they inherit the uploaders of this merger's copy. Yields the holders.
   void send_upload_copies(const EncodedFile& file, const Callback<std::vector<DiskId>>& callback,
-                          int attempt_count = 0);
+                          ReusedRangesByHolder reused_ranges = {}, int attempt_count = 0);
   bool can_send_two_upload_copies() const { return !choose_holders(MergerOperation::kKeepUploadCopy).empty(); }
 
   // Requires that no segment of the file is published or can ever be. A holder that misses the request later
@@ -48,6 +50,7 @@ class FileReplicator {
   void send_file(const std::shared_ptr<Transfer>& transfer, const std::vector<NodeRecord>& holders, Task on_done);
   void send_parts(const std::shared_ptr<Transfer>& transfer, const NodeRecord& holder, uint64_t offset,
                   const Task& on_done);
+  void write_local_part(const WriteFilePartRequest& request, const SharedBytes& part, Callback<void> callback);
 
   const MergerContext& context_;
   MergerDirectory& directory_;

@@ -2,6 +2,7 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "merger/files/reused_ranges.h"
 #include "metadata/machine.h"
 
 namespace storylog {
@@ -102,7 +103,13 @@ void LocalFileStore::remove_upload_copy(SegmentFileId file) {
 
 void LocalFileStore::register_handlers() {
   RpcServer& server = context_.server;
-  server.register_handler<WriteFilePartRequest>(std::bind_front(&LocalFileStore::write_part, this));
+  server.register_handler<WriteFilePartRequest>([this](const WriteFilePartRequest& request,
+                                                       const SharedBytes& attachment,
+                                                       const Responder<EmptyReply>& responder) {
+    write_part(request, attachment, [responder](const Result<void>& written) {
+      written ? responder.send_reply({}) : responder.send_error(written.error());
+    });
+  });
   server.register_handler<ReadFileRangesRequest>(std::bind_front(&LocalFileStore::serve_ranges, this));
   server.register_handler<DiscardFileRequest>([this](const DiscardFileRequest& request) { remove_file(request.file); });
   server.register_handler<FindMissingFilesRequest>(
@@ -142,41 +149,53 @@ Result<void> LocalFileStore::validate_disk(DiskId disk) const {
                     disk);
 }
 
-void LocalFileStore::write_part(const WriteFilePartRequest& request, const SharedBytes& bytes,
-                                const Responder<EmptyReply>& responder) {
-  if (request.incarnation != context_.self.incarnation) {
-    return responder.send_error(
-        make_error(ErrorCode::kUnavailable, "{} has restarted since it was chosen as a holder", context_.self.name));
-  }
+Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uint64_t size_bytes) {
+  if (request.incarnation != context_.self.incarnation)
+    return make_error(ErrorCode::kUnavailable, "{} has restarted since it was chosen as a holder", context_.self.name);
   // The last merger must be able to archive its files while it drains.
   if (mergers_.is_leaving() && (!request.is_upload_copy || files_.empty()))
-    return responder.send_error(
-        make_error(ErrorCode::kUnavailable, "{} is draining or was removed", context_.self.name));
+    return make_error(ErrorCode::kUnavailable, "{} is draining or was removed", context_.self.name);
   if (UploadCopy* copy = find_upload_copy(request.file)) {
-    if (!copy->is_verified)
-      return responder.send_error({ErrorCode::kUnavailable, "its present copy is not verified yet"});
+    if (!copy->is_verified) return Error{ErrorCode::kUnavailable, "its present copy is not verified yet"};
     restart_grace_period(*copy, request);
-    return responder.send_reply({});
+    return {};
   }
   const uint64_t reserve_bytes = context_.options.disk_reserve_bytes;
   if (available_bytes_ <
-      bytes.size() + (request.is_upload_copy ? std::min(reserve_bytes, kMaxUploadReserveBytes) : reserve_bytes)) {
+      size_bytes + (request.is_upload_copy ? std::min(reserve_bytes, kMaxUploadReserveBytes) : reserve_bytes)) {
     STORYLOG_COVER("merger.disk_full");
-    return responder.send_error(make_error(ErrorCode::kOverloaded,
-                                           "the disk of {} is full: available_bytes={}, node.disk_reserve_bytes={}",
-                                           context_.self.name, available_bytes_, context_.options.disk_reserve_bytes));
+    return make_error(ErrorCode::kOverloaded, "the disk of {} is full: available_bytes={}, node.disk_reserve_bytes={}",
+                      context_.self.name, available_bytes_, context_.options.disk_reserve_bytes);
   }
-  available_bytes_ -= bytes.size();
+  available_bytes_ -= size_bytes;
   last_part_times_[request.file] = context_.get_monotonic_time();
+  return {};
+}
+
+Result<void> LocalFileStore::store_part(const WriteFilePartRequest& request, std::string_view attachment) const {
+  const SegmentDirectory& directory = get_directory(request.is_upload_copy);
+  if (request.reused_ranges.empty()) return directory.write_part(request.file, request.offset, attachment);
+  STORYLOG_COVER("merger.ranges_reused");
+  const Result<std::string> part = assemble_file_part(request, attachment, directory_);
+  return part ? directory.write_part(request.file, request.offset, *part) : part.error();
+}
+
+void LocalFileStore::write_part(const WriteFilePartRequest& request, const SharedBytes& attachment,
+                                const Callback<void>& callback) {
+  uint64_t size_bytes = attachment.size();
+  for (const ReusedRange& range : request.reused_ranges)
+    size_bytes += std::min<uint64_t>(range.source.size_bytes, kMaxFileTransferBytes);
+  const Result<void> admitted = admit_part(request, size_bytes);
+  if (!admitted || upload_copies_.contains(request.file)) return post_result(context_.runtime, callback, admitted);
   const auto write_bytes = [=, this] {
-    Result<void> written = get_directory(request.is_upload_copy).write_part(request.file, request.offset, bytes.view());
+    Result<void> written = store_part(request, attachment.view());
     // An upload copy keeps its id, so the parts of one attempt would fail all later ones.
     if (!written && request.is_upload_copy) upload_directory_.remove_parts(request.file);
     return written;
   };
   write_pool_->compute_result(write_bytes, [=, this](const Result<void>& written) {
-    if (!written) return responder.send_error(written.error());
-    request.is_last ? commit_file(request, responder) : responder.send_reply({});
+    if (written && request.is_last) return commit_file(request, callback);
+    callback(written);
   });
 }
 
@@ -186,10 +205,10 @@ void LocalFileStore::restart_grace_period(UploadCopy& copy, const WriteFilePartR
   for (const DiskId uploader : request.uploaders) copy.uploaders[uploader] = copy.grace_start;
 }
 
-void LocalFileStore::commit_file(const WriteFilePartRequest& request, const Responder<EmptyReply>& responder) {
+void LocalFileStore::commit_file(const WriteFilePartRequest& request, const Callback<void>& callback) {
   STORYLOG_COVER("merger.copy_written");
   const auto on_committed = [=, this](Result<SegmentFileTable> table) {
-    if (!table) return responder.send_error(table.error());
+    if (!table) return callback(table.error());
     STORYLOG_COVER("merger.copy_synced");
     last_part_times_.erase(request.file);
     if (request.is_upload_copy) {
@@ -201,10 +220,15 @@ void LocalFileStore::commit_file(const WriteFilePartRequest& request, const Resp
       add_file(std::move(*table));
       files_.at(request.file).is_verified = true;
     }
-    responder.send_reply({});
+    callback({});
   };
-  write_pool_->compute_result([=, this] { return get_directory(request.is_upload_copy).commit_file(request.file); },
-                              on_committed);
+  const auto commit_parts = [this, file = request.file, is_upload_copy = request.is_upload_copy] {
+    Result<SegmentFileTable> table = get_directory(is_upload_copy).commit_file(file);
+    // Only a fault makes a merger read an upload copy, which would displace the merged files from the page cache.
+    if (is_upload_copy) table ? upload_directory_.evict_cached_pages(file) : upload_directory_.remove_parts(file);
+    return table;
+  };
+  write_pool_->compute_result(commit_parts, on_committed);
 }
 
 void LocalFileStore::serve_ranges(const ReadFileRangesRequest& request, const Responder<EmptyReply>& responder) {

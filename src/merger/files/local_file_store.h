@@ -54,6 +54,8 @@ class LocalFileStore {
 
   bool is_low_on_space() const;
 
+  void write_part(const WriteFilePartRequest& request, const SharedBytes& attachment, const Callback<void>& callback);
+
   // As in SegmentDirectory.
   void read_ranges(SegmentFileId file, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
   void verify_file(SegmentFileId file, const Callback<SegmentFileTable>& callback);
@@ -74,13 +76,13 @@ class LocalFileStore {
   void reload_table(SegmentFileId file);
   void add_file(SegmentFileTable table);
   Result<void> validate_disk(DiskId disk) const;
-  void write_part(const WriteFilePartRequest& request, const SharedBytes& bytes,
-                  const Responder<EmptyReply>& responder);
+  Result<void> admit_part(const WriteFilePartRequest& request, uint64_t size_bytes);
+  Result<void> store_part(const WriteFilePartRequest& request, std::string_view attachment) const;  // Blocks.
   const SegmentDirectory& get_directory(bool is_upload_copy) const {
     return is_upload_copy ? upload_directory_ : directory_;
   }
   void restart_grace_period(UploadCopy& copy, const WriteFilePartRequest& request) const;
-  void commit_file(const WriteFilePartRequest& request, const Responder<EmptyReply>& responder);
+  void commit_file(const WriteFilePartRequest& request, const Callback<void>& callback);
   void serve_ranges(const ReadFileRangesRequest& request, const Responder<EmptyReply>& responder);
   void poll_disk();
 

@@ -35,6 +35,7 @@ class SegmentDirectory {
   Result<std::string> read_whole_file(SegmentFileId file) const;
 
   // Both log a failure and leave the file to the next recovery.
+  void evict_cached_pages(SegmentFileId file) const;
   void remove_file(SegmentFileId file) const { remove_path(get_file_path(file)); }
   void remove_parts(SegmentFileId file) const { remove_path(get_temporary_path(file)); }
 

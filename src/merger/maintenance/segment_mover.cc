@@ -16,22 +16,26 @@ bool is_continuation(const SegmentIndex& previous, const std::optional<EncodedSe
 }
 
 // `segments` is indexed like move.sources.
-SegmentFileDraft join_segments(const SegmentMove& move, std::vector<std::optional<EncodedSegment>> segments) {
+SegmentFileDraft join_segments(const SegmentMove& move, std::vector<std::optional<EncodedSegment>> segments,
+                               ReusedRangesByHolder& reused_ranges) {
   SegmentFileDraft draft{.table = move.table};
   size_t capacity_bytes = kMiB;  // For the table, which the archive appends.
   for (const SegmentFileEntry& source : move.sources) capacity_bytes += source.extent.bytes.size_bytes;
   draft.content.reserve(capacity_bytes);
   for (size_t index = 0; index < segments.size(); ++index) {
     if (!segments[index]) continue;
-    const SegmentFileId source_file = move.sources[index].extent.file;
-    const bool is_lost = move.sources[index].extent.is_lost;
+    const std::span<const SegmentFileEntry> sources = std::span(move.sources).subspan(index);
+    const bool is_lost = sources.front().extent.is_lost;
     std::vector<EncodedSegment> run;
     run.push_back(std::move(*segments[index]));
     while (index + 1 < segments.size() && is_continuation(run.back().index, segments[index + 1]) &&
            move.sources[index + 1].extent.is_lost == is_lost) {
       run.push_back(std::move(*segments[++index]));
     }
-    draft.add_segment(run.size() == 1 ? std::move(run.front()) : concatenate_segments(run), source_file);
+    const EncodedSegment concatenation = run.size() == 1 ? EncodedSegment() : concatenate_segments(run);
+    const EncodedSegment& joined = run.size() == 1 ? run.front() : concatenation;
+    add_reused_ranges(reused_ranges, draft.content.size(), joined.index, run, sources);
+    draft.add_segment(joined, sources.front().extent.file);
     Extent& copy = draft.table.entries.back().extent;
     STORYLOG_CHECK(copy.end == move.sources[index].extent.end, "the copy ends at {}, unlike its sources", copy.end);
     copy.is_lost = is_lost;
@@ -48,6 +52,7 @@ struct SegmentMover::Operation {
   Catalog::RecordsCallback callback;
   std::vector<std::optional<EncodedSegment>> segments;
   std::optional<Error> fetch_error;
+  ReusedRangesByHolder reused_ranges;
 };
 
 SegmentMover::SegmentMover(Tiers& tiers)
@@ -89,15 +94,15 @@ void SegmentMover::store_copies(const std::shared_ptr<Operation>& operation) {
     file ? tiers_.upload_waiter.wait_until_durable(file->table.file, file->sole_holder, on_durable)
          : on_durable(file.error());
   };
-  copy_pool_->compute_result([operation] { return join_segments(operation->move, std::move(operation->segments)); },
-                             [this, operation, on_stored](SegmentFileDraft draft) {
-                               if (draft.table.entries.empty())
-                                 return on_stored(Error{ErrorCode::kUnavailable, "no source is readable"});
-                               STORYLOG_COVER("merger.move_sources_read");
-                               if (operation->move.target == Tier::kArchive)
-                                 return tiers_.replicator.archive_file(std::move(draft), on_stored);
-                               tiers_.replicator.store_file(std::move(draft), on_stored);
-                             });
+  copy_pool_->compute_result(
+      [operation] { return join_segments(operation->move, std::move(operation->segments), operation->reused_ranges); },
+      [this, operation, on_stored](SegmentFileDraft draft) {
+        if (draft.table.entries.empty()) return on_stored(Error{ErrorCode::kUnavailable, "no source is readable"});
+        STORYLOG_COVER("merger.move_sources_read");
+        if (operation->move.target == Tier::kArchive)
+          return tiers_.replicator.archive_file(std::move(draft), on_stored, std::move(operation->reused_ranges));
+        tiers_.replicator.store_file(std::move(draft), on_stored);
+      });
 }
 
 void SegmentMover::publish_copies(const SegmentFileTable& table, const Catalog::RecordsCallback& callback) {

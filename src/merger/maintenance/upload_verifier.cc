@@ -11,6 +11,7 @@ constexpr size_t kMaxRunningCheckCount = 4;
 constexpr Duration kProbeInterval = 10s;  // Only shortens the time for which a lost object stays lost.
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kPollTimeout = 2s;
+constexpr Duration kMaxPartnerWait = 3s;  // For the end of its grace period.
 constexpr Duration kConfirmationLifetime = 30s;
 // Some servers answer a read of a damaged object with an internal error.
 constexpr int kMaxFailureCount = 3;
@@ -19,14 +20,13 @@ void suspend_grace_period(UploadCopy& copy, MonotonicTime start, MonotonicTime e
   copy.grace_start = std::min(end, copy.grace_start + (end - start));
 }
 
-// The result has no entries if `reads_content` is false.
 Result<VerifiedUpload> verify_upload(ObjectStore& store, const ArchiveObject& object, bool reads_content) {
   if (!reads_content && probe_object(store, object)) return VerifiedUpload();
   Result<VerifiedFile> file = verify_archived_file(store, object.file, object.size_bytes);
   if (!file) return file.error();
   if (auto evicted = store.evict_cached_object(make_summary_key(object.file)); !evicted) return evicted.error();
   if (auto summary = read_file_summary(store, object.file); !summary) return summary.error();
-  return VerifiedUpload{std::move(file->successor_key), std::move(file->draft.table.entries)};
+  return VerifiedUpload{std::move(file->successor_key)};
 }
 
 }  // namespace
@@ -37,6 +37,7 @@ UploadVerifier::UploadVerifier(Tiers& tiers)
         start_checks();
       }) {
   tiers.health->add_asynchronous_check(std::bind_front(&UploadVerifier::check_health, this));
+  tiers.server.register_handler<VerifyUploadRequest>(std::bind_front(&UploadVerifier::enqueue_verification, this));
   tiers.server.register_handler<GetUploadStatesRequest>(
       [this](const GetUploadStatesRequest& request, const Responder<GetUploadStatesReply>& responder) {
         responder.send_reply(get_upload_states(request));
@@ -154,7 +155,11 @@ void UploadVerifier::start_checks() {
   for (const auto& [checked_at, file] : candidates) {
     if (running_checks_.size() == kMaxRunningCheckCount) break;
     const UploadCopy& copy = *tiers_.local_files.find_upload_copy(file);
-    const bool reads_content = copy.is_suspect || now - copy.grace_start >= tiers_.options.archive_grace;
+    const MonotonicTime grace_end = copy.grace_start + tiers_.options.archive_grace;
+    const bool shares_read = !copy.is_suspect && partners.contains(copy.partner) && now < grace_end + kMaxPartnerWait &&
+                             !waiting_partners_.contains(file);
+    const bool awaits_request = shares_read && tiers_.self.incarnation < copy.partner;
+    const bool reads_content = copy.is_suspect || (now >= grace_end && !awaits_request);
     const bool needs_check = reads_content || copy.failure_count > 0 || now - checked_at >= kProbeInterval;
     if (!copy.is_verified) {
       running_checks_.insert(file);
@@ -164,18 +169,48 @@ void UploadVerifier::start_checks() {
       load_copy(file, &UploadVerifier::replicate_copy);
     } else if (needs_check && tiers_.archive.get_status()) {
       running_checks_.insert(file);
-      check_object(file, reads_content);
+      // The last slot is left to this merger's own reads, for which its partners may be waiting.
+      if (reads_content && shares_read && running_checks_.size() < kMaxRunningCheckCount) {
+        request_verification(file, copy.partner);
+      } else {
+        check_object(file, reads_content);
+      }
     }
   }
+}
+
+void UploadVerifier::request_verification(SegmentFileId file, IncarnationId partner) {
+  const auto& mergers = tiers_.directory.get_mergers();
+  const auto holder =
+      std::ranges::find(mergers, partner, [](const NodeStatus& merger) { return merger.node.incarnation; });
+  STORYLOG_CHECK(holder != mergers.end(), "the partner for file={:016x} is not listed", file);
+  const auto on_reply = [this, file, start_time = tiers_.get_monotonic_time()](const Result<VerifiedUpload>& verified) {
+    if (!verified) return check_object(file, true);
+    STORYLOG_COVER("merger.upload_verified_by_partner");
+    handle_check(file, start_time, verified, true);
+  };
+  tiers_.get_rpc_client().call(holder->node.address, VerifyUploadRequest{file}, kMergerCallTimeout, on_reply);
+}
+
+void UploadVerifier::enqueue_verification(const VerifyUploadRequest& request,
+                                          const Responder<VerifiedUpload>& responder) {
+  const UploadCopy* copy = tiers_.local_files.find_upload_copy(request.file);
+  if (copy == nullptr ||
+      copy->grace_start + tiers_.options.archive_grace > tiers_.get_monotonic_time() + kMaxPartnerWait)
+    return responder.send_error(make_error(ErrorCode::kUnavailable, "no read of file={:016x} is due", request.file));
+  waiting_partners_.insert_or_assign(request.file, responder);
 }
 
 void UploadVerifier::check_object(SegmentFileId file, bool reads_content) {
   tiers_.local_files.get_upload_size(file, [=, this](const Result<uint64_t>& size_bytes) {
     if (!size_bytes) return finish_check(file, size_bytes.error().code == ErrorCode::kDataLoss);
     const ArchiveObject object{file, make_archive_key(file), *size_bytes};
+    std::optional<Responder<VerifiedUpload>> responder;
+    if (reads_content && waiting_partners_.contains(file)) responder = waiting_partners_.extract(file).mapped();
     tiers_.archive.run_maintenance_job<VerifiedUpload>(
         [=](ObjectStore& store) { return verify_upload(store, object, reads_content); },
         [=, this, start_time = tiers_.get_monotonic_time()](const Result<VerifiedUpload>& verified) {
+          if (responder) responder->send_result(verified);
           handle_check(file, start_time, verified, reads_content);
         });
   });
@@ -273,7 +308,10 @@ void UploadVerifier::finish_check(SegmentFileId file, bool removes_copy) {
   STORYLOG_CHECK(running_checks_.erase(file) == 1, "file={:016x} has no running check", file);
   uploading_files_.erase(file);
   tiers_.local_files.find_upload_copy(file)->checked_at = tiers_.get_monotonic_time();
-  if (removes_copy) tiers_.local_files.remove_upload_copy(file);
+  if (removes_copy) {
+    tiers_.local_files.remove_upload_copy(file);
+    waiting_partners_.erase(file);
+  }
   tiers_.runtime.post_task([this] { start_checks(); });
 }
 

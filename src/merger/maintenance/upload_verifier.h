@@ -8,11 +8,6 @@
 
 namespace storylog {
 
-struct VerifiedUpload {
-  std::string successor_key;  // Empty for the original object.
-  std::vector<SegmentFileEntry> entries;
-};
-
 // Decides the fate of this merger's upload copies.
 //
 // An archive server may confirm an upload that is only in its page cache, and a read cannot tell. Invariant: a
@@ -20,6 +15,9 @@ struct VerifiedUpload {
 // has written it to disk. The period runs on the monotonic clock. It starts again when this merger restarts or the
 // object is uploaded again. Time in which the archive fails does not count, since a server that hangs writes nothing
 // back.
+//
+// One read normally ends both holders' periods: the holder with the higher incarnation asks its partner for it, and
+// treats the reply like its own read that started when it asked. Without that reply or request, each reads by itself.
 //
 // A holder whose partner has restarted or is absent sends the copy again, and reports a problem until then. A
 // draining holder keeps its copy until the period ends, or mergers on two machines, or one on its own, have taken it.
@@ -35,6 +33,8 @@ class UploadVerifier {
   void start_checks();
   void poll_uploaders();
   void poll_uploader(DiskId disk, const std::vector<SegmentFileId>& files);
+  void request_verification(SegmentFileId file, IncarnationId partner);
+  void enqueue_verification(const VerifyUploadRequest& request, const Responder<VerifiedUpload>& responder);
   void check_object(SegmentFileId file, bool reads_content);
   void handle_check(SegmentFileId file, MonotonicTime start_time, const Result<VerifiedUpload>& verified,
                     bool reads_content);
@@ -56,6 +56,7 @@ class UploadVerifier {
   Tiers& tiers_;
   std::set<SegmentFileId> running_checks_;
   std::set<SegmentFileId> uploading_files_;  // From before the announcement until the upload has returned.
+  std::map<SegmentFileId, Responder<VerifiedUpload>> waiting_partners_;  // For the next read of the whole object.
   std::set<DiskId> polled_uploaders_;
   std::map<SegmentFileId, MonotonicTime> confirmation_times_;  // The recent ones, for UploadWaiter.
   MonotonicTime last_scan_time_;

@@ -3,6 +3,7 @@
 
 #include "client/admin_operations.h"
 #include "client/read/range_reader.h"
+#include "core/coverage.h"
 #include "merger/files/file_summary.h"
 #include "simulation/harness/metadata_loss.h"
 #include "unit/tiers/tier_cluster.h"
@@ -119,6 +120,47 @@ TEST_F(ArchiveLoss, FindsAHoleAtTheEndOfTheGracePeriod) {
   objects_.at(get_object_key()).front() ^= 1;
   wait_until_confirmed();
   expect_all_events(Tier::kArchive);
+}
+
+TEST_F(ArchiveLoss, OneReadEndsTheGracePeriodsOfBothHolders) {
+  options_.archive_grace = 30s;
+  start_cluster();
+  simulator_.run_for(1min);
+  append_events();
+  wait_until_archived();
+  ASSERT_EQ(count_upload_copies(), 2);
+  const uint64_t initial_count = get_coverage_counts().at("merger.upload_verified_by_partner");
+  wait_until_confirmed();
+  EXPECT_EQ(get_coverage_counts().at("merger.upload_verified_by_partner"), initial_count + 1);
+}
+
+TEST_F(ArchiveLoss, AssemblesTheSecondCopyFromMergedFilesUnlessTheyAreDamaged) {
+  options_.archive_after = 20s;
+  options_.archive_grace = 10min;
+  options_.scrub_interval = 1h;
+  start_cluster();
+  simulator_.run_for(1min);
+  for (const bool damages_sources : {false, true}) {
+    for (int file_index = 0; file_index < 3; ++file_index) {
+      append_events();
+      wait_until_merged();
+    }
+    const std::string source_path =
+        "/data/segments/" + format_segment_file_name(get_catalog_record().extents.back().file);
+    std::vector<Host*> holders = list_mergers();
+    std::erase_if(holders, [&](Host* merger) { return !merger->machine.get_disk().find_file(source_path); });
+    ASSERT_EQ(holders.size(), 2);
+    Host* partner = holders.front() == &find_owner() ? holders.back() : holders.front();
+    if (damages_sources) partner->machine.get_disk().find_file(source_path)->write(0, "damage");
+    const uint64_t initial_count = get_coverage_counts().at("merger.ranges_reused");
+    wait_until_archived();
+    EXPECT_GT(get_coverage_counts().at("merger.ranges_reused"), initial_count);
+    const SegmentFileId file = get_catalog_record().extents.back().file;
+    for (Host* holder : holders) {
+      EXPECT_EQ(holder->machine.get_disk().take_snapshot().files["/data/uploads/" + format_segment_file_name(file)],
+                objects_.at(make_archive_key(file)));
+    }
+  }
 }
 
 TEST_F(ArchiveLoss, ServesReadsFromAnUploadCopyWhileTheArchiveRefusesTheRepair) {
