@@ -15,7 +15,7 @@ constexpr size_t kEventCount = 8'000'000;
 
 struct NullObserver final : ShardObserver {
   void handle_new_events(ShardId /*shard*/, std::span<const IndexEntry> /*events*/) override {}
-  void handle_shard_end(ShardId /*shard*/) override {}
+  void handle_shard_change(ShardId /*shard*/) override {}
 };
 
 struct NullPublishedIds final : PublishedIds {
@@ -50,7 +50,7 @@ class StateBenchmark {
         add_shard_record(record);
       }
       add_events();
-      total_time += entry_times.emplace_back(apply_entry(builder_.take_content(kMaxEntryBytes).payload));
+      total_time += entry_times.emplace_back(apply_entry(builder_.take_content().payload));
     }
     std::ranges::sort(entry_times);
     fmt::print("retained_events={} ns_per_event={} entry_p99_us={} entry_max_us={} snapshot_encoding_us={}\n",
@@ -71,7 +71,7 @@ class StateBenchmark {
     for (uint64_t id = 1; id <= kStoryCount; ++id) {
       add_shard_record({{StoryId{id}, "chronicle/story", 15ms}, {ShardId{id}}, ShardState::kOpen});
     }
-    SharedBytes payload = builder_.take_content(kMaxEntryBytes).payload;
+    SharedBytes payload = builder_.take_content().payload;
     const Duration encoding_time = read_thread_cpu_time() - start;
     apply_entry(std::move(payload));
     return encoding_time;

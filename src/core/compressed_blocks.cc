@@ -2,45 +2,18 @@
 
 #include <lz4.h>
 
-#include <array>
-
 #include "core/bytes.h"
 #include "core/format.h"
-#include "core/units.h"
 
 namespace storylog {
 namespace {
-
-constexpr size_t kMaxBlockBytes = 63 * kKiB;
-constexpr size_t kMinCompressibleBytes = 256;
 
 struct BlockHeader {
   uint16_t content_size = 0;
   uint16_t stored_size = 0;
 };
 
-void append_block(std::string& blocks, std::string_view content) {
-  std::array<char, LZ4_COMPRESSBOUND(kMaxBlockBytes)> buffer;
-  std::string_view stored = content;
-  if (content.size() >= kMinCompressibleBytes) {
-    const size_t size =
-        LZ4_compress_default(content.data(), buffer.data(), static_cast<int>(content.size()), buffer.size());
-    if (size < content.size()) stored = {buffer.data(), size};
-  }
-  blocks.append(view_bytes(BlockHeader{static_cast<uint16_t>(content.size()), static_cast<uint16_t>(stored.size())}));
-  blocks.append(stored);
-}
-
 }  // namespace
-
-void append_compressed_blocks(std::string& blocks, std::string_view content) {
-  // Equal sizes avoid a short last block, which would compress poorly.
-  for (size_t block_count = (content.size() + kMaxBlockBytes - 1) / kMaxBlockBytes; block_count > 0; --block_count) {
-    const size_t size = content.size() / block_count;
-    append_block(blocks, content.substr(0, size));
-    content.remove_prefix(size);
-  }
-}
 
 Result<std::vector<BlockBoundary>> list_block_boundaries(std::string_view blocks, uint32_t max_content_bytes) {
   std::vector<BlockBoundary> boundaries(1);

@@ -34,8 +34,6 @@ struct KeeperOptions {
         {"keeper.min_commit_backlog_bytes", &min_commit_backlog_bytes,
          "Lowest limit of a saturated keeper's uncommitted log; more raises throughput and low-rate stories' latency",
          "8KiB..1GiB"},
-        {"keeper.min_compressed_entry_bytes", &min_compressed_entry_bytes,
-         "Size from which a keeper compresses a log entry that clients have not compressed"},
         {"keeper.max_queue_delay", &max_queue_delay, "Queueing delay above which a story's appends are rejected",
          "1ms..1m"},
         {"keeper.snapshot_interval", &snapshot_interval, "Time between snapshots of a partition with little traffic",

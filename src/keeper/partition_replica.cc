@@ -52,7 +52,7 @@ void PartitionReplica::stop_leading() {
 EntryContent PartitionReplica::make_loss_content() const {
   EntryBuilder builder;
   builder.add_section({SectionType::kLogLoss});
-  return builder.take_content(SIZE_MAX);
+  return builder.take_content();
 }
 
 void PartitionReplica::handle_route_change() {

@@ -27,7 +27,8 @@ struct EntryContent {
   SharedBytes payload;  // Opaque to replication. May be empty.
   // The payload holds the whole state after all earlier entries, so a replica can start from this entry.
   bool is_snapshot = false;
-  SharedBytes compressed_payload;  // If not empty, the payload as compressed blocks, which are stored and sent instead.
+  // Only in entries of releases before 0.3.0: the payload as compressed blocks, which are stored and sent instead.
+  SharedBytes compressed_payload;
 
   bool is_compressed() const { return !compressed_payload.empty(); }
   const SharedBytes& get_stored_bytes() const { return is_compressed() ? compressed_payload : payload; }

@@ -1,8 +1,5 @@
 #include "keeper/state/entry_format.h"
 
-#include <algorithm>
-
-#include "core/compressed_blocks.h"
 #include "core/logging.h"
 
 namespace storylog::keeper {
@@ -41,28 +38,19 @@ void EntryBuilder::add_section(Section section) {
   sections_.push_back(std::move(section));
 }
 
-EntryContent EntryBuilder::take_content(size_t min_compressed_bytes) {
+EntryContent EntryBuilder::take_content() {
   if (sections_.empty()) return {};
   std::string payload;
   payload.reserve(sizeof kEntryFormatVersion + size_bytes_);
   payload.append(view_bytes(kEntryFormatVersion));
-  size_t plain_bytes = size_bytes_;
   for (const Section& section : sections_) {
     payload.append(view_bytes(section.type)).append(view_bytes(section.shard.value));
     payload.append(view_bytes(static_cast<uint32_t>(section.body.size()))).append(view_bytes(section.first_stamp));
     payload.append(section.body.view());
-    if (section.type == SectionType::kCompressedEvents) plain_bytes -= section.body.size();
-  }
-  EntryContent content{SharedBytes(std::move(payload))};
-  if (plain_bytes >= std::max(min_compressed_bytes, size_bytes_ / 2)) {
-    std::string blocks;
-    blocks.reserve(size_bytes_ / 2);
-    append_compressed_blocks(blocks, content.payload.view());
-    content.compressed_payload = SharedBytes(std::move(blocks));
   }
   sections_.clear();
   size_bytes_ = 0;
-  return content;
+  return {SharedBytes(std::move(payload))};
 }
 
 std::string encode_compressed_events(std::span<const EventDigest> digests, std::string_view record_frames) {

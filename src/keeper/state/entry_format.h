@@ -65,9 +65,8 @@ class EntryBuilder {
 
   size_t get_size_bytes() const { return size_bytes_; }
 
-  // Resets the builder. The payload is empty if there is no section. It is compressed if the sections that are not
-  // compressed yet have at least `min_compressed_bytes`, and are most of it.
-  EntryContent take_content(size_t min_compressed_bytes);
+  // Resets the builder. The payload is empty if there is no section.
+  EntryContent take_content();
 
  private:
   std::vector<Section> sections_;

@@ -151,7 +151,7 @@ void Proposer::maintain_snapshots() {
 EntryContent Proposer::take_entry_content() {
   STORYLOG_CHECK(allocated_stamps_ == 0ns, "the entry's clock would close the stamps of events that it lacks");
   bytes_since_snapshot_ += builder_.get_size_bytes();
-  EntryContent content = builder_.take_content(options_.min_compressed_entry_bytes);
+  EntryContent content = builder_.take_content();
   content.is_snapshot = std::exchange(is_building_snapshot_, false);
   return content;
 }

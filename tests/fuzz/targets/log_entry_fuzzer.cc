@@ -1,5 +1,4 @@
 // The payload of a log entry.
-#include "core/compressed_blocks.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "keeper/state/entry_format.h"
 
@@ -23,7 +22,7 @@ std::string generate_seed(ValueGenerator& generator) {
     builder.add_section({generator.draw_value<keeper::SectionType>(), generator.draw_value<ShardId>(),
                          SharedBytes(generator.draw_bytes(100)), generator.draw_value<Timestamp>()});
   } while (generator.draw_bool());
-  return std::string(builder.take_content(0).payload.view());
+  return std::string(builder.take_content().payload.view());
 }
 
 bool check_input(std::string_view input) {
@@ -38,10 +37,7 @@ bool check_input(std::string_view input) {
     }
     builder.add_section({section.type, section.shard, SharedBytes(std::string(section.body)), section.first_stamp});
   }
-  const EntryContent content = builder.take_content(0);
-  STORYLOG_CHECK(content.payload.view() == input);
-  STORYLOG_CHECK(!content.is_compressed() ||
-                 *decompress_blocks(content.compressed_payload.view(), input.size()) == input);
+  STORYLOG_CHECK(builder.take_content().payload.view() == input);
   return true;
 }
 

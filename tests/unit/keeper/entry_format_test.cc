@@ -1,6 +1,5 @@
 #include "keeper/state/entry_format.h"
 
-#include "core/compressed_blocks.h"
 #include "core/zstd_frame.h"
 #include "unit/keeper/keeper_fixture.h"
 
@@ -18,21 +17,8 @@ TEST(EntryFormatTest, WritesTheDocumentedLayout) {
   EntryBuilder builder;
   builder.add_section(
       {SectionType::kEvents, ShardId{7}, encode_events({{.operation_id = "i", .payload = "p"}}), make_timestamp(9)});
-  EXPECT_EQ(builder.take_content(kMiB).get_stored_bytes().view(), kPayload);
-  EXPECT_TRUE(builder.take_content(kMiB).payload.empty());
-}
-
-TEST(EntryFormatTest, CompressesOnlyAnEntryThatIsMostlyUncompressed) {
-  const SharedBytes body(std::string(10 * kKiB, 'x'));
-  EntryBuilder builder;
-  builder.add_section({.body = body});
-  builder.add_section({.type = SectionType::kCompressedEvents, .body = body.substr(kKiB)});
-  const EntryContent content = builder.take_content(kKiB);
-  EXPECT_EQ(*decompress_blocks(content.compressed_payload.view(), kMiB), content.payload.view());
-
-  builder.add_section({.body = body.substr(kKiB)});
-  builder.add_section({.type = SectionType::kCompressedEvents, .body = body});
-  EXPECT_FALSE(builder.take_content(kKiB).is_compressed());
+  EXPECT_EQ(builder.take_content().get_stored_bytes().view(), kPayload);
+  EXPECT_TRUE(builder.take_content().payload.empty());
 }
 
 TEST(EntryFormatTest, WritesDigestsInTheDocumentedLayout) {

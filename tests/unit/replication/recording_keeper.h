@@ -4,9 +4,9 @@
 
 #include <map>
 
-#include "core/compressed_blocks.h"
 #include "core/hash.h"
 #include "replication/replication_service.h"
+#include "support/compressed_blocks.h"
 
 namespace storylog {
 

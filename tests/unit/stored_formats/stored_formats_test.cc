@@ -6,7 +6,6 @@
 
 #include "client/read/read_position.h"
 #include "clock/saved_time.h"
-#include "core/compressed_blocks.h"
 #include "keeper/state/shard_record.h"
 #include "merger/files/empty_tails.h"
 #include "merger/maintenance/archive_scrubber.h"
@@ -22,6 +21,7 @@
 #include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
 #include "storage/wal/wal_progress.h"
+#include "support/compressed_blocks.h"
 
 namespace storylog {
 namespace {
