@@ -29,13 +29,13 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
                    entry.index, applied.error().message));
   }
   if (leadership_) leadership_->load_meter.count_commit(partition_.keeper.node.clock.get_time() - entry.clock);
+  reader_.handle_applied_entry(previous_clock);
+  change_watchers_.handle_applied_entry();
   if (leadership_) leadership_->proposer.handle_applied_entry(entry.index);
   if (leadership_ && partition_.state.has_ended_shard()) {
     leadership_->appender.handle_shard_end();
     leadership_->id_owner.handle_shard_end();
   }
-  reader_.handle_applied_entry(previous_clock);
-  change_watchers_.handle_applied_entry();
 }
 
 void PartitionReplica::start_leading() { leadership_ = std::make_unique<Leadership>(partition_); }

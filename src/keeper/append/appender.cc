@@ -286,12 +286,14 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
   load_meter_.count_stored_events(call.request.shard, decision.stored_count, decision.stored_bytes);
   recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
   decision.reply.tick = partition_.keeper.tick_selector.get_tick();
-  auto send_reply = [&clock = partition_.keeper.node.clock, responder = call.responder,
+  auto send_reply = [&node = partition_.keeper.node, responder = call.responder,
                      reply = std::move(decision.reply)](bool is_committed) mutable {
     if (!is_committed) return responder.send_error(Proposer::make_deposed_error());
-    const Timestamp decision_time = std::exchange(reply.cluster_time, clock.get_time());
+    const Timestamp decision_time = std::exchange(reply.cluster_time, node.clock.get_time());
     reply.commit_latency = reply.cluster_time - decision_time;
-    responder.send_reply(reply);
+    // The entry's pages leave first, because its many acknowledgements can occupy the network for milliseconds.
+    node.runtime.post_task(
+        [responder = std::move(responder), reply = std::move(reply)] { responder.send_reply(reply); });
   };
   proposer_.wait_for_commit(std::move(send_reply), choose_entry_timing(call.request, shard.record.shard));
 }
