@@ -121,18 +121,26 @@ MonotonicTime SimulatedProcess::get_monotonic_time() { return machine_.get_clock
 
 Timestamp SimulatedProcess::get_wall_time() { return machine_.get_clock().get_wall_time(); }
 
-Duration SimulatedProcess::get_busy_time() {
-  return busy_time_offset_ + std::chrono::duration_cast<Duration>(simulator_.get_elapsed_time() * utilization_);
+void SimulatedProcess::CpuCounter::set_share(double new_share, Duration time) {
+  const Duration total = get_total(time);
+  share = new_share;
+  offset += total - get_total(time);
 }
 
+Duration SimulatedProcess::get_busy_time() { return busy_counter_.get_total(simulator_.get_elapsed_time()); }
+
 MachineCpuTime SimulatedProcess::read_machine_cpu_time() {
-  return {.busy = get_busy_time(), .idle = simulator_.get_elapsed_time() - get_busy_time()};
+  const Duration time = simulator_.get_elapsed_time();
+  const Duration stolen_time = stolen_counter_.get_total(time - get_busy_time());
+  return {.busy = get_busy_time(), .stolen = stolen_time, .idle = time - get_busy_time() - stolen_time};
 }
 
 void SimulatedProcess::set_utilization(double utilization) {
-  const Duration busy_time = get_busy_time();
-  utilization_ = utilization;
-  busy_time_offset_ += busy_time - get_busy_time();
+  busy_counter_.set_share(utilization, simulator_.get_elapsed_time());
+}
+
+void SimulatedProcess::set_stolen_share(double share) {
+  stolen_counter_.set_share(share, simulator_.get_elapsed_time() - get_busy_time());
 }
 
 uint64_t SimulatedProcess::generate_random() { return simulator_.get_random().draw_integer(1, UINT64_MAX); }

@@ -50,6 +50,8 @@ class SimulatedProcess final : public Runtime {
   void resume();
   // Sets the fraction of time that the loop and the machine count as busy from now on. It delays no task.
   void set_utilization(double utilization);
+  // Likewise for the fraction of the remaining time that the machine's host steals.
+  void set_stolen_share(double share);
 
   // Like SIGKILL: no further callback runs; connections, listeners and locks are released; unsynced writes survive.
   // Each running worker job stops after `job_operation_count` file operations, by default a random number.
@@ -64,11 +66,20 @@ class SimulatedProcess final : public Runtime {
   class LoopTimer;
   class JobQueue;
 
+  // Accumulates a changing share of a time that never decreases.
+  struct CpuCounter {
+    double share = 0;
+    Duration offset{};
+
+    Duration get_total(Duration time) const { return offset + std::chrono::duration_cast<Duration>(time * share); }
+    void set_share(double new_share, Duration time);
+  };
+
   Simulator& simulator_;
   SimulatedMachine& machine_;
   SimulatedLoop loop_;
-  double utilization_ = 0;
-  Duration busy_time_offset_{};
+  CpuCounter busy_counter_;
+  CpuCounter stolen_counter_;
   SimulatedFileSystem file_system_;
   SimulatedClusterClock cluster_clock_;
   std::unique_ptr<Network> network_;

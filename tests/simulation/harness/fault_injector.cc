@@ -51,6 +51,7 @@ FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, Sim
   }
   if (!scenario.exceeds_fault_model) add_kind(1, {"destroy_metadata", &FaultInjector::destroy_metadata});
   add_kind(scenario.has_hot_story ? 16 : 1, {"overload_cpu", &FaultInjector::overload_cpu});
+  add_kind(1, {"steal_cpu", &FaultInjector::steal_cpu});
   if (scenario_.exceeds_fault_model) {
     enabled_kinds_.insert(enabled_kinds_.end(), 8, {"damage_disk", &FaultInjector::damage_disk});
     add_kind(4, {"lose_keepers", &FaultInjector::lose_keepers});
@@ -98,6 +99,12 @@ void FaultInjector::overload_cpu(Host& host, Duration duration) {
                                    utilization = host.role == NodeRole::kKeeper ? scenario_.keeper_utilization : 0] {
     process->set_utilization(utilization);
   });
+}
+
+// The balancer then takes the leaders away from a keeper.
+void FaultInjector::steal_cpu(Host& host, Duration duration) {
+  host.process->set_stolen_share(0.5);
+  schedule_healing(std::max<Duration>(duration, 3s), [process = host.process] { process->set_stolen_share(0); });
 }
 
 void FaultInjector::cut_power(Host& host, Duration duration) {

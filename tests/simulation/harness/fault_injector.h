@@ -31,6 +31,7 @@ class FaultInjector {
   void kill_process(Host& host, Duration duration);
   void pause_process(Host& host, Duration duration);
   void overload_cpu(Host& host, Duration duration);
+  void steal_cpu(Host& host, Duration duration);
   void cut_power(Host& host, Duration duration);
   void cut_cluster_power(Host& host, Duration duration);
 

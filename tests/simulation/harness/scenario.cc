@@ -36,9 +36,9 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, options.merger.scrub_interval, {3s});
   vary_setting(random, options.keeper.tombstone_retention, {1s});
   vary_setting(random, options.keeper.id_filter_bytes, {1, 256});
-  vary_setting(random, options.keeper.id_run_interval, {1s});
+  vary_setting(random, options.merger.min_sliced_id_count, {1, 200});
+  options.merger.ids_per_second_per_slice = random.draw_choice({1, 20});
   vary_setting(random, options.keeper.commit_backlog_bytes, {8 * kKiB});
-  vary_setting(random, options.keeper.min_compressed_entry_bytes, {1, 512});
   vary_setting(random, options.coordinator.merge_after, {2s});
   // No simulation runs this long, so the checker requires every event, whatever the clocks show.
   vary_setting(random, options.coordinator.retention, {1h, 7 * 24h});

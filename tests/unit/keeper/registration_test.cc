@@ -57,6 +57,12 @@ class RegistrationTest : public KeeperFixture {
     return request;
   }
 
+  // Gives the story's shards in `partition` an unpublished lost range that ends now.
+  void report_loss(PartitionId partition) {
+    const StoryWatermark watermark{story_.id, story_.created_at, false, simulator_.get_time()};
+    ASSERT_THAT(call_leader(partition, TrimStoriesRequest{partition, {watermark}}), IsAccepted());
+  }
+
   ShardDescriptor owner_ = kOwner;
   std::vector<EventOutcome> early_outcomes_;
   uint64_t writer_count_ = 0;
@@ -291,6 +297,36 @@ TEST_F(RegistrationTest, JoinedShardResolvesRegistrationsOfEndedShards) {
   owner_ = {ShardId{300}, kFirstPartition, {}, true};
   ASSERT_THAT(call_leader(kFirstPartition, JoinShardsRequest{{kOwner.id, kLocal.id, moved.id}, owner_}), IsAccepted());
   EXPECT_EQ(append_to(owner_, events), convert_to_duplicates(outcomes));
+}
+
+TEST_F(RegistrationTest, LateAppendStillFindsItsOriginal) {
+  const auto outcomes = append_to(kLocal, {{"a"}});
+  AppendRequest request = make_request(kRemote);
+  request.deadline = simulator_.get_time() - 1s;
+  EXPECT_EQ(list_outcomes(*wait_for_reply(send_append(request, {{"a"}}))), convert_to_duplicates(outcomes));
+}
+
+TEST_F(RegistrationTest, NextLeaderKnowsTheExpiryThatARegistrationReliedOn) {
+  RegisterIdsRequest request = make_registration(kRemote, {"early-0"});
+  request.expired_through = early_outcomes_.back().second;
+  ASSERT_THAT(call_leader(kFirstPartition, request)->originals, IsEmpty());
+  change_leader(kFirstPartition, 1);
+  EXPECT_EQ(call_leader(kFirstPartition, make_registration(kLocal, {"a"}))->expired_through, request.expired_through);
+}
+
+TEST_F(RegistrationTest, OwnerRegistersNothingUntilItsLostRangeIsPublished) {
+  report_loss(kFirstPartition);
+  EXPECT_THAT(wait_for_reply(send_append(make_request(kRemote), {{"a"}})), IsRejected(RejectionReason::kUnavailable));
+  trim_story(kFirstPartition, publish_events());
+  EXPECT_THAT(append_to(kRemote, {{"a"}}), ElementsAre(Pair(kStored, _)));
+}
+
+TEST_F(RegistrationTest, RegistrationIsNotVoidUntilTheLostRangeOfItsShardIsPublished) {
+  ASSERT_THAT(call_leader(kFirstPartition, make_registration(kRemote, {"a"})), IsAccepted());
+  report_loss(kSecondPartition);
+  EXPECT_THAT(wait_for_reply(send_append(make_request(kOwner), {{"a"}})), IsRejected(RejectionReason::kUnavailable));
+  trim_story(kFirstPartition, publish_events());
+  EXPECT_THAT(append_to(kOwner, {{"a"}}), ElementsAre(Pair(kStored, _)));
 }
 
 TEST_F(RegistrationTest, RestoredOwnerWaitsForEveryBoundThatItMayHaveGranted) {
