@@ -10,7 +10,7 @@ namespace storylog {
 namespace {
 
 // Bounds the mirrors that keepers and mergers start when all of them are slow.
-constexpr size_t kMaxCandidateCountPerRole = 3;
+constexpr size_t kMaxCandidateCountPerGroup = 3;
 constexpr Duration kPeerTimeout = 750ms;
 constexpr Duration kMaxTimeout = 5s;
 
@@ -92,20 +92,26 @@ void MirroredStore::protect_revision(Revision revision, bool is_urgent, const Ca
   });
 }
 
-// Returns all coordinators, then some mergers, then some keepers.
+// Returns all coordinators, then some mergers, then some keepers. A role's first candidates are on distinct machines.
+// The others may share those, so that one dead node does not exclude the only other machine.
 std::vector<const NodeRecord*> MirroredStore::list_mirror_candidates() const {
   std::vector<const NodeRecord*> candidates = {&self_};
   for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kMerger, NodeRole::kKeeper}) {
-    std::vector<const NodeRecord*> selected = {&self_};
+    std::vector<const NodeRecord*> first_nodes;
+    std::vector<const NodeRecord*> colocated_nodes;
     for (const auto& [key, entry] : nodes_.get_entries()) {
       const NodeRecord& node = entry.record;
       if (node.role != role || node.name == self_.name) continue;
-      const auto shares_machine = [&](const NodeRecord* other) { return is_same_machine(node, *other); };
-      if (role == NodeRole::kCoordinator ||
-          (selected.size() <= kMaxCandidateCountPerRole && std::ranges::none_of(selected, shares_machine)))
-        selected.push_back(&node);
+      if (role == NodeRole::kCoordinator) {
+        candidates.push_back(&node);
+      } else if (first_nodes.size() < kMaxCandidateCountPerGroup && !is_same_machine(node, self_)) {
+        const auto shares_machine = [&](const NodeRecord* other) { return is_same_machine(node, *other); };
+        auto& selected = std::ranges::any_of(first_nodes, shares_machine) ? colocated_nodes : first_nodes;
+        if (selected.size() < kMaxCandidateCountPerGroup) selected.push_back(&node);
+      }
     }
-    candidates.insert(candidates.end(), selected.begin() + 1, selected.end());
+    candidates.insert(candidates.end(), first_nodes.begin(), first_nodes.end());
+    candidates.insert(candidates.end(), colocated_nodes.begin(), colocated_nodes.end());
   }
   return candidates;
 }

@@ -179,6 +179,16 @@ TEST_F(RecoveryTest, KeepersDoNotTrimBeyondTheMirroredCatalog) {
   wait_until_merged();
 }
 
+TEST_F(RecoveryTest, AnotherKeeperOfTheSecondMachineReplacesADeadOneAsMirror) {
+  scenario_.machine_names = {{"coordinator-0", "a"}, {"merger-0", "a"}, {"merger-1", "a"}, {"merger-2", "a"},
+                             {"keeper-0", "a"},      {"keeper-1", "b"}, {"keeper-2", "b"}};
+  start_cluster();
+  stop_host("keeper-1", 1h);
+  EXPECT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+    session_->call_coordinator(SetRetentionRequest{kStoryPath, 5h}, 10s, callback);
+  }));
+}
+
 TEST_F(RecoveryTest, CreatesStoriesPromptlyWhileOneOfTwoCoordinatorsIsPaused) {
   scenario_.coordinator_count = 2;
   start_cluster();
