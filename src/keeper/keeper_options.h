@@ -29,8 +29,6 @@ struct KeeperOptions {
 
   std::vector<Setting> list_settings() {
     std::vector<Setting> settings = {
-        {"keeper.id_run_interval", &id_run_interval,
-         "Published time range of a low-rate story that becomes one id file", "100ms..365d"},
         {"keeper.min_commit_backlog_bytes", &min_commit_backlog_bytes,
          "Lowest limit of a saturated keeper's uncommitted log; more raises throughput and low-rate stories' latency",
          "8KiB..1GiB"},

@@ -69,7 +69,7 @@ void set_derived_options(ServerOptions& options) {
   options.node.merger.disk_reserve_bytes = keeper.disk_reserve_bytes;
   keeper.replication.follower_timeout =
       std::max(keeper.replication.follower_timeout, 10 * keeper.replication.failover_timeout);
-  // Appends need the queues and a minimum of index. The entry cache and the id filters can use the disk instead.
+  // Appends need the queues and a minimum of index. The entry cache and the id filters are only caches.
   constexpr uint64_t kMinIndexBytes = 64 * kMiB;
   const uint64_t share_bytes = (options.keeper_memory_bytes - keeper.append_queue_bytes - kMinIndexBytes) / 5;
   keeper.index_bytes = kMinIndexBytes + 2 * share_bytes;

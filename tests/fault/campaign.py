@@ -25,7 +25,6 @@ SETTING_CHOICES = {
     "tiers.repair_after": ["2s", "30s"],
     "tiers.scrub_interval": ["5s", "1h"],
     "merger.read_slice_bytes": ["16KiB", "1MiB"],
-    "keeper.id_run_interval": ["1s", "10s", "10m"],
     "keeper.snapshot_interval": ["500ms", "10s"],
     "balancer.replace_after": ["3s", "45s"],
     "replication.leader_return_delay": ["1s", "5s"],

@@ -208,7 +208,7 @@ def test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance(tmp_p
 
 
 def test_story_accepts_chosen_ids_again_after_its_lost_segments_are_given_up(tmp_path):
-    settings = {"tiers.archive_after": "1h", "keeper.id_run_interval": "1h"}
+    settings = {"tiers.archive_after": "1h"}
     with run_fault_cluster(tmp_path, settings) as cluster:
         store_events(cluster, "merged")
         ranges = read_complete_ranges(cluster)

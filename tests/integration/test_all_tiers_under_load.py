@@ -8,7 +8,6 @@ FAST_MAINTENANCE = {
     "tiers.archive_after": "1s",
     "tiers.collect_interval": "1s",
     "tiers.scrub_interval": "1s",
-    "keeper.id_run_interval": "1s",
     "keeper.snapshot_interval": "500ms",
     "replication.wal_file_bytes": "256KiB",
     "keeper.memory_bytes": "131112KiB",  # Leaves 16 KiB for recent log entries.

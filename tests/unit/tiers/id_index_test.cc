@@ -3,6 +3,7 @@
 
 #include "schema/admin_messages.h"
 #include "schema/id_messages.h"
+#include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {
@@ -116,7 +117,7 @@ TEST_F(IdIndexTest, AcceptsNewIdsWithoutMergersOnceTheFilterIsLoaded) {
   EXPECT_LT(append_ids("second"), 100ms);
 }
 
-TEST_F(IdIndexTest, FindsIdsThatWereTrimmedWhileTheStoryWasIdle) {
+TEST_F(IdIndexTest, FindsIdsAfterTheFiltersOfAnIdleStoryAreDropped) {
   start_cluster();
   archive_ids("old");
   simulator_.run_for(11min);
@@ -157,23 +158,44 @@ TEST_F(IdIndexTest, AFormerHolderAnswersUntilTheNewOnesAreComplete) {
   archive_ids("old");
   const std::vector<Host*> former_holders = list_id_holders();
   set_archive_outage(true);
-  for (int count = 0; count < 25; ++count) cluster_->start_host(NodeRole::kMerger);
+  for (int count = 0; count < 60; ++count) cluster_->start_host(NodeRole::kMerger);
   simulator_.run_for(20s);
   EXPECT_LT(append_ids("old"), 200ms);
   set_archive_outage(false);
   simulator_.run_for(20s);
   EXPECT_EQ(list_id_holders().size(), 2);
-  EXPECT_NE(list_id_holders(), former_holders);
+  EXPECT_THAT(list_id_holders(), Not(Contains(testing::AnyOfArray(former_holders))));
 }
 
 TEST_F(IdIndexTest, RebuildsDamagedFilesOfBothHolders) {
   start_cluster();
   archive_ids("old");
+  archive_ids("later");
   for (Host* holder : list_id_holders()) {
-    for (const std::string& path : list_id_files(*holder))
-      holder->machine.get_disk().find_file(path)->damage_end(0, true);
+    ASSERT_EQ(list_id_files(*holder).size(), 2);
+    holder->machine.get_disk().find_file(list_id_files(*holder).front())->damage_end(0, true);
   }
   EXPECT_LT(append_ids("old"), 1s);
+}
+
+TEST_F(IdIndexTest, FreesTheIdsOfSegmentsThatAreGivenUp) {
+  scenario_.has_archive = false;
+  start_cluster();
+  append_ids("lost");
+  append_events();
+  wait_until_merged();
+  for (Host* merger : list_mergers()) damage_files(*merger, [](std::string& bytes) { bytes.clear(); });
+  simulator_.run_for(10s);
+  ASSERT_TRUE(wait_for_result<EmptyReply>([&](auto callback) {
+    session_->get_rpc_client().call(layout_.mergers.back().address, AbandonLostSegmentsRequest{layout_.story.id}, 20s,
+                                    callback);
+  }));
+  timestamps_.clear();
+  append_ids("lost");
+  for (const auto& [operation_id, timestamp] : timestamps_) ASSERT_GE(timestamp, end_);
+  append_events();
+  wait_until_merged();
+  append_ids("lost");
 }
 
 TEST_F(IdIndexTest, KeepsOldIdsThroughAPowerLoss) {
