@@ -95,7 +95,9 @@ def test_block_that_is_zeroed_below_the_page_cache_is_restored_within_the_grace_
 def test_lost_object_is_named_and_costs_only_its_range(start_cluster):
     cluster = start_cluster(settings=SHORT_GRACE)
     archive_event(cluster, "registered", story="lab/other")
-    archive_event(cluster, "lost")
+    generated_id = cluster.run_client_command("append", STORY, "generated").record["operation_id"]
+    assert cluster.run_client_command("claim", STORY, "lost-claim", "--owner=a").record["won"]
+    lost_timestamp, _ = archive_event(cluster, "lost")
     wait_until_confirmed(cluster)
     contents = {path: path.read_bytes() for path in list_objects(cluster)}
     kept_timestamp, _ = archive_event(cluster, "kept")
@@ -111,7 +113,12 @@ def test_lost_object_is_named_and_costs_only_its_range(start_cluster):
     assert cluster.run_client_command("replay", STORY, expected_status=1).records[-1]["error"] == "DATA_LOSS"
     assert replay_payloads(cluster, "lab", "--start", kept_timestamp) == ["kept"]
     assert archive_event(cluster, "kept")[0] == kept_timestamp
-    for arguments in [("append", STORY, "--operation-id=lost", "lost"), ("claim", STORY, "lost", "--owner=a")]:
+    assert archive_event(cluster, "lost")[0] == lost_timestamp
+    for arguments in [
+        ("append", STORY, f"--operation-id={generated_id}", "generated"),
+        ("claim", STORY, "lost-claim", "--owner=b"),
+        ("claim", STORY, "lost", "--owner=a"),
+    ]:
         assert cluster.run_client_command(*arguments, expected_status=1).record["error"] == "DATA_LOSS"
     archive_event(cluster, "new")
     archive_event(cluster, "created", story="lab/created")
@@ -122,7 +129,7 @@ def test_lost_object_is_named_and_costs_only_its_range(start_cluster):
         path.write_bytes(content)
     wait_until(lambda: not get_problems(cluster))
     assert "storylog_merger_archive_lost_ranges{" not in fetch_merger_metrics(cluster)
-    assert replay_payloads(cluster, STORY)[:3] == ["lost", "kept", "new"]
+    assert replay_payloads(cluster, STORY)[2:5] == ["lost", "kept", "new"]
 
 
 def test_status_and_metrics_report_failing_writes(start_cluster):
