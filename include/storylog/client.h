@@ -82,7 +82,7 @@ class AppendFuture {
 };
 
 // Appends to one story in pipelined batches. Buffered events are still sent after the last handle is destroyed, and
-// Client::close reports their failures. While its keeper is busy, a batch collects events for up to 20 ms, unless a
+// Client::close reports their failures. While its keeper is busy, a batch collects events for up to 40 ms, unless a
 // caller waits for one of them.
 class Writer {
  public:

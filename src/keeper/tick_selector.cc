@@ -9,16 +9,37 @@ namespace storylog::keeper {
 namespace {
 
 constexpr double kSmoothingSeconds = 0.5;
-constexpr double kEndShare = 0.55;  // A tick ends below this share of its threshold.
+constexpr double kEndShare = 0.55;                     // A tick ends below this share of its threshold.
+constexpr double kOverloadUtilizationEndShare = 0.85;  // Doubling the tick does not reduce the bytes.
+constexpr Duration kOverloadEndDelay = 3s;
+constexpr int kSmoothedCommitCount = 32;
 
 }  // namespace
+
+void TickSelector::count_commit(Duration latency) {
+  // The limit keeps a single stall from counting as an overload.
+  mean_commit_latency_ += (std::clamp(latency, 0ns, kOverloadTick) - mean_commit_latency_) / kSmoothedCommitCount;
+}
+
+void TickSelector::update_overload(Duration interval) {
+  const bool was_overloaded = tick_ == kOverloadTick;
+  const bool is_overloaded =
+      mean_utilization_ >= thresholds_.overload_utilization * (was_overloaded ? kOverloadUtilizationEndShare : 1) &&
+      mean_commit_latency_ >= thresholds_.overload_commit_latency * (was_overloaded ? kEndShare : 1);
+  remaining_overload_duration_ =
+      is_overloaded ? kOverloadEndDelay : std::max(remaining_overload_duration_ - interval, 0ns);
+}
 
 void TickSelector::update_tick(Duration interval, double utilization) {
   const double seconds = std::chrono::duration<double>(interval).count();
   const double weight = std::min(seconds / kSmoothingSeconds, 1.0);
   mean_events_per_second_ += weight * (std::exchange(event_count_, 0) / seconds - mean_events_per_second_);
   mean_utilization_ += weight * (utilization - mean_utilization_);
-  if (mean_utilization_ >= thresholds_.long_tick_utilization * (tick_ == kLongTick ? kEndShare : 1)) {
+  update_overload(interval);
+  if (remaining_overload_duration_ > 0ns) {
+    STORYLOG_COVER("keeper.overload_tick");
+    tick_ = kOverloadTick;
+  } else if (mean_utilization_ >= thresholds_.long_tick_utilization * (tick_ >= kLongTick ? kEndShare : 1)) {
     STORYLOG_COVER("keeper.long_tick");
     tick_ = kLongTick;
   } else if (mean_events_per_second_ >= thresholds_.short_tick_events_per_second * (tick_ > 0ns ? kEndShare : 1)) {

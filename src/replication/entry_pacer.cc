@@ -11,8 +11,8 @@ namespace {
 
 constexpr Duration kMinEntryGap = 2ms;
 constexpr Duration kFrequentClosesDuration = 300ms;
-// The late slot lies this far before the next tick, and the main slot half a tick earlier. Both slots of the long tick
-// are therefore slots of the short one.
+// The late slot lies this far before the next tick, and the main slot half a tick earlier. Both slots of a tick
+// are therefore slots of the shorter ones.
 constexpr Duration kLateSlotLead = kShortTick / 4;
 // While the cluster clock is slewed, the timer of a slot can expire just before it.
 constexpr Duration kSlotTolerance = 200us;
@@ -28,7 +28,7 @@ MonotonicTime find_next_slot(EntryPacer::Instant after, Duration tick, Slots slo
 }  // namespace
 
 void EntryPacer::set_tick(Duration tick) {
-  STORYLOG_CHECK(tick == 0ns || tick == kShortTick || tick == kLongTick, "tick={}", tick);
+  STORYLOG_CHECK(tick == 0ns || tick == kShortTick || tick == kLongTick || tick == kOverloadTick, "tick={}", tick);
   tick_ = tick;
 }
 

@@ -8,6 +8,7 @@ namespace storylog {
 
 constexpr Duration kShortTick = 10ms;
 constexpr Duration kLongTick = 2 * kShortTick;
+constexpr Duration kOverloadTick = 2 * kLongTick;
 
 // Returns the first multiple of `tick` since the epoch that is above `time`. Requires tick > 0.
 constexpr Timestamp compute_next_tick(Timestamp time, Duration tick) {

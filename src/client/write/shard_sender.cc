@@ -123,6 +123,8 @@ bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
   // A request costs far more than an event, so a slow keeper gets fewer and larger requests.
   const bool can_grow =
       &batch == &batches_.back() && batch.sent_records.empty() && batch.open_records.size() < kMinBulkBatchBytes;
+  // Its tick has passed, so it leaves with the reply. A second unanswered request would also cost the keeper a TCP ACK.
+  if (can_grow && waits_for_tick(batch)) return false;
   return in_flight_count_ < (can_grow ? kMaxSmallInFlightCount : kMaxInFlightCount);
 }
 

@@ -118,8 +118,8 @@ struct TickWriterTest : StoryWriterTest {
   }
 };
 
-TEST_F(TickWriterTest, SendsOneRequestAtEachTickWithoutWaitingForReplies) {
-  commit_delay = 50ms;
+TEST_F(TickWriterTest, SendsOneRequestAtEachTick) {
+  commit_delay = 10ms;
   for (int index = 0; index < 25; ++index) {
     append_numbered_events(1);
     simulator.run_for(3ms);
@@ -130,6 +130,22 @@ TEST_F(TickWriterTest, SendsOneRequestAtEachTickWithoutWaitingForReplies) {
   EXPECT_TRUE(std::ranges::all_of(requests, &AppendRequest::waits_for_tick));
   for (const StoredEvent& event : std::span(events).subspan(1))
     EXPECT_LT(event.timestamp.time_since_epoch() % tick, 1ms);
+}
+
+TEST_F(TickWriterTest, RequestBehindAnUnansweredOneLeavesWithItsReply) {
+  commit_delay = 50ms;
+  append_numbered_events(1);
+  ASSERT_TRUE(simulator.run_until([&] { return !requests.empty(); }));
+  for (int index = 0; index < 15; ++index) {
+    append_numbered_events(1);
+    simulator.run_for(3ms);
+  }
+  EXPECT_EQ(requests.size(), 1);
+  simulator.run_for(7ms);
+  EXPECT_EQ(requests.size(), 2);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  EXPECT_EQ(requests.size(), 2);
 }
 
 TEST_F(TickWriterTest, FlushSendsOnlyTheEarlierEventsAtOnce) {

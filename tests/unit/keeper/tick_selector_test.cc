@@ -10,11 +10,13 @@ class TickSelectorTest : public testing::Test {
   Duration apply_load(size_t events_per_second, double utilization, Duration duration = 3s) {
     for (Duration time = 0s; time < duration; time += 100ms) {
       selector_.count_events(events_per_second / 10);
+      for (size_t count = 0; count < 5; ++count) selector_.count_commit(commit_latency_);
       selector_.update_tick(100ms, utilization);
     }
     return selector_.get_tick();
   }
 
+  Duration commit_latency_ = 2ms;
   TickSelector selector_{TickThresholds()};
 };
 
@@ -30,6 +32,18 @@ TEST_F(TickSelectorTest, LongTickOutlastsTheDropInLoadThatItCauses) {
   EXPECT_EQ(apply_load(15000, 0.6, 500ms), kLongTick);
   EXPECT_EQ(apply_load(15000, 0.35), kLongTick);
   EXPECT_EQ(apply_load(4000, 0.2), kShortTick);
+}
+
+TEST_F(TickSelectorTest, OverloadNeedsABusyMachineAndSlowCommitsAndEndsLate) {
+  EXPECT_EQ(apply_load(15000, 0.9), kLongTick);
+  apply_load(15000, 0.4);
+  commit_latency_ = 25ms;
+  EXPECT_EQ(apply_load(15000, 0.4), kLongTick);
+  EXPECT_EQ(apply_load(15000, 0.85, 500ms), kOverloadTick);
+  commit_latency_ = 10ms;
+  EXPECT_EQ(apply_load(15000, 0.6, 10s), kOverloadTick);
+  EXPECT_EQ(apply_load(15000, 0.4, 2s), kOverloadTick);
+  EXPECT_EQ(apply_load(15000, 0.4, 2s), kLongTick);
 }
 
 TEST_F(TickSelectorTest, IgnoresOneBusyInterval) {
