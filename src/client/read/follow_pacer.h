@@ -16,16 +16,18 @@ class FollowPacer {
   // Takes the fields of a ReadShardReply of an open shard.
   void record_page(Timestamp closed_through, Duration page_interval, bool has_events) {
     constexpr Duration kIntervalLifetime = 1s;
-    if (has_events) last_event_page_end_ = std::max(last_event_page_end_, closed_through);
+    if (has_events) {
+      const Timestamp busy_end = closed_through + std::max(interval_, kLongTick) * 3 / 2;
+      if (closed_through < last_event_expiry_) busy_end_ = std::max(busy_end_, busy_end);
+      last_event_expiry_ = std::max(last_event_expiry_, busy_end);
+    }
     if (page_interval < interval_ && closed_through < interval_end_) return;
     interval_ = std::clamp<Duration>(page_interval, 0ns, 2 * kLongTick);
     interval_end_ = closed_through + kIntervalLifetime;
   }
 
   // Returns whether some shard probably has another event just after `closed_through`.
-  bool is_busy(Timestamp closed_through) const {
-    return closed_through < last_event_page_end_ + std::max(interval_, kLongTick) * 3 / 2;
-  }
+  bool is_busy(Timestamp closed_through) const { return closed_through < busy_end_; }
 
   // Returns ReadShardRequest::min_page_end. It is the same time on all shards, so that none waits for another's pacing.
   Timestamp get_min_page_end(Timestamp closed_through) const {
@@ -37,7 +39,8 @@ class FollowPacer {
   Duration phase_;
   Duration interval_{};  // The longest that a keeper has recently asked for.
   Timestamp interval_end_;
-  Timestamp last_event_page_end_;
+  Timestamp last_event_expiry_;  // A second page with events before it makes the follow busy.
+  Timestamp busy_end_;
 };
 
 }  // namespace storylog

@@ -43,7 +43,9 @@ void FakeCluster::serve_shard_reads(FakeNode& keeper, RpcServer& server) {
           ReadShardReply reply = model_.read_shard(request, get_view_time(keeper), records);
           const bool is_redirect = reply.rejection || reply.trimmed_through > request.position.timestamp;
           const bool is_closed = reply.closed_through >= std::min(request.wait_through, request.end);
-          if (!is_due && !is_redirect && !is_closed && records.empty()) return false;
+          if (!is_due && !is_redirect && !is_closed && (records.empty() || reply.closed_through < request.min_page_end))
+            return false;
+          reply.page_interval = keeper.page_interval;
           reply.cluster_time = simulator_.get_time();
           keeper.sent_bytes += records.size();
           responder.send_reply(reply, SharedBytes(std::move(records)));

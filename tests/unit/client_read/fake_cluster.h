@@ -15,6 +15,7 @@ struct FakeNode {
   SimulatedProcess* process = nullptr;
   Duration lag{};              // How far a keeper's replicas are behind the log.
   std::optional<Error> error;  // The reply to every read.
+  Duration page_interval{};
   size_t request_count = 0;
   size_t sent_bytes = 0;
 };

@@ -17,11 +17,11 @@ class FollowTest : public ReadTest {
     return cluster.count_keeper_requests() - initial_count;
   }
 
-  void expect_prompt_delivery(const RecordedRead& read) {
+  void expect_prompt_delivery(const RecordedRead& read, Duration event_interval = 37ms) {
     for (size_t event_count = 1; event_count <= 20; ++event_count) {
       model.append_event("c/s");
       ASSERT_TRUE(simulator.run_until([&] { return read.final_events.size() == event_count; }, kWindow + 6ms));
-      simulator.run_for(37ms);
+      simulator.run_for(event_interval);
     }
   }
 
@@ -50,6 +50,26 @@ TEST_F(FollowTest, ReportsIdleProgressWithFewRequests) {
 TEST_F(FollowTest, DeliversAnEventOnceItIsFinalDespiteLowRateShards) {
   model.replace_shards("c/s", 0, 1, 4);
   expect_prompt_delivery(*start_idle_follow());
+}
+
+TEST_F(FollowTest, BusyFollowKeepsThePageIntervalOnAllShards) {
+  model.replace_shards("c/s", 0, 1, 8);
+  for (FakeNode& keeper : cluster.keepers) keeper.page_interval = 40ms;
+  const auto read = start_idle_follow();
+  const auto append_for_one_second = [&] {
+    for (int index = 0; index < 100; ++index, simulator.run_for(10ms)) model.append_event("c/s");
+    return cluster.count_keeper_requests();
+  };
+  const size_t initial_count = append_for_one_second();
+  EXPECT_LE(append_for_one_second() - initial_count, 8 * 26);
+  simulator.run_for(kWindow + 40ms);
+  EXPECT_EQ(read->final_events.size(), 200);
+}
+
+TEST_F(FollowTest, PageIntervalDoesNotDelayRareEvents) {
+  model.replace_shards("c/s", 0, 1, 4);
+  for (FakeNode& keeper : cluster.keepers) keeper.page_interval = 40ms;
+  expect_prompt_delivery(*start_idle_follow(), 157ms);
 }
 
 TEST_F(FollowTest, WatchesAWideChronicleWithOneRequestPerPartition) {

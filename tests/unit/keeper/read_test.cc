@@ -79,6 +79,29 @@ TEST_F(KeeperReadTest, SendsAPageForTheNextCommit) {
   EXPECT_EQ(wait_for_reply(send_read(request))->applied_index, page.applied_index + 1);
 }
 
+TEST_F(KeeperReadTest, DelaysAnEventUntilMinPageEnd) {
+  ReadShardRequest request = make_follow_request();
+  request.min_page_end = simulator_.get_time() + 40ms;
+  const auto response = send_read(request);
+  append_events({{"a"}});
+  EXPECT_THAT(wait_for_reply(response)->closed_through - request.min_page_end,
+              testing::AllOf(testing::Ge(0ms), testing::Lt(5ms)));
+  EXPECT_THAT(list_ids(response->attachment), ElementsAre("a"));
+}
+
+TEST_F(KeeperReadTest, GivesEachOfManyFilteredReadersTheSamePageInterval) {
+  for (const auto& [reader_count, expected_interval] : {std::pair(3, 0ms), {10, 20ms}, {30, 40ms}}) {
+    ReadShardRequest request = make_follow_request();
+    request.wait_through = simulator_.get_time() + 50ms;
+    const auto unfiltered_response = send_read(request);
+    request.filter.kinds = {"crash"};
+    std::vector<PendingResponse<ReadShardReply>> responses(reader_count);
+    for (auto& response : responses) response = send_read(request);
+    for (const auto& response : responses) EXPECT_EQ(wait_for_reply(response)->page_interval, expected_interval);
+    EXPECT_EQ(wait_for_reply(unfiltered_response)->page_interval, 0ms);
+  }
+}
+
 TEST_F(KeeperReadTest, WakesAReadWhenItsShardEnds) {
   const auto response = send_read(make_follow_request());
   simulator_.run_for(10ms);
