@@ -78,6 +78,8 @@ class RetriedCall {
   void cancel_call();
   bool is_active() const { return is_active_; }
   const CallbackScope& get_scope() const { return scope_; }
+  // Makes the next call follow the order of list_nodes again. Requires has_independent_copies.
+  void forget_preferred_node() { own_health_.prefer_node({}); }
   bool has_pending_attempt() const { return pending_count_ > 0; }
   const Error& get_last_failure() const { return last_failure_; }
 

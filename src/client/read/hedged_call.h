@@ -32,7 +32,10 @@ class HedgedCall : public RetriedCall {
   }
 
   // Starts with the leader instead of a random member. It learns of each commit one log entry before the followers.
-  void prefer_leader() { member_offset_ = 0; }
+  void prefer_leader() { set_member_offset(0); }
+  void prefer_follower() {
+    if (member_offset_ == 0) set_member_offset(1 + session_.get_runtime().generate_random() % 2);
+  }
 
   // Returns the members, starting at a random one so that readers spread over them, then the other home keepers.
   std::vector<NodeEndpoint> list_replicas(PartitionId partition) {
@@ -66,6 +69,10 @@ class HedgedCall : public RetriedCall {
   }
 
  private:
+  void set_member_offset(uint16_t offset) {
+    if (std::exchange(member_offset_, offset) != offset) forget_preferred_node();
+  }
+
   Session& session_;
   uint16_t member_offset_ = session_.get_runtime().generate_random();
 };

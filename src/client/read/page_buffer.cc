@@ -26,6 +26,7 @@ PageBuffer::PageBuffer(VerdictTracker& tracker, ReadUsage& usage, std::string st
 PageBuffer::~PageBuffer() {
   --usage_.source_count;
   usage_.buffered_bytes -= size_bytes_;
+  usage_.last_page_bytes -= last_page_bytes_;
 }
 
 bool PageBuffer::should_fetch() {
@@ -39,8 +40,10 @@ bool PageBuffer::should_fetch() {
 
 uint32_t PageBuffer::get_page_size_bytes() const {
   const size_t share_bytes = usage_.max_buffered_bytes / 2 / usage_.source_count;
-  // A busy source among many idle ones may exceed its share.
-  const size_t grown_bytes = usage_.has_spare_memory() ? kPageGrowthFactor * last_page_bytes_ : 0;
+  // A busy source among many idle ones may exceed its share, as far as the pages of all sources can grow alike.
+  const size_t proportional_bytes = usage_.max_buffered_bytes / 2 * last_page_bytes_ / (usage_.last_page_bytes + 1);
+  const size_t grown_bytes =
+      usage_.has_spare_memory() ? std::min(kPageGrowthFactor * last_page_bytes_, proportional_bytes) : 0;
   const uint32_t page_bytes = usage_.page_bytes;
   const size_t max_bytes = allows_large_pages_ && page_bytes >= kMiB ? kMaxPageBytes : page_bytes;
   return std::min(std::max({kMinPageBytes, share_bytes, grown_bytes}), max_bytes);
@@ -55,7 +58,7 @@ Result<void> PageBuffer::append_page(SharedBytes records, const StoryPosition& n
   if (records.empty()) return {};
 
   was_evicted_ = false;
-  last_page_bytes_ = records.size();
+  usage_.last_page_bytes += records.size() - std::exchange(last_page_bytes_, records.size());
   size_bytes_ += records.size();
   usage_.buffered_bytes += records.size();
   if (is_empty()) first_event_ = decode_event_record(records.data());

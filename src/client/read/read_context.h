@@ -43,6 +43,8 @@ struct ReadUsage {
   size_t max_buffered_bytes = 64 * kMiB;
   size_t buffered_bytes = 0;
   size_t source_count = 0;
+  size_t last_page_bytes = 0;  // The sum over the sources.
+  MonotonicTime last_large_page_time;
   size_t request_count = 0;  // Excludes long polls.
   std::set<std::pair<Timestamp, StoryIndex>> deferred_stories;
 

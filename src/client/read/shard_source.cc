@@ -28,14 +28,28 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
       is_caught_up_(handoff_time != Timestamp()),
       open_duration_(story.layout.story.get_open_duration()) {
   buffer_.set_floor(handoff_time);
-  // A story can have many filtered follows, which need all of its replicas.
-  if (context.is_follow() && is_empty_filter(story.filter)) call_.prefer_leader();
+  choose_replica(0ns);
   ++partition_reads_.source_count;
 }
 
 ShardSource::~ShardSource() {
   leave_watch();
   --partition_reads_.source_count;
+}
+
+void ShardSource::choose_replica(Duration backlog) {
+  // A story can have many filtered follows, which need all of its replicas.
+  if (!context_.is_follow() || !is_empty_filter(story_.filter)) return;
+  // The leader is the busiest replica, and its earlier commits do not help a follow that is behind.
+  if (backlog <= 0ns) call_.prefer_leader();
+  if (backlog > kMaxReplicaLag) call_.prefer_follower();
+}
+
+// While large pages keep arriving, the client's own network or CPU causes the delay, and a second copy would add to it.
+bool ShardSource::admit_hedge() {
+  if (is_decoding_) return false;
+  const MonotonicTime now = context_.get_session().get_runtime().get_monotonic_time();
+  return is_caught_up_ || now >= context_.get_usage().last_large_page_time + kHedgeDelay / 2;
 }
 
 void ShardSource::skip_to(Timestamp timestamp) {
@@ -147,6 +161,7 @@ void ShardSource::finish_barrier(Phase next_phase, LogIndex barrier_index) {
 }
 
 void ShardSource::send_attempt(const NodeEndpoint& node) {
+  is_decoding_ = false;
   const ReadShardRequest request{.partition = shard_.partition,
                                  .shard = shard_.id,
                                  .position = buffer_.get_fetch_position(),
@@ -170,12 +185,21 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
             if (!call_.check_reply(shard_.partition, node_name, reply)) return;
             if (!is_large_page(*reply, attachment))
               return handle_reply(node_name, *reply, decode_page(request, *reply, std::move(attachment)));
-            decode_large_page(context_.get_session(), request, std::move(*reply), std::move(attachment),
-                              call_.get_scope().bind(std::bind_front(&ShardSource::handle_reply, this, node_name)));
+            decode_in_background(node_name, request, std::move(*reply), std::move(attachment));
           }));
 }
 
+void ShardSource::decode_in_background(const std::string& node_name, const ReadShardRequest& request,
+                                       ReadShardReply reply, SharedBytes attachment) {
+  Session& session = context_.get_session();
+  context_.get_usage().last_large_page_time = session.get_runtime().get_monotonic_time();
+  is_decoding_ = true;
+  decode_large_page(session, request, std::move(reply), std::move(attachment),
+                    call_.get_scope().bind(std::bind_front(&ShardSource::handle_reply, this, node_name)));
+}
+
 void ShardSource::handle_reply(const std::string& node_name, const ReadShardReply& reply, Result<SharedBytes> records) {
+  is_decoding_ = false;
   if (!records) return call_.report_failure(node_name, records.error());
   is_reported_unknown_ = false;
   if (buffer_.get_fetch_position().timestamp < reply.trimmed_through) {
@@ -227,6 +251,7 @@ void ShardSource::handle_stall(const std::string& node_name) {
 void ShardSource::accept_page(const ReadShardReply& reply) {
   const StoryPosition closed_position{reply.closed_through, {}};
   is_caught_up_ = buffer_.get_fetch_position() >= closed_position;
+  if (!reply.shard_end) choose_replica(reply.closed_through - buffer_.get_fetch_position().timestamp);
   const bool is_idle = is_caught_up_ && reply.closed_through == buffer_.get_closed_through() &&
                        reply.highest_timestamp < buffer_.get_fetch_position().timestamp;
   open_duration_ = reply.open_duration;

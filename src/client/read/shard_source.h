@@ -49,12 +49,15 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
 
   std::vector<NodeEndpoint> list_nodes() override { return call_.list_replicas(shard_.partition); }
   void send_attempt(const NodeEndpoint& node) override;
+  bool admit_hedge() override;
   void handle_call_delay() override;
   void handle_call_failure(const Error& error) override;
   void handle_idle_progress(Timestamp closed_through) override;
   void handle_shard_change() override;
 
   bool includes_provisional() const { return phase_ == Phase::kProvisional || phase_ == Phase::kLeaderless; }
+  // `backlog` is the closed time range that the source has not fetched.
+  void choose_replica(Duration backlog);
   void handle_position_change();
   void wait_for_close();
   Timestamp choose_wait_through();
@@ -63,6 +66,8 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   void leave_watch();
   void start_barrier();
   void finish_barrier(Phase next_phase, LogIndex barrier_index);
+  void decode_in_background(const std::string& node_name, const ReadShardRequest& request, ReadShardReply reply,
+                            SharedBytes attachment);
   void handle_reply(const std::string& node_name, const ReadShardReply& reply, Result<SharedBytes> records);
   void handle_stall(const std::string& node_name);
   void accept_page(const ReadShardReply& reply);
@@ -74,8 +79,9 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   ShardDescriptor shard_;
   PartitionReads& partition_reads_;
   Phase phase_ = Phase::kFinal;
-  bool is_caught_up_;       // The last page reached closed_through.
-  Duration open_duration_;  // Of the last page. It predicts when a time closes, and never shows that it has.
+  bool is_caught_up_;         // The last page reached closed_through.
+  Duration open_duration_;    // Of the last page. It predicts when a time closes, and never shows that it has.
+  bool is_decoding_ = false;  // The last attempt's page has arrived.
   bool has_failed_ = false;
   bool was_last_page_empty_ = true;
   bool is_reported_unknown_ = false;

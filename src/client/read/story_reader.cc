@@ -85,6 +85,8 @@ void StoryReader::request_pages() {
     return is_exhausted(source) && source->get_buffer().get_floor() < context_.get_parameters().end;
   });
   if (tier_source_) tier_source_->request_page();
+  // The trim point keeps rising, and would discard the shards' pages before the follow reaches them.
+  if (context_.is_follow() && tier_source_ && !tier_source_->get_buffer().has_fetched_all()) return;
   for (const auto& source : shard_sources_) source->request_page();
 }
 
