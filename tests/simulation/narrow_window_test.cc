@@ -14,7 +14,7 @@ constexpr const char* kStory = "chronicle/story";
 
 struct StoryWindowTest : testing::Test {
   template <typename Request>
-  Request::Reply call_coordinator(const Request& request) {
+  typename Request::Reply call_coordinator(const Request& request) {
     std::optional<Result<typename Request::Reply>> reply;
     session.call_coordinator(request, 10s, [&](auto result) { reply = std::move(result); });
     simulator.run_until([&] { return reply.has_value(); });

@@ -11,7 +11,7 @@ namespace storylog {
 class FollowPacer {
  public:
   // `random_value` selects the ticks at which the pages are due, so that not all follows use the same ones.
-  explicit FollowPacer(uint64_t random_value) : phase_(kLongTick * static_cast<int>(random_value % 2)) {}
+  explicit FollowPacer(uint64_t random_value) : phase_(kLongTick * static_cast<int>(random_value % 4)) {}
 
   // Takes the fields of a ReadShardReply of an open shard.
   void record_page(Timestamp closed_through, Duration page_interval, bool has_events) {
@@ -22,9 +22,13 @@ class FollowPacer {
       last_event_expiry_ = std::max(last_event_expiry_, busy_end);
     }
     if (page_interval < interval_ && closed_through < interval_end_) return;
-    interval_ = std::clamp<Duration>(page_interval, 0ns, 2 * kLongTick);
+    interval_ = std::clamp<Duration>(page_interval, 0ns, 4 * kLongTick);
+    was_paced_ |= interval_ > 0ns;
     interval_end_ = closed_through + kIntervalLifetime;
   }
+
+  // Returns whether a keeper has ever asked for an interval.
+  bool was_paced() const { return was_paced_; }
 
   // Returns whether some shard probably has another event just after `closed_through`.
   bool is_busy(Timestamp closed_through) const { return closed_through < busy_end_; }
@@ -37,6 +41,7 @@ class FollowPacer {
 
  private:
   Duration phase_;
+  bool was_paced_ = false;
   Duration interval_{};  // The longest that a keeper has recently asked for.
   Timestamp interval_end_;
   Timestamp last_event_expiry_;  // A second page with events before it makes the follow busy.

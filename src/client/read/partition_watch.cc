@@ -20,7 +20,9 @@ constexpr Duration kCallTimeout = 24h;
 }  // namespace
 
 PartitionWatch::PartitionWatch(Session& session, PartitionId partition)
-    : session_(session), call_(session, *this), request_{.partition = partition, .max_wait = kLongPollDuration} {}
+    : session_(session), call_(session, *this), request_{.partition = partition, .max_wait = kLongPollDuration} {
+  call_.prefer_leader();
+}
 
 PartitionWatch::Subscription PartitionWatch::add_shard(IdleShard idle_shard) {
   idle_shard.is_requested = is_covered_by_request(idle_shard);

@@ -38,11 +38,10 @@ ShardSource::~ShardSource() {
 }
 
 void ShardSource::choose_replica(Duration backlog) {
-  // A story can have many filtered follows, which need all of its replicas.
-  if (!context_.is_follow() || !is_empty_filter(story_.filter)) return;
-  // The leader is the busiest replica, and its earlier commits do not help a follow that is behind.
+  if (!context_.is_follow()) return;
+  // The leader is the busiest replica, and its earlier commits matter little to a follow that is behind or paced.
+  if (backlog > kMaxReplicaLag || context_.get_pacer().was_paced()) return call_.prefer_follower();
   if (backlog <= 0ns) call_.prefer_leader();
-  if (backlog > kMaxReplicaLag) call_.prefer_follower();
 }
 
 // While large pages keep arriving, the client's own network or CPU causes the delay, and a second copy would add to it.

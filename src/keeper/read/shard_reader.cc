@@ -33,10 +33,11 @@ Timestamp ShardReader::Read::compute_required_close(Timestamp timestamp) const {
 Duration ShardReader::compute_page_interval(ShardId shard) const {
   constexpr size_t kMinPacedReaderCount = 8;
   constexpr size_t kMinSlowlyPacedReaderCount = 20;
+  constexpr Duration kOverloadedCloseDelay = 2 * kLongTick;
   size_t reader_count = 0;
   auto element = delayed_reads_.lower_bound({shard, 0});
   for (; element != delayed_reads_.end() && element->first.first == shard; ++element) {
-    if (++reader_count == kMinSlowlyPacedReaderCount) return 2 * kLongTick;
+    if (++reader_count == kMinSlowlyPacedReaderCount) return (close_delay_ > kOverloadedCloseDelay ? 4 : 2) * kLongTick;
   }
   return reader_count >= kMinPacedReaderCount ? kLongTick : 0ns;
 }

@@ -102,6 +102,28 @@ TEST_F(FollowTest, FollowsThatShareAWatchKeepTheirOwnTimeouts) {
   }
 }
 
+TEST_F(FollowTest, FetchesNothingFromTheKeepersWhileItReadsFromTheMergers) {
+  append_events(400);
+  model.trim_story("c/s");
+  for (const FakeNode& merger : cluster.mergers) merger.process->pause();
+  const auto read = start_read(FollowOptions{.start = Timestamp()});
+  simulator.run_for(100ms);
+  EXPECT_EQ(count_requests_in_one_second(), 0);
+  for (const FakeNode& merger : cluster.mergers) merger.process->resume();
+  EXPECT_TRUE(simulator.run_until([&] { return read->final_events.size() == 400; }, 1s));
+}
+
+TEST_F(FollowTest, ReadsABacklogFromAFollowerAndThenReturnsToTheLeader) {
+  append_events(2000);
+  const auto read = start_read(FollowOptions{.start = Timestamp(), .page_bytes = 4096});
+  simulator.run_for(1s);
+  const auto& keepers = cluster.keepers;
+  EXPECT_LT(4 * keepers[0].sent_bytes, keepers[1].sent_bytes + keepers[2].sent_bytes);
+  const size_t leader_request_count = keepers[0].request_count;
+  const size_t request_count = count_requests_in_one_second();
+  EXPECT_EQ(keepers[0].request_count - leader_request_count, request_count);
+}
+
 TEST_F(FollowTest, LeavesAPausedOrLaggingReplica) {
   create_stories(20);
   for (FakeNode& keeper : cluster.keepers) {
