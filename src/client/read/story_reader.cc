@@ -8,6 +8,8 @@
 namespace storylog {
 namespace {
 
+constexpr Duration kMinReopeningInterval = 500ms;
+
 StorySelection select_story(const ReadParameters& parameters, StoryLayout layout, StoryRole role, StoryIndex index) {
   static const EventFilter kMatchAll;
   STORYLOG_CHECK((role == StoryRole::kRegistry) == (index == 0));
@@ -168,9 +170,17 @@ void StoryReader::refresh_layout() {
   }));
 }
 
-// Reopening restarts the sources' timeouts, so it is not repeated with the same position and shards.
+bool StoryReader::repeats_reopening(const StoryLayout& layout) const {
+  return position_ == reopened_position_ && layout.shards == reopened_shards_;
+}
+
+// A shard names a removed predecessor until it is trimmed itself, so a reopening may have to be repeated. That restarts
+// the sources' timeouts, and therefore ends after half of the timeout.
 bool StoryReader::can_replace_removed_shard(const StoryLayout& layout) const {
-  if (position_ == reopened_position_ && layout.shards == reopened_shards_) return false;
+  const MonotonicTime now = context_.get_session().get_runtime().get_monotonic_time();
+  if (repeats_reopening(layout) && (now - last_reopening_time_ < kMinReopeningInterval ||
+                                    now - first_reopening_time_ > context_.get_parameters().timeout / 2))
+    return false;
   return std::ranges::any_of(shard_sources_, [&](const auto& source) {
     return source->is_reported_unknown() &&
            std::ranges::count(layout.shards, source->get_shard_id(), &ShardDescriptor::id) == 0;
@@ -188,6 +198,8 @@ void StoryReader::replace_layout(StoryLayout layout) {
     must_reopen = true;
   }
   if (!must_reopen) return;
+  last_reopening_time_ = context_.get_session().get_runtime().get_monotonic_time();
+  if (!repeats_reopening(story_.layout)) first_reopening_time_ = last_reopening_time_;
   reopened_position_ = position_;
   reopened_shards_ = story_.layout.shards;
   close_sources();

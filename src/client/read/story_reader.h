@@ -56,6 +56,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   void advance_position();
   void fetch_layout(Callback<StoryLayout> callback);
   void refresh_layout();
+  bool repeats_reopening(const StoryLayout& layout) const;
   bool can_replace_removed_shard(const StoryLayout& layout) const;
   void replace_layout(StoryLayout layout);
   void handle_deletion();
@@ -70,8 +71,11 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   std::unique_ptr<TierSource> tier_source_;
   std::vector<std::unique_ptr<ShardSource>> shard_sources_;
   std::set<ShardId> visited_shards_;
+  // Of the last reopening, and the times of the first and the last one with these values.
   StoryPosition reopened_position_;
   std::vector<ShardDescriptor> reopened_shards_;
+  MonotonicTime first_reopening_time_;
+  MonotonicTime last_reopening_time_;
   bool is_refreshing_layout_ = false;
   std::optional<Error> expiration_;  // Reported by the tier source, and not yet skipped.
   std::function<void(Timestamp)> on_data_loss_;

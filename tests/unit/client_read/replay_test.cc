@@ -163,6 +163,18 @@ TEST_F(ReplayTest, ContinuesWhenAPredecessorIsRemovedInMidStream) {
   expect_complete(*read);
 }
 
+TEST_F(ReplayTest, ContinuesWhenAPredecessorIsRemovedBeforeItsSuccessorIsTrimmed) {
+  append_events(50);
+  model.replace_shards("c/s", 0, 1, 1);
+  simulator.run_for(100ms);
+  model.remove_ended_shards();
+  const auto read = start_read(ReplayOptions{.timeout = 10s});
+  simulator.run_for(2s);
+  model.trim_story("c/s");
+  wait_until_finished(*read);
+  expect_complete(*read);
+}
+
 TEST_F(ReplayTest, ReportsDataLossOnlyIfEveryCopyIsDamaged) {
   append_events(50);
   model.trim_story("c/s");
