@@ -12,6 +12,7 @@ HandoffDriver::HandoffDriver(PartitionContext& partition, Proposer& proposer)
     : partition_(partition), proposer_(proposer) {
   for (const auto& [shard_id, shard] : partition.state.get_shards()) {
     if (shard.record.state != ShardState::kHandingOff && shard.record.state != ShardState::kEnding) continue;
+    if (shard.record.is_suspended) continue;
     STORYLOG_COVER("keeper.handoff_resumed");
     start_handoff(shard.record);
   }
@@ -43,7 +44,8 @@ void HandoffDriver::complete_handoff(ShardId shard, Responder<ControlReply> resp
 void HandoffDriver::resume_handoff(ShardId shard) {
   proposer_.wait_for_commit([this, shard](bool is_committed) {
     const ShardRecord* source = proposer_.find_shard(shard);
-    if (is_committed && source != nullptr && source->state == ShardState::kEnding) start_handoff(*source);
+    if (is_committed && source != nullptr && source->state == ShardState::kEnding && !source->is_suspended)
+      start_handoff(*source);
   });
 }
 

@@ -145,7 +145,7 @@ Result<ControlReply> ShardCommands::execute_request(const CreateShardRequest& re
 
 std::optional<Rejection> ShardCommands::check_source(const ShardRecord& source,
                                                      const std::vector<ShardDescriptor>& successors) const {
-  if (source.successors == successors) return std::nullopt;
+  if (source.successors == successors && !source.is_suspended) return std::nullopt;
   if (source.has_ended()) return make_ended_rejection(source);
   if (source.state == ShardState::kHandingOff) {
     return make_unavailable_rejection(fmt::format("shard={} is being handed off to other successors", source.shard.id));

@@ -7,14 +7,21 @@
 namespace storylog::keeper {
 
 void suspend_shard(ShardRecord& record, Timestamp partition_clock) {
+  record.is_suspended = true;
+  // Its handoff must not resume by itself: the lost entries may have finished it and ended the successors.
+  if (record.state == ShardState::kEnding) return;
   record.floor = record.get_closed_through(partition_clock);
   record.state = ShardState::kImporting;
   record.successors.clear();
-  record.is_suspended = true;
 }
 
 ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardRequest& request, Timestamp clock_limit) {
   ShardRecord record = suspended != nullptr ? *suspended : ShardRecord{request.story, request.shard};
+  record.is_suspended = false;
+  if (record.has_ended()) {  // The surviving log has all of its events.
+    record.state = request.state == ShardState::kEnding ? ShardState::kEnding : ShardState::kEnded;
+    return record;
+  }
   const Timestamp published_through = request.published_through;
   bool lacks_inherited_ids = false;
   if (record.floor == Timestamp()) {  // The surviving log never opened the shard.
@@ -50,7 +57,6 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
   record.min_retention.reset();  // A lost entry may have lowered it.
   record.state = request.state;
   record.successors = request.successors;
-  record.is_suspended = false;
   return record;
 }
 

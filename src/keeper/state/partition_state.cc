@@ -130,7 +130,7 @@ Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySec
   }
   if (section.type == SectionType::kLogLoss) {
     for (auto& [shard_id, shard] : shards_) {
-      if (shard.record.has_ended()) continue;
+      if (shard.record.state == ShardState::kEnded) continue;
       suspend_shard(shard.record, entry.clock);
       observer.handle_shard_change(shard_id);
     }

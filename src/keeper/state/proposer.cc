@@ -125,7 +125,8 @@ void Proposer::remove_expired_shards(Timestamp now) {
   std::erase_if(shards_, [&](const auto& element) {
     const ShardRecord& record = element.second;
     // A shard that is still importing by then belongs to a cancelled handoff, or its source starts again.
-    const bool is_inactive = record.state == ShardState::kEnded || record.state == ShardState::kImporting;
+    const bool is_inactive =
+        record.state == ShardState::kEnded || record.state == ShardState::kImporting || record.is_suspended;
     if (!is_inactive || record.has_unpublished_events() || now - record.changed_at < options_.tombstone_retention) {
       return false;
     }

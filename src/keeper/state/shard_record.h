@@ -44,9 +44,10 @@ struct ShardRecord {
   Timestamp highest_future_id_time;
   // An id may have been stored again because its event below this time had expired.
   Timestamp ids_expired_through;
-  Timestamp highest_bound;    // Over its own, its ancestors' and imported registrations; the epoch without any.
-  bool is_suspended = false;  // In state kImporting: the log has lost entries, and the shard is not restored yet.
-  TimeRange lost_range;       // The last range in which this shard may lack events.
+  Timestamp highest_bound;  // Over its own, its ancestors' and imported registrations; the epoch without any.
+  // In state kImporting or kEnding: the log has lost entries, and the shard is not restored yet.
+  bool is_suspended = false;
+  TimeRange lost_range;    // The last range in which this shard may lack events.
   Timestamp lost_through;  // The shard may lack ids below it, so it refuses new claims until the next field reaches it.
   Timestamp accepted_loss_through;
   // No younger event has expired. Absent if unknown, as in a restored shard or one that an earlier release logged.

@@ -80,6 +80,8 @@ void Simulation::read_remaining_data() {
   workload_.history.last_read_time = simulator_.get_time();
   simulator_.run_for(5s);
   for (const std::string& story : scenario_.stories) std::ignore = replay_stories({story}, {.timeout = 1s});
+  workload_.end_timestamp = Timestamp();
+  if (workload_.history.may_lose_data) read_repeated_events();
 }
 
 Result<void> Simulation::run_final_phase() {

@@ -17,6 +17,7 @@ struct FakePartition {
   std::vector<LogEntry> entries;
   LogIndex commit_index = 0;
   LogIndex first_index = 1;  // The highest argument of trim_prefix.
+  Epoch unrepaired_epoch;
   bool is_commit_paused = false;
   size_t close_request_count = 0;
 };
@@ -42,7 +43,7 @@ class FakeLog final : public ReplicatedLog {
   PartitionRoute get_route() const override { return partition_.route; }
   Result<void> check_readable() const override { return {}; }
   Result<void> check_intact() const override { return {}; }
-  Epoch get_unrepaired_epoch() const override { return {}; }
+  Epoch get_unrepaired_epoch() const override { return partition_.unrepaired_epoch; }
   void request_frequent_closes() override { ++partition_.close_request_count; }
   void trim_prefix(LogIndex index) override { partition_.first_index = std::max(partition_.first_index, index); }
 

@@ -58,6 +58,57 @@ TEST_F(KeeperHandoffTest, SuccessorsDeduplicateAgainstPublishedAndUnpublishedEve
   expect_duplicates(lower, kLocalHalf);
 }
 
+// A handoff has finished, but both partitions lose their entries after the end of its source.
+class LostHandoffTest : public KeeperHandoffTest {
+ protected:
+  void SetUp() override {
+    KeeperHandoffTest::SetUp();
+    batch_ = store_batch("a", 3, kUpperHalf);
+    ASSERT_THAT(wait_for_reply(send_split()), IsAccepted());
+    const std::vector<LogEntry>& entries = partitions_[kFirstPartition].entries;
+    const auto last_entry = std::ranges::find_if(entries, [](const LogEntry& entry) {
+      return std::ranges::any_of(*parse_entry_payload(entry.content.payload.view()), [](const EntrySection& section) {
+        return section.type == SectionType::kShardRecord && deserialize<ShardRecord>(section.body)->has_ended();
+      });
+    });
+    ASSERT_NE(last_entry, entries.end());
+    const Timestamp loss_time = last_entry->clock;
+    for (auto& [id, partition] : partitions_) {
+      EntryBuilder builder;
+      builder.add_section({SectionType::kLogLoss});
+      for (LogEntry& entry : partition.entries) {
+        if (entry.clock > loss_time) entry.content = builder.take_content();
+      }
+    }
+    for (const PartitionId partition : {kSecondPartition, kFirstPartition}) {
+      restart_leader(partition);
+      restart_follower(partition);
+    }
+  }
+
+  StoredBatch batch_;
+};
+
+// The successors may have been handed off since, and no reader would find the events that they accepted now.
+TEST_F(LostHandoffTest, OpensNoSuccessorUnlessTheSourceIsRestored) {
+  EXPECT_THAT(wait_for_reply(send_split()), IsRejected(RejectionReason::kShardEnded));
+  simulator_.run_for(2s);
+  for (const ShardDescriptor& successor : {kLocalHalf, kRemoteHalf}) {
+    EXPECT_THAT(try_append(make_events("b", 1, successor.hash_range), successor),
+                IsRejected(RejectionReason::kShardNotOpen));
+  }
+}
+
+TEST_F(LostHandoffTest, ResumesOnceTheSourceIsRestored) {
+  RestoreShardRequest request{
+      .story = story_, .shard = kShard, .state = ShardState::kEnding, .successors = {kLocalHalf, kRemoteHalf}};
+  request.unrepaired_epoch = partitions_[kFirstPartition].unrepaired_epoch = Epoch{9};
+  ASSERT_THAT(call_leader(kFirstPartition, request), IsAccepted());
+  partitions_[kFirstPartition].unrepaired_epoch = {};
+  simulator_.run_for(3s);
+  expect_duplicates(batch_, kRemoteHalf);
+}
+
 TEST_F(KeeperHandoffTest, SuccessorNeedsNoMergerForNewGeneratedIds) {
   constexpr ShardDescriptor kSuccessor{ShardId{103}, kSecondPartition, {}};
   store_batch("a", 10, {});
