@@ -23,11 +23,13 @@ bool is_exempt(std::string_view key) {
 struct MirroredStore::Round {
   WaitForMirrorRequest request;
   Callback<void> callback;  // Empty once it has run.
+  int64_t candidate_offset = 0;
   std::set<DiskId> asked_mirrors;
   size_t pending_count = 0;
   std::vector<MachineId> copies;
   bool has_coordinator_copy = false;
   bool needs_two_machines = false;
+  bool has_slow_mirror = false;  // A request may have reached a mirror that is still loading.
   std::string last_error;
 };
 
@@ -85,11 +87,21 @@ MirroredStore::MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore&
 }
 
 void MirroredStore::protect_revision(Revision revision, bool is_urgent, const Callback<void>& callback) {
-  if (nodes_.is_loaded()) return request_copies(std::make_shared<Round>(Round{{revision, is_urgent}, callback}));
+  if (nodes_.is_loaded())
+    return request_copies(std::make_shared<Round>(Round{{revision, is_urgent}, callback, candidate_offset_}));
   // This read takes about as long as the pending listing of the nodes, and fails if that does.
   store_.get_key(kClusterKey, [=, this](const Result<std::optional<KeyValue>>& entry) {
     entry ? protect_revision(revision, is_urgent, callback) : callback(entry.error());
   });
+}
+
+std::vector<std::reference_wrapper<const NodeRecord>> MirroredStore::list_other_nodes(NodeRole role) const {
+  std::vector<std::reference_wrapper<const NodeRecord>> nodes;
+  for (const auto& [key, entry] : nodes_.get_entries()) {
+    if (entry.record.role == role && entry.record.name != self_.name) nodes.emplace_back(entry.record);
+  }
+  if (!nodes.empty()) std::ranges::rotate(nodes, nodes.begin() + candidate_offset_ % std::ssize(nodes));
+  return nodes;
 }
 
 // Returns all coordinators, then some mergers, then some keepers. A role's first candidates are on distinct machines.
@@ -99,9 +111,7 @@ std::vector<const NodeRecord*> MirroredStore::list_mirror_candidates() const {
   for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kMerger, NodeRole::kKeeper}) {
     std::vector<const NodeRecord*> first_nodes;
     std::vector<const NodeRecord*> colocated_nodes;
-    for (const auto& [key, entry] : nodes_.get_entries()) {
-      const NodeRecord& node = entry.record;
-      if (node.role != role || node.name == self_.name) continue;
+    for (const NodeRecord& node : list_other_nodes(role)) {
       if (role == NodeRole::kCoordinator) {
         candidates.push_back(&node);
       } else if (first_nodes.size() < kMaxCandidateCountPerGroup && !is_same_machine(node, self_)) {
@@ -142,6 +152,7 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
     round->has_coordinator_copy |= node.role == NodeRole::kCoordinator;
   } else {
     failed_mirrors_.insert(node.disk);
+    round->has_slow_mirror |= reply.error().code != ErrorCode::kUnavailable;
     round->last_error = fmt::format("{}: {}", node.name, reply.error().message);
   }
   if (!round->callback) return;
@@ -151,6 +162,8 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
   }
   if (!reply) request_copies(round);
   if (round->pending_count > 0) return;
+  // All candidates are down, and removing them is itself a change that needs a mirror.
+  if (!round->has_slow_mirror) candidate_offset_ = round->candidate_offset + int64_t{kMaxCandidateCountPerGroup};
   std::exchange(round->callback, nullptr)(
       make_error(ErrorCode::kUnavailable, "metadata revision={} is not saved by a coordinator and a second machine: {}",
                  round->request.revision, round->last_error));

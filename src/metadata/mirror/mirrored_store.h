@@ -34,6 +34,8 @@ class MirroredStore final : public MetadataStore {
 
   bool is_protected(Revision revision) const { return revision <= protected_revision_; }
   void protect_revision(Revision revision, bool is_urgent, const Callback<void>& callback);
+  // Starts at `candidate_offset_`, and wraps around.
+  std::vector<std::reference_wrapper<const NodeRecord>> list_other_nodes(NodeRole role) const;
   std::vector<const NodeRecord*> list_mirror_candidates() const;
   void request_copies(const std::shared_ptr<Round>& round);
   void handle_copy(const std::shared_ptr<Round>& round, const NodeRecord& node, const Result<EmptyReply>& reply);
@@ -45,6 +47,7 @@ class MirroredStore final : public MetadataStore {
   RecordCache<NodeRecord> nodes_;
   RpcClient client_;
   Revision protected_revision_;
+  int64_t candidate_offset_ = 0;
   std::set<DiskId> failed_mirrors_;  // Their last request failed, so a further candidate is asked too.
 };
 

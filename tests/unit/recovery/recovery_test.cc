@@ -189,6 +189,16 @@ TEST_F(RecoveryTest, AnotherKeeperOfTheSecondMachineReplacesADeadOneAsMirror) {
   }));
 }
 
+TEST_F(RecoveryTest, FindsAMirrorWhileAllOfTheFirstCandidatesAreDead) {
+  scenario_.merger_count = 4;
+  start_cluster();
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2", "merger-0", "merger-1", "merger-2"}) stop_host(name, 1h);
+  stop_host("coordinator-0", 1s);
+  simulator_.run_for(1min);
+  EXPECT_TRUE(wait_for_result<ListMergersReply>(
+      [&](auto callback) { session_->call_coordinator(ListMergersRequest{}, 10s, callback); }));
+}
+
 TEST_F(RecoveryTest, CreatesStoriesPromptlyWhileOneOfTwoCoordinatorsIsPaused) {
   scenario_.coordinator_count = 2;
   start_cluster();
