@@ -8,6 +8,7 @@ namespace {
 constexpr const char* kMarkerPrefix = "markers/";
 // Outlasts a stale list of mergers, and lets a merger that has seen the marker restore it first.
 constexpr int kMinOrphanedCheckCount = 10;
+constexpr Duration kUnconfirmedCheckInterval = 10s;
 constexpr std::string_view kMarkerContent = "storylog archive\n";
 
 Result<void> verify_marker(ObjectStore& store, const std::string& marker_key) {
@@ -47,8 +48,12 @@ bool ArchiveMarker::is_confirmation_due() const {
 }
 
 void ArchiveMarker::start_check() {
+  // Only a merger that has seen the marker can restore it, and that one's own requests succeed without it.
+  if (is_unconfirmed() && runtime_.get_monotonic_time() >= last_check_time_ + kUnconfirmedCheckInterval)
+    request_check();
   if (store_ == nullptr || !(needs_check_ || is_confirmation_due()) || std::exchange(is_checking_, true)) return;
   needs_check_ = false;
+  last_check_time_ = runtime_.get_monotonic_time();
   if (stored_.record && !is_unconfirmed()) return verify_markers(false);
   read_record<ArchiveRecord>(metadata_, kArchiveKey, [this](const Result<Stored>& stored) {
     accept_record(stored);

@@ -61,6 +61,7 @@ class ArchiveMarker {
   const Duration grace_period_;
   Stored stored_;
   MonotonicTime grace_start_;  // When the record last changed, or a check last failed.
+  MonotonicTime last_check_time_;
   Result<void> status_;
   std::function<bool(DiskId)> is_disk_gone_ = [](DiskId) { return false; };
   std::string seen_marker_key_;

@@ -490,6 +490,14 @@ TEST_F(ArchiveLoss, ReplacesALostMarkerWhoseWriterIsWiped) {
   expect_all_events(Tier::kArchive);
 }
 
+TEST_F(ArchiveLoss, RestoresALostMarkerLongBeforeTheGracePeriodEnds) {
+  options_.archive_grace = 10min;
+  start_and_archive_events();
+  erase_objects("markers/");
+  simulator_.run_for(15s);
+  EXPECT_THAT(objects_, Contains(testing::Key(testing::StartsWith("markers/"))));
+}
+
 TEST_F(ArchiveLoss, DoesNotTakeAnEmptyStoreForTheArchiveAfterTheGracePeriod) {
   start_and_archive_events();
   wait_until_confirmed();
