@@ -60,6 +60,9 @@ Result<void> Simulation::recover_from_loss(int max_round_count) {
     if (Result<void> reopened = operator_.reopen_partitions(kRecoveryTimeout); !reopened) return reopened;
     // Until then, no claim may be won twice.
     if (simulator_.get_time() < reopening_time + kRecoveryTimeout / 2) continue;
+    // A split story takes new caller-chosen ids only once mergers have published its lost range.
+    while (std::ranges::count(cluster_.get_hosts(), std::optional(NodeRole::kMerger), &Host::role) < 2)
+      cluster_.start_host(NodeRole::kMerger);
     for (const std::string& story : scenario_.stories) operator_.accept_story_loss(story);
   }
   simulator_.run_for(2s);
