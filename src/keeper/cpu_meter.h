@@ -16,6 +16,7 @@ class CpuMeter {
   // Requires interval > 0.
   void add_sample(Duration interval, Duration loop_time, MachineCpuTime machine_time);
 
+  double get_loop_utilization() const { return loop_utilization_; }
   // Returns the busy share of the event loop or of the machine, whichever is higher.
   double get_cpu_utilization() const { return std::max(loop_utilization_, machine_utilization_); }
   // Returns the part of that which the keeper's own work can explain, including what the kernel does for it.

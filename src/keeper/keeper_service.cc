@@ -139,9 +139,11 @@ size_t KeeperService::compute_index_bytes() const {
 }
 
 KeeperLoad KeeperService::make_load_report() const {
-  KeeperLoad report{.own_utilization = resource_monitor_.get_cpu_meter().get_own_utilization(),
+  KeeperLoad report{.loop_utilization = resource_monitor_.get_cpu_meter().get_loop_utilization(),
+                    .own_utilization = resource_monitor_.get_cpu_meter().get_own_utilization(),
                     .cpu_utilization = resource_monitor_.get_cpu_meter().get_cpu_utilization(),
                     .stolen_share = resource_monitor_.get_cpu_meter().get_stolen_share(),
+                    .timer_delay = resource_monitor_.get_timer_delay(),
                     .wal_bytes = get_wal_bytes_(),
                     .index_bytes = compute_index_bytes(),
                     .back_pressure_cause = back_pressure_cause_,
@@ -163,7 +165,7 @@ void KeeperService::update_back_pressure() {
 }
 
 void KeeperService::run_maintenance() {
-  const Duration interval = resource_monitor_.take_sample();
+  const Duration interval = resource_monitor_.take_sample(kMaintenanceInterval);
   context_.tick_selector.update_tick(interval, resource_monitor_.get_cpu_meter().get_utilization());
   context_.node.keeper_statistics->tick = context_.tick_selector.get_tick();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);

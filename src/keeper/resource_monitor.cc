@@ -13,9 +13,10 @@ ResourceMonitor::ResourceMonitor(const NodeContext& node, const KeeperOptions& o
   refresh_disk_space();
 }
 
-Duration ResourceMonitor::take_sample() {
+Duration ResourceMonitor::take_sample(Duration timer_interval) {
   const MonotonicTime now = node_.runtime.get_monotonic_time();
   const Duration interval = std::max<Duration>(now - std::exchange(sample_time_, now), 1ms);
+  timer_delay_ = (timer_delay_ + std::max(interval - timer_interval, 0ns)) / 2;
   cpu_meter_.add_sample(interval, node_.runtime.get_busy_time(), node_.runtime.read_machine_cpu_time());
   refresh_disk_space();
   return interval;

@@ -15,10 +15,11 @@ class ResourceMonitor {
  public:
   ResourceMonitor(const NodeContext& node, const KeeperOptions& options);
 
-  // Returns the time since the previous sample.
-  Duration take_sample();
+  // Call it from a timer with `timer_interval`. Returns the time since the previous sample.
+  Duration take_sample(Duration timer_interval);
 
   const CpuMeter& get_cpu_meter() const { return cpu_meter_; }
+  Duration get_timer_delay() const { return timer_delay_; }
   // Returns why the keeper cannot take more events, or an empty string.
   std::string find_back_pressure_cause(size_t index_bytes) const;
 
@@ -29,6 +30,7 @@ class ResourceMonitor {
   const KeeperOptions& options_;
   MonotonicTime sample_time_;
   CpuMeter cpu_meter_;
+  Duration timer_delay_{};
   std::optional<DiskSpace> disk_space_;
   bool is_reading_disk_space_ = false;
   std::unique_ptr<WorkerPool> worker_;

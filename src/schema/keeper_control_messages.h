@@ -246,18 +246,21 @@ struct KeeperLoad {
   // A stolen millisecond delays every request, whereas a busy one delays only those that need its core.
   static constexpr double kStolenTimeWeight = 2;
 
-  // See ResourceMonitor. Each is between 0 and 1.
+  // See CpuMeter. Each is between 0 and 1.
+  double loop_utilization = 0;
   double own_utilization = 0;
   double cpu_utilization = 0;
   double stolen_share = 0;
+
+  Duration timer_delay{};  // How late recent timers ran. It reveals a process that is throttled or waits for a core.
   uint64_t wal_bytes = 0;
   uint64_t index_bytes = 0;
   std::string back_pressure_cause;  // Not empty while appends are rejected for lack of disk space or memory.
   std::vector<PartitionLoad> partitions;
   Duration clock_error{};
 
-  STORYLOG_FIELDS((1, own_utilization), (2, wal_bytes), (3, index_bytes), (4, back_pressure_cause), (5, partitions),
-                  (6, clock_error), (10, cpu_utilization), (11, stolen_share))
+  STORYLOG_FIELDS((1, loop_utilization), (2, wal_bytes), (3, index_bytes), (4, back_pressure_cause), (5, partitions),
+                  (6, clock_error), (10, cpu_utilization), (11, stolen_share), (12, timer_delay), (13, own_utilization))
 };
 
 struct GetKeeperLoadRequest {

@@ -12,11 +12,13 @@ constexpr Duration kReportDelay = 1s;  // Until the reports have the steady rate
 constexpr Duration kMaxHandoffDuration = 10s;
 constexpr Duration kMaxRoundInterval = 500ms;  // A longer one is a pause of this process.
 
-constexpr double kMinExcessSeconds = 0.08;
-constexpr double kUrgentExcess = 0.12;  // Its moves have no rate limit.
+// While the load changes, an excess is more likely to be real, and to grow.
+constexpr double kSteadyExcessSeconds = 0.2;
+constexpr double kChangingExcessSeconds = 0.07;
+constexpr double kUrgentExcess = OverloadPlanner::kUrgentExcess;  // Its moves have no rate limit.
 constexpr double kMovesPerSecond = 0.2;
 constexpr double kMaxBurstMoveCount = 4;
-constexpr double kMinLoadChange = 0.05;  // Of the mean utilization.
+constexpr double kMinLoadChange = 0.25;  // Relative.
 constexpr Duration kSettlingTime = 10s;  // After such a change, there is no rate limit.
 constexpr int kMaxMovesPerRound = 4;     // Of one keeper.
 
@@ -38,8 +40,8 @@ void HandoffScheduler::schedule_handoffs(OverloadPlanner& planner, const StoryFi
   for (const std::string_view keeper : keepers) planner.split_large_shards(keeper);
 
   recent_move_count_ = std::max(recent_move_count_ - kMovesPerSecond * interval_seconds, 0.0);
-  if (std::abs(planner.compute_mean_utilization() - mean_utilization_) >= kMinLoadChange) {
-    mean_utilization_ = planner.compute_mean_utilization();
+  if (std::abs(planner.get_mean_work_rate() - mean_work_rate_) > kMinLoadChange * mean_work_rate_) {
+    mean_work_rate_ = planner.get_mean_work_rate();
     load_change_time_ = now;
   }
   const bool is_load_steady = now - load_change_time_ >= kSettlingTime;
@@ -49,9 +51,11 @@ void HandoffScheduler::schedule_handoffs(OverloadPlanner& planner, const StoryFi
     if (excess <= 0) continue;
     // The first round with an excess does not count, so that one wrong report moves nothing.
     const auto previous = previous_excess_seconds.find(keeper);
-    const double seconds = previous == previous_excess_seconds.end() ? 0 : previous->second + excess * interval_seconds;
-    if (seconds < kMinExcessSeconds || !move_shards(planner, keeper, is_load_steady))
-      excess_seconds_.emplace(keeper, seconds);
+    const double seconds = previous == previous_excess_seconds.end()
+                               ? 0
+                               : previous->second + std::min(excess, kUrgentExcess) * interval_seconds;
+    const bool is_due = seconds >= (is_load_steady ? kSteadyExcessSeconds : kChangingExcessSeconds);
+    if (!is_due || !move_shards(planner, keeper, is_load_steady)) excess_seconds_.emplace(keeper, seconds);
   }
   for (const auto& [story, plan] : planner.get_plans()) unreported_handoffs_[story] = {plan.costs, now, now};
 }

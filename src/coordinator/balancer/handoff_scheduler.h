@@ -34,7 +34,7 @@ class HandoffScheduler {
   std::map<StoryId, UnreportedHandoffs> unreported_handoffs_;
   std::map<std::string, double, std::less<>> excess_seconds_;  // By keeper: its excess, integrated over time.
   double recent_move_count_ = 0;                               // Of the rate-limited moves. A leaky bucket.
-  double mean_utilization_ = 0;                                // At its last significant change.
+  double mean_work_rate_ = 0;                                  // At its last significant change.
   MonotonicTime load_change_time_;
 };
 

@@ -12,16 +12,17 @@
 namespace storylog {
 namespace {
 
-// A least-squares fit, in which the overhead of keepers with little work has little weight.
+// A least-squares fit, in which the overhead of keepers with little work has little weight. It uses the event loop's
+// time, because that of a small machine is far from proportional to its work.
 double fit_unit_cost(const ClusterView& view) {
   // The slowest keeper does this much work. It keeps an idle cluster's overhead from being attributed to its shards.
-  constexpr double kMinKeeperWorkRate = 10'000;
+  constexpr double kMinKeeperWorkRate = 30'000;
   std::unordered_map<std::string_view, double> work_rates = compute_keeper_work_rates(view);
   double product_sum = 0;
   double square_sum = 1;
   for (const auto& [name, node] : view.nodes) {
     const double work_rate = node.status.is_live ? work_rates[name] : 0;
-    product_sum += work_rate * get_own_utilization(node.load);
+    product_sum += work_rate * (is_overloaded(node.load) ? 1 : node.load.loop_utilization);
     square_sum += work_rate * work_rate;
   }
   return std::min(product_sum / square_sum, 1 / kMinKeeperWorkRate);
@@ -35,9 +36,9 @@ LoadModel::LoadModel(const ClusterView& view, uint64_t seed) : unit_cost_(fit_un
   for (const auto& [name, node] : view.nodes) {
     if (node.status.node.role != NodeRole::kKeeper) continue;
     const LoadAverages& averages = node.averages;
-    // The cost of the current work is added below.
-    const double utilization =
-        averages.utilization + KeeperLoad::kStolenTimeWeight * averages.stolen_share - unit_cost_ * averages.work_rate;
+    // A backlog of 100 ms counts as 10%. The cost of the current work is added below.
+    const double utilization = averages.utilization + KeeperLoad::kStolenTimeWeight * averages.stolen_share +
+                               averages.backlog_seconds - unit_cost_ * averages.work_rate;
     keeper_indexes[name] = keepers_.size();
     keepers_.push_back({utilization, node.is_slow(), !node.load.back_pressure_cause.empty()});
   }
@@ -54,11 +55,23 @@ LoadModel::LoadModel(const ClusterView& view, uint64_t seed) : unit_cost_(fit_un
     partition.shard_count = load->shard_count;
     partition.is_table_nearly_full = load->is_table_nearly_full;
     max_shard_count_ = std::max(max_shard_count_, partition.shard_count);
+    mean_work_rate_ += compute_work_rate(load->load) / static_cast<double>(view.partitions.size());
     double cost = unit_cost_ * compute_work_rate(load->load);
     for (const ShardLoad& shard : load->busiest_shards) {
       cost += estimate_cost(shard) - unit_cost_ * compute_work_rate(shard.load);
     }
     add_cost(id, cost);
+  }
+  correct_for_batching();
+}
+
+// A busy machine absorbs further work in larger batches, so in a busy cluster all show about the same CPU time.
+void LoadModel::correct_for_batching() {
+  constexpr double kHiddenCostShare = 0.4;  // At a mean utilization of 1.
+  const double hidden_share = kHiddenCostShare * std::clamp(compute_mean_utilization(), 0.0, 1.0);
+  for (KeeperEstimate& keeper : keepers_) keeper.utilization -= hidden_share * get_mean_cost();
+  for (const auto& [id, partition] : partitions_) {
+    keepers_[partition.member_indexes.front()].utilization += hidden_share * partition.cost;
   }
 }
 
@@ -80,10 +93,16 @@ double LoadModel::compute_mean_utilization() const {
 double LoadModel::estimate_cost(const ShardLoad& shard, Duration forecast_time) const {
   // A new or rarely used shard has no steady offered rate.
   if (shard.offered_events_per_second == 0) return unit_cost_ * compute_work_rate(shard.load);
-  const double work_per_event =
-      compute_work_rate(shard.load) / std::max(static_cast<double>(shard.load.events_per_second), 1.0);
-  const double rise = static_cast<double>(shard.offered_rate_growth) * forecast_time / 1s;
-  return unit_cost_ * work_per_event * (static_cast<double>(shard.offered_events_per_second) + rise);
+  const auto offered_rate = static_cast<double>(shard.offered_events_per_second);
+  // The requests are not scaled, since those of a stalled shard store nothing.
+  AppendLoad load = shard.load;
+  load.events_per_second = std::max(load.events_per_second, shard.offered_events_per_second);
+  load.bytes_per_second =
+      load.bytes_per_second / std::max<uint64_t>(shard.load.events_per_second, 1) * load.events_per_second;
+  // The first split has allowed for growth. Afterwards, the recovery from a stall of the id owner would look like it.
+  const double rise =
+      shard.shard.hash_range == HashRange() ? static_cast<double>(shard.offered_rate_growth) * forecast_time / 1s : 0;
+  return unit_cost_ * compute_work_rate(load) * (offered_rate + rise) / static_cast<double>(load.events_per_second);
 }
 
 // The busiest member matters too, because it serves reads and can delay commits.

@@ -13,13 +13,14 @@ namespace storylog {
 using ShardCounts = std::map<PartitionId, uint32_t>;
 
 // Estimates the utilization that the offered events will cause on each keeper, including the placements made since its
-// construction. It covers the partitions that have a live leader. A cost is a fraction of a typical keeper's capacity.
+// construction. It covers the partitions that have a live leader. A cost is a fraction of a typical keeper's event
+// loop.
 //
 // An estimate is the keeper's average utilization, plus the cost of the work that exceeds its average work. So it
 // follows the writers at once, and noisy measurements of CPU time only slowly.
 class LoadModel {
  public:
-  // For this long, a rising rate is assumed to keep rising. It covers the age of a report and a handoff.
+  // For this long, the rising rate of an unsplit story is assumed to keep rising.
   static constexpr Duration kForecastTime = 1s;
 
   LoadModel() = default;
@@ -31,6 +32,9 @@ class LoadModel {
   bool has_partition(PartitionId partition) const { return partitions_.contains(partition); }
   // Of the leaders that are not slow.
   double compute_mean_utilization() const;
+  // Of the stored events, as a mean over the partitions.
+  double get_mean_work_rate() const { return mean_work_rate_; }
+  double get_mean_cost() const { return unit_cost_ * mean_work_rate_; }
 
   // Returns what the events that are offered to `shard` after `forecast_time` will cost its leader.
   double estimate_cost(const ShardLoad& shard, Duration forecast_time = kForecastTime) const;
@@ -64,12 +68,14 @@ class LoadModel {
     double placed_count = 0;  // Starts at a random fraction.
   };
 
+  void correct_for_batching();
   double compute_load(const PartitionEstimate& partition) const;
   double compute_placement_weight(const PartitionEstimate& partition) const;
 
   std::vector<KeeperEstimate> keepers_;
   std::map<PartitionId, PartitionEstimate> partitions_;
   double unit_cost_ = 0;  // Of one unit of work per second.
+  double mean_work_rate_ = 0;
   uint64_t max_shard_count_ = 1;
 };
 

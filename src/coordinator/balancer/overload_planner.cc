@@ -11,17 +11,23 @@ namespace storylog {
 namespace {
 
 // A shard below either limit is not worth a handoff.
-constexpr double kMinShardCost = 0.015;
+constexpr double kMinShardCost = 0.035;
 constexpr double kMinShardWorkRate = 2000;
 
-// A split's successors each need this share of balancer.max_utilization. The other two are relative to that cost, and
-// the gap between them keeps a story from being split and joined in turn.
-constexpr double kTargetShardShare = 0.4;
-constexpr double kLargeShardFactor = 1.5;
-constexpr double kJoinedShardFactor = 0.67;
+// A split's successors each cost this share of balancer.max_utilization, or of the mean partition if that is more.
+constexpr double kTargetShardShare = 0.55;
+constexpr double kMinTargetPartitionShare = 0.8;
+// These are relative to that cost. The gap between them keeps a story from being split and joined in turn.
+constexpr double kLargeStoryFactor = 2;  // The first split adds a registration to each append.
+constexpr double kLargeShardFactor = 1.6;
+constexpr double kJoinedShardFactor = 0.8;
+
+// Every append of a story waits for its id owner, whose keeper therefore keeps this share of the story's cost free.
+constexpr double kIdOwnerReserveShare = 0.07;
+constexpr double kMaxIdOwnerReserve = 0.3;
 
 // A story's first split is sized for the rate after this time, so that a ramp needs no second one.
-constexpr Duration kFirstSplitForecastTime = 2s;
+constexpr Duration kFirstSplitForecastTime = 3s;
 constexpr double kMaxForecastShardCount = 15;  // Limits the damage of a wrong forecast.
 
 constexpr double kNormalDeviation = 0.08;  // From the mean utilization.
@@ -29,6 +35,10 @@ constexpr double kNormalDeviation = 0.08;  // From the mean utilization.
 constexpr double kLimitMargin = 0.02;
 constexpr double kMinUtilizationGap = 0.12;
 constexpr double kSlowKeeperExcess = 0.05;
+// Above these, a keeper is saturated, and moves would only add load.
+constexpr double kMaxDestinationUtilization = 0.8;
+constexpr double kMaxUrgentDestinationUtilization = 0.95;
+constexpr double kMinSplitStoryExcess = 0.15;  // A handoff stalls the readers of all of the story's shards.
 
 ShardCounts count_shards(const std::vector<ShardDescriptor>& shards) {
   ShardCounts shard_counts;
@@ -49,13 +59,23 @@ OverloadPlanner::OverloadPlanner(const ClusterView& view, LoadModel& model, Stor
       story_shards_[shard.story].push_back(&shard);
     }
   }
+  for (const auto& [story, shards] : story_shards_) {
+    const auto id_owner =
+        std::ranges::find_if(shards, [](const ShardLoad* shard) { return shard->shard.hash_range.contains(0); });
+    if (id_owner == shards.end()) continue;
+    double sibling_cost = 0;
+    for (const ShardLoad* shard : shards) sibling_cost += shard == *id_owner ? 0 : model.estimate_cost(*shard);
+    model.add_cost((*id_owner)->shard.partition, std::min(kIdOwnerReserveShare * sibling_cost, kMaxIdOwnerReserve));
+  }
   for (auto& [keeper, shards] : keeper_shards_) {
     std::ranges::stable_sort(shards, std::greater(),
                              [&](const ShardLoad* shard) { return model.estimate_cost(*shard); });
   }
 }
 
-double OverloadPlanner::get_target_shard_cost() const { return kTargetShardShare * compute_utilization_limit(); }
+double OverloadPlanner::get_target_shard_cost() const {
+  return std::max(kTargetShardShare * options_.max_utilization, kMinTargetPartitionShare * model_.get_mean_cost());
+}
 
 double OverloadPlanner::compute_utilization_limit() const {
   return std::max(options_.max_utilization, model_.compute_mean_utilization() + kNormalDeviation);
@@ -124,13 +144,10 @@ void OverloadPlanner::split_large_shards(std::string_view keeper) {
     if (model_.estimate_cost(*large_shard) <= max_cost || compute_excess(keeper) <= 0) return;
     const StoryRecord* record = find_changeable_story(*large_shard);
     if (record == nullptr) continue;
-    // The first split has already allowed for growth, and a second forecast would reach past the end of a ramp.
-    const bool is_first_split = record->shards.size() == 1;
-    if (!is_first_split && model_.estimate_cost(*large_shard, 0s) <= max_cost) continue;
-    const Duration forecast_time = is_first_split ? kFirstSplitForecastTime : LoadModel::kForecastTime;
+    if (record->shards.size() == 1 && model_.estimate_cost(*large_shard) <= kLargeStoryFactor * target_cost) continue;
     // A story has one set of handoffs at a time, so its other large shards do not wait until their keepers are busy.
     for (const ShardLoad* shard : story_shards_.at(large_shard->story)) {
-      const double cost = std::min(model_.estimate_cost(*shard, forecast_time),
+      const double cost = std::min(model_.estimate_cost(*shard, kFirstSplitForecastTime),
                                    model_.estimate_cost(*shard, 0s) + kMaxForecastShardCount * target_cost);
       if (cost <= max_cost) continue;
       split_shard(*shard, std::lround(std::min<double>(cost / target_cost, kMaxShardCount)), cost);
@@ -140,7 +157,8 @@ void OverloadPlanner::split_large_shards(std::string_view keeper) {
 
 bool OverloadPlanner::split_shard(const ShardLoad& source, size_t successor_count, double cost) {
   const StoryRecord* record = find_changeable_story(source);
-  if (record == nullptr || record->is_shard_count_pinned) return false;
+  // The load of a registry comes in short bursts.
+  if (record == nullptr || record->is_shard_count_pinned || is_registry_path(record->story.path)) return false;
   const std::vector<ShardDescriptor> shards = list_planned_shards(*record);
   // A writer's events go to one shard, so a successor without a writer would stay idle.
   successor_count = std::min<size_t>({successor_count, source.writer_count, get_hash_count(source.shard.hash_range)});
@@ -155,6 +173,11 @@ bool OverloadPlanner::split_shard(const ShardLoad& source, size_t successor_coun
     partitions.push_back(*destination);
     ++excluded[*destination];
   }
+  // Only now is it cheap to give the id owner the best keeper: a story that is starting has few ids to copy.
+  if (shards.size() == 1 && partitions.size() > 2 &&
+      source.offered_rate_growth > source.offered_events_per_second / 2) {
+    std::swap(partitions[0], partitions[1]);
+  }
   if (partitions.size() > 1) add_handoff(source, partitions, cost);
   return partitions.size() > 1;
 }
@@ -167,10 +190,13 @@ std::optional<PartitionId> OverloadPlanner::find_move_destination(const StoryRec
 
 bool OverloadPlanner::move_shard(std::string_view keeper) {
   const bool is_slow = view_.find_node(keeper)->is_slow();
+  const bool is_urgent = compute_excess(keeper) >= kUrgentExcess;
   const double limit = compute_utilization_limit();
   // A move must lower the peak, or the shard would move back and forth. Nothing moves back to a slow keeper.
-  const double max_utilization =
-      std::max(is_slow ? limit + kNormalDeviation : limit - kLimitMargin, get_utilization(keeper) - kMinUtilizationGap);
+  const double max_utilization = std::min(
+      std::max(is_slow ? limit + kNormalDeviation : limit - kLimitMargin, get_utilization(keeper) - kMinUtilizationGap),
+      std::clamp(is_urgent ? limit : 0, kMaxDestinationUtilization, kMaxUrgentDestinationUtilization));
+  const bool may_change_split_story = is_slow || compute_excess(keeper) >= kMinSplitStoryExcess;
   const double sufficient_cost = is_slow ? 1 : compute_excess(keeper) + 2 * kLimitMargin;
   // Chooses the smallest shard that removes the excess, or else the largest that fits.
   std::optional<std::pair<const ShardLoad*, PartitionId>> move;
@@ -178,7 +204,7 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
     const double cost = model_.estimate_cost(*shard);
     if (move && cost < sufficient_cost) break;
     const StoryRecord* record = find_changeable_story(*shard);
-    if (record == nullptr) continue;
+    if (record == nullptr || (record->shards.size() > 1 && !may_change_split_story)) continue;
     // Moving the id owner of a split story would copy the registrations of all of its shards.
     const bool is_id_owner = record->shards.size() > 1 && shard->shard.hash_range.contains(0);
     if (const auto destination = find_move_destination(*record, max_utilization - cost); destination && !is_id_owner) {
@@ -192,7 +218,7 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
   const ShardLoad& largest = *keeper_shards_.at(keeper).front();
   const double cost = model_.estimate_cost(largest, 0s);
   const StoryRecord* record = find_changeable_story(largest);
-  return record != nullptr && cost > get_target_shard_cost() &&
+  return record != nullptr && is_urgent && cost > get_target_shard_cost() / 2 &&
          find_move_destination(*record, max_utilization - cost / 2) && split_shard(largest, 2, cost);
 }
 

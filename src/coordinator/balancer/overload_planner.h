@@ -35,13 +35,16 @@ class OverloadPlanner {
   // handoffs of that story.
   void assume_costs(StoryId story, const std::map<PartitionId, double>& costs);
 
-  double compute_mean_utilization() const { return model_.compute_mean_utilization(); }
+  double get_mean_work_rate() const { return model_.get_mean_work_rate(); }
+  // From this excess, a keeper probably cannot keep up.
+  static constexpr double kUrgentExcess = 0.25;
+
   // Returns the keepers that lead a shard with traffic, busiest first. The following functions require one of them.
   std::vector<std::string_view> list_leaders() const;
   // Returns by how much the keeper's utilization exceeds both balancer.max_utilization and the cluster's normal range.
   // It is always positive for a slow keeper.
   double compute_excess(std::string_view keeper) const;
-  // Splits each story of which the keeper leads a shard that is too large to share a keeper with others.
+  // Splits each story of which the keeper leads a shard that is too large for one keeper.
   void split_large_shards(std::string_view keeper);
   // Moves one shard, or else half of one, to a keeper with room for it. Returns whether that is possible.
   bool move_shard(std::string_view keeper);

@@ -269,11 +269,13 @@ class PartitionPlanner {
   // Promotes the follower with the most room. If neither has enough, the shard balancer first moves shards away.
   bool demote_slow_leader(PartitionRecord& partition) {
     constexpr double kMaxPromotedUtilization = 0.62;
+    constexpr double kMaxPromotedDeviation = 0.2;  // From the mean, if that allows more.
     if (!load_model_) load_model_.emplace(view_, 0);
     if (!load_model_->has_partition(partition.id)) return false;
     const std::vector<EpochMember>& members = partition.epochs.back().members;
     auto successor = partition.homes.end();
-    double min_utilization = kMaxPromotedUtilization;
+    double min_utilization =
+        std::max(kMaxPromotedUtilization, load_model_->compute_mean_utilization() + kMaxPromotedDeviation);
     for (size_t index = 1; index < members.size(); ++index) {
       const auto home = std::ranges::find(partition.homes, members[index].node.name, &NodeEndpoint::name);
       const double utilization = load_model_->estimate_promoted_utilization(partition.id, index);

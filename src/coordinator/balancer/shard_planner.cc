@@ -21,9 +21,9 @@ ShardDescriptor join_shards(const ShardGroup& group) {
 }
 
 // Returns the size of the id owner's hash range, relative to that of its siblings, whose ids it registers.
-double compute_id_owner_weight(size_t sibling_count) {
-  constexpr double kMinWeight = 0.125;
-  return std::clamp((11 - static_cast<double>(sibling_count)) * kMinWeight, kMinWeight, 1.0);
+double compute_id_owner_weight(double story_shard_count) {
+  constexpr double kMinWeight = 1.0 / 32;
+  return std::clamp(1 - (story_shard_count - 4) / 8, kMinWeight, 1.0);
 }
 
 std::vector<HandoffIntent> plan_splits(const std::vector<ShardDescriptor>& shards, size_t target_count,
@@ -101,7 +101,10 @@ std::vector<ShardDescriptor> divide_shard(const ShardDescriptor& source, const s
   const HashRange range = source.hash_range;
   STORYLOG_CHECK(!partitions.empty() && partitions.size() <= get_hash_count(range));
   const size_t sibling_count = partitions.size() - 1;
-  const double first_weight = range.contains(0) ? compute_id_owner_weight(sibling_count) : 1;
+  // As if the story's other hashes had shards of the same size.
+  const double story_shard_count =
+      static_cast<double>(partitions.size() * get_hash_count({})) / static_cast<double>(get_hash_count(range));
+  const double first_weight = range.contains(0) && sibling_count > 0 ? compute_id_owner_weight(story_shard_count) : 1;
   const double first_share = first_weight / (first_weight + static_cast<double>(sibling_count));
   const auto first_size =
       static_cast<uint64_t>(std::max(first_share * static_cast<double>(get_hash_count(range)), 1.0));

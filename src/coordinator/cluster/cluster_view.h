@@ -20,9 +20,10 @@ struct LoadAverages {
   double utilization = 0;  // Without stolen time.
   double work_rate = 0;
   double stolen_share = 0;
+  double backlog_seconds = 0;  // How long events wait in the writers because of this keeper.
   // These omit the reports in which the keeper's own load was high.
   double normal_stolen_share = 0;
-  double normal_commit_seconds = 0;
+  double normal_latency_seconds = 0;  // The timer delay plus the commit latency.
 };
 
 struct NodeView {

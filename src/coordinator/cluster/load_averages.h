@@ -16,8 +16,8 @@ double compute_work_rate(const AppendLoad& load);
 // Returns each keeper's work as a leader and as a follower. The keys point into `view`.
 std::unordered_map<std::string_view, double> compute_keeper_work_rates(const ClusterView& view);
 
-// Returns the utilization that the keeper's own work causes. It is 1 while admission control limits that work.
-double get_own_utilization(const KeeperLoad& load);
+// Returns whether admission control limits the keeper's work, which then counts as a utilization of 1.
+bool is_overloaded(const KeeperLoad& load);
 
 // Adds the last report of each live keeper to its averages, and decides which keepers are slow. `interval` is the time
 // since the previous call.

@@ -95,6 +95,7 @@ void LoadMeter::fill_report(const PartitionState& state, PartitionLoad& report) 
     candidates.emplace_back(std::max(meter.rates[kOfferedEvents], meter.rates[kEvents]), shard);
   }
   report.load = make_append_load(total_rates, total_backlog);
+  report.commit_latency = commit_latency_;
 
   std::ranges::make_heap(candidates);
   for (; !candidates.empty() && report.busiest_shards.size() < kMaxReportedShardCount; candidates.pop_back()) {

@@ -40,7 +40,8 @@ TEST_P(ClosedLoopTest, SettlesAfterACampaignStartAndAfterAKeeperFailure) {
 
   const ModeledCluster::Statistics steady = run_phase("steady", 60s);
   EXPECT_LT(steady.handoff_count, 20U);
-  EXPECT_LT(steady.delayed_event_count + steady.slow_event_count, 0.01 * steady.event_count);
+  EXPECT_LT(steady.delayed_event_count, 0.02 * steady.event_count);
+  EXPECT_LT(steady.slow_event_count, 0.005 * steady.event_count);
   EXPECT_LE(cluster_.count_shards(hot_story), 22U);
 
   cluster_.set_keeper_live(GetParam(), false);
@@ -55,6 +56,7 @@ TEST_P(ClosedLoopTest, MovesLittleWhileTheWholeClusterIsOverloaded) {
   cluster_.run_for(20s);
   cluster_.scale_rates(2, 2s);
   EXPECT_LT(run_phase("overload", 20s).handoff_count, 80U);
+  EXPECT_LT(run_phase("saturated", 60s).handoff_count, 20U);
   EXPECT_LE(cluster_.count_shards(hot_story), 24U);
 }
 

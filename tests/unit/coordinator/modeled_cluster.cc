@@ -15,6 +15,8 @@ constexpr Duration kHandoffDuration = 300ms;
 
 constexpr double kSaturatedCores = 1.3;
 constexpr double kThrottledCores = 0.35;  // Stolen from a saturated machine.
+constexpr double kSaturatedLoopUtilization = 0.75;
+constexpr double kBatchingExponent = 0.4;  // A third of the load already needs two thirds of the CPU time.
 constexpr double kIdleCores = 0.25;
 constexpr double kCoresPerLedEvent = 36e-6;
 constexpr double kCoresPerFollowedEvent = 6e-6;
@@ -122,7 +124,9 @@ void ModeledCluster::run_machine(Machine& machine, KeeperLoad& report) {
   const double available_cores = std::max(kSaturatedCores * (1 - machine.permanent_stolen_cores / 2) - base_cores, 0.1);
   machine.served_share = leader_cores > available_cores ? available_cores / leader_cores : 1;
   if (machine.served_share < 1) stolen_cores += kThrottledCores;
-  const double busy_cores = base_cores + leader_cores * machine.served_share + draw_noise(0.15);
+  const double load_share = (base_cores + leader_cores * machine.served_share) / kSaturatedCores;
+  const double busy_cores = kSaturatedCores * std::pow(load_share, kBatchingExponent) + draw_noise(0.15);
+  report.loop_utilization = std::clamp(kSaturatedLoopUtilization * load_share + draw_noise(0.05), 0.0, 1.0);
   machine.busy_cores = (machine.busy_cores + std::max(busy_cores, 0.0)) / 2;
   machine.stolen_cores = (machine.stolen_cores + stolen_cores) / 2;
   report.own_utilization = report.cpu_utilization = machine.busy_cores / 2;
@@ -150,7 +154,7 @@ void ModeledCluster::store_events(Story& story) {
     const double event_count = shard.offered_rate * kStepSeconds;
     statistics_.event_count += event_count;
     if (machine.served_share < 1) statistics_.delayed_event_count += event_count;
-    if (machine.permanent_stolen_cores > 0) statistics_.slow_event_count += event_count;
+    if (machine.permanent_stolen_cores > 0.3) statistics_.slow_event_count += event_count;
     statistics_.max_delay_seconds =
         std::max(statistics_.max_delay_seconds, kStepSeconds * (1 / machine.served_share - 1));
 
@@ -166,6 +170,7 @@ void ModeledCluster::store_events(Story& story) {
                                      .offered_events_per_second = static_cast<uint64_t>(shard.trend.compute_rate()),
                                      .offered_rate_growth = static_cast<uint64_t>(shard.trend.compute_growth(kStep)),
                                      .writer_count = story.writer_count});
+    report.busiest_shards.back().load.backlog_event_count = static_cast<uint64_t>(shard.backlog_event_count);
   }
 }
 

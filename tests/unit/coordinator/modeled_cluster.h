@@ -14,6 +14,7 @@ namespace storylog {
 //
 // A machine saturates at 1.3 cores, and its host then throttles it. Speeds differ by a factor of two, one machine in
 // eight always loses 0.2 to 0.7 cores to its host, and all do so now and then. 1.2 M events/s need 75% of the capacity.
+// Batching makes CPU time grow much more slowly than the load.
 // The model's costs deliberately differ from those that the planners assume.
 class ModeledCluster : private ClusterViewBuilder {
  public:
@@ -24,7 +25,7 @@ class ModeledCluster : private ClusterViewBuilder {
     double max_delay_seconds = 0;  // The longest time that an event waited for a saturated keeper.
     double event_count = 0;
     double delayed_event_count = 0;  // Their leader was saturated.
-    double slow_event_count = 0;     // Their leader was a machine that always loses time to its host.
+    double slow_event_count = 0;     // Their leader was a machine that always loses over 0.3 cores to its host.
   };
 
   explicit ModeledCluster(uint64_t seed);

@@ -38,7 +38,7 @@ class OverloadPlannerTest : public testing::Test, public ClusterViewBuilder {
 
   // Returns the first handoffs that are planned within 10 s.
   std::vector<HandoffIntent> plan_handoffs(double utilization, size_t max_shard_count = 256) {
-    get_keeper(0).load.own_utilization = utilization;
+    get_keeper(0).load.loop_utilization = get_keeper(0).load.own_utilization = utilization;
     repeat_reports(10s);
     const CoordinatorOptions options{.max_shard_count = max_shard_count};
     const StoryFinder find_story = [this](StoryId story) { return &stories_.at(story); };
@@ -69,8 +69,56 @@ TEST_F(OverloadPlannerTest, SplitsForTheOfferedRateInOneStep) {
   std::set<PartitionId> partitions;
   for (const ShardDescriptor& shard : handoffs.front().successors) partitions.insert(shard.partition);
   EXPECT_THAT(handoffs.front().successors, SizeIs(partitions.size()));
-  EXPECT_THAT(partitions, SizeIs(16));
+  EXPECT_THAT(partitions, SizeIs(12));
   EXPECT_EQ(handoffs.front().successors.front().partition, handoffs.front().sources.front().partition);
+}
+
+TEST_F(OverloadPlannerTest, SizesTheSplitOfAStartingStoryForItsGrowthAndMovesItsIdOwner) {
+  add_story(20'000, 20'000);
+  get_led_partition().busiest_shards.front().offered_rate_growth = 100'000;
+  const HandoffIntent handoff = plan_handoffs(0.5).at(0);
+  EXPECT_THAT(handoff.successors, SizeIs(16));
+  EXPECT_NE(handoff.successors.front().partition, handoff.sources.front().partition);
+}
+
+TEST_F(OverloadPlannerTest, DoesNotSplitAStoryThatFitsOneKeeper) {
+  add_story(20'000, 20'000);
+  for (const HandoffIntent& handoff : plan_handoffs(0.6)) EXPECT_THAT(handoff.successors, SizeIs(1));
+}
+
+TEST_F(OverloadPlannerTest, DoesNotSplitAShardAgainBecauseOfAStall) {
+  for (int index = 1; index < 100; ++index) get_led_partition(index).load.events_per_second = 50'000;
+  for (auto& [name, node] : get_view().nodes) node.load.loop_utilization = node.load.own_utilization = 0.9;
+  StoryRecord& record = add_story(1000, 10'000);
+  ShardLoad& shard = get_led_partition().busiest_shards.front();
+  record.shards.front().hash_range = shard.shard.hash_range = {0, 1000};
+  record.shards.push_back({ShardId{2}, PartitionId{2}});
+  record.target_shard_count = 2;
+  shard.load.requests_per_second = 3000;
+  shard.offered_rate_growth = 100'000;
+  EXPECT_THAT(plan_handoffs(1), IsEmpty());
+}
+
+TEST_F(OverloadPlannerTest, MovesNothingToASaturatedKeeper) {
+  for (auto& [name, node] : get_view().nodes) node.load.own_utilization = 0.95;
+  get_keeper(0).load.stolen_share = 0.1;
+  for (int index = 0; index < 20; ++index) add_story(2500, 2500);
+  EXPECT_THAT(plan_handoffs(1), IsEmpty());
+}
+
+TEST_F(OverloadPlannerTest, BacklogCountsUnlessAllShardsOfTheStoryHaveIt) {
+  for (uint32_t index = 0; index < 3; ++index) {
+    get_keeper(static_cast<int>(index)).load.own_utilization = 0.6;
+    get_led_partition(static_cast<int>(index))
+        .busiest_shards.push_back({.story = {1},
+                                   .shard = {.hash_range = {index + 1, index + 1}},
+                                   .load = {.events_per_second = 1000, .backlog_event_count = 400}});
+  }
+  repeat_reports(10s);
+  EXPECT_EQ(get_keeper(0).averages.backlog_seconds, 0);
+  get_led_partition(2).busiest_shards.front().load.backlog_event_count = 0;
+  repeat_reports(10s);
+  EXPECT_NEAR(get_keeper(0).averages.backlog_seconds, 0.4, 0.01);
 }
 
 TEST_F(OverloadPlannerTest, StopsSplittingAtTheShardLimit) {
@@ -84,7 +132,8 @@ TEST_F(OverloadPlannerTest, KeepsShardOnKeeperThatIsFastEnough) {
 }
 
 TEST_F(OverloadPlannerTest, KeepsShardIfAllKeepersAreEquallyBusy) {
-  for (auto& [name, node] : get_view().nodes) node.load.own_utilization = 0.9;
+  for (auto& [name, node] : get_view().nodes) node.load.loop_utilization = node.load.own_utilization = 0.9;
+  for (int index = 1; index < 100; ++index) get_led_partition(index).load.events_per_second = 45'000;
   add_story(50'000, 50'000);
   EXPECT_THAT(plan_handoffs(1), IsEmpty());
 }
@@ -92,7 +141,7 @@ TEST_F(OverloadPlannerTest, KeepsShardIfAllKeepersAreEquallyBusy) {
 TEST_F(OverloadPlannerTest, SplitsForASaturatedLoopOnAMachineThatAllKeepersShare) {
   for (auto& [name, node] : get_view().nodes) node.load.cpu_utilization = 1;
   add_story(50'000, 50'000);
-  EXPECT_THAT(plan_handoffs(1).at(0).successors, SizeIs(4));
+  EXPECT_THAT(plan_handoffs(1).at(0).successors, SizeIs(3));
 }
 
 TEST_F(OverloadPlannerTest, SplitsOnlyOntoPartitionsWithoutTheStory) {
@@ -137,7 +186,7 @@ TEST_F(OverloadPlannerTest, MovesOnlyEnoughSmallShards) {
 
 TEST_F(OverloadPlannerTest, MovesShardOffSlowKeeperThatIsNotBusy) {
   for (int index = 1; index < 100; ++index) get_led_partition(index).load.events_per_second = 5000;
-  for (auto& [name, node] : get_view().nodes) node.load.own_utilization = 0.2;
+  for (auto& [name, node] : get_view().nodes) node.load.loop_utilization = node.load.own_utilization = 0.2;
   add_story(5000, 5000);
   EXPECT_THAT(plan_handoffs(0.2), IsEmpty());
   get_led_partition().commit_latency = 50ms;
@@ -145,11 +194,11 @@ TEST_F(OverloadPlannerTest, MovesShardOffSlowKeeperThatIsNotBusy) {
 }
 
 TEST_F(OverloadPlannerTest, TakesLeadershipFromSlowKeeperAndReturnsItLater) {
-  get_keeper(0).load.stolen_share = 0.2;
+  get_keeper(0).load.stolen_share = 0.3;
   repeat_reports(5s);
   EXPECT_EQ(apply_plan(), 1U);
   EXPECT_FALSE(is_leader(0));
-  repeat_reports(4min);
+  repeat_reports(1min);
   EXPECT_EQ(apply_plan(), 0U);
   repeat_reports(2min);
   EXPECT_EQ(apply_plan(), 1U);

@@ -58,7 +58,7 @@ TEST_F(ShardPlannerTest, KeepsShardsOnDistinctPartitions) {
 TEST_F(ShardPlannerTest, GivesTheIdOwnerOfALargeStoryASmallHashRange) {
   const std::vector<ShardDescriptor> shards = divide_shard({}, std::vector<PartitionId>(16));
   expect_whole_hash_space(shards);
-  EXPECT_EQ(get_hash_count(shards[15].hash_range) / (get_hash_count(shards[0].hash_range) - 1), 8U);
+  EXPECT_EQ(get_hash_count(shards[15].hash_range) / (get_hash_count(shards[0].hash_range) - 1), 32U);
   const std::vector<ShardDescriptor> parts = divide_shard({.hash_range = {16, 31}}, std::vector<PartitionId>(16));
   for (const ShardDescriptor& part : parts) EXPECT_EQ(get_hash_count(part.hash_range), 1U);
 }

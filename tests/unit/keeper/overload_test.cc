@@ -144,6 +144,18 @@ TEST_F(KeeperLoadTest, ReportsTheOfferedRateAndWhetherOneWriterDominates) {
   }
 }
 
+TEST_F(KeeperLoadTest, ReportsTheCommitLatency) {
+  for (int index = 0; index < 10; ++index) {
+    partitions_.at(kFirstPartition).is_commit_paused = true;
+    send_append(make_append_request(), {{std::to_string(index)}});
+    simulator_.run_for(60ms);
+    partitions_.at(kFirstPartition).is_commit_paused = false;
+    simulator_.run_for(10ms);
+  }
+  const Duration latency = wait_for_reply(send_request(0, GetKeeperLoadRequest()))->partitions.at(0).commit_latency;
+  EXPECT_TRUE(latency > 15ms && latency < 70ms) << format_duration(latency);
+}
+
 TEST_F(KeeperLoadTest, ShedsAppendsWhileCommitsStallAndRejectsTheQueueWhenDeposed) {
   const PendingResponse<AppendReply> queued_response = fill_commit_backlog();
   simulator_.run_for(1s);
