@@ -19,6 +19,7 @@ struct NullObserver final : ShardObserver {
 };
 
 struct NullPublishedIds final : PublishedIds {
+  void keep_filters() override {}
   void add_trimmed_id(IdFingerprint /*fingerprint*/, TimeRange /*range*/) override {}
   void advance_trim_point(Timestamp /*published_through*/) override {}
   void skip_trim_point(Timestamp /*published_through*/) override {}

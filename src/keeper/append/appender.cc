@@ -239,7 +239,11 @@ bool Appender::try_finish_first_append(HeldStream& stream) {
   const Timestamp partition_clock = partition_.log.advance_clock();
   if (!held.append.is_check_current(*shard, partition_clock)) {
     STORYLOG_COVER("keeper.id_check_repeated");
-    start_step(held, *shard, held.append.repeat_id_check(*shard));
+    // One round trip for each would let the bounds of the writer's next appends pass too.
+    for (HeldAppend& other : stream.appends) {
+      if (other.state == HoldState::kChecked && !other.append.is_check_current(*shard, partition_clock))
+        start_step(other, *shard, other.append.repeat_id_check(*shard));
+    }
     if (held.state != HoldState::kChecked) return false;
   }
   const Duration delay = try_finish_append(held.append, *shard, partition_clock);
@@ -285,12 +289,13 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
   decision.reply.id_lookback = compute_id_lookback(append, shard, partition_clock);
   load_meter_.count_stored_events(call.request.shard, decision.stored_count, decision.stored_bytes);
   recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
+  decision.reply.commit_latency = append.get_registration_latency();
   decision.reply.tick = partition_.keeper.tick_selector.get_tick();
   auto send_reply = [&node = partition_.keeper.node, responder = call.responder,
                      reply = std::move(decision.reply)](bool is_committed) mutable {
     if (!is_committed) return responder.send_error(Proposer::make_deposed_error());
     const Timestamp decision_time = std::exchange(reply.cluster_time, node.clock.get_time());
-    reply.commit_latency = reply.cluster_time - decision_time;
+    reply.commit_latency += reply.cluster_time - decision_time;
     // The entry's pages leave first, because its many acknowledgements can occupy the network for milliseconds.
     node.runtime.post_task(
         [responder = std::move(responder), reply = std::move(reply)] { responder.send_reply(reply); });

@@ -69,8 +69,7 @@ bool CheckedAppend::is_check_current(const StoredShard& shard, Timestamp partiti
 }
 
 IdStep CheckedAppend::repeat_id_check(const StoredShard& shard) {
-  // The margin is for the offset between this clock and the id owner's.
-  bound_lead_ = std::min(2 * bound_lead_, kMaxBoundLead - 1s);
+  bound_lead_ = std::min(2 * bound_lead_, kMaxBoundLead);
   return start_id_check(shard);
 }
 

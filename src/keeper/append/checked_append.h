@@ -34,9 +34,12 @@ class CheckedAppend {
   // Returns whether the finished check still permits storing the events. Otherwise it must be repeated.
   bool is_check_current(const StoredShard& shard, Timestamp partition_clock) const;
   IdStep repeat_id_check(const StoredShard& shard);
-  // Returns how far above the end of the acceptance window the bound of its registration should be.
+  // Returns the least distance from the end of the acceptance window to the bound of its registration.
   Duration get_bound_lead() const { return bound_lead_; }
   bool has_supplied_timestamp() const;
+  // The time from the last registration's request until the id owner's reply.
+  Duration get_registration_latency() const { return registration_latency_; }
+  void set_registration_latency(Duration latency) { registration_latency_ = latency; }
 
   // Returns the timestamp of the oldest original, unless the expiry was checked already.
   std::optional<Timestamp> find_unchecked_original() const;
@@ -67,6 +70,7 @@ class CheckedAppend {
   IdCheck id_check_;                          // Has the id of each event.
   std::optional<Timestamp> expired_through_;  // Absent until the expiry was checked.
   Duration bound_lead_ = 250ms;
+  Duration registration_latency_{};
 };
 
 }  // namespace storylog::keeper

@@ -4,19 +4,26 @@
 #include "core/coverage.h"
 #include "keeper/rejections.h"
 #include "keeper/route_refresh.h"
+#include "schema/tick.h"
 
 namespace storylog::keeper {
 namespace {
 
 constexpr Duration kRequestTimeout = 4s;  // Above that of the owner's requests to a merger.
 constexpr Duration kTickLinger = 2ms;     // The writers of a tick send at about the same time.
-constexpr size_t kFlushEventCount = 1024;
+constexpr Duration kSlowOwnerLatency = 20ms;
+constexpr Duration kSlowOwnerTickOffset = 8ms;  // Nearly all requests of a tick have arrived by then.
+constexpr size_t kRequestEventCount = 2048;     // No further append joins a request of this size.
+constexpr size_t kSmallAppendEventCount = 16;
+// Over all shards of a story. The owner must process that many well within the timeout of a failover.
+constexpr size_t kMaxPendingIdCount = 49152;
 constexpr size_t kMaxSeparateRequestCount = 8;  // For the deferred appends of one reply.
 
-// Returns the time between a shard's requests that keeps the owner at about 4,000 a second, if all shards are as wide.
-Duration compute_request_interval(HashRange range) {
-  const auto shard_count = static_cast<int64_t>((uint64_t{1} << 32) / (uint64_t{range.last} - range.first + 1));
-  return std::clamp<Duration>(shard_count * 250us, 1ms, 8ms);
+// Returns the number of the story's shards, if all are as wide as this one.
+uint32_t estimate_shard_count(const StoredShard& shard) {
+  constexpr uint64_t kMaxCount = 32;
+  const HashRange range = shard.record.shard.hash_range;
+  return std::min((uint64_t{1} << 32) / (uint64_t{range.last} - range.first + 1), kMaxCount);
 }
 
 std::optional<Rejection> find_append_rejection(const Result<RegisterIdsReply>& reply) {
@@ -42,41 +49,55 @@ IdRegistrar::IdRegistrar(PartitionContext& partition)
         });
       }) {}
 
-IdRegistrar::Queue& IdRegistrar::get_queue(const QueueKey& key) {
-  Queue& queue = queues_[key];
-  if (!queue.timer) queue.timer = runtime_.create_timer();
-  return queue;
-}
-
 void IdRegistrar::register_ids(const StoredShard& shard, CheckedAppend& append, const CallbackScope& scope,
                                Completion on_done) {
-  const AppendCall& call = append.get_call();
-  const QueueKey key{call.request.shard, call.request.id_owner.value(), append.get_bound_lead(),
-                     append.get_id_check().get_expired_through()};
-  Queue& queue = get_queue(key);
-  queue.waiters.push_back({&append.get_id_check(), scope.create_observer(), std::move(on_done)});
-  queue.event_count += call.event_count;
-  if (queue.event_count >= kFlushEventCount) return flush_queue(key);
-
-  const MonotonicTime now = runtime_.get_monotonic_time();
-  MonotonicTime send_time = now;
-  // Any delay shortens the acceptance window of a supplied timestamp.
-  if ((call.request.waits_for_tick || queue.pending_request_count > 0) && !append.has_supplied_timestamp()) {
-    send_time = std::max(now + (call.request.waits_for_tick ? kTickLinger : 0ms),
-                         queue.last_send_time + compute_request_interval(shard.record.shard.hash_range));
-  }
+  const AppendRequest& request = append.get_call().request;
+  const QueueKey key{request.shard, request.id_owner.value(), append.get_id_check().get_expired_through()};
+  Queue& queue = queues_[key];
+  queue.waiters.push_back({&append, scope.create_observer(), std::move(on_done)});
+  const MonotonicTime send_time = choose_send_time(queue, shard, append);
   if (send_time >= queue.next_send_time) return;
   queue.next_send_time = send_time;
-  queue.timer->start(send_time - now, [this, key] { flush_queue(key); });
+  if (!queue.timer) queue.timer = runtime_.create_timer();
+  queue.timer->start(std::max(send_time - runtime_.get_monotonic_time(), 0ns), [this, key] { flush_queue(key); });
 }
 
-void IdRegistrar::flush_queue(const QueueKey& key) {
+MonotonicTime IdRegistrar::choose_send_time(const Queue& queue, const StoredShard& shard,
+                                            const CheckedAppend& append) const {
+  const AppendCall& call = append.get_call();
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  // This interval limits the owner to about 4,000 requests a second.
+  const MonotonicTime paced_time = queue.last_send_time + std::max<Duration>(estimate_shard_count(shard) * 250us, 1ms);
+  if (!call.request.waits_for_tick) {
+    // Any delay shortens the acceptance window of a supplied timestamp.
+    const bool is_urgent = queue.pending_request_count == 0 || call.event_count > kSmallAppendEventCount ||
+                           append.has_supplied_timestamp();
+    return is_urgent ? now : std::max(now, paced_time);
+  }
+  const Duration tick = partition_.keeper.tick_selector.get_tick();
+  if (tick < kLongTick || queue.latency < kSlowOwnerLatency) return std::max(now + kTickLinger, paced_time);
+  const Timestamp shifted_time = partition_.keeper.node.clock.get_time() - kSlowOwnerTickOffset;
+  return now + (compute_next_tick(shifted_time, kLongTick) - shifted_time);
+}
+
+void IdRegistrar::flush_queue(QueueKey key) {
   Queue& queue = queues_.at(key);
-  queue.event_count = 0;
-  queue.last_send_time = runtime_.get_monotonic_time();
-  queue.next_send_time = MonotonicTime::max();
-  send_request(key, std::exchange(queue.waiters, {}), true);
   queue.timer->cancel();
+  const StoredShard* shard = partition_.state.find_open_shard(key.shard);
+  if (shard == nullptr) queue.waiters.clear();
+  while (shard != nullptr && !queue.waiters.empty()) {
+    if (queue.pending_id_count >= kMaxPendingIdCount / estimate_shard_count(*shard)) return;
+    std::vector<Waiter> waiters;
+    size_t event_count = 0;
+    for (; !queue.waiters.empty() && event_count < kRequestEventCount; queue.waiters.pop_front()) {
+      if (queue.waiters.front().lifetime.expired()) continue;
+      event_count += waiters.emplace_back(std::move(queue.waiters.front())).append->get_call().event_count;
+    }
+    queue.last_send_time = runtime_.get_monotonic_time();
+    const bool may_defer = waiters.size() > 1 || event_count > kSmallAppendEventCount;
+    send_request(key, std::move(waiters), may_defer);
+  }
+  queue.next_send_time = MonotonicTime::max();
 }
 
 void IdRegistrar::send_request(const QueueKey& key, std::vector<Waiter> waiters, bool may_defer) {
@@ -84,36 +105,56 @@ void IdRegistrar::send_request(const QueueKey& key, std::vector<Waiter> waiters,
   const StoredShard* shard = partition_.state.find_open_shard(key.shard);
   if (waiters.empty() || shard == nullptr) return;
   const ShardRecord& record = shard->record;
-  const Timestamp bound = record.get_window_end(partition_.log.advance_clock()) + key.bound_lead;
   RegisterIdsRequest request{.story = record.story.id,
                              .owner = key.owner,
                              .shard = record.shard.get_reference(),
-                             .range = {record.get_closed_through(partition_.state.get_clock()), bound},
                              .trim_point = shard->ids->get_trim_point(),
                              .expired_through = std::max(key.expired_through, shard->ids->get_expired_through())};
+  Duration bound_lead{};
   for (Waiter& waiter : waiters) {
-    waiter.id_count = waiter.check->append_unregistered_ids(request.fingerprints);
-    if (may_defer && waiters.size() > 1) request.id_counts.push_back(waiter.id_count);
+    waiter.id_count = waiter.append->get_id_check().append_unregistered_ids(request.fingerprints);
+    if (may_defer) request.id_counts.push_back(waiter.id_count);
+    bound_lead = std::max(bound_lead, waiter.append->get_bound_lead());
   }
-  ++queues_.at(key).pending_request_count;
+  Queue& queue = queues_.at(key);
+  // A bound that passes before the reply would double the load of an owner that is slow already. The limit leaves a
+  // margin for the offset between the two clocks.
+  bound_lead = std::min(bound_lead + 4 * queue.latency, kMaxBoundLead - 1s);
+  request.range = {record.get_closed_through(partition_.state.get_clock()),
+                   record.get_window_end(partition_.log.advance_clock()) + bound_lead};
+  PendingRequest pending{key, std::move(waiters), request.range.end, runtime_.get_monotonic_time(),
+                         may_defer ? request.fingerprints.size() / sizeof(IdFingerprint) : 0};
+  ++queue.pending_request_count;
+  queue.pending_id_count += pending.deferrable_id_count;
   Session& session = partition_.keeper.session;
   if (session.find_route(key.owner.partition) == nullptr) refresh_owner_route(key.owner.partition);
-  auto on_reply = [this, key, bound, waiters = std::move(waiters)](const Result<RegisterIdsReply>& reply) mutable {
-    --queues_.at(key).pending_request_count;
-    handle_reply(key, std::move(waiters), bound, reply);
-  };
-  session.call_leader(key.owner.partition, std::move(request), kRequestTimeout, scope_.bind(std::move(on_reply)));
+  session.call_leader(key.owner.partition, std::move(request), kRequestTimeout,
+                      scope_.bind(std::bind_front(&IdRegistrar::handle_reply, this, std::move(pending))));
 }
 
-void IdRegistrar::handle_reply(const QueueKey& key, std::vector<Waiter> waiters, Timestamp bound,
-                               const Result<RegisterIdsReply>& reply) {
-  if (!reply) refresh_owner_route(key.owner.partition);
+void IdRegistrar::handle_reply(PendingRequest& request, const Result<RegisterIdsReply>& reply) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const Duration latency = now - request.send_time;
+  Queue& queue = queues_.at(request.key);
+  --queue.pending_request_count;
+  queue.pending_id_count -= request.deferrable_id_count;
+  if (latency < queue.latency) {
+    queue.latency -= (queue.latency - latency) / 8;
+  } else if (request.deferrable_id_count > 0) {
+    queue.latency = latency;
+  }
+  if (!reply) refresh_owner_route(request.key.owner.partition);
+  finish_appends(request, reply, latency);
+  if (queue.next_send_time <= now) flush_queue(request.key);
+}
+
+void IdRegistrar::finish_appends(PendingRequest& request, const Result<RegisterIdsReply>& reply, Duration latency) {
   const std::optional<Rejection> rejection = find_append_rejection(reply);
   std::array<std::vector<Waiter>, kMaxSeparateRequestCount + 1> deferred_groups;
   size_t separate_count = 0;
   uint32_t end_index = 0;
-  for (size_t index = 0; index < waiters.size(); ++index) {
-    Waiter& waiter = waiters[index];
+  for (size_t index = 0; index < request.waiters.size(); ++index) {
+    Waiter& waiter = request.waiters[index];
     const uint32_t first_index = std::exchange(end_index, end_index + waiter.id_count);
     if (waiter.lifetime.expired()) continue;
     if (rejection) {
@@ -123,12 +164,13 @@ void IdRegistrar::handle_reply(const QueueKey& key, std::vector<Waiter> waiters,
       const bool is_separate = deferral->second == Deferral::kSeparately;
       deferred_groups[is_separate ? 1 + separate_count++ % kMaxSeparateRequestCount : 0].push_back(std::move(waiter));
     } else {
-      waiter.check->finish_registration(*reply, first_index, bound);
+      waiter.append->get_id_check().finish_registration(*reply, first_index, request.bound);
+      waiter.append->set_registration_latency(latency);
       waiter.on_done(nullptr);
     }
   }
   for (std::vector<Waiter>& group : deferred_groups) {
-    if (!group.empty()) send_request(key, std::move(group), false);
+    if (!group.empty()) send_request(request.key, std::move(group), false);
   }
 }
 

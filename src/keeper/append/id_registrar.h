@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -11,7 +12,8 @@
 namespace storylog::keeper {
 
 // Registers the ids of a leader's appends with their stories' id owners. One owner serves all of a story's shards, so
-// the appends of a shard share requests. Exists from start_leading to stop_leading.
+// the appends of a shard share requests, and few of their ids are in flight at once. Exists from start_leading to
+// stop_leading.
 class IdRegistrar {
  public:
   // Receives null once the append's check is done, and otherwise the rejection for its writer.
@@ -28,33 +30,41 @@ class IdRegistrar {
   struct QueueKey {
     ShardId shard;
     ShardReference owner;
-    Duration bound_lead{};
     Timestamp expired_through;
 
     auto operator<=>(const QueueKey&) const = default;
   };
 
   struct Waiter {
-    IdCheck* check = nullptr;
+    CheckedAppend* append = nullptr;
     CallbackScope::Observer lifetime;
     Completion on_done;
     uint32_t id_count = 0;
   };
 
   struct Queue {
-    std::vector<Waiter> waiters;
-    size_t event_count = 0;
+    std::deque<Waiter> waiters;
     size_t pending_request_count = 0;
+    size_t pending_id_count = 0;  // Of the requests that the owner answers without a lookup.
+    Duration latency{};           // A decaying maximum over such requests.
     MonotonicTime last_send_time;
-    MonotonicTime next_send_time = MonotonicTime::max();
+    MonotonicTime next_send_time = MonotonicTime::max();  // In the past while `pending_id_count` is at its limit.
     std::unique_ptr<Timer> timer;
   };
 
-  Queue& get_queue(const QueueKey& key);
-  void flush_queue(const QueueKey& key);
+  struct PendingRequest {
+    QueueKey key;
+    std::vector<Waiter> waiters;
+    Timestamp bound;
+    MonotonicTime send_time;
+    size_t deferrable_id_count = 0;
+  };
+
+  MonotonicTime choose_send_time(const Queue& queue, const StoredShard& shard, const CheckedAppend& append) const;
+  void flush_queue(QueueKey key);
   void send_request(const QueueKey& key, std::vector<Waiter> waiters, bool may_defer);
-  void handle_reply(const QueueKey& key, std::vector<Waiter> waiters, Timestamp bound,
-                    const Result<RegisterIdsReply>& reply);
+  void handle_reply(PendingRequest& request, const Result<RegisterIdsReply>& reply);
+  void finish_appends(PendingRequest& request, const Result<RegisterIdsReply>& reply, Duration latency);
   void refresh_owner_route(PartitionId partition);
 
   PartitionContext& partition_;

@@ -48,7 +48,7 @@ struct SharedIdState {
   PeriodicTimer timer;
 };
 
-// Its filters are only a cache. Only a leader checks ids, so followers have none.
+// Its filters are only a cache. Only a leader checks ids, so most followers have none.
 class ShardPublishedIds final : public PublishedIds {
  public:
   ShardPublishedIds(SharedIdState& shared, StoryId story)
@@ -74,6 +74,8 @@ class ShardPublishedIds final : public PublishedIds {
     update_used_bytes();
     advance_trim_point(published_through);
   }
+
+  void keep_filters() override { use_filters(); }
 
   Timestamp get_expired_through() const override {
     return std::min(expired_through_, std::max(trim_point_, searched_through_));

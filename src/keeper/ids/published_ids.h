@@ -40,6 +40,9 @@ class PublishedIds {
   // predecessor had trimmed.
   virtual void skip_trim_point(Timestamp published_through) = 0;
 
+  // Keeps the filters in memory for a while, as a lookup does.
+  virtual void keep_filters() = 0;
+
   // Returns the time, at most a published one, below which the answers so far may have omitted expired events.
   virtual Timestamp get_expired_through() const = 0;
 

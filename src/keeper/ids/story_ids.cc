@@ -45,6 +45,10 @@ void StoryIds::reserve_registration(const RegisteredIds& ids) {
 }
 
 void StoryIds::commit_registration(const RegisteredIds& ids) {
+  // Without filters, a follower that becomes the leader would send all ids of a split story to the mergers.
+  for (const auto& [shard, range] : ranges_) {
+    if (is_id_owner(range.shard)) range.published_ids->keep_filters();
+  }
   if (reservation_count_ == 0) return add_registration(ids);
   STORYLOG_CHECK(reservation_count_ >= ids.fingerprints.size() &&
                  table_.get_entry(get_committed_end_sequence()).is_registration);

@@ -76,6 +76,29 @@ def test_uuids_are_stored_once_and_in_order_through_splits_joins_and_failovers(s
                 story.append("other content", operation_id=event.operation_id)
 
 
+def test_new_leader_of_the_id_owner_needs_no_merger_for_new_ids(start_cluster):
+    cluster = start_cluster(settings={"tiers.merge_after": "100ms"})
+    cluster.run_client_command("story", "create", STORY)
+    cluster.run_client_command("story", "reshard", STORY, "--shards=16")
+
+    def append_new_ids():
+        events = [{"payload": "", "operation_id": str(uuid.uuid4())} for _ in range(10)]
+        results = cluster.append_events(STORY, events)
+        assert [result["duplicate"] for result in results] == [False] * len(events)
+        return results[-1]["timestamp"]
+
+    # Each command has another writer, so nearly all of them register their ids.
+    timestamps = [append_new_ids() for _ in range(8)]
+    first_event_on_keepers = ("replay", STORY, "--tier", "keeper", "--start", timestamps[0])
+    wait_until(lambda: cluster.run_client_command(*first_event_on_keepers, expected_status=None).exit_status == 1)
+    for _ in range(3):
+        cluster.wait_for_watermark_above(STORY, "merged_through", append_new_ids())
+    leader = cluster.run_client_command("story", "describe", STORY).record["shards"][0]["leader"]
+    for name in [*(merger["name"] for merger in cluster.list_nodes("merger")), leader]:
+        cluster.kill_node(name)
+    append_new_ids()
+
+
 def test_one_of_many_clients_wins_each_claim_on_a_split_story(shared_cluster):
     path = "split-claims/story"
     with storylog.connect(shared_cluster.endpoint) as client:

@@ -28,6 +28,7 @@ class FakePublishedIds final : public PublishedIds {
     advance_trim_point(time);
   }
 
+  void keep_filters() override {}
   Timestamp get_expired_through() const override { return {}; }
 
   bool may_contain(IdFingerprint fingerprint, Timestamp /*id_time*/, Timestamp start) override {

@@ -140,6 +140,37 @@ TEST_F(RegistrationTest, DoesNotUseARegistrationWhoseBoundHasPassed) {
             convert_to_duplicates(list_outcomes(*wait_for_reply(owner_response))));
 }
 
+TEST_F(RegistrationTest, PipelinedAppendsRenewTheirPassedBoundsTogether) {
+  partitions_[kFirstPartition].is_commit_paused = true;
+  AppendRequest request = make_request(kRemote);
+  PendingResponse<AppendReply> response;
+  for (const TestEvent& event : make_events("a", 50)) {
+    response = send_append(request, {event});
+    request.previous_sequence = request.sequence++;
+  }
+  simulator_.run_for(400ms);
+  partitions_[kFirstPartition].is_commit_paused = false;
+  const Timestamp start = simulator_.get_time();
+  EXPECT_THAT(list_outcomes(*wait_for_reply(response)), ElementsAre(Pair(kStored, testing::Lt(start + 25ms))));
+}
+
+TEST_F(RegistrationTest, SendsABacklogToTheOwnerInBoundedSteps) {
+  FakePartition& log = partitions_[kFirstPartition];
+  log.is_commit_paused = true;
+  std::vector<PendingResponse<AppendReply>> responses(50);
+  for (auto& response : responses) {
+    const AppendRequest request = make_request(kRemote);
+    response = send_append(request, make_events(fmt::format("{}", request.writer), 1000));
+  }
+  simulator_.run_for(150ms);
+  size_t uncommitted_bytes = 0;
+  for (const LogEntry& entry : std::span(log.entries).subspan(log.commit_index))
+    uncommitted_bytes += entry.content.payload.size();
+  EXPECT_THAT(uncommitted_bytes / sizeof(IdFingerprint), testing::AllOf(testing::Gt(20'000), testing::Lt(30'000)));
+  log.is_commit_paused = false;
+  for (const auto& response : responses) EXPECT_THAT(wait_for_reply(response), IsAccepted());
+}
+
 TEST_F(RegistrationTest, RefusedIdIsFreeAtOnceOnItsShardAndAfterTheBoundOnOthers) {
   const Timestamp start = simulator_.get_time();
   EXPECT_THAT(append_to(kRemote, {{"a", start - 1s}, {"b", start - 1s}}), testing::Each(Pair(kTimestampTooEarly, _)));
