@@ -2,17 +2,30 @@
 
 #include "core/coverage.h"
 #include "runtime/concurrent_loop.h"
+#include "runtime/post_result.h"
 
 namespace storylog::keeper {
 namespace {
 
-constexpr Duration kBatchInterval = 2ms;  // Between requests to one merger.
+constexpr Duration kBatchInterval = 2ms;  // Between requests to one merger, unless they are full.
+constexpr size_t kFullBatchIdCount = 1024;
+constexpr size_t kMaxPendingRequestCount = 3;
 constexpr Duration kMinHedgeDelay = 5ms;
 constexpr Duration kMaxLatencySample = 100ms;
 constexpr Duration kFindTimeout = 1s;
 
 bool needs_event_read(const IdSearch& search) {
   return std::ranges::any_of(search.ids, [](const SearchedId& id) { return id.id_time != Timestamp(); });
+}
+
+bool can_combine(const IdSearch& left, const IdSearch& right) {
+  return left.slice == right.slice && left.range.start == right.range.start && left.range.end == right.range.end;
+}
+
+void add_search(IdSearch& combined, const IdSearch& search) {
+  combined.ids.insert(combined.ids.end(), search.ids.begin(), search.ids.end());
+  combined.indexed_range = {std::min(combined.indexed_range.start, search.indexed_range.start),
+                            std::max(combined.indexed_range.end, search.indexed_range.end)};
 }
 
 }  // namespace
@@ -56,6 +69,7 @@ void IdSearcher::start_search(const SliceSearchPointer& slice_search) {
         scope_.bind([this, slice_search](const Result<void>& /*refreshed*/) { start_search(slice_search); }));
   }
   const MonotonicTime now = get_time();
+  slice_search->deadline = now + kIdRequestTimeout;
   slice_search->starts_at_second_holder =
       ranking.size() > 1 && slow_mergers_.get_rank(ranking[1].name, now) < slow_mergers_.get_rank(ranking[0].name, now);
   if (needs_event_read(slice_search->search)) slice_search->max_attempt_count = 0;
@@ -63,10 +77,14 @@ void IdSearcher::start_search(const SliceSearchPointer& slice_search) {
 }
 
 void IdSearcher::start_next_attempt(const SliceSearchPointer& slice_search) {
-  if (!slice_search->callback || slice_search->is_reading) return;
-  if (slice_search->attempt_count >= std::min(slice_search->max_attempt_count, slice_search->ranking->size())) {
-    if (slice_search->pending_attempt_count > 0 && slice_search->reader_name.empty()) return;
-    slice_search->is_reading = true;
+  if (!slice_search->callback || slice_search->state != SliceSearch::State::kSent) return;
+  const size_t index = slice_search->attempt_count;
+  const size_t merger_count = slice_search->ranking->size();
+  const bool has_asked_holders = index >= std::min(kIdHolderCount, merger_count);
+  const bool has_reader = has_asked_holders && !slice_search->reader_name.empty();
+  if (has_asked_holders && !has_reader && slice_search->pending_attempt_count > 0) return;
+  if (has_reader || index >= std::min(slice_search->max_attempt_count, merger_count)) {
+    slice_search->state = SliceSearch::State::kReading;
     return mergers_.call_merger(
         slice_search->search.slice, ReadIdsRequest{slice_search->search},
         scope_.bind([this, slice_search](Result<IdSearchResult> result, const SharedBytes& /*attachment*/) {
@@ -74,61 +92,132 @@ void IdSearcher::start_next_attempt(const SliceSearchPointer& slice_search) {
         }),
         slice_search->reader_name);
   }
-  size_t rank = slice_search->attempt_count++;
-  if (slice_search->starts_at_second_holder && rank < kIdHolderCount) rank = 1 - rank;
-  ++slice_search->pending_attempt_count;
+  slice_search->state = SliceSearch::State::kQueued;
+  const size_t rank = slice_search->starts_at_second_holder && !has_asked_holders ? 1 - index : index;
+  if (queue_attempt(slice_search, rank) && index == 0 && merger_count > 1) queue_attempt(slice_search, 1 - rank);
+}
+
+bool IdSearcher::queue_attempt(const SliceSearchPointer& slice_search, size_t rank) {
   const NodeEndpoint& merger = (*slice_search->ranking)[rank];
   MergerQueue& queue = queues_[merger.name];
-  queue.batch.push_back(slice_search);
-  if (queue.batch.size() > 1) return;
-  const Task send = scope_.bind([this, merger] { send_batch(merger); });
+  queue.merger = merger;
+  const bool must_wait = queue.pending_request_count + queue.id_count / kFullBatchIdCount >= kMaxPendingRequestCount;
+  StoryQueue& story = queue.stories[slice_search->search.slice.story];
+  story.attempts.push_back({slice_search, slice_search->attempt_count});
+  story.id_count += slice_search->search.ids.size();
+  queue.id_count += slice_search->search.ids.size();
+  schedule_send(queue);
+  return must_wait;
+}
+
+void IdSearcher::schedule_send(MergerQueue& queue) {
+  if (queue.stories.empty() || queue.pending_request_count == kMaxPendingRequestCount ||
+      std::exchange(queue.is_send_scheduled, true))
+    return;
+  const Task send = scope_.bind([this, &queue] {
+    queue.is_send_scheduled = false;
+    send_batch(queue);
+    schedule_send(queue);
+  });
   const Duration delay = queue.next_send_time - get_time();
-  if (delay <= 0s) return session_.get_runtime().post_task(send);
+  if (delay <= 0s || queue.id_count >= kFullBatchIdCount) return session_.get_runtime().post_task(send);
   session_.schedule_task(delay, send);
 }
 
-void IdSearcher::send_batch(const NodeEndpoint& merger) {
-  MergerQueue& queue = queues_.at(merger.name);
+IdSearcher::Batch IdSearcher::take_batch(MergerQueue& queue) {
+  std::vector<StoryQueue*> stories;
+  stories.reserve(queue.stories.size());
+  for (auto& [id, story] : queue.stories) stories.push_back(&story);
+  std::ranges::stable_sort(stories, {}, &StoryQueue::id_count);
+  const MonotonicTime now = get_time();
+  Batch batch;
+  size_t id_count = 0;
+  for (StoryQueue* story : stories) {
+    for (; !story->attempts.empty() && id_count < kFullBatchIdCount; story->attempts.pop_front()) {
+      const auto& [slice_search, attempt_index] = story->attempts.front();
+      const IdSearch& search = slice_search->search;
+      story->id_count -= search.ids.size();
+      queue.id_count -= search.ids.size();
+      if (!slice_search->callback || attempt_index != slice_search->attempt_count) continue;
+      if (now > slice_search->deadline) {
+        post_result(session_.get_runtime(), std::exchange(slice_search->callback, {}),
+                    make_error(ErrorCode::kOverloaded, "too many id lookups wait for {}", queue.merger.name));
+        continue;
+      }
+      if (slice_search->attempt_count++ == 0)
+        slice_search->starts_at_second_holder = slice_search->ranking->front().name != queue.merger.name;
+      ++slice_search->pending_attempt_count;
+      slice_search->state = SliceSearch::State::kSent;
+      id_count += search.ids.size();
+      const auto group =
+          std::ranges::find_if(batch, [&](const auto& other) { return can_combine(other.front()->search, search); });
+      (group != batch.end() ? *group : batch.emplace_back()).push_back(slice_search);
+    }
+  }
+  std::erase_if(queue.stories, [](const auto& entry) { return entry.second.attempts.empty(); });
+  return batch;
+}
+
+void IdSearcher::send_batch(MergerQueue& queue) {
+  const auto batch = std::make_shared<const Batch>(take_batch(queue));
+  if (batch->empty()) return;
   const MonotonicTime send_time = get_time();
   queue.next_send_time = send_time + kBatchInterval;
-  const auto batch = std::make_shared<Batch>(std::exchange(queue.batch, {}));
+  ++queue.pending_request_count;
   FindIdsRequest request;
-  for (const SliceSearchPointer& slice_search : *batch) request.searches.push_back(slice_search->search);
+  for (const auto& group : *batch) {
+    request.searches.push_back(group.front()->search);
+    for (size_t index = 1; index < group.size(); ++index) add_search(request.searches.back(), group[index]->search);
+  }
 
-  const auto hedge_batch = [this, batch, name = merger.name] {
+  const auto hedge_batch = [this, batch, &queue] {
     STORYLOG_COVER("ids.lookup_hedged");
-    slow_mergers_.mark_suspect(name, get_time());
-    for (const SliceSearchPointer& slice_search : *batch) start_next_attempt(slice_search);
+    slow_mergers_.mark_suspect(queue.merger.name, get_time());
+    for (const auto& group : *batch)
+      std::ranges::for_each(group, std::bind_front(&IdSearcher::start_next_attempt, this));
   };
   // The delay grows with the merger's load, so that hedging does not double an overload.
   const client::TaskId hedge =
       session_.schedule_task(kMinHedgeDelay + 2 * queue.mean_latency, scope_.bind(hedge_batch));
-  const auto on_reply = [=, this, &queue, name = merger.name](Result<FindIdsReply> reply) {
+  const auto on_reply = [=, this, &queue](Result<FindIdsReply> reply) {
     session_.cancel_task(hedge);
+    --queue.pending_request_count;
+    schedule_send(queue);
     const bool is_valid = reply && reply->results.size() == batch->size();
     if (is_valid) {
       queue.mean_latency += (std::min(get_time() - send_time, kMaxLatencySample) - queue.mean_latency) / 8;
     } else {
-      slow_mergers_.mark_suspect(name, get_time());
-      mergers_.mark_failed(name);
+      slow_mergers_.mark_suspect(queue.merger.name, get_time());
+      mergers_.mark_failed(queue.merger.name);
     }
-    for (size_t index = 0; index < batch->size(); ++index)
-      handle_result((*batch)[index], name, is_valid ? &reply->results[index] : nullptr);
+    for (size_t index = 0; index < batch->size(); ++index) {
+      IdSearchResult* result = is_valid ? &reply->results[index] : nullptr;
+      if (is_valid) std::ranges::stable_sort(result->records, {}, &IdRecord::fingerprint);
+      for (const SliceSearchPointer& slice_search : (*batch)[index])
+        handle_result(slice_search, queue.merger.name, result);
+    }
   };
-  session_.get_rpc_client().call(merger.address, request, kFindTimeout, scope_.bind(on_reply));
+  session_.get_rpc_client().call(queue.merger.address, request, kFindTimeout, scope_.bind(on_reply));
 }
 
 void IdSearcher::handle_result(const SliceSearchPointer& slice_search, const std::string& merger_name,
-                               IdSearchResult* result) {
+                               const IdSearchResult* result) {
   --slice_search->pending_attempt_count;
-  if (result == nullptr || result->status == IdSearchStatus::kNotIndexed) {
-    ++slice_search->max_attempt_count;
-  } else if (result->status != IdSearchStatus::kNeedsRead) {
-    return finish_search(*slice_search, std::move(*result));
-  } else if (slice_search->reader_name.empty()) {
-    slice_search->reader_name = merger_name;
+  if (result == nullptr) return start_next_attempt(slice_search);
+  if (result->status == IdSearchStatus::kNotIndexed) {
+    slice_search->max_attempt_count = SIZE_MAX;
+    return start_next_attempt(slice_search);
   }
-  start_next_attempt(slice_search);
+  if (result->status == IdSearchStatus::kNeedsRead) {
+    if (slice_search->reader_name.empty()) slice_search->reader_name = merger_name;
+    return start_next_attempt(slice_search);
+  }
+  IdSearchResult own_result{result->status, {}, result->expired_through, result->slice_bits};
+  for (const SearchedId& id : slice_search->search.ids) {
+    std::ranges::copy(std::ranges::equal_range(result->records, id.fingerprint, {}, &IdRecord::fingerprint),
+                      std::back_inserter(own_result.records));
+  }
+  finish_search(*slice_search, std::move(own_result));
 }
 
 void IdSearcher::finish_search(SliceSearch& slice_search, Result<IdSearchResult> result) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -12,8 +13,11 @@ namespace storylog::keeper {
 // Runs a keeper's id searches on the mergers.
 //
 // A search goes to one holder, in a FindIdsRequest that it shares with other searches. If that holder is slow or cannot
-// answer, the search also goes to the other one, and to one more merger for each that fails or lacks the index, because
-// a former holder may still have it. The last resort is a ReadIdsRequest.
+// answer, the search also goes to the other one. If a holder lacks the index, it then goes to the other mergers in
+// turn, because a former holder may still have it. The last resort is a ReadIdsRequest.
+//
+// A merger has only a few requests at a time. An overload therefore queues here, where the stories with the fewest
+// waiting ids go first, and causes no timeouts whose retries would add to it.
 class IdSearcher {
  public:
   IdSearcher(Session& session, MergerCaller& mergers) : session_(session), mergers_(mergers) {}
@@ -27,25 +31,45 @@ class IdSearcher {
     Callback<IdSearchResult> callback;  // Empty once it has run.
     MergerCaller::Ranking ranking;
     bool starts_at_second_holder = false;
-    size_t attempt_count = 0;
+    MonotonicTime deadline;    // It is not sent later.
+    size_t attempt_count = 0;  // Of the FindIdsRequests that were sent.
     size_t max_attempt_count = kIdHolderCount;
     size_t pending_attempt_count = 0;
     std::string reader_name;  // Of a merger that has replied with kNeedsRead.
-    bool is_reading = false;
+    enum class State { kSent, kQueued, kReading } state = State::kSent;
   };
   using SliceSearchPointer = std::shared_ptr<SliceSearch>;
-  using Batch = std::vector<SliceSearchPointer>;
+  // A first attempt may be queued for both holders, and is sent by the one that has room first.
+  struct QueuedAttempt {
+    SliceSearchPointer slice_search;
+    size_t attempt_index = 0;
+  };
+  struct StoryQueue {
+    std::deque<QueuedAttempt> attempts;
+    size_t id_count = 0;
+  };
   struct MergerQueue {
-    Batch batch;
+    NodeEndpoint merger;
+    std::map<StoryId, StoryQueue> stories;
+    size_t id_count = 0;
+    size_t pending_request_count = 0;
+    bool is_send_scheduled = false;
     MonotonicTime next_send_time;
     Duration mean_latency{};
   };
+  // For each IdSearch of a request, the searches that it combines.
+  using Batch = std::vector<std::vector<SliceSearchPointer>>;
 
   void start_search(const SliceSearchPointer& slice_search);
   void start_next_attempt(const SliceSearchPointer& slice_search);
-  void send_batch(const NodeEndpoint& merger);
-  // `result` is null if the request has failed.
-  void handle_result(const SliceSearchPointer& slice_search, const std::string& merger_name, IdSearchResult* result);
+  // Returns whether the attempt must wait for a reply of the merger.
+  bool queue_attempt(const SliceSearchPointer& slice_search, size_t rank);
+  void schedule_send(MergerQueue& queue);
+  Batch take_batch(MergerQueue& queue);
+  void send_batch(MergerQueue& queue);
+  // `result` is null if the request has failed. Its records are sorted, and include those of other searches.
+  void handle_result(const SliceSearchPointer& slice_search, const std::string& merger_name,
+                     const IdSearchResult* result);
   void finish_search(SliceSearch& slice_search, Result<IdSearchResult> result);
   MonotonicTime get_time() const { return session_.get_runtime().get_monotonic_time(); }
 

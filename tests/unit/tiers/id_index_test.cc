@@ -1,6 +1,7 @@
 // The holders of a story's id index, and the lookups that keepers send to them.
 #include <gmock/gmock.h>
 
+#include "keeper/ids/id_searcher.h"
 #include "schema/admin_messages.h"
 #include "schema/id_messages.h"
 #include "schema/merger_messages.h"
@@ -104,6 +105,30 @@ TEST_F(IdIndexTest, HedgesLookupsWhileAHolderIsPaused) {
     EXPECT_LT(append_ids(holder->get_name()), 50ms);
     holder->process->resume();
   }
+}
+
+TEST_F(IdIndexTest, ABurstOfSearchesDelaysOnlyItsOwnStory) {
+  constexpr size_t kBurstSearchCount = 500;
+  start_cluster();
+  archive_ids("old");
+  for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().job_latency = {20ms, 20ms};
+  keeper::MergerCaller mergers(*session_);
+  keeper::IdSearcher searcher(*session_, mergers);
+  IdSearch search{{layout_.story.id}, std::vector<SearchedId>(1024), {{}, end_}, {{}, end_}};
+  search.ids.back().fingerprint = compute_id_fingerprint("old-7");
+  size_t found_count = 0;
+  for (size_t index = 0; index < kBurstSearchCount; ++index)
+    searcher.search_story(search, [&](const Result<IdSearchResult>& result) { found_count += result->records.size(); });
+  simulator_.run_for(100ms);
+  size_t other_result_count = 0;
+  for (uint64_t story = 1; story <= 20; ++story) {
+    searcher.search_story({{StoryId{story}}, {SearchedId()}},
+                          [&](const Result<IdSearchResult>& result) { other_result_count += result ? 1 : 0; });
+  }
+  simulator_.run_for(50ms);
+  EXPECT_EQ(other_result_count, 20);
+  EXPECT_LT(found_count, kBurstSearchCount / 2);
+  EXPECT_TRUE(simulator_.run_until([&] { return found_count == kBurstSearchCount; }, 3s));
 }
 
 TEST_F(IdIndexTest, AcceptsNewIdsWithoutMergersOnceTheFilterIsLoaded) {
