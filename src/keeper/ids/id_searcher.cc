@@ -30,6 +30,12 @@ void add_search(IdSearch& combined, const IdSearch& search) {
 
 }  // namespace
 
+std::optional<IdRecord> find_last_record(const std::vector<IdRecord>& records, IdFingerprint fingerprint) {
+  const auto end = std::ranges::upper_bound(records, fingerprint, {}, &IdRecord::fingerprint);
+  if (end == records.begin() || end[-1].fingerprint != fingerprint) return std::nullopt;
+  return end[-1];
+}
+
 void IdSearcher::search_story(IdSearch search, Callback<IdSearchResult> callback) {
   const StoryId story = search.slice.story;
   const auto slice_bits = slice_bits_.find(story);
@@ -214,8 +220,7 @@ void IdSearcher::handle_result(const SliceSearchPointer& slice_search, const std
   }
   IdSearchResult own_result{result->status, {}, result->expired_through, result->slice_bits};
   for (const SearchedId& id : slice_search->search.ids) {
-    std::ranges::copy(std::ranges::equal_range(result->records, id.fingerprint, {}, &IdRecord::fingerprint),
-                      std::back_inserter(own_result.records));
+    if (const auto record = find_last_record(result->records, id.fingerprint)) own_result.records.push_back(*record);
   }
   finish_search(*slice_search, std::move(own_result));
 }

@@ -10,6 +10,9 @@
 
 namespace storylog::keeper {
 
+// Requires that `records` are sorted by fingerprint.
+std::optional<IdRecord> find_last_record(const std::vector<IdRecord>& records, IdFingerprint fingerprint);
+
 // Runs a keeper's id searches on the mergers.
 //
 // A search goes to one holder, in a FindIdsRequest that it shares with other searches. If that holder is slow or cannot

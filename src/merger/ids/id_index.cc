@@ -157,8 +157,8 @@ void IdIndex::remove_obsolete_files(IdSlice slice) {
 
 void IdIndex::remove_files_if(IdSlice slice, const std::function<bool(const IdFile&)>& predicate) {
   std::vector<IdFilePointer>& id_files = id_files_[slice];
-  for (auto id_file = id_files.rbegin(); id_file != id_files.rend(); ++id_file) {
-    if (predicate(**id_file)) removed_files_.push_back(std::move(*id_file));
+  for (size_t index = id_files.size(); index-- > 0;) {
+    if (predicate(*id_files[index])) removed_files_.push_back(std::move(id_files[index]));
   }
   std::erase(id_files, nullptr);
   if (!id_files.empty()) return;

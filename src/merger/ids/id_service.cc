@@ -172,8 +172,9 @@ Result<void> IdService::search_id_files(Lookup& lookup) const {
   std::vector<IdKey> keys;
   std::vector<IdLocation> matches;
   const auto resolve_id = [&](IdFingerprint fingerprint) {
-    const auto locations = std::ranges::equal_range(matches, make_id_key(fingerprint), {}, &IdLocation::key);
-    for (auto location = locations.end(); location != locations.begin();) {
+    const IdKey key = make_id_key(fingerprint);
+    auto location = std::ranges::upper_bound(matches, key, {}, &IdLocation::key);
+    while (location != matches.begin() && location[-1].key == key) {
       const Timestamp timestamp = (--location)->timestamp;
       const bool is_confirmed = location->is_confirmed();
       if (!search.range.contains(timestamp) || (is_confirmed && location->get_fingerprint() != fingerprint)) continue;

@@ -100,7 +100,7 @@ std::vector<std::reference_wrapper<const NodeRecord>> MirroredStore::list_other_
   for (const auto& [key, entry] : nodes_.get_entries()) {
     if (entry.record.role == role && entry.record.name != self_.name) nodes.emplace_back(entry.record);
   }
-  if (!nodes.empty()) std::ranges::rotate(nodes, nodes.begin() + candidate_offset_ % std::ssize(nodes));
+  if (!nodes.empty()) std::rotate(nodes.begin(), nodes.begin() + candidate_offset_ % std::ssize(nodes), nodes.end());
   return nodes;
 }
 
