@@ -156,10 +156,8 @@ class ShardPublishedIds final : public PublishedIds {
                                                                std::vector<IdRecord> records) {
     std::ranges::stable_sort(records, {}, &IdRecord::fingerprint);
     std::vector<std::optional<IdRecord>> originals(ids.size());
-    for (size_t index = 0; index < ids.size(); ++index) {
-      const auto end = std::ranges::upper_bound(records, ids[index].fingerprint, {}, &IdRecord::fingerprint);
-      if (end != records.begin() && end[-1].fingerprint == ids[index].fingerprint) originals[index] = end[-1];
-    }
+    for (size_t index = 0; index < ids.size(); ++index)
+      originals[index] = find_last_record(records, ids[index].fingerprint);
     return originals;
   }
 

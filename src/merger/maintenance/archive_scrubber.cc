@@ -1,7 +1,5 @@
 #include "merger/maintenance/archive_scrubber.h"
 
-#include <charconv>
-
 #include "core/logging.h"
 #include "merger/catalog/expiry.h"
 #include "metadata/keys.h"
@@ -86,8 +84,7 @@ void ArchiveScrubber::start_pass() {
     if (!listing) return finish_check();
     Checks earlier_checks;
     for (const KeyValue& entry : listing->entries) {
-      StoryId story;
-      std::from_chars(entry.key.data() + kStoryPathPrefix.size(), entry.key.data() + entry.key.size(), story.value, 16);
+      const StoryId story = parse_story_id_suffix(entry.key);
       if (!tiers_.directory.is_assigned_to_self(story.value)) continue;
       const Timestamp split = story == state_.story ? state_.verified_through : Timestamp();
       (story < state_.story ? earlier_checks : pass_checks_).push_back({story, split});
