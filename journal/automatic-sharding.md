@@ -1,5 +1,7 @@
 # Automatic sharding
 
+This entry describes releases 0.1.0 and 0.2.0. [load-balancing.md](load-balancing.md) has the rules that replaced these.
+
 **Problem.** A story can go from nothing to 200,000 events/s in 2 s. A fixed rate per shard cannot decide when to split:
 machines differ, and single-event requests cost a keeper far more than batches.
 

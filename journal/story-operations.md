@@ -22,3 +22,31 @@ a second balancer. The cost is that a story cannot be resharded or deleted while
 | 1 | 17 ms | 373 ms |
 
 A creation is two etcd transactions. At this rate etcd needs two cores to stay under 100 ms.
+
+## Bursts of creations
+
+**Problem.** A campaign creates 1,000 stories within seconds. Their writers ask all coordinators, each of which ran the whole
+creation, at two etcd transactions and two rounds of the mirrors.
+
+The table has the p99 of first appends, with 5 coordinators, 3 etcd members and 5 keepers on one 32-core machine at a load average
+of 30 to 70. Each figure is one run.
+
+    storylog bench --rate 100 --writers 2 --readers 1 --stories 1 --story-creation-rate N --warmup 0s --duration 1s
+
+| Variant | 1,000 a second | 5,000 a second |
+|---|---|---|
+| Before | 1,425 ms | 6,029 ms |
+| Batched transactions and one creator per chronicle | 1,629 ms | 3,313 failures |
+| The same, and a creator's direct and delegated calls share one creation (chosen) | 70 ms | 397 and 614 ms |
+| The same with one creator per story | 60 ms, for 2.5 times the coordinators' CPU time | 9,044 ms |
+
+Batching gained nothing while two calls created the same story: a repeated key ends a batch, and a failed condition repeats each
+of its transactions alone. Batching and delegation were not measured separately. The collapse in the last row fits the 600 ms
+after which the other coordinators then took over from a busy creator. They now wait 2.5 s unless it fails a probe.
+
+**Polls for missing stories.** The benchmark's followers ask for a story every 50 ms until it exists, and each `NOT_FOUND` cost a
+linearizable read. With 3,000 writers moving to 1,000 new stories at 20,000 events/s, 11,877 appends failed and p99 time-to-final was 10 s.
+With one shared read of a key that every creation writes, none failed and p99 was 143 ms.
+
+**Full shard tables.** Placement ignored the limit of about 62,500 shards in a partition, so such a story stayed in creation for good. Leaders
+now report a table that is five sixths full. The rest is for the placements that are under way, and for successors.

@@ -20,7 +20,7 @@ constexpr std::string_view kLastRevocationKey = "last_revocation";
 
 // The value is a BalancerLease.
 constexpr std::string_view kBalancerKey = "balancer";
-constexpr std::string_view kLastCreationKey = "last-creation";  // Empty. See CreationBarrier.
+constexpr std::string_view kLastCreationKey = "last_creation";  // Empty. See CreationBarrier.
 
 // The value is a NodeRecord.
 inline std::string make_node_key(std::string_view node_name) { return fmt::format("{}{}", kNodePrefix, node_name); }

@@ -86,7 +86,7 @@ TEST_F(StoryLifecycleTest, LookupsOfMissingStoriesShareTheirReads) {
   for (int index = 0; index < 1000; ++index) send_request(0, ResolveStoryRequest{fmt::format("lab/story-{}", index)});
   EXPECT_THAT(call_coordinator(ResolveStoryRequest{"lab/last"}), FailsWith(ErrorCode::kNotFound));
   const auto& traffic = simulator_.get_metadata().get_traffic();
-  EXPECT_LT(traffic.at("stories").read_count + traffic.at("last-creation").read_count, 20U);
+  EXPECT_LT(traffic.at("stories").read_count + traffic.at("last_creation").read_count, 20U);
 }
 
 TEST_F(StoryLifecycleTest, CoordinatorWithALaggingCacheFindsANewStory) {

@@ -1,0 +1,48 @@
+# Few shards, on fast machines
+
+**Problem.** On 80 two-core keepers at 1.2 M events/s, release 0.2.0 handed off 956 shards in 44 s and gave the hot story 45. It acted
+on one or two reports of the event loop's utilization. It saw neither the machine, whose network takes three quarters of its CPU time,
+nor the time that the host steals.
+
+**Decision.** [The coordinator's page](../docs/internals/coordinator.md#measuring-load) has the rules. They were developed against
+`tests/unit/coordinator/modeled_cluster.cc`, which runs the real planners in a closed loop, and then corrected by a run at full size.
+
+## The first version, and what the real cluster showed
+
+In the model, the first version made 12 handoffs a minute. At full size it made 130, and 68 at normal load. The model had been wrong.
+
+| Guess | Measured at full size | Change |
+|---|---|---|
+| A machine's CPU time is proportional to its work | Keepers used 0.9 cores at 1,000 requests/s and 1.15 at 10,800. At the peak, every leader used 1.24-1.41 cores, for 7,000 to 59,000 events/s. Stories of 4,000 events/s were split | Costs come from the event loop's time, which went from 0.28 to 0.72. The writers' backlog shows who cannot keep up |
+| A machine that loses 0.16 cores should not lead | 20 keepers stopped leading, and the other 60 were saturated | 0.25 cores, and at most an eighth of the keepers |
+| A less busy keeper has room | Shards moved between keepers at utilizations around 1.0 | No move to a saturated keeper |
+| Four rising samples are a ramp | The recovery from a pause of the id owner took the hot story to 32 shards | Only a first split uses the growth, and requests that store nothing are not scaled up |
+| The id owner can stay where the story began | That machine lost 0.3 cores, and its loop was 95% busy | A starting story's owner gets the best keeper, and a reserve |
+
+That version also never reported the commit latency, which no unit test noticed. Stopping one of 8 local keepers for 20-70 ms at a time
+showed it. Such a process has no stolen time, and its commits took only 12-25 ms, so the delay of its timers, about 30 ms, now counts too. It then
+lost its partition after 5 s. The worst freeze in that second was 135-152 ms, like that of the stalls themselves. The p99 time-to-final stayed near 65 ms,
+probably because readers still used that keeper's replicas.
+
+## What each rule gains
+
+These are figures of the corrected **model**, not of machines: the median and the worst of 20 seeds. The ramp covers the 8 s from a campaign's
+start, and the steady minute begins 15 s after its end. An event is delayed if its leader is saturated.
+
+| Variant | Ramp: handoffs | Ramp: longest delay, s | Steady: handoffs | Steady: delayed events, % | Hot story's shards |
+|---|---|---|---|---|---|
+| All rules | 64, 75 | 0.8, 1.6 | 5, 12 | 0.4, 1.4 | 17, 19 |
+| No averaging of reports | 87, 126 | 0.7, 1.7 | 19, 46 | 0.6, 1.6 | 19, 21 |
+| No delay before a move | 114, 136 | 0.9, 3.2 | 13, 45 | 0.6, 3.5 | 18, 21 |
+| A limit that ignores the mean | 116, 135 | 0.6, 2.0 | 29, 56 | 0.3, 1.3 | 21, 27 |
+| No forecast of growth | 76, 97 | 2.8, 5.2 | 3, 11 | 0.5, 2.5 | 18, 22 |
+| No backlog term | 58, 72 | 2.0, 2.8 | 8, 19 | 0.8, 3.9 | 17, 21 |
+| No correction for batching | 52, 66 | 1.1, 1.9 | 5, 17 | 0.6, 1.7 | 18, 20 |
+| No slow keepers | 62, 74 | 0.8, 1.6 | 6, 28 | 0.8, 1.3 | 17, 21 |
+| No rate limit | 64, 75 | 0.8, 1.6 | 5, 13 | 0.4, 1.4 | 17, 19 |
+
+Without the rule for slow keepers, they also led 0.5% of the events instead of none. The rate limit gains nothing in the model. It stays as a bound, because
+real reports were noisier than modeled ones. A keeper's failure caused 4 handoffs, and at most 16; twice the peak load caused at most 7 a minute once it was steady.
+
+A story is no longer reported as unsplittable by its writers. Its leader counts how evenly 64 hashed counters of writers are used, which
+also covers two or three busy writers.
