@@ -154,6 +154,21 @@ TEST_F(RegistrationTest, PipelinedAppendsRenewTheirPassedBoundsTogether) {
   EXPECT_THAT(list_outcomes(*wait_for_reply(response)), ElementsAre(Pair(kStored, testing::Lt(start + 25ms))));
 }
 
+TEST_F(RegistrationTest, RegistersEachIdOnceWithAnOwnerThatIsSlowerThanTheDefaultBound) {
+  const auto count_repeated_registrations = [&](const std::string& id) {
+    partitions_[kFirstPartition].is_commit_paused = true;
+    const auto response = send_append(make_request(kRemote), make_events(id, 20));
+    simulator_.run_for(400ms);
+    partitions_[kFirstPartition].is_commit_paused = false;
+    const size_t entry_count = partitions_[kFirstPartition].entries.size();
+    EXPECT_THAT(wait_for_reply(response), IsAccepted());
+    return std::ranges::count_if(std::span(partitions_[kFirstPartition].entries).subspan(entry_count),
+                                 [](const LogEntry& entry) { return !entry.content.payload.empty(); });
+  };
+  EXPECT_EQ(count_repeated_registrations("first"), 1);
+  EXPECT_EQ(count_repeated_registrations("second"), 0);
+}
+
 TEST_F(RegistrationTest, SendsABacklogToTheOwnerInBoundedSteps) {
   FakePartition& log = partitions_[kFirstPartition];
   log.is_commit_paused = true;

@@ -1,0 +1,72 @@
+# Routing by writer, with id registration
+
+**Problem.** The hash of an operation id chose its shard. An ordered writer of UUIDs therefore changed shards with nearly every
+event, and had to wait for an acknowledgement each time. 100 writers of 200 events/s on six shards could not keep up: the median
+acknowledgement took 410 ms after six seconds, and was still rising.
+
+| Option | Outcome |
+|---|---|
+| Store by writer, and register each id with the shard that contains the id's hash | Not built. An append waits for the slowest of several commits, and a calculated 1.4 packets per event are added on 24 shards |
+| Keep registrations in the owner's memory only | Not built. It saves a commit, but a new leader would have to stop all shards and collect millions of ids |
+| Store by writer, and log all registrations in one shard | Chosen. The same load had a median of 19 ms, against 13 ms with generated ids |
+
+Those three runs shared a busy machine, and the last two also had the tick.
+
+## What differs from the first design
+
+**One request per batch, not per append.** The design gave each append its own reply, so that none delays another. A story with
+200,000 events/s has 50,000 appends a second, which is more requests than a small keeper can answer. The owner now answers a batch
+from memory and defers the appends that need more, which costs those one more round trip. At full size the owner received 1,900
+requests a second from 18 shards.
+
+**A registration has a start as well as a bound.** The design searched the whole index for any id that is still registered. Every
+retry after a failover has such an id, so all of them would have needed a merger. With the start, the search is empty unless a shard
+has already trimmed that time.
+
+**A successor in the same partition shares the owner's filters.** Otherwise each split would send all new ids to the mergers.
+
+**The id table grows by 32 buckets at a time.** Growth was 12% of the owner's profile, all of it dependent cache misses. Loading the
+chains side by side lowered a lookup and insertion from 760 to 470 ns in a table that grows to 3 million ids. It takes 240 ns once the
+size is steady.
+
+## The collapse at full size
+
+The first run on 80 keepers paused the hot story's owner for 6 s. Its partition failed over in 0.3 s, yet 1.1 million appends failed,
+and the story did not recover. The first guess was that the other shards kept waiting for the paused keeper. The metrics refuted that,
+since the new leader received 23,000 requests. They showed or suggested these causes instead.
+
+| Evidence | Change | Its effect alone |
+|---|---|---|
+| The new leader had no filters, and 40% of its replies took over 300 ms while mergers searched for every id | The owner's followers keep filters | With the mergers down, new ids are stored after a failover; before, they timed out |
+| The owners received 360,000 ids/s for at most 200,000 events/s | The bound grows with the owner's latency | An owner that needs 400 ms registers an id once instead of twice |
+| Single writers waited for seconds without a fault. Renewing one passed bound per round trip lets the next ones pass | A writer's bounds are renewed together | 50 pipelined appends need one more round trip instead of 50 |
+| The partition went through ten more epochs while the backlog arrived | At most 49,152 ids are in flight | Not measured alone |
+| The owner's event loop was 94% busy | One request per 20 ms and shard, once the owner takes 20 ms | Not measured alone |
+| Writers shrink their window when an append waits for 100 ms | The registration counts as commit latency | Not measured alone |
+
+One fast machine did not reproduce the collapse. Pausing the owner of 16 shards at 150,000 events/s raised that second's p99 to 500 ms
+before these changes, and to 340 ms after them, in one run each.
+
+## UUIDs against generated ids
+
+`bench/run_split_story.py` ran three times with each kind, alternately, on an otherwise idle machine with 32 cores and 8 keepers,
+before the changes of the previous section.
+
+| Load | Generated | UUIDs |
+|---|---|---|
+| 16 bulk writers, 1 shard: thousand events/s | 329, 493, 496 | 382, 419 |
+| The same on 6 shards | 914, 1,102, 1,313 | 679, 686 |
+| The same on 64 shards | 1,131, 1,311, 1,383 | 715, 725 |
+| 6,000 writers, 120,000 events/s, 6 shards: p99 time-to-final in ms | 42, 44, 59 | 53, 70 |
+| The same on 64 shards | 42, 45, 53 | 54, 87 |
+| One writer, 50,000 events/s, 6 shards: the same | 7, 8, 8 | 9, 13 |
+| From 0 to 200,000 events/s in 2 s: failed appends | 0, 0, 0 | 0, 0 |
+
+The third run with UUIDs failed at a load of 6,000 writers, and most of its output was cut off. It had 371,000 `UNAVAILABLE` errors, no
+statistics of any keeper, and two violations, of which the last appears to be that no follower read a story to its end. That load was
+probably the one on a single shard, which overloads the keeper with either kind of id. A repetition had no violation, but the stalled
+writers' connections filled the benchmark's limit of 20,000 descriptors, so the script no longer has that load.
+
+The goals were 80% of the rate and at most 10 ms more. **Bulk appends reach only 55-62% on a split story,** and the latency goal is
+missed in the worse runs. The owner's keeper has a full share of the writers in these runs. Its profile is mostly cache misses and
+page faults of the growing id table.
