@@ -32,19 +32,25 @@ Result<std::string> interleave_records(RecordFrames contents, std::string_view f
   return records;
 }
 
-Result<DecompressedBatch> decode_single_frame(const SharedBytes& frame, size_t max_record_bytes) {
-  auto records = decompress_zstd_frame(frame.view(), max_record_bytes);
+Result<DecompressedBatch> decode_single_frame(const SharedBytes& frame, size_t max_record_bytes,
+                                              const ZstdDictionary* dictionary) {
+  auto records = decompress_zstd_frame(frame.view(), max_record_bytes, dictionary);
   if (!records) return records.error();
   const Result<size_t> record_count = count_event_records(*records);
   if (!record_count) return record_count.error();
   return DecompressedBatch{SharedBytes(std::move(*records)), frame, std::string(*record_count, '\0')};
 }
 
-Result<DecompressedBatch> decode_batch(const SharedBytes& batch, size_t max_record_bytes) {
+Result<DecompressedBatch> decode_batch(const SharedBytes& batch, size_t max_record_bytes,
+                                       const ZstdDictionary* dictionary) {
   std::string_view record_frames = batch.view();
   const auto index_frame = take_zstd_frame(record_frames);
   if (!index_frame) return index_frame.error();
-  if (record_frames.empty()) return decode_single_frame(batch, max_record_bytes);
+  // A reader selects the dictionary by the frame's header.
+  if (dictionary != nullptr &&
+      (!record_frames.empty() || get_frame_dictionary_id(*index_frame) != dictionary->get_id()))
+    return Error{ErrorCode::kDataLoss, "the batch is not one frame that names its dictionary"};
+  if (record_frames.empty()) return decode_single_frame(batch, max_record_bytes, dictionary);
   auto frame_indexes = decompress_zstd_frame(*index_frame, max_record_bytes / kEventHeaderBytes);
   if (!frame_indexes) return frame_indexes.error();
   const auto frames = split_record_frames(record_frames);
@@ -82,16 +88,17 @@ bool append_frames_by_kind(std::string& batch, std::string_view records) {
 
 }  // namespace
 
-std::string compress_batch(std::string_view records) {
+std::string compress_batch(std::string_view records, const ZstdDictionary* dictionary) {
   std::string batch;
-  if (records.size() < kMinBytesWithRareKinds || !append_frames_by_kind(batch, records))
-    append_zstd_frame(batch, records);
+  if (dictionary != nullptr || records.size() < kMinBytesWithRareKinds || !append_frames_by_kind(batch, records))
+    append_zstd_frame(batch, records, dictionary);
   batch.shrink_to_fit();
   return batch;
 }
 
-Result<DecompressedBatch> decompress_batch(const SharedBytes& batch, size_t max_record_bytes) {
-  Result<DecompressedBatch> decoded = decode_batch(batch, max_record_bytes);
+Result<DecompressedBatch> decompress_batch(const SharedBytes& batch, size_t max_record_bytes,
+                                           const ZstdDictionary* dictionary) {
+  Result<DecompressedBatch> decoded = decode_batch(batch, max_record_bytes, dictionary);
   if (decoded) return decoded;
   return make_error(ErrorCode::kInvalidArgument, "the compressed events are malformed or exceed {} bytes: {}",
                     max_record_bytes, decoded.error().message);

@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "core/bytes.h"
+#include "core/zstd_dictionary.h"
 #include "storylog/result.h"
 
 namespace storylog {
@@ -24,11 +25,12 @@ struct DecompressedBatch {
   std::string frame_indexes;  // Of each record, in `record_frames`.
 };
 
-// Requires records that count_event_records accepts.
-std::string compress_batch(std::string_view records);
+// Requires records that count_event_records accepts. With `dictionary`, the result is always one frame.
+std::string compress_batch(std::string_view records, const ZstdDictionary* dictionary = nullptr);
 
 // Returns kInvalidArgument if `batch` is malformed or its records exceed `max_record_bytes`. Safe on untrusted input.
-Result<DecompressedBatch> decompress_batch(const SharedBytes& batch, size_t max_record_bytes);
+Result<DecompressedBatch> decompress_batch(const SharedBytes& batch, size_t max_record_bytes,
+                                           const ZstdDictionary* dictionary = nullptr);
 
 // Returns kDataLoss unless `bytes` consists of one or two frames.
 Result<RecordFrames> split_record_frames(std::string_view bytes);

@@ -25,32 +25,38 @@ Error make_malformed_error(size_t zstd_error) {
 
 }  // namespace
 
-void append_zstd_frame(std::string& output, std::string_view content) {
+void append_zstd_frame(std::string& output, std::string_view content, const ZstdDictionary* dictionary) {
   // A context only holds scratch memory, so reusing it does not affect the output.
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(create_compression_context(),
                                                                                   ZSTD_freeCCtx);
   const size_t offset = output.size();
   output.resize(offset + ZSTD_compressBound(content.size()));
+  const std::span<char> frame = std::span(output).subspan(offset);
+  const ZSTD_CDict* tables = dictionary != nullptr ? dictionary->get_compression_tables() : nullptr;
   const size_t frame_size =
-      ZSTD_compress2(context.get(), output.data() + offset, output.size() - offset, content.data(), content.size());
+      tables != nullptr
+          ? ZSTD_compress_usingCDict(context.get(), frame.data(), frame.size(), content.data(), content.size(), tables)
+          : ZSTD_compress2(context.get(), frame.data(), frame.size(), content.data(), content.size());
   STORYLOG_CHECK(ZSTD_isError(frame_size) == 0, "zstd: {}", ZSTD_getErrorName(frame_size));
   output.resize(offset + frame_size);
 }
 
-Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> output) {
+Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> output, const ZstdDictionary* dictionary) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const ZSTD_DDict* tables = dictionary != nullptr ? dictionary->get_decompression_tables() : nullptr;
   const size_t size_bytes =
-      ZSTD_decompressDCtx(context.get(), output.data(), output.size(), frame.data(), frame.size());
+      ZSTD_decompress_usingDDict(context.get(), output.data(), output.size(), frame.data(), frame.size(), tables);
   if (ZSTD_isError(size_bytes) != 0) return make_malformed_error(size_bytes);
   return size_bytes;
 }
 
-Result<std::string> decompress_zstd_frame(std::string_view frame, size_t max_content_bytes) {
+Result<std::string> decompress_zstd_frame(std::string_view frame, size_t max_content_bytes,
+                                          const ZstdDictionary* dictionary) {
   // The values that report a malformed frame or an unknown size exceed the limit too.
   const uint64_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size_bytes > max_content_bytes) return Error{ErrorCode::kDataLoss, "zstd frame has an invalid content size"};
   std::string content(size_bytes, '\0');
-  if (auto size = decompress_zstd_frame(frame, content); !size) return size.error();
+  if (auto size = decompress_zstd_frame(frame, content, dictionary); !size) return size.error();
   return content;
 }
 

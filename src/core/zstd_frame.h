@@ -1,4 +1,4 @@
-// zstd frames. Thread-safe.
+// zstd frames. A frame that was compressed with a dictionary needs the same one for decompression. Thread-safe.
 #pragma once
 
 #include <span>
@@ -6,16 +6,19 @@
 #include <string_view>
 
 #include "core/units.h"
+#include "core/zstd_dictionary.h"
 #include "storylog/result.h"
 
 namespace storylog {
 
-void append_zstd_frame(std::string& output, std::string_view content);
+void append_zstd_frame(std::string& output, std::string_view content, const ZstdDictionary* dictionary = nullptr);
 
 // Returns the size of the content, or kDataLoss if `frame` is malformed or `output` is too small.
-Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> output);
+Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> output,
+                                     const ZstdDictionary* dictionary = nullptr);
 // Returns kDataLoss if `frame` is malformed or its content exceeds `max_content_bytes`.
-Result<std::string> decompress_zstd_frame(std::string_view frame, size_t max_content_bytes = 256 * kMiB);
+Result<std::string> decompress_zstd_frame(std::string_view frame, size_t max_content_bytes = 256 * kMiB,
+                                          const ZstdDictionary* dictionary = nullptr);
 
 // Removes the first frame from `frames` and returns it, or returns kDataLoss if it is truncated.
 Result<std::string_view> take_zstd_frame(std::string_view& frames);

@@ -7,6 +7,7 @@
 #include "core/units.h"
 #include "keeper/tick_selector.h"
 #include "replication/replication_options.h"
+#include "schema/append_messages.h"
 
 namespace storylog {
 
@@ -16,13 +17,13 @@ struct KeeperOptions {
   keeper::TickThresholds tick_thresholds;
   uint64_t index_bytes = 1088 * kMiB;
   uint64_t id_filter_bytes = 512 * kMiB;
-  Duration id_run_interval = 10min;
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t append_queue_bytes = 64 * kMiB;
   uint64_t commit_backlog_bytes = 4 * kMiB;  // Of a partition's uncommitted log. Appends are queued above it.
   uint64_t min_commit_backlog_bytes = 512 * kKiB;
-  uint64_t min_compressed_entry_bytes = 4 * kKiB;
   Duration max_queue_delay = 400ms;  // Writers slow down by themselves at 100 ms, which is cheaper than shedding.
+  uint64_t dictionary_bytes = 16 * kKiB;
+  Duration dictionary_lifetime = kDictionaryLifetime;
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
   Duration tombstone_retention = 1h;  // For this long, an ended and published shard names its successors.

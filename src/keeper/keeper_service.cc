@@ -116,8 +116,15 @@ Rejection KeeperService::make_no_replica_rejection(PartitionId partition) const 
 }
 
 void KeeperService::handle_append(AppendCall call) {
+  PartitionReplica* replica = find_replica(call.request.partition);
+  if (call.request.is_compressed && call.request.dictionary_hash != 0) {
+    if (replica != nullptr) call.dictionary = replica->find_dictionary(call.request);
+    if (!call.dictionary)
+      return send_rejection(call.responder,
+                            {RejectionReason::kUnknownDictionary, "the keeper does not know the request's dictionary"});
+  }
   if (call.request.is_compressed) {
-    Result<DecompressedBatch> batch = decompress_batch(call.records, kMaxAppendRequestBytes);
+    Result<DecompressedBatch> batch = decompress_batch(call.records, kMaxAppendRequestBytes, call.dictionary.get());
     if (!batch) return call.responder.send_error(batch.error());
     call.compressed_records = std::exchange(call.records, std::move(batch->records));
     call.record_frames = std::move(batch->record_frames);
@@ -127,7 +134,6 @@ void KeeperService::handle_append(AppendCall call) {
   if (!event_count) return call.responder.send_error(event_count.error());
   call.event_count = *event_count;
   context_.tick_selector.count_events(call.event_count);
-  PartitionReplica* replica = find_replica(call.request.partition);
   if (replica == nullptr) return send_rejection(call.responder, make_no_replica_rejection(call.request.partition));
   replica->handle_append(std::move(call));
 }

@@ -115,6 +115,11 @@ bool PartitionReplica::authorize_append(const AppendCall& call) const {
   return true;
 }
 
+SharedDictionary PartitionReplica::find_dictionary(const AppendRequest& request) const {
+  if (!leadership_) return nullptr;
+  return leadership_->appender.get_dictionaries().find_dictionary(request.shard, request.dictionary_hash);
+}
+
 void PartitionReplica::handle_append(AppendCall call) {
   if (call.responder.get_rights() != nullptr && !authorize_append(call)) return;
   if (leadership_) return leadership_->appender.submit_append(std::move(call));
@@ -127,6 +132,7 @@ void PartitionReplica::forward_append(AppendCall call, const Address& leader_add
   constexpr Duration kForwardingTimeout = 5s;
   STORYLOG_COVER("keeper.append_forwarded");
   call.request.allows_forwarding = false;
+  call.request.accepts_dictionary = false;  // The leader cannot check the client's rights.
   partition_.keeper.session.get_rpc_client().call(
       leader_address, call.request, call.request.is_compressed ? call.compressed_records : call.records,
       kForwardingTimeout,

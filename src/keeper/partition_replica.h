@@ -27,6 +27,8 @@ class PartitionReplica final : public StateMachine {
   EntryContent make_loss_content() const override;
   void handle_route_change() override;
 
+  // Returns null unless this replica leads the partition, and accepts the dictionary that `request` names.
+  SharedDictionary find_dictionary(const AppendRequest& request) const;
   void handle_append(AppendCall call);
   void handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder);
   void handle_request(const ResolveIdsRequest& request, const Responder<ResolveIdsReply>& responder);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "rpc/message.h"
@@ -14,6 +15,11 @@ constexpr size_t kMaxAppendRequestBytes = 2 * kMiB;
 constexpr size_t kMaxAppendEventCount = 16384;
 constexpr Duration kMaxAppendTimeout = 5min;
 constexpr Duration kDefaultIdLookback = 2 * kMaxAppendTimeout;  // See AppendReply.
+// A writer uses a dictionary for this long after it asked for it. The leader accepts it for at least as long.
+constexpr Duration kDictionaryLifetime = 1min;
+
+// A larger batch compresses as well by itself.
+constexpr bool can_use_dictionary(size_t record_bytes) { return record_bytes > 0 && record_bytes < 32 * kKiB; }
 
 enum class AppendStatus : uint8_t {
   kStored = 1,
@@ -48,9 +54,10 @@ struct AppendReply {
   Duration id_lookback{};
   // With outcomes. If not zero, an asynchronous writer should send only at its multiples in cluster time.
   Duration tick{};
+  std::string dictionary;  // If not empty, a zstd dictionary for the writer's next requests to this leader.
 
   STORYLOG_FIELDS((1, rejection), (2, outcomes), (3, window_start), (4, window_end), (5, cluster_time),
-                  (6, commit_latency), (7, id_lookback), (10, tick))
+                  (6, commit_latency), (7, id_lookback), (10, tick), (30, dictionary))
 };
 
 // The attachment holds event records that belong to the shard. See ShardDescriptor::routes_by_writer.
@@ -83,10 +90,13 @@ struct AppendRequest {
   std::optional<ShardReference> id_owner;
   // The request was sent at a tick and no caller is blocked on it, so it may wait for the log entry of that tick.
   bool waits_for_tick = false;
+  uint64_t dictionary_hash = 0;     // Of the writer's dictionary, or 0. If the request is compressed, it uses that one.
+  bool accepts_dictionary = false;  // The reply may have another one.
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
-                  (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick))
+                  (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
+                  (30, dictionary_hash), (31, accepts_dictionary))
 };
 
 }  // namespace storylog

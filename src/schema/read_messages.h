@@ -51,12 +51,13 @@ struct ReadShardReply {
   Duration open_duration{};  // StoryDescriptor::get_open_duration at `applied_index`. It can increase later.
   // If not zero, the shard has many filtered readers, and this one should ask for one page per interval at most.
   Duration page_interval{};
+  std::vector<std::string> dictionaries;  // Those of the page's frames that the request does not list.
 
   // Field 12 is reserved.
   STORYLOG_FIELDS((1, rejection), (2, trimmed_through), (3, next_position), (4, closed_through), (5, predecessors),
                   (6, shard_end), (7, close_delay), (8, epoch), (9, cluster_time), (10, applied_index),
                   (11, highest_timestamp), (13, record_locations), (14, open_duration), (15, page_interval),
-                  (20, lost_range))
+                  (20, lost_range), (30, dictionaries))
 };
 
 // Reads one page of committed events from any caught-up replica. The keeper keeps no state between pages.
@@ -76,12 +77,13 @@ struct ReadShardRequest {
   // by up to `max_wait`.
   Timestamp wait_through;
   Duration max_wait{};
-  bool includes_lost_range = false;  // Otherwise the page stops at ReadShardReply::lost_range.
-  Timestamp min_page_end;            // Like `wait_through`, for a page with events.
+  bool includes_lost_range = false;         // Otherwise the page stops at ReadShardReply::lost_range.
+  Timestamp min_page_end;                   // Like `wait_through`, for a page with events.
+  std::vector<uint64_t> dictionary_hashes;  // Of the dictionaries that the reader has.
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, position), (4, end), (5, filter), (6, max_bytes),
                   (7, includes_provisional), (8, wait_through), (9, max_wait), (10, min_page_end),
-                  (20, includes_lost_range))
+                  (20, includes_lost_range), (30, dictionary_hashes))
 };
 
 struct ResolveNowReply {

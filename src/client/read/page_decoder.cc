@@ -38,14 +38,16 @@ void prefetch_record_headers(const SharedBytes& records, const ReadShardReply& r
 // Decompresses a frame once for consecutive records in it.
 class RecordExtractor {
  public:
-  explicit RecordExtractor(std::string_view attachment) : attachment_(attachment) {}
+  RecordExtractor(std::string_view attachment, const DictionaryList& dictionaries)
+      : attachment_(attachment), dictionaries_(dictionaries) {}
 
   // The result is valid until the next call.
   Result<std::string_view> extract_record(const RecordLocation& location) {
     std::string_view bytes = get_suffix(attachment_, location.stored_offset).substr(0, location.stored_size);
     if (location.content_offset != RecordLocation::kUncompressed) {
       if (std::exchange(frame_, bytes.data()) != bytes.data()) {
-        auto content = decompress_zstd_frame(bytes, kMaxAppendRequestBytes);
+        auto content =
+            decompress_zstd_frame(bytes, kMaxAppendRequestBytes, find_frame_dictionary(bytes, dictionaries_));
         if (!content) return content.error();
         content_ = std::move(*content);
       }
@@ -59,6 +61,7 @@ class RecordExtractor {
 
  private:
   const std::string_view attachment_;
+  const DictionaryList& dictionaries_;
   const char* frame_ = nullptr;
   std::string content_;
 };
@@ -72,9 +75,11 @@ struct PagePart {
 // Concatenates the located records of a reply.
 class PageAssembly {
  public:
-  PageAssembly(ReadShardRequest request, const ReadShardReply& reply, SharedBytes attachment, size_t max_part_count)
+  PageAssembly(ReadShardRequest request, const ReadShardReply& reply, SharedBytes attachment,
+               DictionaryList dictionaries, size_t max_part_count)
       : request_(std::move(request)),
         attachment_(std::move(attachment)),
+        dictionaries_(std::move(dictionaries)),
         parts_(std::clamp<size_t>(attachment_.size() / kMinStoredBytesPerPart, 1, max_part_count)) {
     STORYLOG_COVER("read.frames_decompressed");
     for (const RecordLocation& location : load_array<RecordLocation>(reply.record_locations)) {
@@ -111,7 +116,7 @@ class PageAssembly {
                         kMaxSelectedBytes);
     }
     std::ranges::stable_sort(part.output_offsets, {}, [](const auto& element) { return element.first.stored_offset; });
-    RecordExtractor extractor(attachment_.view());
+    RecordExtractor extractor(attachment_.view(), dictionaries_);
     for (const auto& [location, output_offset] : part.output_offsets) {
       const Result<std::string_view> record = extractor.extract_record(location);
       if (!record) return record.error();
@@ -123,6 +128,7 @@ class PageAssembly {
 
   const ReadShardRequest request_;
   const SharedBytes attachment_;
+  const DictionaryList dictionaries_;
   std::vector<PagePart> parts_;
   size_t finished_count_ = 0;
   size_t size_bytes_ = 0;
@@ -131,9 +137,25 @@ class PageAssembly {
 
 }  // namespace
 
-Result<SharedBytes> decode_page(const ReadShardRequest& request, ReadShardReply& reply, SharedBytes attachment) {
+DictionaryList DictionaryCache::prepare_request(ReadShardRequest& request) const {
+  for (const SharedDictionary& dictionary : dictionaries_) request.dictionary_hashes.push_back(dictionary->get_hash());
+  return dictionaries_;
+}
+
+DictionaryList DictionaryCache::accept_reply(ReadShardReply& reply, DictionaryList dictionaries) {
+  constexpr size_t kMaxCachedCount = 2;  // A leader accepts no more at a time.
+  if (reply.dictionaries.empty()) return dictionaries;
+  for (std::string& bytes : std::exchange(reply.dictionaries, {}))
+    dictionaries.push_back(std::make_shared<ZstdDictionary>(std::move(bytes)));
+  const auto newest = std::span(dictionaries).last(std::min(dictionaries.size(), kMaxCachedCount));
+  dictionaries_.assign(newest.begin(), newest.end());
+  return dictionaries;
+}
+
+Result<SharedBytes> decode_page(const ReadShardRequest& request, ReadShardReply& reply, SharedBytes attachment,
+                                const DictionaryList& dictionaries) {
   if (reply.record_locations.empty()) return attachment;
-  PageAssembly page(request, reply, std::move(attachment), 1);
+  PageAssembly page(request, reply, std::move(attachment), dictionaries, 1);
   page.decode_part(0);
   return page.assemble_page(reply);
 }
@@ -143,20 +165,20 @@ bool is_large_page(const ReadShardReply& reply, const SharedBytes& attachment) {
 }
 
 void decode_large_page(Session& session, const ReadShardRequest& request, ReadShardReply reply, SharedBytes attachment,
-                       PageHandler handler) {
+                       const DictionaryList& dictionaries, PageHandler handler) {
   STORYLOG_CHECK(is_large_page(reply, attachment));
   if (request.max_bytes < kMinDividedPageBytes) {
     const auto shared_reply = std::make_shared<ReadShardReply>(std::move(reply));
     return session.get_compression_pool().compute_result(
-        [request, shared_reply, attachment = std::move(attachment)] {
-          return decode_page(request, *shared_reply, attachment);
+        [request, shared_reply, dictionaries, attachment = std::move(attachment)] {
+          return decode_page(request, *shared_reply, attachment, dictionaries);
         },
         [shared_reply, handler = std::move(handler)](Result<SharedBytes> records) {
           if (records) prefetch_record_headers(*records, *shared_reply);
           handler(*shared_reply, std::move(records));
         });
   }
-  const auto page = std::make_shared<PageAssembly>(request, reply, std::move(attachment), kMaxPartCount);
+  const auto page = std::make_shared<PageAssembly>(request, reply, std::move(attachment), dictionaries, kMaxPartCount);
   const auto finish_part =
       std::make_shared<Task>([page, reply = std::move(reply), handler = std::move(handler)]() mutable {
         if (page->finish_part()) handler(reply, page->assemble_page(reply));

@@ -3,19 +3,33 @@
 #include <functional>
 
 #include "client/session.h"
+#include "core/zstd_dictionary.h"
 #include "schema/read_messages.h"
 
 namespace storylog {
 
 using PageHandler = std::function<void(const ReadShardReply& reply, Result<SharedBytes> records)>;
 
+// The dictionaries of the last pages of one shard.
+class DictionaryCache {
+ public:
+  // Lists the cached dictionaries in `request`, and returns them.
+  DictionaryList prepare_request(ReadShardRequest& request) const;
+  // Returns the dictionaries that decode `reply`, given the result of prepare_request for its request.
+  DictionaryList accept_reply(ReadShardReply& reply, DictionaryList dictionaries);
+
+ private:
+  DictionaryList dictionaries_;
+};
+
 // Returns the exact page of a keeper's reply in any of its forms, and sets `reply.next_position` to that page's.
 // Safe on untrusted input.
-Result<SharedBytes> decode_page(const ReadShardRequest& request, ReadShardReply& reply, SharedBytes attachment);
+Result<SharedBytes> decode_page(const ReadShardRequest& request, ReadShardReply& reply, SharedBytes attachment,
+                                const DictionaryList& dictionaries = {});
 
 // Returns whether the page is worth decoding on several worker threads, which decode_large_page requires.
 bool is_large_page(const ReadShardReply& reply, const SharedBytes& attachment);
 void decode_large_page(Session& session, const ReadShardRequest& request, ReadShardReply reply, SharedBytes attachment,
-                       PageHandler handler);
+                       const DictionaryList& dictionaries, PageHandler handler);
 
 }  // namespace storylog

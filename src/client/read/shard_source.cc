@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "client/read/page_decoder.h"
 #include "core/coverage.h"
 #include "core/names.h"
 
@@ -161,39 +160,41 @@ void ShardSource::finish_barrier(Phase next_phase, LogIndex barrier_index) {
 
 void ShardSource::send_attempt(const NodeEndpoint& node) {
   is_decoding_ = false;
-  const ReadShardRequest request{.partition = shard_.partition,
-                                 .shard = shard_.id,
-                                 .position = buffer_.get_fetch_position(),
-                                 .end = context_.get_parameters().end,
-                                 .filter = story_.filter,
-                                 .max_bytes = buffer_.get_page_size_bytes(),
-                                 .includes_provisional = includes_provisional(),
-                                 .wait_through = wait_through_,
-                                 .max_wait = max_wait_,
-                                 .includes_lost_range = context_.get_parameters().lost_ranges != nullptr,
-                                 .min_page_end = context_.get_pacer().get_min_page_end(buffer_.get_final_through())};
+  ReadShardRequest request{.partition = shard_.partition,
+                           .shard = shard_.id,
+                           .position = buffer_.get_fetch_position(),
+                           .end = context_.get_parameters().end,
+                           .filter = story_.filter,
+                           .max_bytes = buffer_.get_page_size_bytes(),
+                           .includes_provisional = includes_provisional(),
+                           .wait_through = wait_through_,
+                           .max_wait = max_wait_,
+                           .includes_lost_range = context_.get_parameters().lost_ranges != nullptr,
+                           .min_page_end = context_.get_pacer().get_min_page_end(buffer_.get_final_through())};
+  const DictionaryList listed_dictionaries = dictionary_cache_.prepare_request(request);
   context_.get_session().get_rpc_client().call(
       node.address, request, max_wait_ + HedgedCall::kAttemptTimeout,
-      call_.get_scope().bind(
-          [this, node_name = node.name, request](Result<ReadShardReply> reply, SharedBytes attachment) {
-            if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
-              // A successor is expected to be unknown at first. Any other shard may have been removed.
-              if (!std::exchange(is_reported_unknown_, true) && buffer_.get_floor() == Timestamp())
-                story_.refresh_layout();
-            }
-            if (!call_.check_reply(shard_.partition, node_name, reply)) return;
-            if (!is_large_page(*reply, attachment))
-              return handle_reply(node_name, *reply, decode_page(request, *reply, std::move(attachment)));
-            decode_in_background(node_name, request, std::move(*reply), std::move(attachment));
-          }));
+      call_.get_scope().bind([this, node_name = node.name, request, listed_dictionaries](Result<ReadShardReply> reply,
+                                                                                         SharedBytes attachment) {
+        if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
+          // A successor is expected to be unknown at first. Any other shard may have been removed.
+          if (!std::exchange(is_reported_unknown_, true) && buffer_.get_floor() == Timestamp()) story_.refresh_layout();
+        }
+        if (!call_.check_reply(shard_.partition, node_name, reply)) return;
+        const DictionaryList dictionaries = dictionary_cache_.accept_reply(*reply, listed_dictionaries);
+        if (!is_large_page(*reply, attachment))
+          return handle_reply(node_name, *reply, decode_page(request, *reply, std::move(attachment), dictionaries));
+        decode_in_background(node_name, request, std::move(*reply), std::move(attachment), dictionaries);
+      }));
 }
 
 void ShardSource::decode_in_background(const std::string& node_name, const ReadShardRequest& request,
-                                       ReadShardReply reply, SharedBytes attachment) {
+                                       ReadShardReply reply, SharedBytes attachment,
+                                       const DictionaryList& dictionaries) {
   Session& session = context_.get_session();
   context_.get_usage().last_large_page_time = session.get_runtime().get_monotonic_time();
   is_decoding_ = true;
-  decode_large_page(session, request, std::move(reply), std::move(attachment),
+  decode_large_page(session, request, std::move(reply), std::move(attachment), dictionaries,
                     call_.get_scope().bind(std::bind_front(&ShardSource::handle_reply, this, node_name)));
 }
 

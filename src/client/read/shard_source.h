@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/read/page_decoder.h"
 #include "client/read/page_source.h"
 #include "client/read/shared_read_state.h"
 #include "schema/read_messages.h"
@@ -67,7 +68,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   void start_barrier();
   void finish_barrier(Phase next_phase, LogIndex barrier_index);
   void decode_in_background(const std::string& node_name, const ReadShardRequest& request, ReadShardReply reply,
-                            SharedBytes attachment);
+                            SharedBytes attachment, const DictionaryList& dictionaries);
   void handle_reply(const std::string& node_name, const ReadShardReply& reply, Result<SharedBytes> records);
   void handle_stall(const std::string& node_name);
   void accept_page(const ReadShardReply& reply);
@@ -91,6 +92,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   Timestamp wait_through_;  // Of the pending request.
   Duration max_wait_{};
   LogIndex barrier_index_ = 0;
+  DictionaryCache dictionary_cache_;
 };
 
 }  // namespace storylog

@@ -2,15 +2,7 @@
 
 #include <utility>
 
-#include "core/compressed_batch.h"
-
 namespace storylog::client {
-namespace {
-
-// One event of 1 KB shrinks by only a third, which saves the servers no more than it costs them to decompress it.
-constexpr size_t kMinCompressedBatchBytes = 1536;
-
-}  // namespace
 
 const SharedBytes& AppendBatch::seal_records() { return sent_records = SharedBytes(std::exchange(open_records, {})); }
 
@@ -30,12 +22,6 @@ AppendBatch AppendBatch::take_tail(size_t max_bytes, uint64_t tail_id) {
   appends.erase(tail_start, appends.end());
   *this = {id, delivery, std::move(appends), std::string(records.substr(0, head_bytes))};
   return tail;
-}
-
-SharedBytes try_compress_records(const SharedBytes& records) {
-  if (records.size() < kMinCompressedBatchBytes) return {};
-  SharedBytes compressed(compress_batch(records.view()));
-  return compressed.size() < records.size() / 8 * 7 ? compressed : SharedBytes();
 }
 
 }  // namespace storylog::client

@@ -94,7 +94,4 @@ struct AppendBatch {
   AppendBatch take_tail(size_t max_bytes, uint64_t tail_id);
 };
 
-// The result is empty if compression saves too little.
-SharedBytes try_compress_records(const SharedBytes& records);
-
 }  // namespace storylog::client

@@ -149,8 +149,7 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
     batch.delivery.id_horizon = session_.convert_to_cluster_time(now - id_lookback_);
   request.id_horizon = batch.delivery.id_horizon;
 
-  if (batch.sent_records.empty()) batch.compressed_records = try_compress_records(batch.seal_records());
-  request.is_compressed = !batch.compressed_records.empty();
+  const SharedBytes attachment = compressor_.encode_batch(batch, request, now);
   batch.sequence = last_sequence_ = request.sequence;
   ++batch.delivery.unanswered_attempt_count;
   ++in_flight_count_;
@@ -160,7 +159,7 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   // The batch expires before the call times out, so slowness alone never causes a retry.
   const Duration timeout = session_.get_time_until(batch.delivery.deadline.local_time) + 2 * kOutcomeGracePeriod;
   session_.get_rpc_client().call(
-      target_.get_address(), request, request.is_compressed ? batch.compressed_records : batch.sent_records, timeout,
+      target_.get_address(), request, attachment, timeout,
       scope_.bind([this, attempt](const Result<AppendReply>& reply) { handle_reply(attempt, reply); }));
 }
 
@@ -193,6 +192,7 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
     const Duration latency = last_progress_time_ - attempt.send_time;
     congestion_window_.handle_acknowledgement(batch->sent_records.size(), latency, reply->commit_latency,
                                               is_window_limited_);
+    if (!reply->dictionary.empty()) compressor_.set_dictionary(reply->dictionary, attempt.send_time);
     backoff_ = {};
     next_layout_refresh_time_.reset();
     std::optional<Error> timeout_error;
@@ -219,6 +219,7 @@ void ShardSender::handle_error(BatchIterator batch, const Error& error) {
 void ShardSender::handle_rejection(BatchIterator batch, const Attempt& attempt, const Rejection& rejection) {
   if (rejection.reason == RejectionReason::kInvalidIdHorizon && batch->delivery.unanswered_attempt_count > 0)
     owner_.handle_failure(remove_batch(batch), convert_rejection(rejection));
+  if (rejection.reason == RejectionReason::kUnknownDictionary) compressor_.discard_dictionary();
   if (rejection.route) session_.update_route(*rejection.route);
   if (rejection.shard_end && rejection.reason == RejectionReason::kIdOwnerEnded) {
     owner_.handle_id_owner_end(attempt.id_owner, *rejection.shard_end);
@@ -254,6 +255,7 @@ void ShardSender::resend_batches() {
   backoff_ = {};
   is_recovering_ = reported_shard_end_.has_value();
   congestion_window_.handle_failover();
+  compressor_.discard_dictionary();
   send_batches();
 }
 

@@ -7,6 +7,7 @@
 
 #include "client/write/append_batch.h"
 #include "client/write/append_target.h"
+#include "client/write/batch_compressor.h"
 #include "client/write/congestion_window.h"
 
 namespace storylog::client {
@@ -81,6 +82,7 @@ class ShardSender {
   Owner& owner_;
   ShardDescriptor shard_;
   AppendTarget target_;
+  BatchCompressor compressor_;
 
   std::list<AppendBatch> batches_;  // Unless `is_recovering_`, those in flight come first.
   uint64_t batch_count_ = 0;

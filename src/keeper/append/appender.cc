@@ -287,6 +287,8 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
     widen_story_window(partition_, proposer_, call.request.shard);
   CheckedAppend::Decision decision = append.store_events(shard, partition_clock, proposer_);
   decision.reply.id_lookback = compute_id_lookback(append, shard, partition_clock);
+  if (decision.stored_count == call.event_count) dictionaries_.sample_append(call);
+  decision.reply.dictionary = dictionaries_.offer_dictionary(call, shard.record.story.path);
   load_meter_.count_stored_events(call.request.shard, decision.stored_count, decision.stored_bytes);
   recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
   decision.reply.commit_latency = append.get_registration_latency();

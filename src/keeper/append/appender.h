@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "keeper/append/checked_append.h"
+#include "keeper/append/dictionary_provider.h"
 #include "keeper/append/id_registrar.h"
 #include "keeper/append/load_meter.h"
 #include "keeper/ids/id_lookup.h"
@@ -25,6 +26,7 @@ class Appender final : public AppendSink {
   Appender(PartitionContext& partition, Proposer& proposer, LoadMeter& load_meter);
 
   void submit_append(AppendCall call);
+  const DictionaryProvider& get_dictionaries() const { return dictionaries_; }
   // Required after each entry that ends a shard. Does not call the log.
   void handle_shard_end();
   // Rejects all queued and held requests. Required before destruction.
@@ -92,6 +94,7 @@ class Appender final : public AppendSink {
   Proposer& proposer_;
   LoadMeter& load_meter_;
   IdRegistrar registrar_{partition_};
+  DictionaryProvider dictionaries_{partition_};
   boost::unordered_map<StreamKey, HeldStream> held_streams_;
   size_t held_cost_ = 0;
   // The last processed request of each stream, in two generations. Removing a stream causes at most a retry.

@@ -46,6 +46,7 @@ void EventSectionBuilder::propose_section() {
   if (section_bytes_ == 0) return;
   if (uses_frames_) {
     STORYLOG_COVER("keeper.frames_stored");
+    if (call_.dictionary) proposer_.add_dictionary(call_.request.shard, *call_.dictionary);
     proposer_.add_events(call_.request.shard, SectionType::kCompressedEvents,
                          SharedBytes(encode_compressed_events(digests_, call_.record_frames.view())),
                          highest_timestamp_);

@@ -24,6 +24,28 @@ Result<void> validate_read(const ReadShardRequest& request) {
   return validate_filter(request.filter);
 }
 
+// Adds to `reply` the dictionaries that the reader needs and lacks. Shortens the page if those are too many.
+void add_dictionaries(const ReadShardRequest& request, DictionaryList dictionaries, std::string_view attachment,
+                      std::vector<RecordLocation>& locations, ReadShardReply& reply) {
+  constexpr size_t kMaxDictionaryCount = 4;
+  std::erase_if(dictionaries, [&](const SharedDictionary& dictionary) {
+    return std::ranges::count(request.dictionary_hashes, dictionary->get_hash()) > 0;
+  });
+  for (auto location = locations.begin(); location != locations.end() && !dictionaries.empty(); ++location) {
+    if (location->content_offset == RecordLocation::kUncompressed) continue;
+    const ZstdDictionary* needed = find_frame_dictionary(attachment.substr(location->stored_offset), dictionaries);
+    if (needed == nullptr) continue;
+    if (reply.dictionaries.size() == kMaxDictionaryCount) {
+      reply.next_position = {location->timestamp};
+      locations.erase(location, locations.end());
+      return;
+    }
+    STORYLOG_COVER("keeper.dictionary_sent_to_reader");
+    reply.dictionaries.emplace_back(needed->get_bytes().view());
+    std::erase_if(dictionaries, [&](const SharedDictionary& dictionary) { return dictionary.get() == needed; });
+  }
+}
+
 }  // namespace
 
 Timestamp ShardReader::Read::compute_required_close(Timestamp timestamp) const {
@@ -217,9 +239,11 @@ void ShardReader::send_page(const std::shared_ptr<const Read>& read) {
   auto charge = partition_.keeper.read_scheduler.charge_page(page.size_bytes, page.scanned_count);
   if (page.payload_ranges.empty()) return read->responder.send_reply(reply);
   auto send_records = [read, reply = std::move(reply), locations = std::move(page.locations),
-                       has_frame = page.has_frame, charge = std::move(charge)](Result<std::string> records) mutable {
+                       has_frame = page.has_frame, dictionaries = partition_.state.list_dictionaries(request.shard),
+                       charge = std::move(charge)](Result<std::string> records) mutable {
     if (!records) return read->responder.send_error(records.error());
     if (has_frame) {
+      add_dictionaries(read->request, std::move(dictionaries), *records, locations, reply);
       reply.record_locations = view_array<RecordLocation>(locations);
       return read->responder.send_reply(reply, SharedBytes(std::move(*records)));
     }

@@ -22,6 +22,7 @@ enum class SectionType : uint8_t {
   kCompressedEvents = 5,  // A digest of each event, and the client's frames of their records.
   kLogLoss = 6,           // Empty. Committed entries after the previous one are lost, which suspends the shards.
   kRegistration = 7,      // Ids that another shard may store. See encode_registration.
+  kDictionary = 8,        // A zstd dictionary, which the shard's frames may use until the next snapshot.
 };
 
 struct EntrySection {

@@ -78,6 +78,7 @@ Result<void> PartitionState::restore_snapshot(const LogEntry& entry, ShardObserv
   unpublished_shards_.clear();
   releasing_shards_.clear();
   snapshots_.clear();
+  dictionaries_ = {};
   index_bytes_ = 0;
   if (auto applied = apply_sections(entry, observer); !applied) return applied;
   for (auto& [story_id, story] : stories_) story.ids.skip_trimmed_ids();
@@ -105,6 +106,7 @@ std::optional<LogIndex> PartitionState::take_trimmable_snapshot() {
       if (shard != nullptr && shard->record.trimmed_through < required.back().second) return index;
     }
     index = snapshots_.front().index;
+    dictionaries_.remove_dictionaries_before(*index);
   }
   return index;
 }
@@ -146,6 +148,9 @@ Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySec
       return apply_imported_ids(shard->second, section.body);
     case SectionType::kRegistration:
       return apply_registration(shard->second, section.body);
+    case SectionType::kDictionary:
+      dictionaries_.add_dictionary(section.shard, section.body, entry.index);
+      return {};
     case SectionType::kShardRemoval:
       remove_shard(shard->second);
       return {};

@@ -10,6 +10,7 @@
 #include "keeper/ids/story_ids.h"
 #include "keeper/state/entry_format.h"
 #include "keeper/state/event_index.h"
+#include "keeper/state/logged_dictionaries.h"
 
 namespace storylog::keeper {
 
@@ -63,8 +64,9 @@ class PartitionState {
   // Returns null if the story has no shard here.
   const std::set<ShardId>* find_story_shards(StoryId story) const;
   const std::set<ShardId>& get_unpublished_shards() const { return unpublished_shards_; }
-  // Returns the memory of the event indexes and committed ids.
-  size_t get_index_bytes() const { return index_bytes_; }
+  DictionaryList list_dictionaries(ShardId shard) const { return dictionaries_.list_dictionaries(shard); }
+  // Returns the memory of the event indexes, committed ids and dictionaries.
+  size_t get_index_bytes() const { return index_bytes_ + dictionaries_.get_memory_bytes(); }
 
  private:
   struct StoredStory {
@@ -98,6 +100,7 @@ class PartitionState {
   std::set<ShardId> unpublished_shards_;
   std::set<ShardId> releasing_shards_;  // Those that may still hold trimmed events or ids in memory.
   std::deque<UntrimmedSnapshot> snapshots_;
+  LoggedDictionaries dictionaries_;
   std::vector<IndexEntry> new_events_;
   size_t new_id_count_ = 0;  // Of the last entry.
   bool has_ended_shard_ = false;

@@ -63,6 +63,12 @@ void Proposer::add_events(ShardId shard, SectionType type, SharedBytes body, Tim
   allocated_stamps_ = 0ns;
 }
 
+void Proposer::add_dictionary(ShardId shard, const ZstdDictionary& dictionary) {
+  if (!logged_dictionaries_.emplace(shard, dictionary.get_hash()).second) return;
+  STORYLOG_COVER("keeper.dictionary_logged");
+  builder_.add_section({SectionType::kDictionary, shard, dictionary.get_bytes()});
+}
+
 void Proposer::add_imported_ids(ShardId shard, std::string id_entries) {
   builder_.add_section({SectionType::kImportedIds, shard, SharedBytes(std::move(id_entries))});
 }
@@ -143,6 +149,7 @@ void Proposer::maintain_snapshots() {
   remove_expired_shards(now);
   if (builder_.get_size_bytes() > 0) log_.flush_entry();
   for (const auto& [shard_id, record] : shards_) add_shard_section(record);
+  logged_dictionaries_.clear();
   is_building_snapshot_ = true;
   log_.flush_entry();
   last_snapshot_time_ = now;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <functional>
 #include <unordered_map>
@@ -34,6 +35,8 @@ class Proposer {
   Timestamp allocate_stamp();
   // `type` is kEvents or kCompressedEvents.
   void add_events(ShardId shard, SectionType type, SharedBytes body, Timestamp highest_timestamp);
+  // Required before each section whose frames use `dictionary`. Logs it once after each snapshot.
+  void add_dictionary(ShardId shard, const ZstdDictionary& dictionary);
   void add_imported_ids(ShardId shard, std::string id_entries);
   // Also reserves the ids in the table of `owner`.
   void add_registration(const StoredShard& owner, const RegisteredIds& ids);
@@ -76,6 +79,7 @@ class Proposer {
   const KeeperOptions& options_;
   std::unordered_map<ShardId, ShardRecord> shards_;
   size_t table_bytes_ = 0;  // An upper bound on the size of a snapshot.
+  boost::unordered_flat_set<std::pair<ShardId, uint64_t>> logged_dictionaries_;  // Since the last snapshot.
   EntryBuilder builder_;
   Timestamp first_stamp_;  // Of the records that add_events has not received yet.
   Duration allocated_stamps_{};

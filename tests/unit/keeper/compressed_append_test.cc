@@ -40,7 +40,7 @@ class CompressedAppendTest : public KeeperFixture {
                                    const SharedBytes& attachment) {
     if (!is_large_page(reply, attachment)) return decode_page(request, reply, attachment);
     std::optional<Result<SharedBytes>> page;
-    decode_large_page(session_, request, reply, attachment,
+    decode_large_page(session_, request, reply, attachment, {},
                       [&](const ReadShardReply& refined, Result<SharedBytes> records) {
                         reply = refined;
                         page = std::move(records);

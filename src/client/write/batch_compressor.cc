@@ -1,0 +1,43 @@
+#include "client/write/batch_compressor.h"
+
+#include "core/compressed_batch.h"
+
+namespace storylog::client {
+namespace {
+
+// Without a dictionary, one event of 1 KB shrinks by only a third, which is not worth decompressing it.
+constexpr size_t kMinCompressedBatchBytes = 1536;
+// A writer that sends less would not save what receiving a dictionary costs.
+constexpr size_t kBytesPerDictionaryQuery = 32 * kKiB;
+
+}  // namespace
+
+SharedBytes try_compress_records(const SharedBytes& records, const ZstdDictionary* dictionary) {
+  if (dictionary == nullptr && records.size() < kMinCompressedBatchBytes) return {};
+  SharedBytes compressed(compress_batch(records.view(), dictionary));
+  return compressed.size() < records.size() / 8 * 7 ? compressed : SharedBytes();
+}
+
+SharedBytes BatchCompressor::encode_batch(AppendBatch& batch, AppendRequest& request, MonotonicTime now) {
+  const bool is_first_attempt = batch.sent_records.empty();
+  const SharedBytes& records = is_first_attempt ? batch.seal_records() : batch.sent_records;
+  if (can_use_dictionary(records.size())) {
+    if (now >= dictionary_expiry_ || request.allows_forwarding) discard_dictionary();
+    batch.compressed_records = try_compress_records(records, dictionary_.get());
+    if (dictionary_) request.dictionary_hash = dictionary_->get_hash();
+    bytes_since_query_ += records.size();
+    request.accepts_dictionary = bytes_since_query_ >= kBytesPerDictionaryQuery;
+    if (request.accepts_dictionary) bytes_since_query_ = 0;
+  } else if (is_first_attempt) {
+    batch.compressed_records = try_compress_records(records);
+  }
+  request.is_compressed = !batch.compressed_records.empty();
+  return request.is_compressed ? batch.compressed_records : records;
+}
+
+void BatchCompressor::set_dictionary(std::string bytes, MonotonicTime send_time) {
+  dictionary_ = std::make_shared<ZstdDictionary>(std::move(bytes));
+  dictionary_expiry_ = send_time + kDictionaryLifetime;
+}
+
+}  // namespace storylog::client

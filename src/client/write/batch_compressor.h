@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/write/append_batch.h"
+#include "core/zstd_dictionary.h"
+#include "schema/append_messages.h"
+
+namespace storylog::client {
+
+// The result is empty if compression saves too little. Thread-safe.
+SharedBytes try_compress_records(const SharedBytes& records, const ZstdDictionary* dictionary = nullptr);
+
+// Compresses the requests of one writer to one shard: the small ones with the dictionary of its leader, if it has one.
+class BatchCompressor {
+ public:
+  // Seals `batch`, sets the fields of `request` that describe its compression, and returns the attachment.
+  SharedBytes encode_batch(AppendBatch& batch, AppendRequest& request, MonotonicTime now);
+
+  // `send_time` is that of the request whose reply had `bytes`.
+  void set_dictionary(std::string bytes, MonotonicTime send_time);
+  void discard_dictionary() { dictionary_.reset(); }
+
+ private:
+  SharedDictionary dictionary_;
+  MonotonicTime dictionary_expiry_;
+  size_t bytes_since_query_ = 0;  // Of small requests, since the last one with `accepts_dictionary`.
+};
+
+}  // namespace storylog::client
