@@ -6,6 +6,9 @@
 
 #include "client/read/read_position.h"
 #include "clock/saved_time.h"
+#include "core/zstd_frame.h"
+#include "keeper/append/dictionary_builder.h"
+#include "keeper/state/entry_format.h"
 #include "keeper/state/shard_record.h"
 #include "merger/files/empty_tails.h"
 #include "merger/maintenance/archive_scrubber.h"
@@ -221,6 +224,21 @@ TEST(StoredFormats, DecodesWalFile) {
       encode_wal_file_header() + encode_wal_record_header(record, salt, kWalFileHeaderBytes) + blocks;
   const auto scan = scan_wal_file(load_sample("wal_file", current_file), salt);
   EXPECT_EQ(view_bytes(scan->records.at(0).record), view_bytes(record));
+}
+
+TEST(StoredFormats, DecodesFrameWithDictionary) {
+  std::string record;
+  append_event_record(record, kEvents[0]);
+  const SharedDictionary current = keeper::build_dictionary(std::vector(4, record), 5);
+  const keeper::EventDigest digest{.record_size = static_cast<uint32_t>(record.size()), .is_skipped = 1};
+  const std::string body = load_sample(
+      "dictionary_section", encode_compressed_events(std::array{digest}, compress_batch(record, current.get())));
+  const DictionaryList dictionaries = {
+      std::make_shared<ZstdDictionary>(load_sample("dictionary", std::string(current->get_bytes().view())))};
+  const keeper::CompressedEvents events = *keeper::parse_compressed_events(body);
+  EXPECT_EQ(view_bytes(events.digests.at(0)), view_bytes(digest));
+  EXPECT_EQ(*decompress_zstd_frame(events.frames[0], kKiB, find_frame_dictionary(events.frames[0], dictionaries)),
+            record);
 }
 
 TEST(StoredFormats, DecodesWalProgress) {
