@@ -47,6 +47,9 @@ since the new leader received 23,000 requests. They showed or suggested these ca
 One fast machine did not reproduce the collapse. Pausing the owner of 16 shards at 150,000 events/s raised that second's p99 to 500 ms
 before these changes, and to 340 ms after them, in one run each.
 
+The next full-size run had these changes, and others to the tick and the balancer. A pause of 7 s moved the owner to another keeper
+again, and no append failed. The hot story's slowest acknowledgement took 751 ms in that phase. In the steady phase its p99 was 205 ms.
+
 ## UUIDs against generated ids
 
 `bench/run_split_story.py` ran three times with each kind, alternately, on an otherwise idle machine with 32 cores and 8 keepers,

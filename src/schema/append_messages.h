@@ -49,7 +49,7 @@ struct AppendReply {
   Timestamp window_start;               // The inclusive bounds on supplied timestamps when the request was processed.
   Timestamp window_end;
   Timestamp cluster_time;
-  Duration commit_latency{};  // From the decision of the outcomes until the reply.
+  Duration commit_latency{};  // From the decision of the outcomes until the reply, plus that of a registration.
   // If not zero, how far the `id_horizon` of the writer's next events should lie behind cluster time.
   Duration id_lookback{};
   // With outcomes. If not zero, an asynchronous writer should send only at its multiples in cluster time.
