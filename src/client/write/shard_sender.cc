@@ -68,6 +68,12 @@ void ShardSender::flush_events() {
   flushed_batch_id_ = batch_count_;
 }
 
+// A second unanswered request costs the keeper a TCP ACK, so a batch waits for the reply, but at most half a tick.
+MonotonicTime ShardSender::get_send_time(const AppendBatch& batch) const {
+  if (!waits_for_tick(batch)) return MonotonicTime::min();
+  return batch.tick_time.value() + (in_flight_count_ > 0 ? tick_ / 2 : 0ns);
+}
+
 void ShardSender::send_batches() {
   if (is_recovering_) finish_recovery();
   if (is_recovering_ || batches_.size() == in_flight_count_) return;
@@ -81,8 +87,9 @@ void ShardSender::send_batches() {
   if (in_flight_count_ == 0) last_progress_time_ = now;
   for (auto batch = batches_.begin(); batch != batches_.end(); ++batch) {
     if (batch->sequence != 0) continue;
-    if (waits_for_tick(*batch) && batch->tick_time > now) {
-      if (!tick_timer_->is_pending()) tick_timer_->start(batch->tick_time.value() - now, [this] { send_batches(); });
+    if (const MonotonicTime send_time = get_send_time(*batch); send_time > now) {
+      if (std::exchange(tick_timer_expiry_, send_time) != send_time || !tick_timer_->is_pending())
+        tick_timer_->start(send_time - now, [this] { send_batches(); });
       return;
     }
     is_window_limited_ = in_flight_bytes_ + batch->get_records().size() > congestion_window_.get_size_bytes();
@@ -123,8 +130,6 @@ bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
   // A request costs far more than an event, so a slow keeper gets fewer and larger requests.
   const bool can_grow =
       &batch == &batches_.back() && batch.sent_records.empty() && batch.open_records.size() < kMinBulkBatchBytes;
-  // Its tick has passed, so it leaves with the reply. A second unanswered request would also cost the keeper a TCP ACK.
-  if (can_grow && waits_for_tick(batch)) return false;
   return in_flight_count_ < (can_grow ? kMaxSmallInFlightCount : kMaxInFlightCount);
 }
 
@@ -193,6 +198,7 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
     congestion_window_.handle_acknowledgement(batch->sent_records.size(), latency, reply->commit_latency,
                                               is_window_limited_);
     if (!reply->dictionary.empty()) compressor_.set_dictionary(reply->dictionary, attempt.send_time);
+    tick_ = reply->tick;
     backoff_ = {};
     next_layout_refresh_time_.reset();
     std::optional<Error> timeout_error;

@@ -61,6 +61,7 @@ class ShardSender {
 
   void start_batch(const DeliveryState& delivery);
   bool waits_for_tick(const AppendBatch& batch) const { return batch.tick_time && batch.id > flushed_batch_id_; }
+  MonotonicTime get_send_time(const AppendBatch& batch) const;
   bool can_pipeline_batch(const AppendBatch& batch) const;
   void compress_in_background(AppendBatch& batch);
   void send_batch(AppendBatch& batch, MonotonicTime now);
@@ -106,6 +107,8 @@ class ShardSender {
   std::optional<ShardEnd> reported_shard_end_;
   std::optional<ShardEnd> shard_end_;
 
+  Duration tick_{};  // Of the last acknowledgement.
+  MonotonicTime tick_timer_expiry_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> progress_timer_;  // Pending while there are batches.

@@ -132,20 +132,20 @@ TEST_F(TickWriterTest, SendsOneRequestAtEachTick) {
     EXPECT_LT(event.timestamp.time_since_epoch() % tick, 1ms);
 }
 
-TEST_F(TickWriterTest, RequestBehindAnUnansweredOneLeavesWithItsReply) {
-  commit_delay = 50ms;
-  append_numbered_events(1);
-  ASSERT_TRUE(simulator.run_until([&] { return !requests.empty(); }));
-  for (int index = 0; index < 15; ++index) {
+TEST_F(TickWriterTest, RequestWaitsAtMostHalfATickForThePreviousReply) {
+  for (const Duration delay : {tick * 5 / 4, tick * 5 / 2}) {
+    commit_delay = delay;
+    requests.clear();
     append_numbered_events(1);
-    simulator.run_for(3ms);
+    ASSERT_TRUE(simulator.run_until([&] { return requests.size() == 1; }));
+    const Timestamp first_time = simulator.get_time();
+    simulator.run_for(1ms);
+    append_numbered_events(1);
+    ASSERT_TRUE(simulator.run_until([&] { return requests.size() == 2; }));
+    EXPECT_NEAR((simulator.get_time() - first_time) / 1us, std::min(delay, tick * 3 / 2) / 1us, 1000);
+    wait_for_results();
   }
-  EXPECT_EQ(requests.size(), 1);
-  simulator.run_for(7ms);
-  EXPECT_EQ(requests.size(), 2);
-  wait_for_results();
   expect_stored_once_in_run_order();
-  EXPECT_EQ(requests.size(), 2);
 }
 
 TEST_F(TickWriterTest, FlushSendsOnlyTheEarlierEventsAtOnce) {
