@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/event_record.h"
 #include "core/format.h"
@@ -70,7 +69,8 @@ bool append_frames_by_kind(std::string& batch, std::string_view records) {
   const size_t max_rare_kind_bytes = records.size() / 16;
   boost::unordered_flat_map<std::string_view, size_t> sizes_by_kind;
   for (const EventView event : EventRecords(records)) sizes_by_kind[event.kind] += event.get_record_size();
-  if (std::ranges::min(sizes_by_kind | std::views::values) > max_rare_kind_bytes) return false;
+  if (std::ranges::all_of(sizes_by_kind, [&](const auto& element) { return element.second > max_rare_kind_bytes; }))
+    return false;
 
   std::string frame_indexes;
   std::string common_records;
