@@ -21,6 +21,15 @@ Assembling a copy gains nothing on loopback. It and the shared read are meant fo
 one three times (second copy, upload, reading back) instead of five. The small pages are meant for the keepers, whose event loop and link a page
 occupies while appends wait. A smaller page would not hold two batches of 256 KiB, so frames would be sent twice.
 
+Two runs on the full-size cluster, between which other code changed too, give the median of 26 mergers at the peak. Both ended before any object was read back.
+
+| | Machine, cores | Process, cores | Sent, MiB/s | Received, MiB/s |
+|---|---|---|---|---|
+| Before | 1.19 | 0.63 | 30.1 | 40.3 |
+| After | 1.10 | 0.58 | 21.5 | 31.0 |
+
+The busiest merger's machine used 1.5 cores in both.
+
 ## Why no invariant is weaker
 
 - An assembled copy must pass the same checksum as a transferred one. If a source is damaged or missing, all bytes are sent.
