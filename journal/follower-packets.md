@@ -54,13 +54,17 @@ a follower received 80 MiB/s, although the mergers sent it nearly all events in 
 - The pages of 18 shards each grew to 4 MiB, which exceeds the budget of 64 MiB, so it evicted them.
 - It hedged after 100 ms, even if its own decoding had caused the delay.
 
-All three are fixed, and a backlog is read from a follower replica. They were measured only together.
+All three are fixed, and the backlog was read from a follower replica. These changes were measured only together.
 
 | 16 shards, 120,000 events/s, a follower on one shared core, paused for 9 s | Before | After |
 |---|---|---|
 | Lag at the end of the run, 15 s after the pause | 1.3, 2.9, 15.3 s | 0.2, 0.1, 0.8 s |
 | The follower's CPU time | 14.7, 11.9, 13.1 s | 7.5, 8.3, 8.3 s |
 | Bytes read from keepers, including the merger's 0.8 GB | 3.7, 2.7, 2.7 GB | 2.3, 2.0, 1.7 GB |
+
+In the next full-size run, no follower needed the mergers, and two of three kept up. The third stayed 1.2-2.2 s behind with CPU
+to spare, probably because one shard's replica was slow. A follow with a backlog now leaves any replica that sends at less than
+twice the rate of the appends, and the shard that the others wait for gets pages of twice the size.
 
 ## Replays
 

@@ -33,6 +33,7 @@ class HedgedCall : public RetriedCall {
 
   // Starts with the leader instead of a random member. It learns of each commit one log entry before the followers.
   void prefer_leader() { set_member_offset(0); }
+  void prefer_next_member() { set_member_offset(member_offset_ + 1); }
   void prefer_follower() {
     if (member_offset_ != 1 && member_offset_ != 2) set_member_offset(1 + session_.get_runtime().generate_random() % 2);
   }

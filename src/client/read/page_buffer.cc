@@ -39,7 +39,9 @@ bool PageBuffer::should_fetch() {
 }
 
 uint32_t PageBuffer::get_page_size_bytes() const {
-  const size_t share_bytes = usage_.max_buffered_bytes / 2 / usage_.source_count;
+  // The other shards of a story have fetched ahead of the one for which they wait.
+  const size_t share_count = has_delayed_read_ && allows_large_pages_ ? 2 : 1;
+  const size_t share_bytes = share_count * usage_.max_buffered_bytes / 2 / usage_.source_count;
   // A busy source among many idle ones may exceed its share, as far as the pages of all sources can grow alike.
   const size_t proportional_bytes = usage_.max_buffered_bytes / 2 * last_page_bytes_ / (usage_.last_page_bytes + 1);
   const size_t grown_bytes =
@@ -54,6 +56,7 @@ Result<void> PageBuffer::append_page(SharedBytes records, const StoryPosition& n
   if (const Result<size_t> record_count = count_event_records(records.view()); !record_count) {
     return Error{ErrorCode::kDataLoss, record_count.error().message};
   }
+  has_delayed_read_ = is_empty() && get_fetch_position().timestamp <= tracker_.get_frontier().timestamp;
   record_progress(next_position, closed_through);
   if (records.empty()) return {};
 

@@ -72,6 +72,7 @@ class PageBuffer : public VerdictTracker::Source {
   size_t size_bytes_ = 0;
   size_t last_page_bytes_ = 0;
   bool allows_large_pages_ = false;
+  bool has_delayed_read_ = false;  // The source held the frontier back until its last page arrived.
   bool was_evicted_ = false;
 };
 

@@ -27,7 +27,7 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
       is_caught_up_(handoff_time != Timestamp()),
       open_duration_(story.layout.story.get_open_duration()) {
   buffer_.set_floor(handoff_time);
-  choose_replica(0ns);
+  if (context.is_follow()) prefer_live_replica();
   ++partition_reads_.source_count;
 }
 
@@ -36,11 +36,17 @@ ShardSource::~ShardSource() {
   --partition_reads_.source_count;
 }
 
-void ShardSource::choose_replica(Duration backlog) {
-  if (!context_.is_follow()) return;
-  // The leader is the busiest replica, and its earlier commits matter little to a follow that is behind or paced.
-  if (backlog > kMaxReplicaLag || context_.get_pacer().was_paced()) return call_.prefer_follower();
-  if (backlog <= 0ns) call_.prefer_leader();
+void ShardSource::prefer_live_replica() {
+  // The leader is the busiest replica, and its earlier commits matter little to a paced follow.
+  context_.get_pacer().was_paced() ? call_.prefer_follower() : call_.prefer_leader();
+}
+
+void ShardSource::choose_replica(Timestamp page_start, Timestamp closed_through) {
+  const Timestamp page_end = buffer_.get_fetch_position().timestamp;
+  if (page_end >= closed_through) return prefer_live_replica();
+  // A follow catches up only as fast as its slowest shard, so each must send well above the rate of its appends.
+  const Duration latency = context_.get_session().get_runtime().get_monotonic_time() - attempt_time_;
+  if (2 * latency > page_end - page_start) call_.prefer_next_member();
 }
 
 // While large pages keep arriving, the client's own network or CPU causes the delay, and a second copy would add to it.
@@ -159,6 +165,7 @@ void ShardSource::finish_barrier(Phase next_phase, LogIndex barrier_index) {
 }
 
 void ShardSource::send_attempt(const NodeEndpoint& node) {
+  attempt_time_ = context_.get_session().get_runtime().get_monotonic_time();
   is_decoding_ = false;
   ReadShardRequest request{.partition = shard_.partition,
                            .shard = shard_.id,
@@ -231,10 +238,12 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
 
   was_last_page_empty_ = records->empty();
   if (!reply.record_locations.empty()) buffer_.allow_large_pages();
+  const Timestamp page_start = buffer_.get_fetch_position().timestamp;
   const Result<void> appended = buffer_.append_page(std::move(*records), reply.next_position, reply.closed_through);
   if (!appended) return call_.report_failure(node_name, appended.error());
   call_.report_success(node_name);
   accept_page(reply);
+  if (context_.is_follow()) choose_replica(page_start, reply.closed_through);
   is_caught_up_ ? end_request() : prefetch_next_page();
 }
 
@@ -251,7 +260,6 @@ void ShardSource::handle_stall(const std::string& node_name) {
 void ShardSource::accept_page(const ReadShardReply& reply) {
   const StoryPosition closed_position{reply.closed_through, {}};
   is_caught_up_ = buffer_.get_fetch_position() >= closed_position;
-  if (!reply.shard_end) choose_replica(reply.closed_through - buffer_.get_fetch_position().timestamp);
   const bool is_idle = is_caught_up_ && reply.closed_through == buffer_.get_closed_through() &&
                        reply.highest_timestamp < buffer_.get_fetch_position().timestamp;
   open_duration_ = reply.open_duration;

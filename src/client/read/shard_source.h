@@ -57,8 +57,9 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   void handle_shard_change() override;
 
   bool includes_provisional() const { return phase_ == Phase::kProvisional || phase_ == Phase::kLeaderless; }
-  // `backlog` is the closed time range that the source has not fetched.
-  void choose_replica(Duration backlog);
+  void prefer_live_replica();
+  // Chooses the replica of a follow's next request, after a page that began at `page_start`.
+  void choose_replica(Timestamp page_start, Timestamp closed_through);
   void handle_position_change();
   void wait_for_close();
   Timestamp choose_wait_through();
@@ -91,6 +92,7 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   PartitionWatch::Subscription subscription_;
   Timestamp wait_through_;  // Of the pending request.
   Duration max_wait_{};
+  MonotonicTime attempt_time_;
   LogIndex barrier_index_ = 0;
   DictionaryCache dictionary_cache_;
 };

@@ -34,11 +34,13 @@ RpcServer& FakeCluster::start_node(FakeNode& node, const std::string& name) {
 }
 
 void FakeCluster::serve_shard_reads(FakeNode& keeper, RpcServer& server) {
-  server.register_handler<ReadShardRequest>(
-      [&](const ReadShardRequest& request, const Responder<ReadShardReply>& responder) {
-        ++keeper.request_count;
-        if (keeper.error) return responder.send_error(*keeper.error);
-        poll_for_reply(keeper, request.max_wait, [this, &keeper, request, responder](bool is_due) {
+  server.register_handler<ReadShardRequest>([&](const ReadShardRequest& request,
+                                                const Responder<ReadShardReply>& responder) {
+    ++keeper.request_count;
+    if (keeper.error) return responder.send_error(*keeper.error);
+    poll_for_reply(
+        keeper, std::max(request.max_wait, keeper.page_delay), [this, &keeper, request, responder](bool is_due) {
+          if (keeper.page_delay > 0ms && !is_due) return false;
           std::string records;
           ReadShardReply reply = model_.read_shard(request, get_view_time(keeper), records);
           const bool is_redirect = reply.rejection || reply.trimmed_through > request.position.timestamp;
@@ -51,7 +53,7 @@ void FakeCluster::serve_shard_reads(FakeNode& keeper, RpcServer& server) {
           responder.send_reply(reply, SharedBytes(std::move(records)));
           return true;
         });
-      });
+  });
 }
 
 void FakeCluster::serve_partition_requests(FakeNode& keeper, RpcServer& server) {

@@ -16,6 +16,7 @@ struct FakeNode {
   Duration lag{};              // How far a keeper's replicas are behind the log.
   std::optional<Error> error;  // The reply to every read.
   Duration page_interval{};
+  Duration page_delay{};
   size_t request_count = 0;
   size_t sent_bytes = 0;
 };

@@ -113,12 +113,14 @@ TEST_F(FollowTest, FetchesNothingFromTheKeepersWhileItReadsFromTheMergers) {
   EXPECT_TRUE(simulator.run_until([&] { return read->final_events.size() == 400; }, 1s));
 }
 
-TEST_F(FollowTest, ReadsABacklogFromAFollowerAndThenReturnsToTheLeader) {
+TEST_F(FollowTest, ReadsABacklogFromAFastReplicaAndThenReturnsToTheLeader) {
   append_events(2000);
+  auto& keepers = cluster.keepers;
+  keepers[0].page_delay = keepers[1].page_delay = 80ms;
   const auto read = start_read(FollowOptions{.start = Timestamp(), .page_bytes = 4096});
+  EXPECT_TRUE(simulator.run_until([&] { return read->final_events.size() == 2000; }, 400ms));
+  keepers[0].page_delay = 0ms;
   simulator.run_for(1s);
-  const auto& keepers = cluster.keepers;
-  EXPECT_LT(4 * keepers[0].sent_bytes, keepers[1].sent_bytes + keepers[2].sent_bytes);
   const size_t leader_request_count = keepers[0].request_count;
   const size_t request_count = count_requests_in_one_second();
   EXPECT_EQ(keepers[0].request_count - leader_request_count, request_count);
