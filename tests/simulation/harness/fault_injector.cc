@@ -52,6 +52,7 @@ FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, Sim
   if (!scenario.exceeds_fault_model) add_kind(1, {"destroy_metadata", &FaultInjector::destroy_metadata});
   add_kind(scenario.has_hot_story ? 16 : 1, {"overload_cpu", &FaultInjector::overload_cpu});
   add_kind(1, {"steal_cpu", &FaultInjector::steal_cpu});
+  if (scenario.contended_story_count > 0) add_kind(8, {"hand_off_first_shard", &FaultInjector::hand_off_first_shard});
   if (scenario_.exceeds_fault_model) {
     enabled_kinds_.insert(enabled_kinds_.end(), 8, {"damage_disk", &FaultInjector::damage_disk});
     add_kind(4, {"lose_keepers", &FaultInjector::lose_keepers});

@@ -32,6 +32,7 @@ class FaultInjector {
   void pause_process(Host& host, Duration duration);
   void overload_cpu(Host& host, Duration duration);
   void steal_cpu(Host& host, Duration duration);
+  void hand_off_first_shard(Host& host, Duration duration);
   void cut_power(Host& host, Duration duration);
   void cut_cluster_power(Host& host, Duration duration);
 
