@@ -48,4 +48,7 @@ Compressing segments takes 2.7-2.9 µs, decompressing the writers' frames 1.9-2.
 | Larger writes than 256 KiB | The small ones protect the log of a keeper on the same disk |
 
 A block decompresses in 0.45 µs an event. A small frame costs more partly because each brings its own entropy tables, which take a quarter
-of the time. A dictionary that writers and readers share would remove them.
+of the time. All figures above precede the dictionaries, which remove those tables.
+
+With dictionaries, the mergers' pages fell below the stored size from which a worker decodes them, and the event loop's share of a merger's
+time rose to 33%. The size of a page's records now counts too, which restores 16%.

@@ -12,6 +12,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMinStoredBytesPerPart = 48 * kKiB;
+constexpr size_t kMinLargePageRecordBytes = 256 * kKiB;  // However well they are compressed.
 constexpr size_t kMaxPartCount = 4;
 // Smaller pages are requested from many shards at once, so each is one job, which costs the event loop less.
 constexpr size_t kMinDividedPageBytes = kMiB;
@@ -161,7 +162,12 @@ Result<SharedBytes> decode_page(const ReadShardRequest& request, ReadShardReply&
 }
 
 bool is_large_page(const ReadShardReply& reply, const SharedBytes& attachment) {
-  return !reply.record_locations.empty() && attachment.size() >= 2 * kMinStoredBytesPerPart;
+  if (reply.record_locations.empty()) return false;
+  if (attachment.size() >= 2 * kMinStoredBytesPerPart) return true;
+  size_t record_bytes = 0;
+  for (const RecordLocation& location : load_array<RecordLocation>(reply.record_locations))
+    record_bytes += location.size;
+  return record_bytes >= kMinLargePageRecordBytes;
 }
 
 void decode_large_page(Session& session, const ReadShardRequest& request, ReadShardReply reply, SharedBytes attachment,
