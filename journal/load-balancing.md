@@ -24,9 +24,26 @@ showed it. Such a process has no stolen time, and its commits took only 12-25 ms
 lost its partition after 5 s. The worst freeze in that second was 135-152 ms, like that of the stalls themselves. The p99 time-to-final stayed near 65 ms,
 probably because readers still used that keeper's replicas.
 
+## The second run at full size
+
+Other levers changed too, so only the counts of handoffs and shards belong to the balancer. No append failed. The hot story got 14 shards, and all leaders but one
+lost at most 0.19 cores to their hosts. There were 16 handoffs a minute at normal load, 40 in the steady peak, and 8 or 9 after each failure of a keeper.
+
+- The hot story's growth was measured as 12,600 events/s per second, a third of the truth, so its first split made 6 shards and three more rounds followed.
+  The growth is now the median rise and not the second lowest. During a ramp, a story with at most 8 shards is split again earlier, and as a whole.
+  Doing that for any story doubled 13 shards to 25 in the model.
+- About half of the steady handoffs were not planned moves. They came a minute after the load's start had split stories too far, which fits joins. A busy
+  cluster now postpones joins.
+
+With these changes, the median seed of the model has 3 steady handoffs a minute. One of 20 misses the goal: seed 15 has 22, and 3.8% delayed events.
+The test suite runs seeds 1 to 4.
+
+On one 32-core machine with 12 keepers, a ramp to 200,000 events/s in 2 s took one split into 12 shards, before and after these rules were introduced (three runs each).
+That handoff stopped appends for 25-46 ms.
+
 ## What each rule gains
 
-These are figures of the corrected **model**, not of machines: the median and the worst of 20 seeds. The ramp covers the 8 s from a campaign's
+These are figures of the corrected **model** with the rules of the second run, not of machines: the median and the worst of 20 seeds. The ramp covers the 8 s from a campaign's
 start, and the steady minute begins 15 s after its end. An event is delayed if its leader is saturated.
 
 | Variant | Ramp: handoffs | Ramp: longest delay, s | Steady: handoffs | Steady: delayed events, % | Hot story's shards |

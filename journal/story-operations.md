@@ -44,6 +44,9 @@ Batching gained nothing while two calls created the same story: a repeated key e
 of its transactions alone. Batching and delegation were not measured separately. The collapse in the last row fits the 600 ms
 after which the other coordinators then took over from a busy creator. They now wait 2.5 s unless it fails a probe.
 
+On an otherwise idle machine, three alternating runs gave 108-332 ms before and 49-62 ms afterwards at 1,000 a second, and 3,342-3,703 ms and
+121-145 ms at 5,000. The later version also had other changes.
+
 **Polls for missing stories.** The benchmark's followers ask for a story every 50 ms until it exists, and each `NOT_FOUND` cost a
 linearizable read. With 3,000 writers moving to 1,000 new stories at 20,000 events/s, 11,877 appends failed and p99 time-to-final was 10 s.
 With one shared read of a key that every creation writes, none failed and p99 was 143 ms.

@@ -16,8 +16,8 @@ constexpr Duration kMaxRoundInterval = 500ms;  // A longer one is a pause of thi
 constexpr double kSteadyExcessSeconds = 0.2;
 constexpr double kChangingExcessSeconds = 0.07;
 constexpr double kUrgentExcess = OverloadPlanner::kUrgentExcess;  // Its moves have no rate limit.
-constexpr double kMovesPerSecond = 0.2;
-constexpr double kMaxBurstMoveCount = 4;
+constexpr double kMovesPerSecond = 0.15;
+constexpr double kMaxBurstMoveCount = 2;
 constexpr double kMinLoadChange = 0.25;  // Relative.
 constexpr Duration kSettlingTime = 10s;  // After such a change, there is no rate limit.
 constexpr int kMaxMovesPerRound = 4;     // Of one keeper.
@@ -37,14 +37,14 @@ void HandoffScheduler::schedule_handoffs(OverloadPlanner& planner, const StoryFi
   }
 
   const std::vector<std::string_view> keepers = planner.list_leaders();
-  for (const std::string_view keeper : keepers) planner.split_large_shards(keeper);
-
   recent_move_count_ = std::max(recent_move_count_ - kMovesPerSecond * interval_seconds, 0.0);
   if (std::abs(planner.get_mean_work_rate() - mean_work_rate_) > kMinLoadChange * mean_work_rate_) {
     mean_work_rate_ = planner.get_mean_work_rate();
     load_change_time_ = now;
   }
   const bool is_load_steady = now - load_change_time_ >= kSettlingTime;
+  for (const std::string_view keeper : keepers) planner.split_large_shards(keeper, is_load_steady);
+
   const auto previous_excess_seconds = std::exchange(excess_seconds_, {});
   for (const std::string_view keeper : keepers) {
     const double excess = planner.compute_excess(keeper);

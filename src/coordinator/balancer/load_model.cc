@@ -61,6 +61,7 @@ LoadModel::LoadModel(const ClusterView& view, uint64_t seed) : unit_cost_(fit_un
       cost += estimate_cost(shard) - unit_cost_ * compute_work_rate(shard.load);
     }
     add_cost(id, cost);
+    mean_cost_ += cost / static_cast<double>(view.partitions.size());
   }
   correct_for_batching();
 }

@@ -32,9 +32,9 @@ class LoadModel {
   bool has_partition(PartitionId partition) const { return partitions_.contains(partition); }
   // Of the leaders that are not slow.
   double compute_mean_utilization() const;
-  // Of the stored events, as a mean over the partitions.
+  // Means over the partitions: the work of the stored events, and the cost of the offered ones.
   double get_mean_work_rate() const { return mean_work_rate_; }
-  double get_mean_cost() const { return unit_cost_ * mean_work_rate_; }
+  double get_mean_cost() const { return mean_cost_; }
 
   // Returns what the events that are offered to `shard` after `forecast_time` will cost its leader.
   double estimate_cost(const ShardLoad& shard, Duration forecast_time = kForecastTime) const;
@@ -76,6 +76,7 @@ class LoadModel {
   std::map<PartitionId, PartitionEstimate> partitions_;
   double unit_cost_ = 0;  // Of one unit of work per second.
   double mean_work_rate_ = 0;
+  double mean_cost_ = 0;
   uint64_t max_shard_count_ = 1;
 };
 

@@ -22,13 +22,17 @@ constexpr double kLargeStoryFactor = 2;  // The first split adds a registration 
 constexpr double kLargeShardFactor = 1.6;
 constexpr double kJoinedShardFactor = 0.8;
 
+// During a ramp, a story with few shards has probably outgrown its first split, and is split again earlier.
+constexpr double kLargeShardFactorInRamp = 1.25;
+constexpr size_t kMaxEarlySplitShardCount = 8;
+
 // Every append of a story waits for its id owner, whose keeper therefore keeps this share of the story's cost free.
 constexpr double kIdOwnerReserveShare = 0.07;
 constexpr double kMaxIdOwnerReserve = 0.3;
 
 // A story's first split is sized for the rate after this time, so that a ramp needs no second one.
-constexpr Duration kFirstSplitForecastTime = 3s;
-constexpr double kMaxForecastShardCount = 15;  // Limits the damage of a wrong forecast.
+constexpr Duration kFirstSplitForecastTime = 2500ms;
+constexpr double kMaxForecastShardCount = 14;  // Limits the damage of a wrong forecast.
 
 constexpr double kNormalDeviation = 0.08;  // From the mean utilization.
 // A move must leave its destination this far below the limit, or else this far below the source.
@@ -39,6 +43,10 @@ constexpr double kSlowKeeperExcess = 0.05;
 constexpr double kMaxDestinationUtilization = 0.8;
 constexpr double kMaxUrgentDestinationUtilization = 0.95;
 constexpr double kMinSplitStoryExcess = 0.15;  // A handoff stalls the readers of all of the story's shards.
+
+size_t count_successors(double cost, double target_cost) {
+  return std::lround(std::clamp<double>(cost / target_cost, 2, kMaxShardCount));
+}
 
 ShardCounts count_shards(const std::vector<ShardDescriptor>& shards) {
   ShardCounts shard_counts;
@@ -90,6 +98,11 @@ uint32_t OverloadPlanner::count_required_shards(StoryId story) const {
          static_cast<uint32_t>(std::min<double>(cost / (kJoinedShardFactor * get_target_shard_cost()), kMaxShardCount));
 }
 
+bool OverloadPlanner::is_cluster_busy() const {
+  constexpr double kBusyShare = 0.35;
+  return model_.get_mean_cost() > kBusyShare * options_.max_utilization;
+}
+
 void OverloadPlanner::assume_costs(StoryId story, const std::map<PartitionId, double>& costs) {
   unreported_stories_.insert(story);
   for (const auto& [partition, cost] : costs) {
@@ -137,20 +150,34 @@ const StoryRecord* OverloadPlanner::find_changeable_story(const ShardLoad& sourc
   return is_changeable ? record : nullptr;
 }
 
-void OverloadPlanner::split_large_shards(std::string_view keeper) {
+void OverloadPlanner::split_whole_story(const ShardLoad& shard, bool is_load_steady) {
+  // In a steady cluster, all but the steepest growth is more likely the recovery from a stall.
+  const bool is_growing = !is_load_steady || shard.offered_rate_growth > 2 * shard.offered_events_per_second;
   const double target_cost = get_target_shard_cost();
-  const double max_cost = kLargeShardFactor * target_cost;
+  const double current_cost = model_.estimate_cost(shard, 0s);
+  if ((is_growing ? model_.estimate_cost(shard) : current_cost) <= kLargeStoryFactor * target_cost) return;
+  const double cost = std::min(model_.estimate_cost(shard, kFirstSplitForecastTime),
+                               current_cost + (is_growing ? kMaxForecastShardCount * target_cost : 0));
+  split_shard(shard, count_successors(cost, target_cost), cost);
+}
+
+void OverloadPlanner::split_large_shards(std::string_view keeper, bool is_load_steady) {
+  const double target_cost = get_target_shard_cost();
   for (const ShardLoad* large_shard : keeper_shards_.at(keeper)) {
-    if (model_.estimate_cost(*large_shard) <= max_cost || compute_excess(keeper) <= 0) return;
-    const StoryRecord* record = find_changeable_story(*large_shard);
-    if (record == nullptr) continue;
-    if (record->shards.size() == 1 && model_.estimate_cost(*large_shard) <= kLargeStoryFactor * target_cost) continue;
-    // A story has one set of handoffs at a time, so its other large shards do not wait until their keepers are busy.
-    for (const ShardLoad* shard : story_shards_.at(large_shard->story)) {
-      const double cost = std::min(model_.estimate_cost(*shard, kFirstSplitForecastTime),
-                                   model_.estimate_cost(*shard, 0s) + kMaxForecastShardCount * target_cost);
-      if (cost <= max_cost) continue;
-      split_shard(*shard, std::lround(std::min<double>(cost / target_cost, kMaxShardCount)), cost);
+    const bool is_early = !is_load_steady && story_shards_.at(large_shard->story).size() <= kMaxEarlySplitShardCount;
+    const double max_cost = (is_early ? kLargeShardFactorInRamp : kLargeShardFactor) * target_cost;
+    if (model_.estimate_cost(*large_shard) <= max_cost || get_utilization(keeper) <= options_.max_utilization) continue;
+    const bool is_whole_story = large_shard->shard.hash_range == HashRange();
+    if ((is_whole_story || !is_early) && compute_excess(keeper) <= 0) continue;
+    if (is_whole_story) {
+      split_whole_story(*large_shard, is_load_steady);
+    } else if (large_shard->writer_count > 1) {
+      // Each set of handoffs stalls the story, so the shards that are almost as large are split too.
+      constexpr double kSiblingShare = 0.8;
+      for (const ShardLoad* shard : story_shards_.at(large_shard->story)) {
+        const double cost = model_.estimate_cost(*shard);
+        if (cost > kSiblingShare * max_cost) split_shard(*shard, count_successors(cost, target_cost), cost);
+      }
     }
   }
 }
@@ -204,7 +231,8 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
     const double cost = model_.estimate_cost(*shard);
     if (move && cost < sufficient_cost) break;
     const StoryRecord* record = find_changeable_story(*shard);
-    if (record == nullptr || (record->shards.size() > 1 && !may_change_split_story)) continue;
+    if (record == nullptr || model_.estimate_cost(*shard, 0s) < kMinShardCost) continue;
+    if (record->shards.size() > 1 && !may_change_split_story) continue;
     // Moving the id owner of a split story would copy the registrations of all of its shards.
     const bool is_id_owner = record->shards.size() > 1 && shard->shard.hash_range.contains(0);
     if (const auto destination = find_move_destination(*record, max_utilization - cost); destination && !is_id_owner) {
@@ -218,8 +246,9 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
   const ShardLoad& largest = *keeper_shards_.at(keeper).front();
   const double cost = model_.estimate_cost(largest, 0s);
   const StoryRecord* record = find_changeable_story(largest);
-  return record != nullptr && is_urgent && cost > get_target_shard_cost() / 2 &&
-         find_move_destination(*record, max_utilization - cost / 2) && split_shard(largest, 2, cost);
+  if (record == nullptr || !is_urgent) return false;
+  const double min_cost = get_target_shard_cost() * (record->shards.size() == 1 ? 1 : 0.5);
+  return cost > min_cost && find_move_destination(*record, max_utilization - cost / 2) && split_shard(largest, 2, cost);
 }
 
 void OverloadPlanner::add_handoff(const ShardLoad& source, const std::vector<PartitionId>& partitions, double cost) {

@@ -31,6 +31,9 @@ class OverloadPlanner {
   // Returns the number of shards to which the story can be joined without being split again after a small rise.
   uint32_t count_required_shards(StoryId story) const;
 
+  // Returns whether the appends keep the cluster so busy that optional handoffs should wait.
+  bool is_cluster_busy() const;
+
   // Replaces the story's reported costs by those of handoffs that the reports do not reflect yet, and plans no other
   // handoffs of that story.
   void assume_costs(StoryId story, const std::map<PartitionId, double>& costs);
@@ -45,7 +48,7 @@ class OverloadPlanner {
   // It is always positive for a slow keeper.
   double compute_excess(std::string_view keeper) const;
   // Splits each story of which the keeper leads a shard that is too large for one keeper.
-  void split_large_shards(std::string_view keeper);
+  void split_large_shards(std::string_view keeper, bool is_load_steady);
   // Moves one shard, or else half of one, to a keeper with room for it. Returns whether that is possible.
   bool move_shard(std::string_view keeper);
 
@@ -61,6 +64,7 @@ class OverloadPlanner {
   const StoryRecord* find_changeable_story(const ShardLoad& source) const;
   // Returns the story's shards as they will be after the planned handoffs.
   std::vector<ShardDescriptor> list_planned_shards(const StoryRecord& record) const;
+  void split_whole_story(const ShardLoad& shard, bool is_load_steady);
   // Plans up to `successor_count` successors, as far as the story and the keepers allow. Returns whether it split.
   bool split_shard(const ShardLoad& source, size_t successor_count, double cost);
   // Returns the best partition without a shard of the story, if its leader has at most `max_utilization`.

@@ -10,7 +10,8 @@
 namespace storylog {
 namespace {
 
-constexpr Duration kResumeDelay = 2s;  // Lets the coordinator that started an operation finish it.
+constexpr Duration kResumeDelay = 2s;    // Lets the coordinator that started an operation finish it.
+constexpr int kBusyJoinDelayFactor = 5;  // A join first moves every shard, which can wait until a peak is over.
 constexpr size_t kMaxBackgroundChangeCount = 64;
 
 }  // namespace
@@ -44,14 +45,14 @@ void ShardBalancer::start_handoffs(const OverloadPlanner& planner) {
 
 void ShardBalancer::join_underloaded_stories(const OverloadPlanner& planner, MonotonicTime now) {
   std::map<StoryId, LowLoadPeriod> periods;
+  const Duration merge_after = context_.options.merge_after * (planner.is_cluster_busy() ? kBusyJoinDelayFactor : 1);
   for (const StoryId story : context_.stories.get_split_stories()) {
     const StoryRecord& record = *context_.stories.find_story(story);
     const uint32_t required_count = std::max(record.min_shard_count, planner.count_required_shards(story));
     if (record.is_shard_count_pinned || !is_settled(record) || required_count > record.shards.size() / 2) continue;
     LowLoadPeriod period = low_load_periods_.try_emplace(story, LowLoadPeriod{now}).first->second;
     period.required_shard_count = std::max(period.required_shard_count, required_count);
-    if (now - period.start_time < context_.options.merge_after ||
-        changing_stories_.size() >= kMaxBackgroundChangeCount) {
+    if (now - period.start_time < merge_after || changing_stories_.size() >= kMaxBackgroundChangeCount) {
       periods[story] = period;
       continue;
     }

@@ -1,7 +1,6 @@
 #include "coordinator/cluster/load_averages.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/logging.h"
 
@@ -61,11 +60,16 @@ double compute_backlog_seconds(const AppendLoad& load) {
   return std::min(static_cast<double>(load.backlog_event_count) / rate, kMaxBacklogSeconds);
 }
 
+std::vector<std::reference_wrapper<const ShardLoad>> list_shards(const NodeView* keeper) {
+  std::vector<std::reference_wrapper<const ShardLoad>> shards;
+  for (const PartitionLoad& partition : keeper->load.partitions) {
+    shards.insert(shards.end(), partition.busiest_shards.begin(), partition.busiest_shards.end());
+  }
+  return shards;
+}
+
 // A backlog that all shards of a story have is due to its id owner or its writers, and not to their keepers.
 void add_backlogs(const std::vector<NodeView*>& keepers, Duration interval) {
-  const auto list_shards = [](const NodeView* keeper) {
-    return keeper->load.partitions | std::views::transform(&PartitionLoad::busiest_shards) | std::views::join;
-  };
   std::unordered_map<StoryId, double> common_seconds;
   for (const NodeView* keeper : keepers) {
     for (const ShardLoad& shard : list_shards(keeper)) {

@@ -20,13 +20,13 @@ class RateTrend {
   // Returns the lower median, which follows a change after four samples.
   double compute_rate() const { return select_element(samples_, 2); }
 
-  // Returns the rise of the rate per second, or 0 unless it rose in four of the last five intervals.
+  // Returns the median rise of the rate per second, or 0 unless it rose in four of the last five intervals.
   double compute_growth(Duration sample_interval) const {
     constexpr double kMinRelativeRise = 0.02;  // A smaller one is sampling noise.
     std::array<double, kSampleCount - 1> rises{};
     for (size_t index = 0; index < rises.size(); ++index) rises[index] = samples_[index + 1] - samples_[index];
-    const double rise = select_element(rises, 1);
-    return rise > kMinRelativeRise * compute_rate() ? rise * 1s / sample_interval : 0;
+    if (select_element(rises, 1) <= kMinRelativeRise * compute_rate()) return 0;
+    return select_element(rises, 2) * 1s / sample_interval;
   }
 
  private:

@@ -27,7 +27,7 @@ class ClosedLoopTest : public testing::TestWithParam<int> {
   StoryId start_campaign() {
     cluster_.scale_rates(0, 5s);
     cluster_.add_zipf_stories(999, 1'000'000, 5s);
-    return cluster_.add_story(200'000, 2s);
+    return cluster_.add_story(200'000, GetParam() % 2 == 0 ? 2s : 5s);
   }
 
   ModeledCluster cluster_{static_cast<uint64_t>(GetParam())};

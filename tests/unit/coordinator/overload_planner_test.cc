@@ -77,7 +77,7 @@ TEST_F(OverloadPlannerTest, SizesTheSplitOfAStartingStoryForItsGrowthAndMovesIts
   add_story(20'000, 20'000);
   get_led_partition().busiest_shards.front().offered_rate_growth = 100'000;
   const HandoffIntent handoff = plan_handoffs(0.5).at(0);
-  EXPECT_THAT(handoff.successors, SizeIs(16));
+  EXPECT_THAT(handoff.successors, SizeIs(15));
   EXPECT_NE(handoff.successors.front().partition, handoff.sources.front().partition);
 }
 
