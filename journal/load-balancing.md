@@ -31,12 +31,13 @@ lost at most 0.19 cores to their hosts. There were 16 handoffs a minute at norma
 
 - The hot story's growth was measured as 12,600 events/s per second, a third of the truth, so its first split made 6 shards and three more rounds followed.
   The growth is now the median rise and not the second lowest. During a ramp, a story with at most 8 shards is split again earlier, and as a whole.
-  Doing that for any story doubled 13 shards to 25 in the model.
+  A third run, without these changes, measured the same growth, so the forecast for a starting story also went from 3 s to 4 s.
+  Splitting early at any shard count doubled 13 shards to 25 in the model.
 - About half of the steady handoffs were not planned moves. They came a minute after the load's start had split stories too far, which fits joins. A busy
   cluster now postpones joins.
 
-With these changes, the median seed of the model has 3 steady handoffs a minute. One of 20 misses the goal: seed 15 has 22, and 3.8% delayed events.
-The test suite runs seeds 1 to 4.
+With these changes, 20 seeds of the model had at most 13 steady handoffs a minute and 19 shards of the hot story. The margin is small: with a
+forecast of 2.5 s, one seed had 22 handoffs. The test suite runs seeds 1 to 4.
 
 On one 32-core machine with 12 keepers, a ramp to 200,000 events/s in 2 s took one split into 12 shards, before and after these rules were introduced (three runs each).
 That handoff stopped appends for 25-46 ms.

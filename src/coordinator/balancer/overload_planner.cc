@@ -31,7 +31,9 @@ constexpr double kIdOwnerReserveShare = 0.07;
 constexpr double kMaxIdOwnerReserve = 0.3;
 
 // A story's first split is sized for the rate after this time, so that a ramp needs no second one.
-constexpr Duration kFirstSplitForecastTime = 2500ms;
+// A story that is just starting has more of its ramp ahead, and not all of its writers have arrived.
+constexpr Duration kStartingStoryForecastTime = 4s;
+constexpr Duration kGrowingStoryForecastTime = 2s;
 constexpr double kMaxForecastShardCount = 14;  // Limits the damage of a wrong forecast.
 
 constexpr double kNormalDeviation = 0.08;  // From the mean utilization.
@@ -152,12 +154,14 @@ const StoryRecord* OverloadPlanner::find_changeable_story(const ShardLoad& sourc
 
 void OverloadPlanner::split_whole_story(const ShardLoad& shard, bool is_load_steady) {
   // In a steady cluster, all but the steepest growth is more likely the recovery from a stall.
-  const bool is_growing = !is_load_steady || shard.offered_rate_growth > 2 * shard.offered_events_per_second;
+  const bool is_starting = shard.offered_rate_growth > 2 * shard.offered_events_per_second;
+  const bool is_growing = is_starting || !is_load_steady;
   const double target_cost = get_target_shard_cost();
   const double current_cost = model_.estimate_cost(shard, 0s);
   if ((is_growing ? model_.estimate_cost(shard) : current_cost) <= kLargeStoryFactor * target_cost) return;
-  const double cost = std::min(model_.estimate_cost(shard, kFirstSplitForecastTime),
-                               current_cost + (is_growing ? kMaxForecastShardCount * target_cost : 0));
+  const double cost =
+      std::min(model_.estimate_cost(shard, is_starting ? kStartingStoryForecastTime : kGrowingStoryForecastTime),
+               current_cost + (is_growing ? kMaxForecastShardCount * target_cost : 0));
   split_shard(shard, count_successors(cost, target_cost), cost);
 }
 
