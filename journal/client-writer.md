@@ -57,3 +57,30 @@ One story on a local three-keeper cluster, on a 32-core machine with other load 
 | Python `replay`, two runs | 1,000 B | 522,000 and 310,000 | |
 
 No client thread was saturated while appending, so the limit was the cluster or the writer's 8 MiB in flight per shard.
+
+## Routing by writer, and the tick
+
+All runs shared an overloaded 32-core machine. "Before" lacks registration, the tick, the narrow window and small frames.
+
+One run with UUIDs, offered 50,000 events/s on a story with four shards, stored 540-930 a second before (two runs), and all of
+them afterwards (three runs). Bulk appends reached 170,000-288,000 a second before and 164,000-321,000 afterwards, in six
+alternating runs each, which resolves no difference.
+
+A caller that blocks on a writer ends its wait for the tick. If the last request is on the keeper by then, an empty request behind
+it makes the keeper write its entry, so flushing needs no message of its own.
+
+`bench/run_fleet_clients.py --rate 10000 --writers 50 --stories 15 --zipf-exponent 0 --readers 15 --threads 2`, three runs side by side:
+
+| | Before | After |
+|---|---|---|
+| Time-to-final p50, ms: C++; Python; command line | 26-30; 26-27; 24-28 | 10-13; 11-12; 10-11 |
+| The same, p99 | 41-52; 44-54; 37-59 | 20-30; 22-44; 16-22 |
+| Writer at 200 events/s, % of a core: Python; command line | 4.1-4.9; 4.5-6.3 | 3.4-4.4; 3.9-4.9 |
+| Command line follower, % of a core | 2.4-3.1 | 2.7-3.4 |
+| Lone append, p50 in ms | 1.9-5.2 | 1.7-2.0 |
+| Lone claim | 2.6-5.4 | 1.8-2.2 |
+| Append and flush | 2.3-5.0 | 1.7-2.0 |
+
+The goal of 2% is missed here. The profile is flat, and wake-ups are expensive on this machine: a Python loop that only sleeps
+and makes UUIDs at that rate takes 1.7-2.1%. Only the first event of a tick wakes the client's thread. Polling the buffer at each
+tick instead cut its wake-ups from 300 to 240 a second, but not its CPU time (1.8% both ways), so that was dropped.
