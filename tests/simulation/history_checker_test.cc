@@ -70,6 +70,20 @@ TEST_F(HistoryCheckerTest, DetectsReorderedWriter) {
   expect_violation("writer order");
 }
 
+TEST_F(HistoryCheckerTest, AcceptsALaterPredecessorOnlyIfItWasUnansweredAndItsSuccessorIsLost) {
+  std::swap(history.appends[0], history.appends[1]);
+  history.may_lose_data = true;
+  expect_violation("writer order");
+  ReadCall probe{.sources = {"c/s"}, .call_time = make_timestamp(5)};
+  probe.start = make_timestamp(1);
+  probe.end = make_timestamp(2);
+  probe.error = Error{ErrorCode::kDataLoss};
+  history.reads.insert(history.reads.begin(), probe);
+  EXPECT_THAT(check_history(history), testing::Not(testing::Contains(testing::StartsWith("writer order"))));
+  std::swap(history.appends[0].return_time, history.appends[1].return_time);
+  expect_violation("writer order");
+}
+
 TEST_F(HistoryCheckerTest, DetectsStaleNow) {
   const Timestamp end = make_timestamp(2);
   history.reads[0].events.pop_back();

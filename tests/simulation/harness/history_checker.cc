@@ -218,7 +218,11 @@ class HistoryChecker {
   }
 
   void check_writer_order() {
-    std::map<std::pair<uint64_t, std::string>, Timestamp> last_stamps;
+    struct RunCalls {
+      const AppendCall* last = nullptr;
+      const AppendCall* with_highest_stamp = nullptr;
+    };
+    std::map<std::pair<uint64_t, std::string>, RunCalls> runs;
     for (const AppendCall& call : history_.appends) {
       // A call that repeats the id of another call's event has no position in the call order.
       if (!has_own_stamp(call) || reusing_events_.contains(find_event({call.story, call.operation_id}, call.timestamp)))
@@ -227,13 +231,21 @@ class HistoryChecker {
         report_violation("writer order: {} is below seen_through={}", describe_event(make_event(call)),
                          call.seen_through);
       }
-      const Timestamp last_stamp =
-          std::exchange(last_stamps[{call.ordered_writer, call.content.run_id}], call.timestamp);
-      if (call.ordered_writer != 0 && call.timestamp <= last_stamp) {
-        report_violation("writer order: {} is not after its predecessor at {}", describe_event(make_event(call)),
-                         last_stamp);
-      }
+      if (call.ordered_writer == 0) continue;
+      RunCalls& run = runs[{call.ordered_writer, call.content.run_id}];
+      if (run.last != nullptr) check_call_order(*run.last, call);
+      if (run.with_highest_stamp != run.last) check_call_order(*run.with_highest_stamp, call);
+      if (run.last == nullptr || call.timestamp > run.with_highest_stamp->timestamp) run.with_highest_stamp = &call;
+      run.last = &call;
     }
+  }
+
+  void check_call_order(const AppendCall& predecessor, const AppendCall& call) {
+    if (call.timestamp > predecessor.timestamp) return;
+    // If both events are lost before the predecessor's acknowledgement arrives, its retry stores it as a new event.
+    if (predecessor.return_time > call.return_time && is_lost(make_event(call))) return;
+    report_violation("writer order: {} is not after its predecessor at {}", describe_event(make_event(call)),
+                     predecessor.timestamp);
   }
 
   void check_returned_events(const ReadCall& read) {

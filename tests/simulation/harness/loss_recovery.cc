@@ -27,8 +27,8 @@ std::vector<Timestamp> list_piece_bounds(const History& history, const std::stri
 
 using StoryTime = std::pair<std::string, Timestamp>;
 
-// Returns the events whose id also has a later one.
-std::vector<StoryTime> list_repeated_events(const History& history) {
+// Returns the events whose id also has a later one, and those that precede an earlier call's event of their run.
+std::vector<StoryTime> list_superseded_events(const History& history) {
   std::map<std::pair<std::string, std::string>, std::set<Timestamp>> timestamps_by_id;
   for (const AppendCall& call : history.appends) {
     if (!call.error) timestamps_by_id[{call.story, call.operation_id}].insert(call.timestamp);
@@ -41,6 +41,13 @@ std::vector<StoryTime> list_repeated_events(const History& history) {
   for (auto& [key, timestamps] : timestamps_by_id) {
     timestamps.erase(std::prev(timestamps.end()));
     for (const Timestamp timestamp : timestamps) events.emplace_back(key.first, timestamp);
+  }
+  std::map<std::pair<uint64_t, std::string>, Timestamp> highest_stamps;
+  for (const AppendCall& call : history.appends) {
+    if (call.error || call.supplied_timestamp || call.is_duplicate || call.ordered_writer == 0) continue;
+    Timestamp& highest_stamp = highest_stamps[{call.ordered_writer, call.content.run_id}];
+    if (call.timestamp < highest_stamp) events.emplace_back(call.story, call.timestamp);
+    highest_stamp = std::max(highest_stamp, call.timestamp);
   }
   return events;
 }
@@ -105,7 +112,7 @@ Result<void> Simulation::recover_from_loss(int max_round_count) {
 void Simulation::read_repeated_events() {
   std::set<StoryTime> read_events;
   for (bool has_read = true; std::exchange(has_read, false);) {
-    for (const auto& [story, timestamp] : list_repeated_events(workload_.history)) {
+    for (const auto& [story, timestamp] : list_superseded_events(workload_.history)) {
       if (!read_events.emplace(story, timestamp).second) continue;
       std::ignore = replay_stories({story}, {.start = timestamp, .end = timestamp + 1ns, .timeout = 30s});
       has_read = true;
