@@ -1,7 +1,7 @@
 # The packets of followers, and catching up
 
-All runs on one machine shared it with other work (load average 40-90 on 32 cores), and alternated old and new. Counts are
-meaningful, and latencies only as differences.
+Each table has three alternating runs. The first two are from an otherwise idle machine of 32 cores. The third and the replays
+shared their machine with other work, at a load average near 60.
 
 ## Many quiet stories
 
@@ -16,13 +16,14 @@ the leader.
 
 | 8 keepers, 90 readers, 2,000 stories, 30,000 events/s | Before | After |
 |---|---|---|
-| Read and watch requests per keeper and second | 2,740, 3,270, 3,270 | 4,040, 4,420, 4,310 |
-| Socket sends per keeper and second, less append requests | 2,160, 2,770, 2,910 | 2,470, 2,670, 2,740 |
-| Median time-to-final, less the median acknowledgement | 36, 19, 18 ms | 12, 1, 8 ms |
+| Read and watch requests per keeper and second | 4,420-4,470 | 4,870-4,930 |
+| Socket sends per keeper and second, less append requests | 4,190-4,230 | 3,130-3,160 |
+| Keepers' µs per event | 89-96 | 78-83 |
+| p99 time-to-final | 23 ms | 18-19 ms |
+| Worst freeze | 106-107 ms | 87-89 ms |
 
-So with three shards per reader and partition this gains latency, but no packets, and costs more requests. Idle progress alone
-takes 1,125 packets a second here, and would take 2,700 with 900 readers and 20,000 stories. That floor remains as long as idle
-stories advance every 100 ms and are placed without regard to their readers.
+Idle progress alone takes 1,125 packets a second here, and would take 2,700 with 900 readers and 20,000 stories. That floor
+remains as long as idle stories advance every 100 ms and are placed without regard to their readers.
 
 **Not built: one long poll that carries the pages of all shards of a partition.** It would leave one follow protocol instead of
 two. But at the target size it turns 22 polls into 19, and a follow of thousands of stories would have to list every position
@@ -37,9 +38,14 @@ waiting readers when a request arrived, which is just after a commit has release
 
 | 8 shards on 8 keepers, 60,000 events/s, 100 filtered followers | A page per commit | Paced |
 |---|---|---|
-| Read requests per keeper and second | 4,360, 7,300, 2,630 | 1,620, 2,010, 1,410 |
-| Cores per keeper | 0.35, 0.37, 0.32 | 0.32, 0.31, 0.27 |
-| Median time-to-final of the filtered followers, less that of the unfiltered one | 34, 16, 82 ms | 58, 47, 117 ms |
+| Read requests per keeper and second | 16,700-18,500 | 2,820-2,830 |
+| Cores per keeper | 0.53-0.57 | 0.42-0.43 |
+| The keepers' mean tick | 18-20 ms | 10 ms |
+| Unfiltered follower: median, p99 | 26-28, 45-46 ms | 17, 25 ms |
+| Filtered followers: median, p99 | 32-35, 50-52 ms | 39-40, 60-61 ms |
+
+At full size, the median keeper's read and watch requests fell from 1,670 to 1,030 a second, and the busiest keeper's reads from
+4,370 to 2,270. That is one run each, with other changes in between.
 
 The first version paced a follow after any event, which delayed a lone event by up to an interval. It now takes two pages with
 events in short succession.

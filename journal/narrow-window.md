@@ -28,16 +28,17 @@ earlier. Id horizons and `window_start` therefore use `get_window_start`, which 
 
 ## Gain
 
-3 keepers, 250 writers, 38 stories and readers, 50,000 events/s, a 20 ms tick. Three alternating runs of one program, on a
-machine that other work had overloaded, so the distance from the acknowledgement says more than the totals.
+3 keepers, 250 writers, 38 stories and readers, 50,000 events/s, with the tick. Three alternating runs of 5 s on an otherwise
+idle machine of 32 cores. Each row adds one change.
 
-| Milliseconds | `stories.acceptance_window=15ms` | Narrow |
-|---|---|---|
-| Median time-to-final, less the median acknowledgement | 24, 20, 18 | 6, 6, 0 |
-| p99 time-to-final | 242, 211, 112 | 223, 199, 71 |
+| Variant | Median time-to-final, ms | p99, ms | Pages per keeper and second | Keepers' µs per event |
+|---|---|---|---|---|
+| A window of 15 ms, and pages of at least 10 ms | 33, 31, 35 | 53, 45, 52 | 930-1,000 | 25-28 |
+| One page per commit | 27, 27, 27 | 36, 35, 35 | 1,450-1,470 | 26-28 |
+| A narrow window | 10, 10, 10 | 16, 16, 16 | 1,450-1,460 | 26-27 |
 
-One page per commit replaced `keeper.page_interval` and `keeper.shard_pages_per_second`. By itself it was measured only on a
-prototype without a tick, where an interval of 1 ms instead of 10 ms lowered p99 from 21 to 14 ms at the same CPU time.
+In the first and third run of the first row, one keeper chose the 20 ms tick, so the second run is the fair comparison: one page
+per commit gains 9 ms at p99. It replaced `keeper.page_interval` and `keeper.shard_pages_per_second`.
 
 ## Deliberate bugs
 
