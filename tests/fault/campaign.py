@@ -7,6 +7,7 @@ share machines that fail together.
 
 import argparse
 import contextlib
+import json
 import random
 import shutil
 import tempfile
@@ -15,6 +16,7 @@ from pathlib import Path
 
 from fault.fault_cluster import run_fault_cluster
 from fault.file_damage import LOG_END_DAMAGES, flip_bit, list_data_files, list_wal_files, truncate_file
+from fault.mechanism_counter import MechanismCounter
 from fault.network import PrivateNetwork, can_filter_packets
 from fault.recorded_load import run_checked_load
 
@@ -55,6 +57,8 @@ class RandomFaults:
             self.fail_machine: 4 if self.cluster.machines else 0,
             self.replace_machine_disks: 2 if self.cluster.machines else 0,
             self.reshard_stories: 3,
+            self.fail_id_owner: 5,
+            self.fail_id_holders: 3,
             self.lose_recent_uploads: 2,
             self.step_clock: 2,
             self.restart_with_wrong_clocks: 2,
@@ -109,8 +113,32 @@ class RandomFaults:
         with keep_fault(argument):
             time.sleep(self.generator.uniform(0.1, 4))
 
-    def damage_disk(self):
-        name = self.generator.choice(self.storage_nodes)
+    def fail_id_owner(self):
+        """Makes the leader of a story's first shard fail, during or after a split or join."""
+        story = f"fault/shared-{self.generator.randrange(3)}"
+        name = self.cluster.list_members(story)[0]
+        network_faults = [self.network.keep_isolated, self.network.keep_replies_dropped] if self.network else []
+        keep_fault = self.generator.choice(self.list_faults(name) + network_faults)
+        self.reshard_story(story)
+        self.sleep_randomly()
+        print_step(keep_fault.__name__, name, "(id owner)")
+        with keep_fault(name):
+            self.sleep_randomly()
+            if self.generator.random() < 0.5:
+                self.reshard_story(story)
+
+    def fail_id_holders(self):
+        mergers = self.cluster.list_node_names("merger")
+        if self.generator.random() < 0.5:
+            return self.damage_disk(mergers)
+        names = self.generator.sample(mergers, self.generator.randint(1, 2))
+        keep_fault = self.generator.choice(self.list_faults(names[0]))
+        print_step(keep_fault.__name__, *names)
+        with keep_fault(*names):
+            self.fail_id_owner()  # A new leader has no filters, and so looks up every id.
+
+    def damage_disk(self, candidate_names=None):
+        name = self.generator.choice(candidate_names or self.storage_nodes)
         damage = self.generator.choice(["wipe", "restore", "flip_bit", "truncate"])
         file_fraction, offset_fraction = self.generator.random(), self.generator.random()
         self.cluster.wait_until_healthy()
@@ -178,9 +206,12 @@ class RandomFaults:
     def reshard_stories(self):
         """Only starts the changes, so that they race the next fault."""
         for prefix in ["fault/quiet", "fault/shared"]:
-            story, shard_count = f"{prefix}-{self.generator.randrange(3)}", self.generator.choice([1, 2, 3, 8, 20])
-            print_step("reshard", story, shard_count)
-            self.cluster.start_change("story", "reshard", story, f"--shards={shard_count}")
+            self.reshard_story(f"{prefix}-{self.generator.randrange(3)}")
+
+    def reshard_story(self, story):
+        shard_count = self.generator.choice([1, 2, 3, 8, 20])
+        print_step("reshard", story, shard_count)
+        self.cluster.start_change("story", "reshard", story, f"--shards={shard_count}")
 
     def step_clock(self):
         name = self.generator.choice(self.servers)
@@ -244,10 +275,13 @@ def run_round(directory, seed, duration_seconds, events_per_second, network):
             network.attach_cluster(cluster)
         with run_checked_load(cluster, events_per_second, recorder_options=["--extended"]) as load:
             faults = RandomFaults(generator, load, network)
+            mechanisms = MechanismCounter(cluster)
             deadline = time.monotonic() + duration_seconds
             while time.monotonic() < deadline:
                 faults.inject_fault()
+                mechanisms.sample_nodes()
     counts = load.outcome_counts
+    print_step("counts", json.dumps(counts | mechanisms.get_counts()))
     print_step(f"PASS seed {seed}: {counts['stored_events']} events stored, {counts['read_events']} read")
 
 

@@ -48,11 +48,12 @@ void run_extended_workload(const std::stop_token& stop, Workload& workload, cons
   RecordingClient follow_client(follow_connection, workload.recording);
   RecordingClient idle_client(idle_connection, workload.recording);
   std::deque<std::jthread> threads;
-  for (auto* run : {run_bulk_appends, run_quiet_appends, run_deletions})
+  for (auto* run : {run_bulk_appends, run_quiet_appends, run_deletions, run_id_races, run_stored_retries})
     threads.emplace_back(run, stop, std::ref(workload));
   for (int count = 0; count < kIdleFollowCount; ++count) {
     threads.emplace_back(run_idle_follows, stop, std::ref(workload), std::ref(follow_client));
   }
+  threads.emplace_back(run_widenings, stop, std::ref(workload), std::ref(follow_client));
   run_idle_client(stop, workload, idle_client);
 }
 
@@ -67,6 +68,7 @@ void run_workload(const RecorderOptions& options, Duration duration, Recording& 
   std::vector<std::jthread> threads;
   if (options.is_extended) {
     create_quiet_stories(workload);
+    workload.widening_time = std::chrono::steady_clock::now() + 60s;
     threads.emplace_back(run_extended_workload, std::ref(workload), connect_or_throw(options.endpoint),
                          connect_or_throw(options.endpoint));
   }
@@ -107,7 +109,8 @@ int main(int argc, char** argv) {
   app.add_option("--rate", options.events_per_second, "Events per second")->check(CLI::PositiveNumber);
   app.add_option("--output", options.output_path, "History file to write")->required();
   app.add_option("--chronicle", options.chronicle, "Chronicle that only the recorders of this run use");
-  app.add_flag("--extended", options.is_extended, "Add bulk appends, idle follows, an idle client and story deletions");
+  app.add_flag("--extended", options.is_extended,
+               "Add id races, window widenings, bulk appends, idle clients and story deletions");
   CLI11_PARSE(app, argc, argv);
   try {
     storylog::fault::record_history(options);

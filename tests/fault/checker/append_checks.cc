@@ -5,8 +5,12 @@
 namespace storylog::fault {
 namespace {
 
+constexpr Duration kOldIdAge = std::chrono::seconds(15);  // Keepers have usually trimmed such an event.
+
 bool is_valid_outcome(const AppendRecord& append) {
-  if (append.error == ErrorCode::kOperationIdConflict) return append.type == AppendType::kConflict;
+  if (append.error == ErrorCode::kOperationIdConflict) {
+    return append.type == AppendType::kConflict || append.type == AppendType::kRacedId;
+  }
   // A stored id must be answered with its original timestamp, whichever timestamp the call supplied.
   if (append.error == ErrorCode::kOutsideAcceptanceWindow) {
     return append.supplied_timestamp != kNoTimestamp && !append.has_stored_id();
@@ -29,6 +33,8 @@ void check_reply(const AppendRecord& append, const StoredEvent& stored, Report& 
   } else if (append.error == kSuccess) {
     require(has_same_content, "the acknowledged content is not that of ");
     require(append.is_duplicate || !append.has_stored_id(), "`duplicate` is false for ");
+    require(append.is_duplicate || stored.origin == &append || !stored.origin->is_first_acknowledgement(),
+            "`duplicate` is false in two calls for ");
   } else {
     require(!has_same_content, "the conflicting content is that of ");
   }
@@ -42,7 +48,8 @@ void check_stored_event(const StoredEvent& stored, Report& report) {
     report.add_violation(kNoSilentReordering, format_event(stored) + " was outside the acceptance window");
   }
   if (append.supplied_timestamp == kNoTimestamp) {
-    if (stored.timestamp <= append.observed_timestamp && append.error == kSuccess) {
+    const bool may_repeat_other_call = append.type == AppendType::kRacedCopy && append.is_duplicate;
+    if (stored.timestamp <= append.observed_timestamp && append.error == kSuccess && !may_repeat_other_call) {
       report.add_violation(kWriterOrder, format_event(stored) + " is not later than what its client had observed");
     }
   } else if (stored.timestamp != append.supplied_timestamp) {
@@ -74,6 +81,7 @@ void check_appends(const History& history, const StoredLog& log, Report& report)
       continue;
     }
     if (has_reply) check_reply(append, *stored, report);
+    if (has_reply && append.observed_timestamp > stored->timestamp + kOldIdAge) ++report.counts["replies_for_old_ids"];
     if (stored->origin != &append) continue;
     check_stored_event(*stored, report);
     if (append.ordered_writer_id != 0 && append.error == kSuccess) {

@@ -22,6 +22,15 @@ void check_final_reads_exist(const History& history, Report& report) {
   }
 }
 
+int64_t count_widened_stories(const History& history) {
+  std::set<std::string_view> stories;
+  for (const AppendRecord& append : history.appends) {
+    const bool is_accepted_timestamp = append.type == AppendType::kNearWindow && append.error == kSuccess;
+    if (is_accepted_timestamp && append.story.find("/widened-") != std::string::npos) stories.insert(append.story);
+  }
+  return std::ssize(stories);
+}
+
 }  // namespace
 
 Report check_histories(std::span<const History> histories) {
@@ -39,6 +48,7 @@ Report check_histories(std::span<const History> histories) {
     check_final_reads_exist(history, report);
     check_appends(history, log, report);
     check_reads(history, log, report);
+    report.counts["widened_stories"] += count_widened_stories(history);
     count_records(history.appends);
     count_records(history.reads);
   }

@@ -18,7 +18,10 @@ StoredEvent make_stored_event(const AppendRecord& origin, Timestamp timestamp) {
 void collect_events(const History& history, std::vector<StoredEvent>& events, Report& report) {
   boost::unordered_flat_map<ContentId, const AppendRecord*> origins(history.appends.size());
   for (const AppendRecord& append : history.appends) {
-    if (!append.is_retry()) origins[append.content_id] = &append;
+    if (append.is_retry()) continue;
+    // Of several calls that raced with one content, the origin is one that may have stored it.
+    const AppendRecord*& origin = origins[append.content_id];
+    if (origin == nullptr || origin->is_refused() || append.is_first_acknowledgement()) origin = &append;
   }
   for (const ReadRecord& read : history.reads) {
     if (read.type != ReadType::kFinal) continue;

@@ -137,6 +137,28 @@ TEST_F(CheckerTest, AcceptsClaimWithOneWinner) {
   EXPECT_THAT(list_failed_checks(), IsEmpty());
 }
 
+TEST_F(CheckerTest, AcceptsRaceWithOneStoredEvent) {
+  first_.type = AppendType::kRacedCopy;
+  first_.error = ErrorCode::kUnavailable;
+  add_call_with_first_id(AppendType::kRacedCopy).content_id = first_.content_id;
+  add_call_with_first_id(AppendType::kRacedId).error = ErrorCode::kOperationIdConflict;
+  EXPECT_THAT(list_failed_checks(), IsEmpty());
+}
+
+TEST_F(CheckerTest, DetectsTwoFirstAcknowledgements) {
+  AppendRecord& copy = add_call_with_first_id(AppendType::kRacedCopy);
+  copy.content_id = first_.content_id;
+  copy.is_duplicate = false;
+  EXPECT_THAT(list_failed_checks(), ElementsAre(kExactlyOnce));
+}
+
+TEST_F(CheckerTest, DetectsStoredEventWhoseCopiesWereAllRefused) {
+  AppendRecord& copy = add_call_with_first_id(AppendType::kRacedCopy);
+  copy.content_id = first_.content_id;
+  first_.error = copy.error = ErrorCode::kUnavailable;
+  EXPECT_THAT(list_failed_checks(), ElementsAre(kRefusedMeansAbsent));
+}
+
 TEST_F(CheckerTest, DetectsLostAcknowledgedEvent) {
   stored_["c/b"].clear();
   EXPECT_THAT(list_failed_checks(), ElementsAre(kDurable));

@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::array kAppendTypeNames = {"generated_id", "chosen_id",        "short_timeout", "after_idle_period",
                                          "near_window",  "outside_window",   "stored_retry",  "unknown_retry",
-                                         "conflict",     "refused_id_reuse", "claim"};
+                                         "conflict",     "refused_id_reuse", "claim",         "raced_id",
+                                         "raced_copy"};
 constexpr std::array kReadTypeNames = {"replay", "follow", "resumed_follow", "final"};
 constexpr std::array kTierSuffixes = {"", "_keeper", "_merged", "_archive"};
 

@@ -28,6 +28,8 @@ enum class AppendType : uint8_t {
   kConflict,        // Sends new content with the id of an event that a read returned.
   kRefusedIdReuse,  // Sends new content with the id of a refused call.
   kClaim,
+  kRacedId,    // Sends new content with an id that other writers send at the same time.
+  kRacedCopy,  // Sends an event that the recorder's other clients send at the same time.
 };
 
 struct AppendRecord {
@@ -49,6 +51,7 @@ struct AppendRecord {
   bool has_new_id() const { return type <= AppendType::kOutsideWindow; }
   bool has_stored_id() const { return type == AppendType::kStoredRetry || type == AppendType::kConflict; }
   bool is_retry() const { return type == AppendType::kStoredRetry || type == AppendType::kUnknownRetry; }
+  bool is_first_acknowledgement() const { return error == kSuccess && !is_duplicate; }
   bool is_refused() const { return error != kSuccess && error != ErrorCode::kOutcomeUnknown; }
   auto tie_fields() {
     return std::tie(type, content_id, story, operation_id, ordered_writer_id, supplied_timestamp, observed_timestamp,

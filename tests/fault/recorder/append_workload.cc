@@ -10,7 +10,6 @@
 namespace storylog::fault {
 namespace {
 
-constexpr Duration kAppendTimeout = 45s;
 // Every recorder reads the shared stories in full at the end, so their rate is limited.
 constexpr int64_t kMaxSharedEventsPerSecond = 2000;
 
@@ -22,20 +21,13 @@ std::string format_chosen_id(ContentId content_id, int64_t run_index) {
   return fmt::format("{{{:x}}}/{:x}", get_run_key(content_id), content_id);
 }
 
-AppendRecord make_append(Workload& workload, AppendType type, std::string story,
-                         Timestamp supplied_timestamp = kNoTimestamp, int64_t run_index = draw_below(kRunCount)) {
-  AppendRecord append{
-      .type = type,
-      .content_id = workload.recording.allocate_content_id(supplied_timestamp != kNoTimestamp, run_index),
-      .story = std::move(story),
-      .supplied_timestamp = supplied_timestamp,
-  };
-  if (type == AppendType::kGeneratedId || (type != AppendType::kChosenId && draw_one_in(2))) return append;
-  append.operation_id = format_chosen_id(append.content_id, run_index);
-  return append;
+bool must_stay_narrow(const Workload& workload, const std::string& story) {
+  return std::chrono::steady_clock::now() < workload.widening_time &&
+         (story == workload.stories[0] || story == workload.stories[kSharedStoryCount]);
 }
 
 void start_single_append(Workload& workload, AppendRecord append, Duration timeout = kAppendTimeout) {
+  if (append.supplied_timestamp != kNoTimestamp && must_stay_narrow(workload, append.story)) return;
   // After a lost attempt, a future timestamp fails only at the timeout, which would delay the final reads.
   if (append.supplied_timestamp != kNoTimestamp) timeout = 3s;
   RecordingClient& client = workload.draw_client();
@@ -158,6 +150,19 @@ void create_story(Workload& workload, const std::string& story) {
 
 }  // namespace
 
+AppendRecord make_append(Workload& workload, AppendType type, std::string story, Timestamp supplied_timestamp,
+                         int64_t run_index) {
+  AppendRecord append{
+      .type = type,
+      .content_id = workload.recording.allocate_content_id(supplied_timestamp != kNoTimestamp, run_index),
+      .story = std::move(story),
+      .supplied_timestamp = supplied_timestamp,
+  };
+  if (type == AppendType::kGeneratedId || (type != AppendType::kChosenId && draw_one_in(2))) return append;
+  append.operation_id = format_chosen_id(append.content_id, run_index);
+  return append;
+}
+
 void create_stories(Workload& workload) {
   for (size_t index = 0; index < kStoryCount; ++index) {
     const std::string owner = index < kSharedStoryCount ? "shared" : fmt::format("{:x}", workload.recording.get_id());
@@ -226,6 +231,15 @@ void run_bulk_appends(const std::stop_token& stop, Workload& workload) {
 void run_quiet_appends(const std::stop_token& stop, Workload& workload) {
   while (sleep_unless_stopped(stop, draw_duration(5ms, 1s))) {
     start_single_append(workload, make_append(workload, AppendType::kChosenId, workload.draw_quiet_story()));
+  }
+}
+
+void run_stored_retries(const std::stop_token& stop, Workload& workload) {
+  while (sleep_unless_stopped(stop, 50ms)) {
+    for (int64_t count = draw_below(20); count > 0; --count) {
+      if (const auto retry = workload.recording.get_stored_retries().draw_value())
+        start_single_append(workload, *retry);
+    }
   }
 }
 

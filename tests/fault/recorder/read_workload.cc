@@ -40,21 +40,6 @@ EventFilter make_filter(const ReadRequest& request) {
   return filter;
 }
 
-void record_replay(Workload& workload, RecordingClient& client, const ReadRequest& request) {
-  ReplayOptions options{.filter = make_filter(request),
-                        .wait = draw_one_in(2) ? 0s : 1s,
-                        .timeout = kReadTimeout,
-                        .page_bytes = request.page_bytes};
-  if (request.start != kNoTimestamp) options.start = request.start;
-  if (request.end != kNoTimestamp) options.end = request.end;
-  if (request.tier != kAnyTier) options.tier = request.tier;
-  const Reader reader = client.get_client().stories(request.split_paths()).scan(options);
-  const auto deadline = Clock::now() + draw_duration(200ms, kMaxReadDuration);
-  const Result<bool> is_complete =
-      client.record_read(request, reader, [&](const EventBatch&) { return Clock::now() < deadline; });
-  if (is_complete && *is_complete) ++workload.complete_replay_count;
-}
-
 // Chooses a range inside one tier, or at or across the boundary between two.
 void draw_tier_range(ReadRequest& request, Timestamp archived_through, Timestamp merged_through) {
   const Duration length = draw_duration(5ms, 1s);
@@ -86,6 +71,21 @@ FollowPosition draw_position(ReadRequest request, const EventBatch& batch) {
 }
 
 }  // namespace
+
+void record_replay(Workload& workload, RecordingClient& client, const ReadRequest& request) {
+  ReplayOptions options{.filter = make_filter(request),
+                        .wait = draw_one_in(2) ? 0s : 1s,
+                        .timeout = kReadTimeout,
+                        .page_bytes = request.page_bytes};
+  if (request.start != kNoTimestamp) options.start = request.start;
+  if (request.end != kNoTimestamp) options.end = request.end;
+  if (request.tier != kAnyTier) options.tier = request.tier;
+  const Reader reader = client.get_client().stories(request.split_paths()).scan(options);
+  const auto deadline = Clock::now() + draw_duration(200ms, kMaxReadDuration);
+  const Result<bool> is_complete =
+      client.record_read(request, reader, [&](const EventBatch&) { return Clock::now() < deadline; });
+  if (is_complete && *is_complete) ++workload.complete_replay_count;
+}
 
 void run_replays(const std::stop_token& stop, Workload& workload) {
   const Timestamp first_timestamp = workload.draw_client().get_observed_timestamp();

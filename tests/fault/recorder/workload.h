@@ -18,6 +18,7 @@ using std::chrono_literals::operator""us;
 using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
+constexpr Duration kAppendTimeout = 45s;
 constexpr size_t kClientCount = 3;
 constexpr size_t kSharedStoryCount = 3;  // Written by all recorders.
 constexpr size_t kStoryCount = 6;
@@ -32,6 +33,8 @@ struct Workload {
   std::array<std::atomic<int64_t>, kStoryCount> acknowledged_counts{};  // Of bursts, by story.
   std::atomic<int64_t> complete_replay_count = 0;
   std::deque<RecordingClient> clients;
+  // Until then the busiest story of each group gets no supplied timestamp, so that its window stays narrow.
+  std::chrono::steady_clock::time_point widening_time;
 
   RecordingClient& draw_client() { return clients[draw_below(kClientCount)]; }
   const std::string& draw_story() const { return stories[draw_below(kStoryCount)]; }
@@ -44,6 +47,11 @@ inline bool sleep_unless_stopped(const std::stop_token& stop, Duration duration)
   std::unique_lock lock(mutex);
   return !std::condition_variable_any().wait_for(lock, stop, duration, [&] { return stop.stop_requested(); });
 }
+
+// Returns a call with new content. Its id is generated or chosen at random, unless `type` names one of the two.
+AppendRecord make_append(Workload& workload, AppendType type, std::string story,
+                         Timestamp supplied_timestamp = kNoTimestamp, int64_t run_index = draw_below(kRunCount));
+void record_replay(Workload& workload, RecordingClient& client, const ReadRequest& request);
 
 // Fills in `stories`, and appends to each from each client, so that they exist and each client has observed the
 // cluster's time. Throws if that does not succeed.
@@ -73,6 +81,12 @@ void run_idle_client(const std::stop_token& stop, Workload& workload, RecordingC
 // Deletes unrecorded stories of another chronicle, so that mergers rewrite the files that they share with recorded
 // ones.
 void run_deletions(const std::stop_token& stop, Workload& workload);
+// Sends overlapping batches of caller-chosen ids from all clients of all recorders at once.
+void run_id_races(const std::stop_token& stop, Workload& workload);
+// Repeats a few hundred stored events of all ages per second.
+void run_stored_retries(const std::stop_token& stop, Workload& workload);
+// Creates and reshards one story after another, and gives it its first supplied timestamp while it is being read.
+void run_widenings(const std::stop_token& stop, Workload& workload, RecordingClient& follow_client);
 
 // Reads every story that the recording has appended to. Gives up after two minutes without a complete story.
 void read_written_stories(RecordingClient& client, const Recording& recording);
