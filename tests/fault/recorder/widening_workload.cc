@@ -47,7 +47,7 @@ void append_events(const std::stop_token& stop, Workload& workload, const std::s
   for (const auto deadline = Clock::now() + duration;
        Clock::now() < deadline && sleep_unless_stopped(stop, interval);) {
     RecordingClient& client = workload.draw_client();
-    const Timestamp timestamp = client.get_observed_timestamp() + 1us * (draw_below(25'000) - 15'000);
+    const Timestamp timestamp = client.get_observed_timestamp() + draw_duration(5ms, 200ms) - 20ms;
     client.start_append(client.get_client().story(story).writer({.timeout = kCallTimeout}),
                         supplies_timestamps && !draw_one_in(3)
                             ? make_append(workload, AppendType::kNearWindow, story, timestamp)
