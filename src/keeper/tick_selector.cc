@@ -9,23 +9,26 @@ namespace storylog::keeper {
 namespace {
 
 constexpr double kSmoothingSeconds = 0.5;
-constexpr double kEndShare = 0.55;                     // A tick ends below this share of its threshold.
-constexpr double kOverloadUtilizationEndShare = 0.85;  // Doubling the tick does not reduce the bytes.
+constexpr double kEndShare = 0.55;          // A tick ends below this share of its threshold.
+constexpr double kOverloadEndShare = 0.85;  // Doubling the tick does not reduce the bytes, and doubles each entry.
 constexpr Duration kOverloadEndDelay = 3s;
-constexpr int kSmoothedCommitCount = 32;
+constexpr Duration kCommitSmoothingDuration = 2s;
 
 }  // namespace
 
 void TickSelector::count_commit(Duration latency) {
   // The limit keeps a single stall from counting as an overload.
-  mean_commit_latency_ += (std::clamp(latency, 0ns, kOverloadTick) - mean_commit_latency_) / kSmoothedCommitCount;
+  commit_latency_sum_ += std::clamp(latency, 0ns, kOverloadTick);
+  ++commit_count_;
 }
 
 void TickSelector::update_overload(Duration interval) {
-  const bool was_overloaded = tick_ == kOverloadTick;
-  const bool is_overloaded =
-      mean_utilization_ >= thresholds_.overload_utilization * (was_overloaded ? kOverloadUtilizationEndShare : 1) &&
-      mean_commit_latency_ >= thresholds_.overload_commit_latency * (was_overloaded ? kEndShare : 1);
+  const Duration latency = std::exchange(commit_latency_sum_, 0ns) / std::max(std::exchange(commit_count_, 0), 1);
+  const double weight = std::min(1.0 * interval / kCommitSmoothingDuration, 1.0);
+  mean_commit_latency_ += std::chrono::round<Duration>(weight * (latency - mean_commit_latency_));
+  const double share = tick_ == kOverloadTick ? kOverloadEndShare : 1;
+  const bool is_overloaded = mean_utilization_ >= thresholds_.overload_utilization * share &&
+                             mean_commit_latency_ >= thresholds_.overload_commit_latency * share;
   remaining_overload_duration_ =
       is_overloaded ? kOverloadEndDelay : std::max(remaining_overload_duration_ - interval, 0ns);
 }

@@ -32,7 +32,9 @@ class TickSelector {
   void update_overload(Duration interval);
 
   const TickThresholds thresholds_;
-  uint64_t event_count_ = 0;  // Since the last update.
+  uint64_t event_count_ = 0;  // This and the next two are since the last update.
+  int commit_count_ = 0;
+  Duration commit_latency_sum_{};
   double mean_events_per_second_ = 0;
   double mean_utilization_ = 0;
   Duration mean_commit_latency_{};

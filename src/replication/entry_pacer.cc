@@ -25,6 +25,11 @@ MonotonicTime find_next_slot(EntryPacer::Instant after, Duration tick, Slots slo
          (compute_next_tick(shifted_time, slots == Slots::kMain ? tick : tick / 2) - shifted_time);
 }
 
+// Registered appends become ready throughout a tick, and wait for a slot of every shard, so their slots stay close.
+MonotonicTime find_next_shared_slot(EntryPacer::Instant after, Duration tick) {
+  return find_next_slot(after, std::clamp(tick, kShortTick, kLongTick), Slots::kMainAndLate);
+}
+
 }  // namespace
 
 void EntryPacer::set_tick(Duration tick) {
@@ -37,8 +42,10 @@ void EntryPacer::request_entry(EntryTiming timing, Instant now) {
     ++immediate_request_count_;
     return;
   }
-  if (requested_slot_ == MonotonicTime::max()) requested_slot_ = find_next_slot(now, tick_, Slots::kMainAndLate);
-  if (timing == EntryTiming::kSharedTick) shared_tick_end_ = now.monotonic_time + kFrequentClosesDuration;
+  const bool is_shared = timing == EntryTiming::kSharedTick;
+  if (is_shared) shared_tick_end_ = now.monotonic_time + kFrequentClosesDuration;
+  if (requested_slot_ == MonotonicTime::max())
+    requested_slot_ = is_shared ? find_next_shared_slot(now, tick_) : find_next_slot(now, tick_, Slots::kMainAndLate);
 }
 
 void EntryPacer::request_frequent_closes(MonotonicTime now) { frequent_closes_end_ = now + kFrequentClosesDuration; }
@@ -52,9 +59,10 @@ void EntryPacer::record_entry(Instant now) {
 MonotonicTime EntryPacer::get_close_time() const {
   const auto& [entry_time, entry_cluster_time] = last_entry_;
   if (entry_time >= frequent_closes_end_) return entry_time + idle_interval_;
-  const Slots slots = tick_ == 0ns || entry_time < shared_tick_end_ ? Slots::kMainAndLate : Slots::kMain;
+  const bool is_shared = tick_ == 0ns || entry_time < shared_tick_end_;
   const Instant after{entry_time + kSlotTolerance, entry_cluster_time + kSlotTolerance};
-  return std::max(find_next_slot(after, std::max(tick_, kShortTick), slots), entry_time + kMinEntryGap);
+  return std::max(is_shared ? find_next_shared_slot(after, tick_) : find_next_slot(after, tick_, Slots::kMain),
+                  entry_time + kMinEntryGap);
 }
 
 MonotonicTime EntryPacer::get_due_time(bool has_uncommitted_entry) const {

@@ -69,9 +69,10 @@ void ShardSender::flush_events() {
 }
 
 // A second unanswered request costs the keeper a TCP ACK, so a batch waits for the reply, but at most half a tick.
+// On a split story, that delay and the registration would make every later request miss its slot too.
 MonotonicTime ShardSender::get_send_time(const AppendBatch& batch) const {
   if (!waits_for_tick(batch)) return MonotonicTime::min();
-  return batch.tick_time.value() + (in_flight_count_ > 0 ? tick_ / 2 : 0ns);
+  return batch.tick_time.value() + (in_flight_count_ > 0 && shard_.hash_range == HashRange() ? tick_ / 2 : 0ns);
 }
 
 void ShardSender::send_batches() {

@@ -148,6 +148,23 @@ TEST_F(TickWriterTest, RequestWaitsAtMostHalfATickForThePreviousReply) {
   expect_stored_once_in_run_order();
 }
 
+TEST_F(TickWriterTest, RequestsToASplitStoryDoNotWaitForReplies) {
+  routes_by_writer = true;
+  reshard_story(4);
+  append_numbered_events(1);
+  wait_for_results();
+  const size_t first_index = events.size();
+  commit_delay = 50ms;
+  for (int index = 0; index < 25; ++index) {
+    append_numbered_events(1);
+    simulator.run_for(3ms);
+  }
+  wait_for_results();
+  ASSERT_EQ(events.size(), first_index + 25);
+  for (const StoredEvent& event : std::span(events).subspan(first_index))
+    EXPECT_LT(event.timestamp.time_since_epoch() % tick, 1ms);
+}
+
 TEST_F(TickWriterTest, FlushSendsOnlyTheEarlierEventsAtOnce) {
   append_numbered_events(2);
   simulator.run_for(1ms);

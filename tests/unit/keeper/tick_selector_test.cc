@@ -40,10 +40,21 @@ TEST_F(TickSelectorTest, OverloadNeedsABusyMachineAndSlowCommitsAndEndsLate) {
   commit_latency_ = 25ms;
   EXPECT_EQ(apply_load(15000, 0.4), kLongTick);
   EXPECT_EQ(apply_load(15000, 0.85, 500ms), kOverloadTick);
-  commit_latency_ = 10ms;
+  commit_latency_ = 14ms;
   EXPECT_EQ(apply_load(15000, 0.6, 10s), kOverloadTick);
-  EXPECT_EQ(apply_load(15000, 0.4, 2s), kOverloadTick);
-  EXPECT_EQ(apply_load(15000, 0.4, 2s), kLongTick);
+  commit_latency_ = 10ms;
+  EXPECT_EQ(apply_load(15000, 0.6, 2s), kOverloadTick);
+  EXPECT_EQ(apply_load(15000, 0.6, 2s), kLongTick);
+}
+
+TEST_F(TickSelectorTest, PeriodicStallsAreNoOverload) {
+  for (int round = 0; round < 10; ++round) {
+    commit_latency_ = 7ms;
+    apply_load(15000, 0.7, 1700ms);
+    commit_latency_ = 100ms;
+    EXPECT_EQ(apply_load(15000, 1, 300ms), kLongTick);
+  }
+  EXPECT_EQ(apply_load(15000, 1, 1s), kOverloadTick);
 }
 
 TEST_F(TickSelectorTest, IgnoresOneBusyInterval) {

@@ -35,7 +35,7 @@ TEST_F(BatchingTest, RequestsAndClosesShareOneEntryPerTick) {
   }
 }
 
-// Times are relative to a multiple of kLongTick in cluster time.
+// Times are relative to a multiple of all ticks in cluster time.
 class EntryPacerTest : public testing::Test {
  protected:
   static constexpr MonotonicTime kStartTime{1234567us};
@@ -92,6 +92,16 @@ TEST_F(EntryPacerTest, SharedTickClosesAtBothSlots) {
   EXPECT_EQ(get_due_time(), 37500us);
   pacer_.set_tick(kShortTick);
   EXPECT_EQ(get_due_time(), 32500us);
+}
+
+TEST_F(EntryPacerTest, SharedOverloadTickKeepsTheSlotsOfTheLongTick) {
+  pacer_.set_tick(kOverloadTick);
+  record_entry(17500us);
+  request_entry(kTick, 19ms);
+  EXPECT_EQ(get_due_time(), 37500us);
+  record_entry(57500us);
+  request_entry(kSharedTick, 59ms);
+  EXPECT_EQ(get_due_time(), 67500us);
 }
 
 TEST_F(EntryPacerTest, StoppedClusterClockNeitherStopsNorFloodsTheCloses) {
