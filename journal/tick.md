@@ -51,5 +51,33 @@ The bold rows were kept. The first row overstates the gain over the previous rel
 - **Acknowledgements are not coalesced, and the second follower gets no batches.** Neither was built. In a skeleton of the data
   path, one acknowledgement per 100 ms removed only 7% of the packets. Replication is now 5% of a keeper's sends.
 
-In the simulation, a paused leader freezes its stories for at most 260 ms, without a tick and with the long one. The deliberate
-bug `acknowledge_before_slot` failed 16 of the first 50 seeds.
+The deliberate bug `acknowledge_before_slot` failed 16 of the first 50 simulation seeds.
+
+## At full size
+
+Three single runs on 80 keepers of two cores. Other changes landed between them, so no column isolates one of these.
+
+| Run | Policy | Packets a second of the median keeper at the peak, both ways | Ack p99 at normal load; at the peak, ms |
+|---|---|---|---|
+| 1 | At most 20 ms; four requests in flight | 15,100 | 74; 410 |
+| 2 | A 40 ms level; one request in flight | 10,900 | 121; 147 |
+| 3 | A request waits at most half a tick for the previous reply | | 90; 143 |
+
+- **Pipelining costs packets.** In run 1, a quarter of a keeper's packets were no socket sends: the kernel acknowledges a second
+  unanswered request at once. On one machine, waiting for the reply removed 57% of the pure ACKs and 15% of all segments (one run).
+  An unlimited wait probably caused run 2's tail at normal load.
+- **That wait is wrong for split stories.** In run 3, many keepers took over 30 ms for 20-70% of their requests, with commits of 5-12 ms.
+  The likely cause is that a delayed request misses the registration and the slot, and so delays the next one. Such writers no longer
+  wait, and their slots stay 10 ms apart.
+- **The first overload rule was too eager.** It averaged 32 commits, so any stall started it. It ended below 8 ms, but the larger entries
+  commit in 9-12 ms, so most keepers stayed at 40 ms. It now averages 2 s and ends below 13 ms. This and the previous change came after run 3.
+- **Mergers' reads do not cause the tail.** They come every 5 s. p99 instead alternates by about 35 ms with a period of 2 s, and so does the CPU time
+  that the machines spend outside the process.
+
+## Failover
+
+A long tick adds to the freeze: 338 ms through a pause on 30 machines. A leader that sends nothing is therefore suspected after three
+quarters of the timeout. One that is only busy still sends entries, and keeps the whole timeout. The simulation's worst freeze at the 40 ms
+tick fell from 277 to 236 ms. In run 3, the new leader took over about 205 ms after a pause, but the hot story still froze for 417 ms. One
+leader on a machine with stolen CPU time was replaced without a fault in 50 s of peak load, and one partition changed its
+leader five times in 3 s while all clients connected. Whether the full timeout would have prevented those is unknown.
