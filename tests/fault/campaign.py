@@ -116,7 +116,7 @@ class RandomFaults:
     def fail_id_owner(self):
         """Makes the leader of a story's first shard fail, during or after a split or join."""
         story = f"fault/shared-{self.generator.randrange(3)}"
-        name = self.cluster.list_members(story)[0]
+        name = self.cluster.wait_for_leader(story)
         network_faults = [self.network.keep_isolated, self.network.keep_replies_dropped] if self.network else []
         keep_fault = self.generator.choice(self.list_faults(name) + network_faults)
         self.reshard_story(story)

@@ -35,6 +35,10 @@ def is_stopped(pid):
         return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
 
 
+def get_first_leader(description):
+    return description["shards"][0]["leader"] if description["shards"] else None
+
+
 def has_three_members(description):
     return description["shards"] and len(description["shards"][0]["members"]) == 3
 
@@ -101,6 +105,9 @@ class FaultCluster(LocalCluster):
         """Waits until the story's first shard has three keepers, and returns them, the leader first."""
         description = self.wait_for_record(has_three_members, "story", "describe", story)
         return description["shards"][0]["members"]
+
+    def wait_for_leader(self, story):
+        return get_first_leader(self.wait_for_record(get_first_leader, "story", "describe", story))
 
     def wait_for_watermark(self, story, watermark):
         """Waits until `watermark`, such as "archived_through", reaches the story's present complete_through."""
