@@ -202,8 +202,14 @@ bool SynchronizedClock::try_initialize(MonotonicTime now) {
     reference_error_ = std::ranges::max(readings, {}, &ClockReading::error).error;
     return true;
   }
-  if (is_reference() && !has_saved_start_time_ && now >= next_cold_start_time_) prepare_cold_start(now);
-  return has_saved_start_time_;
+  if (!is_reference() || has_saved_start_time_) return has_saved_start_time_;
+  if (now >= next_cold_start_time_) {
+    prepare_cold_start(now);
+  } else if (next_cold_start_time_ != MonotonicTime::max()) {
+    // The last attempt may have failed because a node that is no source has saved the time.
+    sampler_.replace_random_peer(registered_nodes_);
+  }
+  return false;
 }
 
 std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime now) const {

@@ -176,6 +176,31 @@ TEST_F(SynchronizedClockTest, IsolatedMachineDoesNotConfirmItsOwnWallClock) {
   EXPECT_LT(measure_error_ms(), 50);
 }
 
+TEST_F(SynchronizedClockTest, StartingNodesFindTheOnlyRunningOnes) {
+  std::vector<std::string> names = {"coordinator-0"};
+  for (int index = 3; index < 9; ++index) names.push_back(fmt::format("keeper-{}", index));
+  stop_node("coordinator-0");
+  start_nodes(names);
+  for (const std::string& name : names) {
+    stop_node(name);
+    for (const char* peer : {"keeper-0", "keeper-1", "keeper-2"}) simulator.get_network().cut_link(name, peer);
+  }
+  // A saved time that keeps changing prevents a cold start.
+  const auto run_and_save_time = [this](Duration duration) {
+    const auto save_time = [this] {
+      simulator.get_metadata().put_key(kSavedTimeKey, serialize_versioned(SavedTimeRecord{simulator.get_time()}));
+      return false;
+    };
+    simulator.run_until(save_time, duration);
+  };
+  start_processes(names);
+  run_and_save_time(2min);
+  ASSERT_EQ(synchronized_count, 0);
+  simulator.get_network().heal_all();
+  run_and_save_time(10s);
+  EXPECT_EQ(synchronized_count, names.size());
+}
+
 TEST_F(SynchronizedClockTest, MinorityWithOneWrongWallClockWaitsForTheRunningNodes) {
   start_nodes({"coordinator-1", "keeper-3", "keeper-4", "keeper-5"});
   const std::vector<std::string> names = {"coordinator-0", "coordinator-1", "keeper-0"};
