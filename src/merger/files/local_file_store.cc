@@ -9,6 +9,9 @@ namespace storylog {
 namespace {
 
 constexpr size_t kDiskThreadCount = 4;
+// Above both limits, reads would finish after their callers have timed out and added retries to the queue.
+constexpr size_t kMaxPendingReadCount = 64;
+constexpr Duration kMaxReadDelay = 1s;
 constexpr Duration kTableRetryDelay = 5s;
 constexpr Duration kTransferTimeout = 1min;
 constexpr uint64_t kLowSpaceReserveMultiple = 4;
@@ -58,9 +61,19 @@ void LocalFileStore::read_ranges(SegmentFileId file, std::vector<ByteRange> rang
                                  const Callback<std::string>& callback) {
   UploadCopy* copy = find_upload_copy(file);
   if (copy != nullptr) copy->is_suspect = true;
+  const MonotonicTime now = context_.get_monotonic_time();
+  if (read_start_times_.size() > kMaxPendingReadCount && now - *read_start_times_.begin() > kMaxReadDelay) {
+    return post_result(context_.runtime, callback,
+                       make_error(ErrorCode::kOverloaded, "the disk of {} has {} pending reads", context_.self.name,
+                                  read_start_times_.size()));
+  }
   const SegmentDirectory& directory = get_directory(copy != nullptr);
   read_pool_->compute_result(
-      [&directory, file, ranges = std::move(ranges)] { return directory.read_ranges(file, ranges); }, callback);
+      [&directory, file, ranges = std::move(ranges)] { return directory.read_ranges(file, ranges); },
+      [this, callback, start_time = read_start_times_.insert(now)](Result<std::string> bytes) {
+        read_start_times_.erase(start_time);
+        callback(std::move(bytes));
+      });
 }
 
 void LocalFileStore::verify_file(SegmentFileId file, const Callback<SegmentFileTable>& callback) {

@@ -56,7 +56,7 @@ class LocalFileStore {
 
   void write_part(const WriteFilePartRequest& request, const SharedBytes& attachment, const Callback<void>& callback);
 
-  // As in SegmentDirectory.
+  // As in SegmentDirectory. read_ranges is kOverloaded while the disk is far behind.
   void read_ranges(SegmentFileId file, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
   void verify_file(SegmentFileId file, const Callback<SegmentFileTable>& callback);
   void list_stored_files(const Callback<std::vector<SegmentFileId>>& callback);
@@ -94,6 +94,7 @@ class LocalFileStore {
   std::map<SegmentFileId, LocalFile> files_;
   std::set<SegmentFileId> unreadable_files_;                // An I/O error prevents loading their tables.
   std::map<SegmentFileId, MonotonicTime> last_part_times_;  // Of the files that are being received.
+  std::multiset<MonotonicTime> read_start_times_;           // Of the unfinished calls of read_ranges.
   uint64_t available_bytes_ = UINT64_MAX;
   bool is_polling_disk_ = false;
   PeriodicTimer poll_timer_;

@@ -1,4 +1,6 @@
+#include "metadata/keys.h"
 #include "schema/id_messages.h"
+#include "schema/merger_peer_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {
@@ -95,6 +97,27 @@ TEST_F(IdLookup, AnswersRetriedLookupsThatTogetherExceedTheirTimeout) {
   };
   std::ranges::for_each(ids, find_id);
   EXPECT_TRUE(simulator_.run_until([&] { return found_count == ids.size(); }, 20s)) << found_count;
+}
+
+TEST_F(IdLookup, RefusesReadsWhileTheDiskIsFarBehind) {
+  start_cluster();
+  const KeyValue entry = simulator_.get_metadata().get_key(make_node_key("merger-0")).value();
+  const NodeRecord merger = *deserialize_versioned<NodeRecord>(entry.value);
+  const auto count_refusals = [&](Duration duration) {
+    const auto refusal_count = std::make_shared<size_t>();
+    for (int index = 0; index < 200; ++index) {
+      session_->get_rpc_client().call(merger.address, ReadFileRangesRequest{merger.disk}, 1min,
+                                      [refusal_count](const Result<EmptyReply>& reply) {
+                                        if (!reply && reply.error().code == ErrorCode::kOverloaded) ++*refusal_count;
+                                      });
+    }
+    simulator_.run_for(duration);
+    return *refusal_count;
+  };
+  set_merger_job_latency(100ms);
+  EXPECT_EQ(count_refusals(2s), 0);
+  EXPECT_EQ(count_refusals(10s), 200);
+  EXPECT_EQ(count_refusals(2s), 0);
 }
 
 TEST_F(IdLookup, RefusesExcessLookupsAndThenRecovers) {
