@@ -159,13 +159,13 @@ std::vector<std::string> SimulatedDisk::list_directory(const std::string& path) 
 }
 
 void SimulatedDisk::sync_directory(const std::string& path) {
-  for (LinkChange& change : std::exchange(unsynced_changes_, {})) {
-    if (get_parent_path(change.new_path.empty() ? change.old_path : change.new_path) == path) {
-      change.apply_to(durable_files_);
-    } else {
-      unsynced_changes_.push_back(std::move(change));
-    }
-  }
+  // A directory that is rarely synced accumulates many changes, so skipping one must be cheap.
+  std::erase_if(unsynced_changes_, [&](const LinkChange& change) {
+    const std::string& file_path = change.new_path.empty() ? change.old_path : change.new_path;
+    if (!file_path.starts_with(path) || get_parent_path(file_path) != path) return false;
+    change.apply_to(durable_files_);
+    return true;
+  });
 }
 
 void SimulatedDisk::LinkChange::apply_to(FileTable& files) const {
