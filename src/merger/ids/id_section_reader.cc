@@ -7,6 +7,7 @@ namespace storylog {
 namespace {
 
 constexpr uint64_t kMaxTailBytes = 32 * kKiB;
+constexpr uint64_t kMaxSmallSegmentBytes = 8 * kMaxTailBytes;  // Caller-chosen ids take an eighth for 1 KB events.
 
 Result<IdLocationsPointer> decode_sections(const std::vector<IdSection>& sections, std::string_view bytes) {
   auto locations = std::make_shared<std::vector<IdLocation>>();
@@ -53,7 +54,8 @@ void IdSectionReader::fetch_ids(StoryId story, const Extent& extent, const Callb
     locations || !extent.is_archived() ? callback(locations) : read_summary(story, extent, locations.error(), callback);
   };
   // The id sections directly precede the index, so one fetch suffices for a low-rate story.
-  const uint64_t tail_bytes = std::min(extent.bytes.size_bytes, extent.index_size_bytes + kMaxTailBytes);
+  const uint64_t section_bytes = extent.bytes.size_bytes <= kMaxSmallSegmentBytes ? kMaxTailBytes : 0;
+  const uint64_t tail_bytes = std::min(extent.bytes.size_bytes, extent.index_size_bytes + section_bytes);
   tiers_.fetcher.fetch_ranges<SegmentTail>(
       extent, {{extent.bytes.size_bytes - tail_bytes, tail_bytes}}, std::bind_front(decode_tail, story, extent),
       [this, extent, on_decoded](const Result<SegmentTail>& tail) {
