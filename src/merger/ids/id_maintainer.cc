@@ -69,7 +69,7 @@ void IdMaintainer::check_story(StoryId story, const Callback<void>& callback) {
   tiers_.catalog.read_record(story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
     if (!record) return callback(record.error());
     index_.apply_record(story, **record);
-    if (lacks_ids(story, **record)) schedule_repair(story).lacks_ids = true;
+    if (lacks_ids(story, **record)) schedule_repair(story, *record);
     review_slices(story);
     if ((*record)->id_slice_bits > 0 && is_holder({story})) notify_id_holders(tiers_, {{story, *record}}, [] {});
     callback({});
@@ -99,8 +99,11 @@ void IdMaintainer::review_slices(StoryId story) {
     schedule_repair(story);
 }
 
-IdMaintainer::PendingRepair& IdMaintainer::schedule_repair(StoryId story) {
-  return pending_repairs_.try_emplace(story, PendingRepair{tiers_.get_monotonic_time()}).first->second;
+void IdMaintainer::schedule_repair(StoryId story, const CatalogRecordPointer& record) {
+  PendingRepair& repair = pending_repairs_[story];
+  if (repair.first_record) return;
+  repair.start_time = tiers_.get_monotonic_time();
+  repair.first_record = record;
 }
 
 void IdMaintainer::start_repair(StoryId story, const Callback<void>& on_done) {
@@ -109,9 +112,7 @@ void IdMaintainer::start_repair(StoryId story, const Callback<void>& on_done) {
       pending_repairs_.erase(story);
       return on_done({});
     }
-    PendingRepair& repair = pending_repairs_.at(story);
-    repair.last_error = repaired.error().message;
-    repair.lacks_ids &= repaired.error().code != ErrorCode::kDataLoss;  // The scrubber reports the lost segment.
+    pending_repairs_.at(story).last_error = repaired.error();
     tiers_.session.schedule_task(kRetryDelay, [on_done] { on_done({}); });
   };
   tiers_.catalog.read_record(story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
@@ -121,14 +122,13 @@ void IdMaintainer::start_repair(StoryId story, const Callback<void>& on_done) {
 
 void IdMaintainer::repair_story(StoryId story, const CatalogRecordPointer& record, const Callback<void>& callback) {
   index_.apply_record(story, *record);
-  pending_repairs_.at(story).lacks_ids = lacks_ids(story, *record);
+  schedule_repair(story, record);
   const std::vector<IdSlice> slices = list_held_slices(story, record->id_slice_bits);
   const auto extend_slice = [=, this](size_t index, const Callback<void>& on_extended) {
     indexer_.extend_index(slices[index], record->merged_through, MonotonicTime::max(), on_extended);
   };
   run_operations(tiers_.runtime, slices.size(), SIZE_MAX, extend_slice, [=, this](const Result<void>& extended) {
     if (!extended) return callback(extended);
-    pending_repairs_.at(story).lacks_ids = false;
     plan_slice_bits(story) > record->id_slice_bits ? divide_story(story, record, callback)
                                                    : hand_over_slices(story, record, callback);
   });
@@ -207,14 +207,17 @@ uint8_t IdMaintainer::plan_slice_bits(StoryId story) const {
 void IdMaintainer::report_problems(Problems& problems) const {
   const MonotonicTime started_before = tiers_.get_monotonic_time() - kMinReportedDuration;
   const auto is_reported = [&](const auto& entry) {
-    return entry.second.lacks_ids && entry.second.start_time < started_before;
+    const PendingRepair& repair = entry.second;
+    // The scrubber reports a lost segment.
+    if (repair.last_error && repair.last_error->code == ErrorCode::kDataLoss) return false;
+    return repair.start_time < started_before && repair.first_record && lacks_ids(entry.first, *repair.first_record);
   };
   const auto first = std::ranges::find_if(pending_repairs_, is_reported);
   if (first == pending_repairs_.end()) return;
-  const std::string& error = first->second.last_error;
-  problems.push_back(fmt::format("is rebuilding its copy of the operation id index of {} stories, such as story {}{}{}",
+  const std::optional<Error>& error = first->second.last_error;
+  problems.push_back(fmt::format("is rebuilding its copy of the operation id index of {} stories, such as story {}{}",
                                  std::ranges::count_if(pending_repairs_, is_reported), first->first,
-                                 error.empty() ? "" : ": ", error));
+                                 error ? ": " + error->message : ""));
 }
 
 }  // namespace storylog

@@ -17,8 +17,8 @@ class IdMaintainer {
  private:
   struct PendingRepair {
     MonotonicTime start_time;
-    bool lacks_ids = false;  // Of a slice that this merger holds.
-    std::string last_error;
+    CatalogRecordPointer first_record;  // The repair is reported while the index is behind it. May be null.
+    std::optional<Error> last_error;
   };
 
   void run_maintenance();
@@ -32,7 +32,7 @@ class IdMaintainer {
   void hand_over_slices(StoryId story, const CatalogRecordPointer& record, const Callback<void>& callback);
   void divide_story(StoryId story, const CatalogRecordPointer& record, const Callback<void>& callback);
 
-  PendingRepair& schedule_repair(StoryId story);
+  void schedule_repair(StoryId story, const CatalogRecordPointer& record = nullptr);
   std::vector<IdSlice> list_held_slices(StoryId story, uint8_t bit_count) const;
   // Returns the slices of which this merger has files although it is no holder.
   std::vector<IdSlice> list_foreign_slices(StoryId story) const;

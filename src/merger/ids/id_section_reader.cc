@@ -54,7 +54,8 @@ void IdSectionReader::fetch_ids(StoryId story, const Extent& extent, const Callb
     locations || !extent.is_archived() ? callback(locations) : read_summary(story, extent, locations.error(), callback);
   };
   // The id sections directly precede the index, so one fetch suffices for a low-rate story.
-  const uint64_t section_bytes = extent.bytes.size_bytes <= kMaxSmallSegmentBytes ? kMaxTailBytes : 0;
+  const bool is_small = extent.bytes.size_bytes <= kMaxSmallSegmentBytes;
+  const uint64_t section_bytes = is_small ? kMaxTailBytes : 0;
   const uint64_t tail_bytes = std::min(extent.bytes.size_bytes, extent.index_size_bytes + section_bytes);
   tiers_.fetcher.fetch_ranges<SegmentTail>(
       extent, {{extent.bytes.size_bytes - tail_bytes, tail_bytes}}, std::bind_front(decode_tail, story, extent),
@@ -67,7 +68,8 @@ void IdSectionReader::fetch_ids(StoryId story, const Extent& extent, const Callb
           return decode_sections(sections, bytes);
         };
         tiers_.fetcher.fetch_ranges<IdLocationsPointer>(extent, std::move(ranges), decode, on_decoded);
-      });
+      },
+      is_small ? DecodeThread::kEventLoop : DecodeThread::kWorker);
 }
 
 void IdSectionReader::read_summary(StoryId story, const Extent& extent, const Error& cause,
