@@ -44,8 +44,9 @@ Result<SegmentTail> decode_tail(StoryId story, const Extent& extent, std::string
 }  // namespace
 
 void IdSectionReader::read_ids(StoryId story, const Extent& extent, Callback<IdLocationsPointer> callback) {
-  fetches_.join_request({extent.file, extent.bytes.offset},
-                        std::bind_front(&IdSectionReader::fetch_ids, this, story, extent), std::move(callback));
+  Fetches& fetches = extent.is_archived() ? archive_fetches_ : merged_fetches_;
+  fetches.join_request({extent.file, extent.bytes.offset},
+                       std::bind_front(&IdSectionReader::fetch_ids, this, story, extent), std::move(callback));
 }
 
 void IdSectionReader::fetch_ids(StoryId story, const Extent& extent, const Callback<IdLocationsPointer>& callback) {

@@ -26,8 +26,11 @@ class IdSectionReader {
                     const Callback<IdLocationsPointer>& callback);
 
   Tiers& tiers_;
-  // By file and offset. The slices of a story on this merger share one fetch.
-  RequestCoalescer<std::pair<SegmentFileId, uint64_t>, IdLocationsPointer> fetches_;
+  // By file and offset, so the slices of a story on this merger share one fetch. Without the limits, a rebuild could
+  // fill a slow merger's read queue until every read times out. A stalled archive delays no fetch from a merger.
+  using Fetches = RequestCoalescer<std::pair<SegmentFileId, uint64_t>, IdLocationsPointer>;
+  Fetches merged_fetches_{16};
+  Fetches archive_fetches_{32};
 };
 
 }  // namespace storylog

@@ -144,5 +144,26 @@ TEST_F(IdLookup, RefusesExcessLookupsAndThenRecovers) {
   EXPECT_EQ(count_refusals(200), 0);
 }
 
+TEST_F(IdLookup, RebuildsAWipedIndexFromASlowMerger) {
+  scenario_.has_archive = false;
+  scenario_.merger_count = 2;
+  start_cluster();
+  create_writers(20);
+  write_segments(40);
+  set_merger_job_latency(250ms);
+  Host& merger = *list_mergers().front();
+  merger.machine.kill_processes();
+  merger.machine.get_disk().wipe();
+  const auto count_indexed_stories = [&] {
+    std::set<std::string> stories;
+    for (const std::string& name : merger.machine.get_disk().list_directory("/data/ids-v2"))
+      stories.insert(name.substr(0, name.find('-')));
+    return stories.size();
+  };
+  simulator_.run_for(100s);
+  EXPECT_GE(count_indexed_stories(), writers_.size());
+  append_to_stories("id-7", true);
+}
+
 }  // namespace
 }  // namespace storylog::simulation
