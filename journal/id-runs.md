@@ -1,5 +1,7 @@
 # Deduplication against published events
 
+[The id index](id-index.md) has since replaced the id runs and filters of this entry.
+
 **Problem.** A retry must get its original timestamp for as long as the event is retained, but keepers hold only the last
 few seconds, and the archive may take at most 0.3 bytes per payload byte.
 
