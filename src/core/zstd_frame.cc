@@ -41,6 +41,8 @@ void append_zstd_frame(std::string& output, std::string_view content, const Zstd
   output.resize(offset + frame_size);
 }
 
+uint64_t get_zstd_content_size(std::string_view frame) { return ZSTD_getFrameContentSize(frame.data(), frame.size()); }
+
 Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> output, const ZstdDictionary* dictionary) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   const ZSTD_DDict* tables = dictionary != nullptr ? dictionary->get_decompression_tables() : nullptr;
@@ -52,8 +54,7 @@ Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> out
 
 Result<std::string> decompress_zstd_frame(std::string_view frame, size_t max_content_bytes,
                                           const ZstdDictionary* dictionary) {
-  // The values that report a malformed frame or an unknown size exceed the limit too.
-  const uint64_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  const uint64_t size_bytes = get_zstd_content_size(frame);
   if (size_bytes > max_content_bytes) return Error{ErrorCode::kDataLoss, "zstd frame has an invalid content size"};
   std::string content(size_bytes, '\0');
   if (auto size = decompress_zstd_frame(frame, content, dictionary); !size) return size.error();

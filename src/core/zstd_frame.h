@@ -13,6 +13,9 @@ namespace storylog {
 
 void append_zstd_frame(std::string& output, std::string_view content, const ZstdDictionary* dictionary = nullptr);
 
+// Returns the size that the header of `frame` states, or a value above 2^63 if it is malformed or states none.
+uint64_t get_zstd_content_size(std::string_view frame);
+
 // Returns the size of the content, or kDataLoss if `frame` is malformed or `output` is too small.
 Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> output,
                                      const ZstdDictionary* dictionary = nullptr);

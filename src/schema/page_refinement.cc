@@ -7,11 +7,6 @@
 namespace storylog {
 namespace {
 
-bool belongs_to_page(const EventView& event, const ReadShardRequest& request, const StoryPosition& next_position) {
-  return !is_before(event, request.position) && is_before(event, next_position) &&
-         matches_filter(request.filter, event.kind, event.run_id);
-}
-
 bool is_exact_page(std::string_view records, const ReadShardRequest& request, const StoryPosition& next_position) {
   std::optional<EventView> previous;
   for (const EventView event : EventRecords(records)) {
@@ -23,6 +18,11 @@ bool is_exact_page(std::string_view records, const ReadShardRequest& request, co
 }
 
 }  // namespace
+
+bool belongs_to_page(const EventView& event, const ReadShardRequest& request, const StoryPosition& next_position) {
+  return !is_before(event, request.position) && is_before(event, next_position) &&
+         matches_filter(request.filter, event.kind, event.run_id);
+}
 
 void set_record_timestamps(char* records, std::span<const RecordLocation> locations) {
   for (const RecordLocation& location : locations) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/coverage.h"
-#include "schema/read_messages.h"
 
 namespace storylog {
 namespace {
@@ -11,6 +10,18 @@ namespace {
 constexpr size_t kMinPageBytes = 2 * kKiB;
 constexpr size_t kPageGrowthFactor = 4;
 constexpr size_t kPrefetchPageCount = 2;
+
+std::vector<uint32_t> compute_record_offsets(std::span<const RecordLocation> locations, size_t page_bytes) {
+  std::vector<uint32_t> offsets;
+  offsets.reserve(locations.size());
+  size_t offset = 0;
+  for (const RecordLocation& location : locations) {
+    if (offset >= page_bytes) break;
+    offsets.push_back(offset);
+    offset += location.size;
+  }
+  return offsets;
+}
 
 }  // namespace
 
@@ -56,18 +67,24 @@ Result<void> PageBuffer::append_page(SharedBytes records, const StoryPosition& n
   if (const Result<size_t> record_count = count_event_records(records.view()); !record_count) {
     return Error{ErrorCode::kDataLoss, record_count.error().message};
   }
+  append_valid_page(std::move(records), {}, next_position, closed_through);
+  return {};
+}
+
+void PageBuffer::append_valid_page(SharedBytes records, std::span<const RecordLocation> locations,
+                                   const StoryPosition& next_position, Timestamp closed_through) {
   has_delayed_read_ = is_empty() && get_fetch_position().timestamp <= tracker_.get_frontier().timestamp;
   record_progress(next_position, closed_through);
-  if (records.empty()) return {};
+  if (records.empty()) return;
 
   was_evicted_ = false;
   usage_.last_page_bytes += records.size() - std::exchange(last_page_bytes_, records.size());
   size_bytes_ += records.size();
   usage_.buffered_bytes += records.size();
-  if (is_empty()) first_event_ = decode_event_record(records.data());
-  pages_.push_back(std::make_shared<const Page>(Page{get_story_path(), std::move(records)}));
+  std::vector<uint32_t> offsets = compute_record_offsets(locations, records.size());
+  pages_.push_back(std::make_shared<const Page>(Page{get_story_path(), std::move(records), std::move(offsets)}));
+  if (pages_.size() == 1) start_first_page();
   report_first_event();
-  return {};
 }
 
 void PageBuffer::skip_to(Timestamp timestamp) {
@@ -86,11 +103,17 @@ bool PageBuffer::evict_if_over_budget() {
   return true;
 }
 
+void PageBuffer::start_first_page() {
+  for (size_t index = 1; index <= kPrefetchDistance; ++index) pages_.front()->prefetch_header(index);
+  first_event_ = decode_event_record(pages_.front()->records.data());
+  first_event_index_ = 0;
+}
+
 void PageBuffer::pop_page() {
   size_bytes_ -= pages_.front()->records.size();
   usage_.buffered_bytes -= pages_.front()->records.size();
   pages_.pop_front();
-  if (!is_empty()) first_event_ = decode_event_record(pages_.front()->records.data());
+  if (!is_empty()) start_first_page();
 }
 
 }  // namespace storylog

@@ -2,9 +2,12 @@
 
 #include <list>
 #include <memory>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "client/read/read_context.h"
+#include "schema/read_messages.h"
 
 namespace storylog {
 
@@ -24,6 +27,12 @@ class PageBuffer : public VerdictTracker::Source {
   struct Page {
     std::string story_path;
     SharedBytes records;
+    std::vector<uint32_t> prefetch_offsets;  // Of the records, if they are known.
+
+    // Another core wrote the records, and iterating over them would wait for one header at a time.
+    [[gnu::always_inline]] void prefetch_header(size_t record_index) const {
+      if (record_index < prefetch_offsets.size()) __builtin_prefetch(records.data() + prefetch_offsets[record_index]);
+    }
   };
 
   PageBuffer(VerdictTracker& tracker, ReadUsage& usage, std::string story_path, StoryIndex story_index,
@@ -40,6 +49,9 @@ class PageBuffer : public VerdictTracker::Source {
 
   // Adds the events in [fetch position, `next_position`). Fails if `records` is malformed.
   Result<void> append_page(SharedBytes records, const StoryPosition& next_position, Timestamp closed_through);
+  // Like append_page, for `records` that are known to be well-formed. `locations` only guides prefetching.
+  void append_valid_page(SharedBytes records, std::span<const RecordLocation> locations,
+                         const StoryPosition& next_position, Timestamp closed_through);
   // Leaves the events below `timestamp`, which must be final, to another source.
   void skip_to(Timestamp timestamp);
   // If the read exceeds its budget and the interleaving cannot use these events yet, discards them, to be fetched
@@ -58,10 +70,14 @@ class PageBuffer : public VerdictTracker::Source {
     const char* next_record = first_event_.payload.end();
     if (next_record == pages_.front()->records.view().end()) return pop_page();
     first_event_ = decode_event_record(next_record);
+    pages_.front()->prefetch_header(++first_event_index_ + kPrefetchDistance);
   }
   void report_first_event() { set_first_buffered(is_empty() ? std::nullopt : std::optional(first_event_.timestamp)); }
 
  private:
+  static constexpr size_t kPrefetchDistance = 16;  // In records.
+
+  void start_first_page();
   void pop_page();
 
   const VerdictTracker& tracker_;
@@ -69,6 +85,7 @@ class PageBuffer : public VerdictTracker::Source {
   StoryIndex story_index_;
   std::list<std::shared_ptr<const Page>> pages_;
   EventView first_event_;
+  size_t first_event_index_ = 0;  // In the first page.
   size_t size_bytes_ = 0;
   size_t last_page_bytes_ = 0;
   bool allows_large_pages_ = false;

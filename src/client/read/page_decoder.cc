@@ -26,51 +26,57 @@ std::string_view get_suffix(std::string_view bytes, size_t offset) {
   return bytes.substr(std::min(offset, bytes.size()));
 }
 
-// Other cores wrote the records, and iterating over them would wait for one header at a time.
-void prefetch_record_headers(const SharedBytes& records, const ReadShardReply& reply) {
-  size_t offset = 0;
-  for (const RecordLocation& location : load_array<RecordLocation>(reply.record_locations)) {
-    if (offset >= records.size()) return;
-    __builtin_prefetch(records.data() + offset, 0, 2);
-    offset += location.size;
-  }
+struct RecordCopy {
+  RecordLocation location;
+  size_t output_offset = 0;
+
+  uint32_t get_stored_offset() const { return location.stored_offset; }
+};
+
+Error make_missing_record_error(const RecordLocation& location) {
+  return make_error(ErrorCode::kDataLoss, "a page has no record of {} bytes at its location", location.size);
 }
 
-// Decompresses a frame once for consecutive records in it.
-class RecordExtractor {
- public:
-  RecordExtractor(std::string_view attachment, const DictionaryList& dictionaries)
-      : attachment_(attachment), dictionaries_(dictionaries) {}
-
-  // The result is valid until the next call.
-  Result<std::string_view> extract_record(const RecordLocation& location) {
-    std::string_view bytes = get_suffix(attachment_, location.stored_offset).substr(0, location.stored_size);
-    if (location.content_offset != RecordLocation::kUncompressed) {
-      if (std::exchange(frame_, bytes.data()) != bytes.data()) {
-        auto content =
-            decompress_zstd_frame(bytes, kMaxAppendRequestBytes, find_frame_dictionary(bytes, dictionaries_));
-        if (!content) return content.error();
-        content_ = std::move(*content);
-      }
-      bytes = get_suffix(content_, location.content_offset);
-    }
-    if (!starts_with_event_record(bytes) || decode_event_record(bytes.data()).get_record_size() != location.size) {
-      return make_error(ErrorCode::kDataLoss, "a page has no record of {} bytes at its location", location.size);
-    }
-    return bytes.substr(0, location.size);
+// Returns whether `copies` put all `content_bytes` of a frame into one range of the output, in the same order.
+bool is_contiguous_copy(std::span<const RecordCopy> copies, uint64_t content_bytes) {
+  size_t offset = 0;
+  for (const auto& [location, output_offset] : copies) {
+    if (location.content_offset != offset || output_offset != copies.front().output_offset + offset) return false;
+    offset += location.size;
   }
+  return offset == content_bytes;
+}
 
- private:
-  const std::string_view attachment_;
-  const DictionaryList& dictionaries_;
-  const char* frame_ = nullptr;
-  std::string content_;
-};
+// Performs `copies`, which have one stored offset. Does not check that the copied bytes are records.
+Result<void> extract_records(std::string_view attachment, const DictionaryList& dictionaries,
+                             std::span<const RecordCopy> copies, char* output) {
+  const RecordCopy& first = copies.front();
+  std::string_view bytes = get_suffix(attachment, first.location.stored_offset).substr(0, first.location.stored_size);
+  const bool is_frame = first.location.content_offset != RecordLocation::kUncompressed;
+  std::unique_ptr<Buffer> buffer;
+  if (is_frame) {
+    const uint64_t content_bytes = get_zstd_content_size(bytes);
+    if (content_bytes > kMaxAppendRequestBytes) return make_missing_record_error(first.location);
+    if (!is_contiguous_copy(copies, content_bytes)) buffer = std::make_unique_for_overwrite<Buffer>(content_bytes);
+    const std::span<char> content(buffer ? buffer.get() : output + first.output_offset, content_bytes);
+    const Result<size_t> size_bytes = decompress_zstd_frame(bytes, content, find_frame_dictionary(bytes, dictionaries));
+    if (!size_bytes) return size_bytes.error();
+    if (*size_bytes != content_bytes) return make_missing_record_error(first.location);
+    if (!buffer) return {};
+    bytes = {content.data(), content.size()};
+  }
+  for (const auto& [location, output_offset] : copies) {
+    const std::string_view record = get_suffix(bytes, is_frame ? location.content_offset : 0);
+    if (record.copy(output + output_offset, location.size) != location.size) return make_missing_record_error(location);
+  }
+  return {};
+}
 
 // Some of a page's frames, with their records.
 struct PagePart {
-  std::vector<std::pair<RecordLocation, size_t>> output_offsets;
+  std::vector<RecordCopy> copies;
   Result<void> result;
+  bool has_false_match = false;
 };
 
 // Concatenates the located records of a reply.
@@ -79,17 +85,22 @@ class PageAssembly {
   PageAssembly(ReadShardRequest request, const ReadShardReply& reply, SharedBytes attachment,
                DictionaryList dictionaries, size_t max_part_count)
       : request_(std::move(request)),
+        next_position_(reply.next_position),
         attachment_(std::move(attachment)),
         dictionaries_(std::move(dictionaries)),
         parts_(std::clamp<size_t>(attachment_.size() / kMinStoredBytesPerPart, 1, max_part_count)) {
     STORYLOG_COVER("read.frames_decompressed");
+    const size_t record_count = reply.record_locations.size() / sizeof(RecordLocation);
+    for (PagePart& part : parts_) part.copies.reserve(std::min(record_count, 2 * record_count / parts_.size()));
+    std::optional<Timestamp> previous_timestamp;
     for (const RecordLocation& location : load_array<RecordLocation>(reply.record_locations)) {
+      if (location.timestamp <= std::exchange(previous_timestamp, location.timestamp)) needs_refinement_ = true;
       const size_t middle_offset =
           std::min<size_t>(location.stored_offset + location.stored_size / 2, attachment_.size());
-      parts_[middle_offset * parts_.size() / (attachment_.size() + 1)].output_offsets.emplace_back(location,
-                                                                                                   size_bytes_);
+      parts_[middle_offset * parts_.size() / (attachment_.size() + 1)].copies.push_back({location, size_bytes_});
       size_bytes_ += location.size;
     }
+    if (size_bytes_ > request_.max_bytes) needs_refinement_ = true;
     if (size_bytes_ <= kMaxSelectedBytes) records_ = std::make_unique_for_overwrite<Buffer>(size_bytes_);
   }
 
@@ -104,9 +115,10 @@ class PageAssembly {
   Result<SharedBytes> assemble_page(ReadShardReply& reply) {
     for (const PagePart& part : parts_) {
       if (!part.result) return part.result.error();
+      if (part.has_false_match) needs_refinement_ = true;
     }
     SharedBytes records(records_, {records_.get(), size_bytes_});
-    if (parts_.size() > 1) prefetch_record_headers(records, reply);
+    if (!needs_refinement_) return records;
     return refine_page(std::move(records), request_, reply.next_position);
   }
 
@@ -116,23 +128,41 @@ class PageAssembly {
       return make_error(ErrorCode::kDataLoss, "a page locates {} bytes; the limit is {}", size_bytes_,
                         kMaxSelectedBytes);
     }
-    std::ranges::stable_sort(part.output_offsets, {}, [](const auto& element) { return element.first.stored_offset; });
-    RecordExtractor extractor(attachment_.view(), dictionaries_);
-    for (const auto& [location, output_offset] : part.output_offsets) {
-      const Result<std::string_view> record = extractor.extract_record(location);
-      if (!record) return record.error();
-      record->copy(records_.get() + output_offset, record->size());
-      set_record_timestamps(records_.get() + output_offset, {&location, 1});
+    if (!std::ranges::is_sorted(part.copies, {}, &RecordCopy::get_stored_offset))
+      std::ranges::stable_sort(part.copies, {}, &RecordCopy::get_stored_offset);
+    for (auto begin = part.copies.begin(); begin != part.copies.end();) {
+      const auto end = std::find_if(begin, part.copies.end(), [&](const RecordCopy& copy) {
+        return copy.get_stored_offset() != begin->get_stored_offset();
+      });
+      const std::span<const RecordCopy> copies(std::exchange(begin, end), end);
+      if (auto extracted = extract_records(attachment_.view(), dictionaries_, copies, records_.get()); !extracted)
+        return extracted;
+      if (auto finished = finish_records(copies, part); !finished) return finished;
+    }
+    return {};
+  }
+
+  // Validates the records and sets their timestamps while they are in this core's cache.
+  Result<void> finish_records(std::span<const RecordCopy> copies, PagePart& part) const {
+    for (const auto& [location, output_offset] : copies) {
+      char* record = records_.get() + output_offset;
+      if (!starts_with_event_record({record, location.size})) return make_missing_record_error(location);
+      set_record_timestamps(record, {&location, 1});
+      const EventView event = decode_event_record(record);
+      if (event.get_record_size() != location.size) return make_missing_record_error(location);
+      if (!belongs_to_page(event, request_, next_position_)) part.has_false_match = true;
     }
     return {};
   }
 
   const ReadShardRequest request_;
+  const StoryPosition next_position_;
   const SharedBytes attachment_;
   const DictionaryList dictionaries_;
   std::vector<PagePart> parts_;
   size_t finished_count_ = 0;
   size_t size_bytes_ = 0;
+  bool needs_refinement_ = false;
   std::shared_ptr<Buffer> records_;
 };
 
@@ -180,7 +210,6 @@ void decode_large_page(Session& session, const ReadShardRequest& request, ReadSh
           return decode_page(request, *shared_reply, attachment, dictionaries);
         },
         [shared_reply, handler = std::move(handler)](Result<SharedBytes> records) {
-          if (records) prefetch_record_headers(*records, *shared_reply);
           handler(*shared_reply, std::move(records));
         });
   }

@@ -23,7 +23,7 @@ class DictionaryCache {
 };
 
 // Returns the exact page of a keeper's reply in any of its forms, and sets `reply.next_position` to that page's.
-// Safe on untrusted input.
+// Safe on untrusted input. The records are well-formed if the reply has record locations.
 Result<SharedBytes> decode_page(const ReadShardRequest& request, ReadShardReply& reply, SharedBytes attachment,
                                 const DictionaryList& dictionaries = {});
 

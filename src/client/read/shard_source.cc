@@ -237,10 +237,15 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
   }
 
   was_last_page_empty_ = records->empty();
-  if (!reply.record_locations.empty()) buffer_.allow_large_pages();
   const Timestamp page_start = buffer_.get_fetch_position().timestamp;
-  const Result<void> appended = buffer_.append_page(std::move(*records), reply.next_position, reply.closed_through);
-  if (!appended) return call_.report_failure(node_name, appended.error());
+  if (reply.record_locations.empty()) {
+    const Result<void> appended = buffer_.append_page(std::move(*records), reply.next_position, reply.closed_through);
+    if (!appended) return call_.report_failure(node_name, appended.error());
+  } else {
+    buffer_.allow_large_pages();
+    buffer_.append_valid_page(std::move(*records), load_array<RecordLocation>(reply.record_locations),
+                              reply.next_position, reply.closed_through);
+  }
   call_.report_success(node_name);
   accept_page(reply);
   if (context_.is_follow()) choose_replica(page_start, reply.closed_through);
