@@ -51,3 +51,23 @@ load thread sends for 50 writers.
 - **zstd's own dictionary id is a 31-bit hash.** With 20,000 stories and a new dictionary each minute, two would collide
   within months, and a frame has no checksum that would notice. The id now comes from the log index.
 - **A dictionary is a sample of other writers' events,** so a write-only token gets none.
+
+## The reader's cost
+
+Before dictionaries, small frames cut a replay from keepers from 1.5-1.8 to 0.8-0.9 million events/s, and halved a filtered one.
+Over half of the reader's event loop went to three passes over the record headers, which other cores had written: refinement,
+validation and interleaving.
+
+CPU time of `storylog bench replay` in ns per event, including its digest and its filtered replay. The story has 300,000 events of 100
+writers in one shard. Medians of five alternating runs, on 32 cores at a load average near 200.
+
+| Change | Event loop | Decoding threads |
+|---|---|---|
+| None | 850 | 2,012 |
+| The decoder checks each record, and decompresses whole frames into the page | 714 | 1,832 |
+| **Also prefetch 16 headers ahead of the interleaving, instead of all on arrival** | 581 | 1,854 |
+
+The replay rose from 277,000 to 336,000 events/s, and from 301,000 to 344,000 in a second series. The decoding threads spend
+most of their time in zstd, and their gain is within the noise. So was any change of the filtered replay, which decompresses
+a frame for each match. Eight threads and parts instead of four gained nothing measurable under that load.
+An idle machine and a live follower were not measured, so the loss is not shown to be recovered.
