@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "runtime/prefetch.h"
@@ -105,26 +106,44 @@ void IdTable::link_detached_slots() {
 }
 
 void IdTable::add_buckets() {
-  // Reading a chain costs one cache miss per entry, so the chains of several buckets are first loaded side by side.
-  constexpr size_t kMaxCount = 32;
-  constexpr int kPrefetchDepth = 4;
-  const size_t count = std::min(kMaxCount, buckets_.size() / 4 + 1);
-  std::array<uint64_t, kMaxCount> sequences{};
-  for (int depth = 0; depth < kPrefetchDepth; ++depth) {
-    for (size_t index = 0; index < count; ++index) {
-      uint64_t& sequence = sequences[index];
-      if (depth == 0) {
-        sequence = buckets_[get_parent_index(buckets_.size() + index)].newest_sequence;
-      } else if (sequence >= first_sequence_) {
-        sequence = get_slot(sequence).previous_sequence;
-      }
-      if (sequence >= first_sequence_) prefetch_object(get_slot(sequence));
-    }
+  // A chain that is being divided between a bucket and its new child.
+  struct Split {
+    uint64_t next_sequence;
+    uint64_t child_bit;  // Of a fingerprint.
+    std::array<Bucket*, 2> buckets;
+    std::array<Slot*, 2> oldest_slots;
+  };
+  constexpr size_t kMaxCount = 64;
+  boost::container::static_vector<Split, kMaxCount> splits;
+  // With this count, no bucket is a parent twice, or both a child and a parent.
+  for (size_t count = std::min(kMaxCount, buckets_.size() / 4 + 1); count > 0; --count) {
+    const uint64_t child_bit = std::bit_floor(buckets_.size());
+    Bucket& parent = buckets_[get_parent_index(buckets_.size())];
+    Bucket& child = buckets_.emplace_back();
+    const uint64_t sequence = std::exchange(parent, {}).newest_sequence;
+    if (sequence < first_sequence_) continue;
+    prefetch_object(get_slot(sequence));
+    splits.push_back({sequence, child_bit, {&parent, &child}, {}});
   }
-  for (size_t index = 0; index < count; ++index) {
-    detach_chain(get_parent_index(buckets_.size()));
-    buckets_.emplace_back();
-    link_detached_slots();
+  // Reading a chain costs one cache miss per entry, so each round moves one entry of every chain.
+  while (!splits.empty()) {
+    size_t remaining_count = 0;
+    for (Split split : splits) {
+      Slot& slot = slots_[split.next_sequence - first_sequence_];
+      const size_t side = (slot.record.fingerprint.low & split.child_bit) != 0 ? 1 : 0;
+      split.buckets[side]->tags |= get_tag(slot.record.fingerprint);
+      if (Slot* newer_slot = std::exchange(split.oldest_slots[side], &slot)) {
+        newer_slot->previous_sequence = split.next_sequence;
+      } else {
+        split.buckets[side]->newest_sequence = split.next_sequence;
+      }
+      split.next_sequence = slot.previous_sequence;
+      slot.previous_sequence = 0;
+      if (split.next_sequence < first_sequence_) continue;
+      prefetch_object(get_slot(split.next_sequence));
+      splits[remaining_count++] = split;
+    }
+    splits.resize(remaining_count);
   }
 }
 
