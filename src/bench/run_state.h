@@ -54,6 +54,7 @@ struct RunState {
   Timestamp reference_clock_epoch;                 // The approximate cluster time at which that clock read zero.
   Duration load_start = Duration::max() / 2;       // In the far future until all clients are prepared.
   AppendProgress progress;
+  std::atomic<bool> has_reached_descriptor_limit = false;  // Ends the run, whose errors would not be the cluster's.
 };
 
 }  // namespace storylog::bench

@@ -1,7 +1,10 @@
 #include "bench/runner.h"
 
+#include <unistd.h>
+
 #include <deque>
 #include <thread>
+#include <utility>
 
 #include "bench/story_follower.h"
 #include "bench/writer_group.h"
@@ -16,6 +19,16 @@ namespace {
 constexpr Duration kDrainTimeout = 60s;
 // Saves wakeups on cores that the servers may share. The delay counts towards the measured latencies.
 constexpr Duration kPollInterval = 300us;
+
+bool has_free_descriptor() { return ::close(::dup(STDERR_FILENO)) == 0; }
+
+Error make_descriptor_limit_error(size_t writer_count) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the limit of {} open files is too low for this process's {} writers and its readers: a storylog "
+                    "writer needs 2 descriptors, and 4 or more with TLS or while its keeper is slow; raise "
+                    "`ulimit -Hn`, or divide the load with --process-count",
+                    ::getdtablesize(), writer_count);
+}
 
 // The processes of a run by their job, in the order of their indexes.
 struct ProcessCounts {
@@ -118,14 +131,15 @@ class Worker {
     activities_.push_back(std::make_unique<StoryFollower>(context_, std::move(client), story_index, is_filtered));
   }
 
-  // Runs the event loop until the load has ended and `is_finished` holds.
+  // Runs the event loop until the load has ended and `is_finished` holds, or the process has no descriptor left.
   void run_until(const std::function<bool()>& is_finished) {
     // A busy loop can run the timer again before it stops, and a second stop would end the next run.
     bool is_stopping = false;
     const PeriodicTimer timer(runtime_, 50ms, [&] {
       const Duration now = context_.get_time();
-      if (is_stopping || now < context_.run.get_load_end()) return;
-      if (!is_finished()) {
+      if (is_stopping) return;
+      if (!has_free_descriptor()) context_.run.has_reached_descriptor_limit = true;
+      if (!context_.run.has_reached_descriptor_limit && (now < context_.run.get_load_end() || !is_finished())) {
         if (now < context_.run.get_last_deadline() + kDrainTimeout) return;
         context_.measurements.add_violation(
             fmt::format("operations are pending {} after the last deadline", kDrainTimeout));
@@ -148,11 +162,15 @@ void run_in_parallel(std::deque<Worker>& workers, void (Worker::*phase)()) {
   for (Worker& worker : workers) threads.emplace_back(phase, &worker);
 }
 
-size_t compute_max_pending_count(const Workload& workload, const ProcessOptions& options) {
+size_t count_writers_per_process(const Workload& workload) {
   const size_t writer_count = workload.writer_count + (workload.has_hot_story() ? workload.hot_writer_count : 0);
   const size_t process_count = ProcessCounts(workload).shared_count;
-  const size_t local_writer_count = (writer_count + process_count - 1) / process_count;
-  return std::max<size_t>(1, options.max_pending_mib * kMiB / workload.payload_bytes / local_writer_count);
+  return (writer_count + process_count - 1) / process_count;
+}
+
+size_t compute_max_pending_count(const Workload& workload, const ProcessOptions& options) {
+  return std::max<size_t>(
+      1, options.max_pending_mib * kMiB / workload.payload_bytes / count_writers_per_process(workload));
 }
 
 // Each unfiltered follower of the hot story has a thread of its own, because it verifies every event of that story.
@@ -212,6 +230,9 @@ Result<Measurements> run_workload(const Workload& workload, const ProcessOptions
   const size_t load_thread_count =
       is_shared ? options.thread_count + options.reader_thread_count + count_hot_follower_threads(workload, options)
                 : 1;
+  const size_t writer_count = is_shared ? count_writers_per_process(workload) : 0;
+  if (std::cmp_greater_equal(writer_count * target.get_min_connection_count(), ::getdtablesize()))
+    return make_descriptor_limit_error(writer_count);
   RunState run(workload, 1 + load_thread_count);
   std::deque<Worker> workers;
   Worker& monitor = workers.emplace_back(run, target);
@@ -225,6 +246,7 @@ Result<Measurements> run_workload(const Workload& workload, const ProcessOptions
   }
 
   run_in_parallel(workers, &Worker::prepare_activities);
+  if (!has_free_descriptor()) return make_descriptor_limit_error(writer_count);
   for (const Worker& worker : workers) {
     if (!worker.get_preparation_result()) return worker.get_preparation_result().error();
   }
@@ -232,6 +254,7 @@ Result<Measurements> run_workload(const Workload& workload, const ProcessOptions
   if (!load_start) return load_start.error();
   run.load_start = *load_start;
   run_in_parallel(workers, &Worker::run_activities);
+  if (run.has_reached_descriptor_limit) return make_descriptor_limit_error(writer_count);
 
   Measurements total;
   for (Worker& worker : workers) total.add_measurements(worker.get_context().measurements);

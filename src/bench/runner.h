@@ -35,6 +35,8 @@ class BenchTarget {
 
   // Applies to the network of every thread.
   virtual NetworkDecorator get_network_decorator() const { return {}; }
+  // Returns a lower bound on the connections that each writer opens.
+  virtual size_t get_min_connection_count() const { return 0; }
   virtual std::unique_ptr<LogClient> create_client(ThreadContext& context) = 0;
   // Returns the activities that accompany a thread's writers and followers.
   virtual ActivityList create_probes(ThreadContext& /*context*/, const ThreadAssignment& /*assignment*/) { return {}; }
@@ -42,8 +44,8 @@ class BenchTarget {
   virtual ActivityList create_monitors(ThreadContext& context, uint32_t process_index) = 0;
 };
 
-// Runs this process's share of a valid workload, and blocks until it has ended. Fails only before the load starts.
-// The histories in the result are not yet verified.
+// Runs this process's share of a valid workload, and blocks until it has ended. Once the load has started, it fails
+// only at the limit on open files. The histories in the result are not yet verified.
 Result<Measurements> run_workload(const Workload& workload, const ProcessOptions& options, BenchTarget& target);
 
 }  // namespace storylog::bench

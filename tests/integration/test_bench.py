@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.cli import REPOSITORY_ROOT, run_storylog
+from support.cli import REPOSITORY_ROOT, STORYLOG_BINARY, run_storylog
 
 SMALL_LOAD = ["--rate=1000", "--writers=30", "--readers=3", "--stories=5", "--threads=2"]
 SHORT_RUN = [*SMALL_LOAD, "--warmup=0s", "--duration=2s"]
@@ -44,6 +44,22 @@ def test_verified_event_count_matches_an_independent_replay(shared_cluster):
     replay = shared_cluster.run_client_command("bench", "replay", "bench-single").record
     assert replay["event_count"] == len(events)
     assert replay["filter_match_count"] == sum(event["kind"] == "crash" for event in events)
+
+
+# 100 writers cannot fit into the first limit. They reach the second one only once the load has started.
+@pytest.mark.parametrize("descriptor_limit", [200, 201])
+def test_low_descriptor_limit_ends_the_run_with_an_error(shared_cluster, descriptor_limit):
+    command = [STORYLOG_BINARY, "bench", f"--endpoint={shared_cluster.endpoint}", "--chronicle=bench-descriptors"]
+    load = ["--rate=1000", "--writers=100", "--readers=1", "--stories=1", "--threads=1", "--duration=10m"]
+    result = subprocess.run(
+        ["prlimit", f"--nofile={descriptor_limit}", *command, *load],
+        capture_output=True,
+        text=True,
+        timeout=60,
+        check=False,
+    )
+    assert result.returncode > 0
+    assert f"the limit of {descriptor_limit} open files is too low" in result.stdout + result.stderr
 
 
 def test_default_ramp_moves_uuid_writers_to_new_stories(shared_cluster):
