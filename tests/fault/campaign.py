@@ -49,7 +49,8 @@ class RandomFaults:
         self.storage_nodes = self.keepers + self.cluster.list_node_names("merger")
         self.servers = self.storage_nodes + self.cluster.list_node_names("coordinator")
 
-    def inject_fault(self):
+    def inject_fault(self, selected_names):
+        """`selected_names` limits the choice to the methods with those names, unless it is empty."""
         weights = {
             self.overlap_faults: 10,
             self.damage_disk: 3,
@@ -66,6 +67,8 @@ class RandomFaults:
             self.fail_all_nodes: 1,
             self.destroy_etcd: 1,
         }
+        if selected_names:
+            weights = {getattr(self, name): weights[getattr(self, name)] for name in selected_names}
         self.generator.choices(list(weights), list(weights.values()))[0]()
         self.sleep_randomly()
 
@@ -259,7 +262,7 @@ def draw_machines(generator, node_counts):
     return {name: generator.choice(labels) for name in names} | fixed_labels
 
 
-def run_round(directory, seed, duration_seconds, events_per_second, network):
+def run_round(directory, seed, duration_seconds, events_per_second, fault_names, network):
     generator = random.Random(seed)
     settings = {key: generator.choice(values) for key, values in SETTING_CHOICES.items()}
     node_counts = {
@@ -278,7 +281,7 @@ def run_round(directory, seed, duration_seconds, events_per_second, network):
             mechanisms = MechanismCounter(cluster)
             deadline = time.monotonic() + duration_seconds
             while time.monotonic() < deadline:
-                faults.inject_fault()
+                faults.inject_fault(fault_names)
                 mechanisms.sample_nodes()
     counts = load.outcome_counts
     print_step("counts", json.dumps(counts | mechanisms.get_counts()))
@@ -291,6 +294,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="seed of the first round")
     parser.add_argument("--round-duration", type=int, default=120, help="seconds of faults per cluster")
     parser.add_argument("--rate", type=int, default=5000, help="events per second")
+    parser.add_argument("--faults", nargs="+", default=[], help="inject only these faults, such as fail_id_owner")
     options = parser.parse_args()
     with PrivateNetwork() if can_filter_packets() else contextlib.nullcontext() as network:
         if not network:
@@ -298,7 +302,7 @@ def main():
         for seed, start_seconds in enumerate(range(0, options.duration, options.round_duration), options.seed):
             directory = Path(tempfile.mkdtemp(prefix=f"storylog-campaign-{seed}-"))
             duration_seconds = min(options.round_duration, options.duration - start_seconds)
-            run_round(directory, seed, duration_seconds, options.rate, network)
+            run_round(directory, seed, duration_seconds, options.rate, options.faults, network)
             shutil.rmtree(directory)
 
 
