@@ -70,6 +70,33 @@ statistics of any keeper, and two violations, of which the last appears to be th
 probably the one on a single shard, which overloads the keeper with either kind of id. A repetition had no violation, but the stalled
 writers' connections filled the benchmark's limit of 20,000 descriptors, so the script no longer has that load.
 
+200 writers under a limit of 215 or 225 descriptors reproduced it, with 24,000 `UNAVAILABLE` errors and two violations. The first was
+"follow failed", caused by "Too many open files", and the second was "no unfiltered follower read it to the end". None of nine limits
+from 120 to 5,000 gave a wrong answer. The benchmark now refuses a limit that cannot hold two descriptors per writer, and stops with the
+same error if it runs out later. A writer connects to a coordinator and its leader, and to both followers once the leader stalls. That
+stays, since the followers tell it of a failover, and an idle connection closes after a minute.
+
 The goals were 80% of the rate and at most 10 ms more. **Bulk appends reach only 55-62% on a split story,** and the latency goal is
-missed in the worse runs. The owner's keeper has a full share of the writers in these runs. Its profile is mostly cache misses and
-page faults of the growing id table.
+missed in the worse runs. The owner's keeper has a full share of the writers in these runs.
+
+## What limits bulk appends
+
+One pair of profiled runs on 6 shards, on a busy machine, points to the CPU of the owner's replicas. The owner's event loop took 1.56 µs
+per event of the story with UUIDs, and 0.85 µs with generated ids. That ratio is 55% too, and both figures predict about the rates in the
+table. The writers fell on the shards at random, so the agreement may be partly chance. The mergers were idle.
+
+The id table was 27% of the owner's profile, and its growth half of that. Clearing new pages was 29%, but it took nearly as many samples
+with generated ids (410 against 467), so the table is not its main cause. The effects of the limit on ids in flight and of the
+benchmark's 2,048 pending events per writer were not isolated.
+
+These are nanoseconds per lookup and insertion, as medians of seven runs of the table alone on an overloaded machine.
+
+| Table | While growing to 3 million ids | At that size | Outcome |
+|---|---|---|---|
+| A split loads, detaches, sorts and links a chain | 379 (353-433) | 235 | Replaced |
+| A split moves 64 chains side by side, in one pass | 260 (204-298) | 257 | Chosen. The steady path is unchanged, so that column shows the noise |
+| The same, with two tag bits per entry | 291 (282-334) | 240 | No measurable gain |
+| Both, with buckets in blocks of 4 KiB | 251 (214-334) | 186 | Not kept: every replica of every story would take 3.5 KiB more |
+
+The chosen change saves a calculated 8% of the owner's time while its table grows, which cannot reach the goal of 80%. The rates were not
+measured again. Giving the owner's shard fewer writers is the next thing to try.
