@@ -49,6 +49,14 @@ bool PageBuffer::should_fetch() {
   return false;
 }
 
+void PageBuffer::reserve_prefetch_budget() {
+  constexpr size_t kMaxSourceCount = 20;
+  const size_t prefetched_bytes =
+      std::min<size_t>(usage_.source_count, kMaxSourceCount) * (kPrefetchPageCount + 1) * kMaxPageBytes;
+  // Memory is spare below half of the budget.
+  usage_.max_buffered_bytes = std::max(usage_.max_buffered_bytes, 2 * prefetched_bytes);
+}
+
 uint32_t PageBuffer::get_page_size_bytes() const {
   // The other shards of a story have fetched ahead of the one for which they wait.
   const size_t share_count = has_delayed_read_ && allows_large_pages_ ? 2 : 1;

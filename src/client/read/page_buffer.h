@@ -46,6 +46,9 @@ class PageBuffer : public VerdictTracker::Source {
   // Raises the default page size to the maximum. For a source whose pages arrive compressed: they are no larger on the
   // network, and their round trip includes the decompression.
   void allow_large_pages() { allows_large_pages_ = true; }
+  // Raises the read's budget so that a bounded number of sources can all prefetch large pages. Without spare memory,
+  // each fetches only once it is empty, and the interleaving waits for their round trips one after another.
+  void reserve_prefetch_budget();
 
   // Adds the events in [fetch position, `next_position`). Fails if `records` is malformed.
   Result<void> append_page(SharedBytes records, const StoryPosition& next_position, Timestamp closed_through);

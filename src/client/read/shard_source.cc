@@ -249,6 +249,7 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
   call_.report_success(node_name);
   accept_page(reply);
   if (context_.is_follow()) choose_replica(page_start, reply.closed_through);
+  if (context_.is_follow() && !is_caught_up_ && shard_.routes_by_writer) buffer_.reserve_prefetch_budget();
   is_caught_up_ ? end_request() : prefetch_next_page();
 }
 
