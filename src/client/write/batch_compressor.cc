@@ -10,6 +10,18 @@ constexpr size_t kMinCompressedBatchBytes = 1536;
 // A writer that sends less would not save what receiving a dictionary costs.
 constexpr size_t kBytesPerDictionaryQuery = 32 * kKiB;
 
+// The writers of one thread share equal dictionaries, because a copy for each of many writers exceeds the CPU's cache.
+SharedDictionary intern_dictionary(std::string bytes) {
+  constexpr size_t kSlotCount = 1024;
+  thread_local std::vector<std::weak_ptr<const ZstdDictionary>> slots(kSlotCount);
+  SharedDictionary dictionary = std::make_shared<ZstdDictionary>(std::move(bytes));
+  std::weak_ptr<const ZstdDictionary>& slot = slots[dictionary->get_hash() % kSlotCount];
+  SharedDictionary existing = slot.lock();
+  if (existing && existing->get_bytes().view() == dictionary->get_bytes().view()) return existing;
+  slot = dictionary;
+  return dictionary;
+}
+
 }  // namespace
 
 SharedBytes try_compress_records(const SharedBytes& records, const ZstdDictionary* dictionary) {
@@ -36,7 +48,7 @@ SharedBytes BatchCompressor::encode_batch(AppendBatch& batch, AppendRequest& req
 }
 
 void BatchCompressor::set_dictionary(std::string bytes, MonotonicTime send_time) {
-  dictionary_ = std::make_shared<ZstdDictionary>(std::move(bytes));
+  dictionary_ = intern_dictionary(std::move(bytes));
   dictionary_expiry_ = send_time + kDictionaryLifetime;
 }
 
