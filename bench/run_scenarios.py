@@ -16,8 +16,8 @@ BULK_TRAFFIC = "--shape bulk --readers 16 --stories 16 --reader-threads 4"
 PEAK_LOAD = "--saturate --warmup 8s --duration 20s --threads 12"
 SCENARIOS = {
     "baseline": "run_local.py --rate 50000 --writers 1000 --duration 20s",
-    "fleet": f"run_local.py --keepers 16 --mergers 4 {FLEET_TRAFFIC} --rate 300000 --warmup 8s --duration 20s"
-    " --processes 13 --threads 1 --pin --append-timeout 3s",
+    "fleet": f"run_local.py --keepers 12 --mergers 4 {FLEET_TRAFFIC} --rate 300000 --warmup 8s --duration 20s"
+    " --processes 17 --follower-processes 2 --threads 1 --pin --append-timeout 3s",
     "bulk": f"run_local.py --keepers 8 --mergers 4 {BULK_TRAFFIC} {PEAK_LOAD}",
     "hot": "run_local.py --keepers 12 --mergers 4 --rate 10000 --hot-rate 200000 --duration 15s",
     "stories": "run_local.py --keepers 6 --rate 10000 --idle-stories 20000 --story-creation-rate 200 --duration 20s",
