@@ -50,9 +50,10 @@ struct DiskImage {
 };
 
 struct DiskFaults {
-  DurationRange job_latency = {100us, 1ms};  // Of every WorkerPool job on the machine.
-  bool is_hung = false;                      // No WorkerPool job on the machine makes progress.
-  double error_probability = 0;              // Of each file operation.
+  DurationRange job_latency = {100us, 1ms};   // Of every WorkerPool job on the machine.
+  bool is_hung = false;                       // No WorkerPool job on the machine makes progress.
+  std::optional<std::string> hung_pool_name;  // Likewise for the pools with this name.
+  double error_probability = 0;               // Of each file operation.
   uint64_t capacity_bytes = 1024 * kGiB;
   double sync_error_probability = 0;  // In addition, of each sync of a file.
 };

@@ -43,11 +43,12 @@ class SimulatedProcess::LoopTimer final : public Timer {
 // A job takes effect at one instant, at the end of its latency. Its completion follows a little later.
 class SimulatedProcess::JobQueue final : public WorkerPool {
  public:
-  JobQueue(SimulatedProcess& process, size_t thread_count)
+  JobQueue(SimulatedProcess& process, std::string_view name, size_t thread_count)
       : process_(process),
         random_(process.simulator_.get_random()),
         faults_(process.machine_.get_disk().get_faults()),
-        thread_count_(thread_count) {
+        thread_count_(thread_count),
+        name_(name) {
     process_.job_queues_.push_back(this);
   }
   ~JobQueue() override { std::erase(process_.job_queues_, this); }
@@ -86,7 +87,8 @@ class SimulatedProcess::JobQueue final : public WorkerPool {
   }
 
   void execute_job(std::list<Job>::iterator job) {
-    if (faults_.is_hung) return schedule_step({1ms, 10ms}, [this, job] { execute_job(job); });
+    if (faults_.is_hung || faults_.hung_pool_name == name_)
+      return schedule_step({1ms, 10ms}, [this, job] { execute_job(job); });
     job->work();
     completions_.push_back(std::move(job->on_complete));
     running_jobs_.erase(job);
@@ -102,6 +104,7 @@ class SimulatedProcess::JobQueue final : public WorkerPool {
   SeededRandom& random_;
   const DiskFaults& faults_;
   size_t thread_count_;
+  std::string name_;
   std::list<Job> queued_jobs_;
   std::list<Job> running_jobs_;
   std::deque<Task> completions_;
@@ -149,8 +152,8 @@ void SimulatedProcess::post_task(Task task) { simulator_.schedule_task({}, std::
 
 std::unique_ptr<Timer> SimulatedProcess::create_timer() { return std::make_unique<LoopTimer>(*this); }
 
-std::unique_ptr<WorkerPool> SimulatedProcess::create_worker_pool(std::string_view /*name*/, size_t thread_count) {
-  return std::make_unique<JobQueue>(*this, thread_count);
+std::unique_ptr<WorkerPool> SimulatedProcess::create_worker_pool(std::string_view name, size_t thread_count) {
+  return std::make_unique<JobQueue>(*this, name, thread_count);
 }
 
 void SimulatedProcess::terminate_process(const Error& error) {

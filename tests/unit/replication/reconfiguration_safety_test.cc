@@ -64,7 +64,8 @@ TEST_F(ReconfigurationSafetyTest, FailedFetchDropsNoCommittedEntry) {
 TEST_F(ReconfigurationSafetyTest, ActivationWaitsForTwoCopiesOfCarriedEntries) {
   start_failover_until_claim();
   const Epoch active_epoch = get_active_epoch(get_record()).number;
-  for (const size_t index : {2, 3}) get_machine(index).get_disk().get_faults().is_hung = true;
+  // A disk that hung entirely would also prevent the activation by not recording the epoch.
+  for (const size_t index : {2, 3}) get_machine(index).get_disk().get_faults().hung_pool_name = "wal-write";
   simulator_.run_for(1s);
   EXPECT_EQ(get_active_epoch(get_record()).number, active_epoch);
 }
