@@ -106,6 +106,12 @@ TEST_P(ReshardedIdTest, RetryDoesNotConflictWithAnIdThatAPredecessorReused) {
   expect_no_conflict_after_reuse(GetParam(), [this] { call_coordinator(ReshardStoryRequest{kStory, 3}); });
 }
 
+// Unlike a caller-chosen id, it is not checked by the id owner, which stays in the predecessor's partition.
+TEST_P(ReshardedIdTest, RetryDoesNotConflictWithAGeneratedIdThatAPredecessorReused) {
+  const GeneratedId id{session.estimate_cluster_time(), WriterId{compute_hash64(GetParam())}};
+  expect_no_conflict_after_reuse(format_generated_id(id), [this] { call_coordinator(ReshardStoryRequest{kStory, 3}); });
+}
+
 INSTANTIATE_TEST_SUITE_P(ExpiringIds, ReshardedIdTest, testing::Values("a", "b", "c", "d", "e", "f"));
 
 TEST_F(ExpiringIdTest, NewWriterStoresAnExpiredIdAgain) {
