@@ -183,7 +183,8 @@ void AppendWorkload::send_append(AppendCall request, const std::string& payload,
   const auto timeout = random_.draw_choice<Duration>({20ms, 300ms, 2s, 10s, 10s});
   writer.writer->append_event(event, timeout, [this, &call, &writer, call_time](const AppendResult& result) {
     --pending_append_count_;
-    if (result) writer.acknowledged_call_time = std::max(writer.acknowledged_call_time, call_time);
+    if (result && !result->duplicate)
+      writer.acknowledged_call_time = std::max(writer.acknowledged_call_time, call_time);
     record_result(call, result);
   });
   if (history_.appends.size() % kAppendsPerFlush == 0) writers_.begin()->second.writer->flush_events();

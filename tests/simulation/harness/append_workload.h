@@ -16,7 +16,7 @@ class AppendWorkload {
   explicit AppendWorkload(ClientContext& client);
 
   size_t get_pending_count() const { return pending_append_count_ + claims_.size(); }
-  // Returns the earliest, over all stories, call time of the latest acknowledged append.
+  // Returns the earliest, over all stories, call time of the latest append that was acknowledged as new.
   Timestamp get_progress_time() const;
 
  private:

@@ -65,9 +65,10 @@ Result<void> Simulation::recover_from_loss(int max_round_count) {
   operator_.restore_archive_marker();
   if (Result<void> reopened = operator_.reopen_partitions(kRecoveryTimeout); !reopened) return reopened;
   const Timestamp reopening_time = simulator_.get_time();
-  // Damage that no keeper has read yet can still stop a partition.
+  // Damage that no keeper has read yet can still stop a partition. The events must be so late that the last replays
+  // start after the lost ranges.
   const auto has_appended = [&](const Host& host) {
-    return host.role || (host.process->is_alive() && host.client->appends.get_progress_time() > reopening_time);
+    return host.role || (host.process->is_alive() && host.client->appends.get_progress_time() > reopening_time + 1s);
   };
   while (!simulator_.run_until([&] { return std::ranges::all_of(cluster_.get_hosts(), has_appended); }, 2s)) {
     if (simulator_.get_time() > reopening_time + kRecoveryTimeout)
