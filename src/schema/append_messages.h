@@ -52,12 +52,15 @@ struct AppendReply {
   Duration commit_latency{};  // From the decision of the outcomes until the reply, plus that of a registration.
   // If not zero, how far the `id_horizon` of the writer's next events should lie behind cluster time.
   Duration id_lookback{};
+  // With outcomes. Events below it may have been lost with their ids, so no outcome excludes an attempt that stored
+  // one.
+  Timestamp lost_through;
   // With outcomes. If not zero, an asynchronous writer should send only at its multiples in cluster time.
   Duration tick{};
   std::string dictionary;  // If not empty, a zstd dictionary for the writer's next requests to this leader.
 
   STORYLOG_FIELDS((1, rejection), (2, outcomes), (3, window_start), (4, window_end), (5, cluster_time),
-                  (6, commit_latency), (7, id_lookback), (10, tick), (30, dictionary))
+                  (6, commit_latency), (7, id_lookback), (8, lost_through), (10, tick), (30, dictionary))
 };
 
 // The attachment holds event records that belong to the shard. See ShardDescriptor::routes_by_writer.

@@ -29,10 +29,11 @@ struct RegisterIdsReply {
   // By index, the appends that would have delayed the others. None of their ids was registered.
   std::map<uint32_t, Deferral> deferred_appends;
   Timestamp expired_through;          // Events below it may have been ignored, by this or an earlier check.
-  Timestamp unaccepted_lost_through;  // The end of the story's last lost range, or the epoch if that loss is accepted.
+  Timestamp unaccepted_lost_through;  // `lost_through`, or the epoch if that loss is accepted.
+  Timestamp lost_through;             // The end of the story's last lost range.
 
   STORYLOG_FIELDS((1, rejection), (2, append_rejection), (3, originals), (4, deferred_appends), (5, expired_through),
-                  (6, unaccepted_lost_through))
+                  (6, unaccepted_lost_through), (7, lost_through))
 };
 
 // Asks the id owner for the original of each id. For an id without one, the owner logs that only `shard` may store it,

@@ -39,6 +39,13 @@ AppendError make_unsettled_conflict_error(Timestamp timestamp, const std::string
           operation_id, timestamp};
 }
 
+AppendError make_lost_attempt_error(AppendError refusal, Timestamp lost_through) {
+  return {make_error(ErrorCode::kOutcomeUnknown,
+                     "{}; an unanswered attempt may have stored the event in the lost range that ends at {}",
+                     refusal.message, lost_through),
+          std::move(refusal.operation_id), refusal.timestamp};
+}
+
 Error make_lost_original_error(Timestamp timestamp, const std::string& operation_id) {
   return make_error(ErrorCode::kDataLoss, "operation_id {:?} may belong to an event in the unreadable range at {}",
                     operation_id, timestamp);

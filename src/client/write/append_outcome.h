@@ -17,6 +17,10 @@ AppendError make_append_error(const Error& cause, const DeliveryState& delivery,
 // arrives.
 AppendError make_unsettled_conflict_error(Timestamp timestamp, const std::string& operation_id);
 
+// Returns kOutcomeUnknown instead of `refusal`, for an event that an unanswered attempt may have stored in a lost
+// range.
+AppendError make_lost_attempt_error(AppendError refusal, Timestamp lost_through);
+
 // Explains AppendStatus::kOriginalLost.
 Error make_lost_original_error(Timestamp timestamp, const std::string& operation_id);
 

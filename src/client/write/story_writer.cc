@@ -317,13 +317,14 @@ class StoryWriter::Implementation final : ShardSender::Owner {
           fail_append(*append, *record, client::make_lost_original_error(timestamp, append->operation_id),
                       batch.delivery);
         } else if (outcome.status != AppendStatus::kDeadlinePassed) {
-          apply_outcome(*append, *record, outcome.status, timestamp, reply);
+          apply_outcome(*append, *record, outcome.status, timestamp, reply, batch.delivery);
         } else if (has_unanswered_attempt && (*record).timestamp > reply.window_end) {
-          apply_outcome(*append, *record, AppendStatus::kTimestampTooLate, timestamp,
-                        reply);  // Ends retry_future_event.
+          // Ends retry_future_event.
+          apply_outcome(*append, *record, AppendStatus::kTimestampTooLate, timestamp, reply, batch.delivery);
         } else {
-          // The passed deadline excludes the unanswered attempts too, so the outcome is known.
-          finish_append(*append, *record, AppendError{timeout_error.value(), std::move(append->operation_id)});
+          // The passed deadline excludes the unanswered attempts too.
+          finish_answered_append(*append, *record, AppendError{timeout_error.value(), std::move(append->operation_id)},
+                                 reply, batch.delivery);
         }
         if (has_failure) ++record;  // Otherwise no record is needed, which saves a cache miss per event.
       }
@@ -331,12 +332,23 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   void apply_outcome(PendingAppend& append, const EventView& event, AppendStatus status, Timestamp timestamp,
-                     const AppendReply& reply) {
+                     const AppendReply& reply, const DeliveryState& delivery) {
     const bool names_original = status == AppendStatus::kDuplicate || status == AppendStatus::kConflict;
     const bool may_be_keeper_stamp =
         names_original ? timestamp <= reply.cluster_time + kMaxStampLead : status == AppendStatus::kStored;
     if (append.is_keeper_stamped && may_be_keeper_stamp) session_.raise_min_timestamp(timestamp);
-    finish_append(append, event, client::make_append_result(status, timestamp, std::move(append.operation_id), reply));
+    finish_answered_append(append, event,
+                           client::make_append_result(status, timestamp, std::move(append.operation_id), reply), reply,
+                           delivery);
+  }
+
+  // An unanswered attempt stores its event at or above the id horizon. Readers may have seen it there before a loss.
+  void finish_answered_append(PendingAppend& append, const EventView& event, AppendResult&& result,
+                              const AppendReply& reply, const DeliveryState& delivery) {
+    if (!result && delivery.unanswered_attempt_count > 0 &&
+        reply.lost_through > std::max(delivery.id_horizon, Timestamp()))
+      result = client::make_lost_attempt_error(result.error(), reply.lost_through);
+    finish_append(append, event, std::move(result));
   }
 
   // The unanswered attempt may be accepted once the window reaches the event's timestamp, so the refusal is not

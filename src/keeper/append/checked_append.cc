@@ -178,6 +178,7 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
   decision.reply.window_start = proposer.find_shard(call_.request.shard)->get_window_start(partition_clock);
   decision.reply.window_end = shard.record.get_window_end(partition_clock);
   decision.reply.cluster_time = partition_clock;
+  decision.reply.lost_through = id_check_.get_lost_through(shard);
 
   EventSectionBuilder sections(call_, has_supplied_timestamp(), proposer);
   const IdTable& ids = shard.ids->get_table();

@@ -162,7 +162,8 @@ void IdCheck::finish_registration(const RegisterIdsReply& reply, uint32_t first_
   }
   bound_ = bound;
   owner_expired_through_ = std::max(owner_expired_through_, reply.expired_through);
-  owner_lost_through_ = reply.unaccepted_lost_through;
+  owner_lost_through_ = reply.lost_through;
+  owner_unaccepted_lost_through_ = reply.unaccepted_lost_through;
 }
 
 bool IdCheck::may_store_ids(const StoredShard& shard, Timestamp max_timestamp) const {
@@ -193,7 +194,7 @@ Timestamp IdCheck::get_min_id_horizon(const StoredShard& shard) const {
 
 Timestamp IdCheck::get_unaccepted_lost_through(const StoredShard& shard) const {
   const ShardRecord& record = shard.record;
-  return std::max(owner_lost_through_,
+  return std::max(owner_unaccepted_lost_through_,
                   record.accepted_loss_through < record.lost_through ? record.lost_through : Timestamp());
 }
 

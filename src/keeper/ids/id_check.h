@@ -76,6 +76,10 @@ class IdCheck {
   Timestamp get_min_id_horizon(const StoredShard& shard) const;
   // Returns whether the shard's lost range was unpublished at the start, so that an original in it may be missed.
   bool may_miss_lost_events(const StoredShard& shard) const { return trimmed_through_ < shard.record.lost_through; }
+  // Returns the end of the last lost range of this shard or the id owner, or the epoch.
+  Timestamp get_lost_through(const StoredShard& shard) const {
+    return std::max(owner_lost_through_, shard.record.lost_through);
+  }
   // Returns the end of the last lost range that this shard or the id owner has not accepted, or the epoch.
   Timestamp get_unaccepted_lost_through(const StoredShard& shard) const;
 
@@ -97,6 +101,7 @@ class IdCheck {
   Timestamp bound_;
   Timestamp owner_expired_through_;
   Timestamp owner_lost_through_;
+  Timestamp owner_unaccepted_lost_through_;
 };
 
 // Returns whether a generated id is too new for any event below the trim point. This needs no filter, so such

@@ -147,8 +147,12 @@ void AppendWorkload::start_claim(const std::string& story, const std::string& op
                         if (result) {
                           STORYLOG_COVER("workload.claim_decided");
                           call.claim = *result;
+                          STORYLOG_LOG(kDebug, "claim story={} id={} owner={} has winner={} timestamp={}", call.story,
+                                       call.operation_id, call.owner, result->owner, result->timestamp);
                         } else {
                           call.error = result.error();
+                          STORYLOG_LOG(kDebug, "claim story={} id={} owner={} failed: {}", call.story,
+                                       call.operation_id, call.owner, *call.error);
                         }
                         claims_.erase(call.owner);
                       });

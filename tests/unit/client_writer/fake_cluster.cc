@@ -123,6 +123,7 @@ void FakeCluster::handle_append(size_t keeper_index, const AppendRequest& reques
   AppendReply reply{.window_start = now - kAcceptanceWindow,
                     .window_end = now + kAcceptanceWindow,
                     .cluster_time = now,
+                    .lost_through = lost_through,
                     .tick = tick};
   for (const EventView event : EventRecords(records.view())) reply.outcomes.push_back(store_event(request, event));
   if (loses_reply && loses_reply(request)) return responder.send_error(lost_reply_error);

@@ -51,6 +51,7 @@ struct FakeCluster {
   std::function<bool(const AppendRequest&)> loses_reply;  // The client gets kOutcomeUnknown instead.
   Duration commit_delay = 2ms;
   Duration tick{};
+  Timestamp lost_through;
   bool routes_by_writer = false;  // Of the shards of later splits.
 
  private:

@@ -310,6 +310,35 @@ TEST_F(StoryWriterTest, DoesNotRefuseAConflictWhoseOriginalMayExpireBeforeAnUnan
   EXPECT_EQ(append_and_wait({.payload = "b", .operation_id = "id"}).error().code, ErrorCode::kOutcomeUnknown);
 }
 
+TEST_F(StoryWriterTest, DoesNotRefuseAnEventThatAnUnansweredAttemptMayHaveStoredInALostRange) {
+  ASSERT_TRUE(append_and_wait({.payload = "a", .operation_id = "id"}));
+  lost_through = get_cluster_time();
+  const NewEvent early_event{.timestamp = lost_through - 1s};
+  EXPECT_EQ(append_and_wait(early_event).error().code, ErrorCode::kOutsideAcceptanceWindow);
+
+  drops_request = [](const AppendRequest& request) { return request.sequence % 2 == 1; };
+  const AppendError error = append_and_wait(early_event).error();
+  EXPECT_EQ(error.code, ErrorCode::kOutcomeUnknown);
+  EXPECT_THAT(error.message, HasSubstr("lost range"));
+  EXPECT_EQ(append_and_wait({.payload = "b", .operation_id = "id"}).error().code, ErrorCode::kOutcomeUnknown);
+  EXPECT_TRUE(append_and_wait({"stored by the retry"}));
+
+  simulator.run_for(kDefaultIdLookback + 1s);
+  EXPECT_EQ(append_and_wait(early_event).error().code, ErrorCode::kOutsideAcceptanceWindow);
+}
+
+TEST_F(StoryWriterTest, PassedDeadlineDoesNotExcludeAnUnansweredAttemptInALostRange) {
+  drops_request = [](const AppendRequest& request) { return request.sequence == 1; };
+  reject_request = [this](const AppendRequest& request) -> std::optional<Rejection> {
+    lost_through = get_cluster_time();
+    if (lost_through > request.deadline) return std::nullopt;
+    return Rejection{RejectionReason::kUnavailable, "the lost range is unpublished"};
+  };
+  const AppendError error = append_and_wait({"late"}, 1s).error();
+  EXPECT_EQ(error.code, ErrorCode::kOutcomeUnknown);
+  EXPECT_THAT(error.message, HasSubstr("lost range"));
+}
+
 TEST_F(StoryWriterTest, RefusesInvalidInputWithoutSendingIt) {
   EXPECT_EQ(append_and_wait({std::string(kMaxPayloadBytes + 1, 'x')}).error().code, ErrorCode::kInvalidArgument);
   EXPECT_EQ(append_and_wait({.operation_id = ""}).error().code, ErrorCode::kInvalidArgument);

@@ -367,6 +367,17 @@ TEST_F(RegistrationTest, OwnerRegistersNothingUntilItsLostRangeIsPublished) {
   EXPECT_THAT(append_to(kRemote, {{"a"}}), ElementsAre(Pair(kStored, _)));
 }
 
+TEST_F(RegistrationTest, RefusalHasTheEndOfTheLostRangeOfItsShardOrTheOwner) {
+  const Timestamp loss_time = simulator_.get_time();
+  report_loss(kFirstPartition);
+  trim_story(kFirstPartition, publish_events());
+  for (const ShardDescriptor& shard : {kOwner, kRemote}) {
+    const auto reply = wait_for_reply(send_append(make_request(shard), {{"a", loss_time - 2 * kWindow}}));
+    EXPECT_THAT(list_outcomes(*reply), ElementsAre(Pair(kTimestampTooEarly, _)));
+    EXPECT_EQ(reply->lost_through, loss_time);
+  }
+}
+
 TEST_F(RegistrationTest, RegistrationIsNotVoidUntilTheLostRangeOfItsShardIsPublished) {
   ASSERT_THAT(call_leader(kFirstPartition, make_registration(kRemote, {"a"})), IsAccepted());
   report_loss(kSecondPartition);
