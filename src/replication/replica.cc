@@ -193,7 +193,6 @@ void Replica::handle_replicate(const ReplicateRequest& request, const SharedByte
   if (request.epoch > follower_.get_epoch())
     failure_detector_.postpone_failover(state_.context.options.failover_timeout);
   follower_.handle_replicate(request, payloads, responder);
-  failure_detector_.record_entries();
 }
 
 ProbeReply Replica::handle_probe(const ProbeRequest& request) {

@@ -20,8 +20,8 @@ struct ReplicationOptions {
 
   std::vector<Setting> list_settings() {
     return {
-        {"replication.failover_timeout", &failover_timeout,
-         "Time without a commit after which a leader is replaced; a silent one gets three quarters", "10ms..1m"},
+        {"replication.failover_timeout", &failover_timeout, "Time without a commit after which a leader is replaced",
+         "10ms..1m"},
         {"replication.leader_return_delay", &leader_return_delay,
          "Time that the preferred leader must keep up before it leads again", "100ms..365d"},
         {"replication.wal_file_bytes", &wal_file_bytes, "Size at which the WAL starts a new file", "16KiB..1GiB"},

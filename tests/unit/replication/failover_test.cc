@@ -34,22 +34,6 @@ TEST_F(FailoverTest, ReplacesPausedLeader) {
   EXPECT_TRUE(wait_until_stable());
 }
 
-TEST_F(FailoverTest, SuspectsSilentLeaderBeforeTheTimeoutButToleratesShortPauses) {
-  const Epoch epoch = get_record().last_claimed_epoch;
-  for (Duration phase = 0ms; phase < options_.idle_interval; phase += 3ms) {
-    get_process(0).pause();
-    simulator_.run_for(options_.failover_timeout / 2);
-    get_process(0).resume();
-    simulator_.run_for(1s + phase);
-  }
-  EXPECT_EQ(get_record().last_claimed_epoch, epoch);
-  const LogIndex index = get_keeper(0).get_applied_index();
-  ASSERT_TRUE(simulator_.run_until([&] { return get_keeper(0).get_applied_index() > index; }));
-  get_process(0).pause();
-  simulator_.run_for(options_.failover_timeout);
-  EXPECT_GT(get_record().last_claimed_epoch, epoch);
-}
-
 TEST_F(FailoverTest, ReplacesIsolatedLeader) {
   simulator_.get_network().isolate_machine(get_name(0));
   EXPECT_LT(measure_freeze(10s), kMaxFailoverFreeze);
