@@ -121,6 +121,17 @@ TEST_F(IdFileTest, LoadsCompleteFilesAndRemovesOthers) {
   EXPECT_EQ(file_system_.list_directory("/data/ids-v2")->size(), 1);
 }
 
+TEST_F(IdFileTest, LargeFilesSurviveAPowerLoss) {
+  constexpr int64_t kFileCount = 8;
+  constexpr int64_t kIdCount = 70'000;
+  for (int64_t index = 0; index < kFileCount; ++index) write_file(make_draft(index * kIdCount, (index + 1) * kIdCount));
+  simulator_.get_machine("merger").cut_power();
+  const IdFileDirectory directory(simulator_.start_process("merger").get_file_system(), "/data");
+  const std::vector<IdFilePointer> id_files = directory.load_files();
+  ASSERT_EQ(id_files.size(), kFileCount);
+  EXPECT_TRUE(directory.build_filter_part(id_files, 1, 0));
+}
+
 TEST_F(IdFileTest, ReportsDamageToSearchesAndCompactions) {
   const IdFilePointer id_file = write_file(make_draft(0, 10));
   const std::string path = "/data/ids-v2/" + file_system_.list_directory("/data/ids-v2")->at(0);
