@@ -4,7 +4,7 @@ The results of the simulation and the fault campaigns, each for the commit that 
 
 ## Simulation
 
-A seed takes about 0.7 CPU-seconds. Its schedule changes with the code, so a result holds for one commit.
+A seed takes about one CPU-second. Its schedule changes with the code, so a result holds for one commit.
 
 | Run | Commit | Seeds | Failed |
 |---|---|---|---|
@@ -19,35 +19,56 @@ limit. That fails about 1 in 40 of the seeds that have so many stories, and is n
 
 ## Deliberate bugs
 
-| Bug | Failing seeds of 50 | Most frequent report, or test |
+All 65 bugs of `tests/mutation/bugs.toml` were detected: 33 by seeds, and the others by the test that the file names. That was
+not one run. Most ran on 6741944, most of those in id registration on 9ff728b, and the dictionary's on 3c2842a.
+
+| Bug | Failing seeds of 50 | Typical report |
 |---|---|---|
-| `acknowledge_after_one_copy` | 17 | Failed assertion, `durable` |
-| `skip_wal_fsync` | 18 | `recovery` |
-| `skip_segment_fsync` | 6 | `recovery` |
-| `close_by_local_clock` | 41 | `final` |
-| `restarted_is_continuous` | 4 | `error` |
-| `trim_before_publishing` | 7 | `recovery` |
-| `forget_ids_at_split` | 20 | `exactly once` |
-| `skip_predecessor_shard` | 26 | `durable` |
-| `cut_stream_is_complete` | 48 | `final` |
-| `reread_joined_segment` | 6, with small limits | `one order` |
-| `refuse_unanswered_append` | 16 | `refused means absent` |
-| `every_node_is_a_machine` | 12 | `error` |
-| `clock_jump_expires_events` | 6 | `durable` |
-| `start_at_latest_expiry` | 7 | `final` |
-| `activate_before_commit` | | `ActivationWaitsForTwoCopiesOfCarriedEntries` |
-| `fenced_follower_continues` | | `FencedFollowersAcknowledgeNothing` |
-| `leader_counts_unsynced` | | `LeaderDoesNotCountItsUnsyncedCopy` |
-| `lost_is_continuous` | | `LostNodeIsNoContinuousFollower` |
-| `short_fetch_accepted` | | `FailedFetchDropsNoCommittedEntry` |
-| `read_before_activation` | | `NewEpochCommitsNothingBeforeActivation` |
-| `one_follower_fences` | | `DoesNotCountRestartedFollowerWhileLeaderIsPaused` |
-| `trim_forgets_commit` | | `RecoversAfterTrimmingAtTheLastCommittedEntry` |
-| `corrupted_log_end_is_torn` | | `ReportsDataLossAfterOneDiskIsLostAndAnotherLogEndIsCorrupted` |
-| `retry_ignores_expired_ids` | | `ChosenIdIsNotStampedAgain` |
-| `lone_coordinator_trusts_clock` | | `IsolatedMachineDoesNotConfirmItsOwnWallClock` |
-| `recover_ignores_epoch_files` | | `FindsAnEpochThatStartedWhileNoMirrorWasRunning` |
-| `confirm_before_mirroring` | | `KeepsAChangeThatWasConfirmedJustBeforeTheLossOfEtcdAndOfItsCoordinator` |
+| `acknowledge_after_one_copy` | 13 | Failed assertion |
+| `acknowledge_before_slot` | 16 | `durable` |
+| `skip_wal_fsync` | 28 | `error` |
+| `skip_segment_fsync` | 14 | `error` |
+| `close_by_local_clock` | 44 | `final` |
+| `restarted_is_continuous` | 17 | `error` |
+| `trim_before_publishing` | 6 | `recovery` |
+| `forget_ids_at_split` | 23 | `exactly once` |
+| `skip_predecessor_shard` | 33 | `durable` |
+| `cut_stream_is_complete` | 50 | `final` |
+| `reread_joined_segment` | 3 | `error` |
+| `refuse_unanswered_append` | 20 | `refused means absent` |
+| `every_node_is_a_machine` | 6 | `error` |
+| `append_overtakes` | 39 | `writer order` |
+| `grant_before_commit` | 1 | `exactly once` |
+| `keep_old_bound` | 5 | `exactly once` |
+| `resolve_uncommitted` | 3 | `exactly once` |
+| `absent_before_bound` | 21 | `exactly once` |
+| `allow_lower_bound` | 3 | `exactly once` |
+| `ignore_bound` | 2 | `exactly once` |
+| `owner_ignores_registration` | 9 | `exactly once` |
+| `refuse_without_check` | 1 of 100 | `refused means absent` |
+| `conflict_from_registration` | 26 | `exactly once` |
+| `drop_registration_by_clock` | 21 | `exactly once` |
+| `ignore_registered_trim_point` | 2 | `exactly once` |
+| `join_drops_registrations` | 13 | `exactly once` |
+| `ended_owner_grants` | 24 | `exactly once` |
+| `clock_jump_expires_events` | 7 | `durable` |
+| `start_at_latest_expiry` | 4 | `final` |
+| `widening_reopens_closed_range` | 6 | `final` |
+| `lookup_ignores_unindexed_range` | 20 | `exactly once` |
+| `follower_forgets_trimmed_ids` | 29 | `exactly once` |
+| `dictionary_not_logged_after_snapshot` | 11 | `error` |
+
+Three bugs survived at first, and got the tests that now detect them.
+
+| Bug | Why it survived |
+|---|---|
+| `activate_before_commit` | The test hung whole disks, so the write of the epoch file also prevented the activation |
+| `expiry_not_logged` | Caller-chosen ids are now checked by the id owner, which a split leaves in its partition |
+| `skip_id_file_fsync` | Its cluster test passes without the fsync. A unit test now cuts the power after writing large files |
+
+In 100 seeds, the simulation missed `no_pin`, `ignore_storing_trim_point`, `handoff_drops_registrations`, `owner_omits_expiry` and the
+three bugs in the rules for lost ranges, so unit tests detect those. The third showed that no seed moved an id owner to
+another partition, which is now a fault of its own.
 
 ## Fault campaigns
 
@@ -68,4 +89,35 @@ Seven failed, and one more among 200 others.
 | 1010905, 1140685 | Repair and the verification of uploads were slow with many small files | Fixed in 6585198 and 4e0c9dd, without regression tests |
 | 1140461 | The checker dated a read before a clock jump, and missed that the event had expired | Checker corrected |
 | 1799416988 | The harness counted a draining merger's machine | Harness corrected |
-| 1000040 | Without mergers the log is never trimmed, and random drains restart the catch-up until the timeout | Open; no wrong answer |
+| 1000040 | Without mergers the log is never trimmed, and random drains restart the catch-up until the timeout | Harness corrected in 90ba6fc |
+
+## Failing seeds on fe43a34
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 2010016 | The expiry that a duplicate check relied on was not logged | Fixed in 3c19ea5 |
+| 2170421 | A node did not repeat its report to a recovery after etcd had lost it | Fixed in 87bdce5 |
+| 1000040, 2040605 | Random drains kept restarting the catch-up that the harness waited for | Harness corrected in 90ba6fc |
+| 2030282 | The harness did not allow for the grace period of mergers on one machine | The same |
+
+## Seeds on the data path of 0.3.0
+
+The workloads now race writers for one id. Of 12,525 seeds on cc8b50a, 14 failed, and of 25,985 on 1840d00, five. The last four rows are from 98fb279.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 10751210 | **Wrong answer.** After an accepted loss, a finished handoff resumed and reopened a superseded shard, whose events no reader found | Fixed in 3617c13 |
+| 10631200, 12471210 and six others | The coordinators stopped while their few mirror candidates were dead | Fixed in 3dc998d and f2bdf44 |
+| 10180003 and one other | A lost archive marker was checked too rarely | Fixed in 4af3bbd |
+| 10990003 and two others | After a loss, a split story accepts no new caller-chosen id in a cluster without mergers | A documented limit; the simulated operator adds mergers |
+| 12440004 | A read waited for a predecessor shard that had been removed | Fixed in 012af9d |
+| 21141224 | Starting nodes sampled only each other's clocks, and never got the cluster time | Fixed in 2bd4424 |
+| 21390017 | A retry of a lost event followed its writer's later events, which were lost too | Checker corrected in f607252 |
+| 20781214 | Retries of timed-out reads filled a merger's disk queue | Fixed in 98fb279 |
+| 20441236, 22530021 | Repair takes over 120 s while the workload saturates a slow simulated disk | Open; no wrong answer |
+| 32120007, 32511218 | **Wrong answer.** An append was refused although an attempt may lie in a lost range | Fixed in 36c6c92 |
+| 30910032, 32010012 | After a loss, the harness counted duplicates as progress, and replayed from inside the lost range | Harness corrected in 0f00d6c |
+| 30771223, 31731216, 32330010 | Repair takes over 120 s, probably also on a saturated disk. The bound on the disk queue may prolong an id index's rebuild | Open; no wrong answer |
+| 290 | The same | It passes on 0f00d6c, where its schedule may differ |
+
+One seed of an uncommitted build ended with an upload copy that lacked a second one for 120 s. Its cause is unknown, and none of these runs repeated it.
