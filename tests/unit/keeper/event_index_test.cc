@@ -15,7 +15,7 @@ class EventIndexTest : public testing::Test {
     const std::string payload(payload_bytes, 'x');
     std::string record;
     append_event_record(record, {make_timestamp(time_ns), id, "kind", run_id, payload});
-    entries_.push_back({entries_.size(), Timestamp::max(), {SharedBytes(std::move(record))}});
+    entries_.push_back({entries_.size() + 1, Timestamp::max(), {SharedBytes(std::move(record))}});
     const LogEntry& entry = entries_.back();
     index_.insert_event(make_index_entry(entry, decode_event_record(entry.content.payload.data())), id, entry.clock);
   }
@@ -27,7 +27,7 @@ class EventIndexTest : public testing::Test {
       PageSelection selection = index_.select_page({request.position, request.end, filter, request.max_bytes});
       std::string records;
       for (const PayloadRange& payload_range : selection.payload_ranges)
-        records += entries_[payload_range.index].content.payload.view();
+        records += entries_[payload_range.index - 1].content.payload.view();
       const SharedBytes page = refine_page(SharedBytes(records), request, selection.next_position);
       for (const EventView event : EventRecords(page.view())) positions.push_back(get_position_before(event));
       EXPECT_TRUE(page.size() <= request.max_bytes || *count_event_records(page.view()) == 1);
@@ -50,7 +50,7 @@ class EventIndexTest : public testing::Test {
     return positions;
   }
 
-  std::vector<LogEntry> entries_;
+  std::vector<LogEntry> entries_;  // Log indexes start at 1.
   EventIndex index_;
 };
 
