@@ -132,9 +132,10 @@ def test_deletion_during_the_copy_stays_in_effect_and_spares_the_other_stories(s
     archive = cluster.directory / "archive"
     with storylog.connect(cluster.endpoint, timeout=60) as client:
         events = []
-        for _ in range(10):
+        # Stories share an archive object only if they hash to the same merger.
+        for index in range(20):
             append_events(client, "deleted/s", 1)
-            events += append_events(client, "kept/s", 1)
+            events += append_events(client, f"kept/s{index}", 1)
     for chronicle in ("deleted", "kept"):
         wait_until_chronicle_archived(cluster, chronicle, events[-1][0] + 1)
     start_backup(cluster, tmp_path / "backup")
