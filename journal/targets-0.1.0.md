@@ -1,7 +1,7 @@
 # Release 0.1.0 against its targets
 
 This records which performance targets release 0.1.0 (8d45f5c) met, and the side runs behind the figures in
-[performance](../docs/performance.md). The runs on many machines are in [large-cluster-runs.md](large-cluster-runs.md).
+[figures-0.1.0.md](figures-0.1.0.md). The runs on many machines are in [large-cluster-runs.md](large-cluster-runs.md).
 
 ## Targets
 
