@@ -13,6 +13,14 @@ constexpr Duration kMaintenanceInterval = 100ms;
 constexpr Duration kPlannedChangeInterval = 200ms;
 constexpr Duration kCloseRequestInterval = 100ms;
 
+// Whether `index` is in a salvaged copy, before the entry that tells the state machine of the loss. A replica can skip
+// to the copy before its `record` has the new epoch.
+bool precedes_loss_entry(const PartitionRecord& record, LogIndex index) {
+  const uint64_t salvage_number = index >> kSalvageIndexShift;
+  return salvage_number > get_active_epoch(record).base_index >> kSalvageIndexShift ||
+         (salvage_number > 0 && index <= record.epochs.front().base_index);
+}
+
 }  // namespace
 
 Replica::Replica(ReplicationContext& context, PartitionId partition, StateMachineHost& host)
@@ -244,7 +252,8 @@ PartitionRoute Replica::get_route() const { return make_partition_route(state_.k
 
 Result<void> Replica::check_readable() const {
   if (data_loss_) return *data_loss_;
-  if (is_caught_up() && state_.is_member()) return {};
+  if (is_caught_up() && state_.is_member() && !precedes_loss_entry(state_.key.get_record(), state_.applied_index))
+    return {};
   if (auto recoverable = catch_up_.check_recoverable(); !recoverable && !is_caught_up()) return recoverable;
   if (last_attempt_error_ && is_caught_up()) {
     return make_error(ErrorCode::kUnavailable, "{} cannot start an epoch of partition {}: {}", state_.get_node_name(),

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "core/hash.h"
 #include "replication/replication_service.h"
@@ -25,6 +26,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   bool is_leading() const { return is_leading_; }
   LogIndex get_applied_index() const { return applied_index_; }
   size_t get_skip_count() const { return skip_count_; }
+  bool was_readable_at(LogIndex index) const { return readable_indexes_.contains(index); }
 
   void trim_log() {
     if (log_ != nullptr) log_->trim_prefix(snapshot_index_);
@@ -54,6 +56,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
     if (entry.index != applied_index_ + 1) ++skip_count_;
     if (entry.content.is_snapshot) snapshot_index_ = entry.index;
     applied_index_ = entry.index;
+    if (log_->check_readable()) readable_indexes_.insert(entry.index);
   }
 
   void start_leading() override { is_leading_ = true; }
@@ -83,6 +86,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   LogIndex applied_index_ = 0;
   LogIndex snapshot_index_ = 0;
   size_t skip_count_ = 0;
+  std::set<LogIndex> readable_indexes_;
   std::map<LogIndex, std::string> proposed_payloads_;
   ReplicationService service_;
 };

@@ -35,5 +35,26 @@ TEST_P(SalvageTest, KeepsTheEntriesOfASpareThatNoEpochNames) {
 
 INSTANTIATE_TEST_SUITE_P(EntryCounts, SalvageTest, testing::Values(20, 400));
 
+using SalvagedReadTest = PartitionFixture;
+
+// The indexes of the copy exceed every barrier index of the lost log, although it lacks acknowledged entries.
+TEST_F(SalvagedReadTest, ReplicaIsUnreadableUntilItAppliesTheLossEntry) {
+  ASSERT_TRUE(simulator_.run_until([&] { return get_keeper(2).get_applied_index() > 20; }, 10min));
+  wipe_keeper(0);
+  wipe_keeper(1);
+  get_machine(2).kill_processes();
+  PartitionRecord record = get_record();
+  record.accepted_loss_epoch = get_active_epoch(record).number;
+  write_record(record);
+  for (const size_t index : homes_) start_keeper(index);
+  ASSERT_TRUE(simulator_.run_until([&] { return get_record().unrepaired_epoch != Epoch(); }, 30s));
+
+  const LogIndex loss_index = get_active_epoch(get_record()).base_index + 1;
+  simulator_.run_for(5s);
+  ASSERT_TRUE(wait_until_stable());
+  ASSERT_EQ(applied_log_.at(loss_index).content.payload.view(), "loss");
+  for (const size_t index : homes_) EXPECT_FALSE(get_keeper(index).was_readable_at(loss_index - 1)) << index;
+}
+
 }  // namespace
 }  // namespace storylog
