@@ -23,20 +23,28 @@ from support.waiting import wait_until
 FIRST_DIRECTORIES = ["metadata", "empty-tails"]
 
 
+def list_remaining_entries(archive):
+    """Returns the top-level names that a backup copies after FIRST_DIRECTORIES, in the documented order."""
+    return [*sorted({path.name for path in archive.iterdir()} - {*FIRST_DIRECTORIES, "rewritten"}), "rewritten"]
+
+
+def copy_archive_entries(archive, backup, names):
+    backup.mkdir(parents=True, exist_ok=True)
+    for name in names:
+        if (archive / name).is_file():
+            shutil.copy(archive / name, backup)
+        else:
+            while copy_objects(archive / name, backup / name) and name in [*FIRST_DIRECTORIES, "rewritten"]:
+                pass
+
+
 def start_backup(cluster, backup):
-    for name in FIRST_DIRECTORIES:
-        while copy_objects(cluster.directory / "archive" / name, backup / name):
-            pass
+    copy_archive_entries(cluster.directory / "archive", backup, FIRST_DIRECTORIES)
 
 
 def finish_backup(cluster, backup):
-    for path in sorted((cluster.directory / "archive").iterdir()):
-        if path.is_file():
-            shutil.copy(path, backup)
-        elif path.name not in [*FIRST_DIRECTORIES, "rewritten"]:
-            copy_objects(path, backup / path.name)
-    while copy_objects(cluster.directory / "archive" / "rewritten", backup / "rewritten"):
-        pass
+    archive = cluster.directory / "archive"
+    copy_archive_entries(archive, backup, list_remaining_entries(archive))
 
 
 def restore_archive(cluster, backup=None):
@@ -149,6 +157,70 @@ def test_deletion_during_the_copy_stays_in_effect_and_spares_the_other_stories(s
         assert replay_chronicle(client, "kept", end=events[-1][0] + 1) == events
         with pytest.raises(storylog.NotFoundError):
             client.story("deleted/s").append("payload", timeout=60)
+
+
+def list_segment_objects(archive):
+    return {*archive.glob("segments/*/*.segments"), *archive.glob("rewritten/*/*/*.segments")}
+
+
+def delete_and_collect_chronicle(cluster, chronicle):
+    """Returns once shared objects have been rewritten, and the source object of every rewrite is deleted."""
+    archive = cluster.directory / "archive"
+    earlier_objects = list_segment_objects(archive)
+    cluster.run_client_command("chronicle", "delete", chronicle)
+
+    def is_collected():
+        objects = list_segment_objects(archive)
+        has_rewrite = any(path.is_relative_to(archive / "rewritten") for path in objects - earlier_objects)
+        # A rewritten object is named UPLOAD_ID-ORIGINAL_NAME.
+        original_names = {path.name.split("-")[-1] for path in objects}
+        return has_rewrite and len(original_names) == len(objects)
+
+    wait_until(is_collected)
+
+
+def test_documented_copy_order_tolerates_a_chronicle_collection_between_any_two_steps(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS | {"tiers.archive_grace": "1s"})
+    archive = cluster.directory / "archive"
+    # The first collection moves events from segments/ to rewritten/, and the second one within rewritten/.
+    deleted_chronicles = ["first", "second"]
+    # Stories share an archive object only if they hash to the same merger.
+    for index in range(12):
+        for chronicle in [*deleted_chronicles, "kept"]:
+            cluster.run_client_command("append", f"{chronicle}/s{index}", f"payload-{index}")
+    end = cluster.run_client_command("append", "kept/s0", "excluded").record["timestamp"]
+    expected_events = cluster.replay_events("kept", f"--end={end}", "--wait=60s")
+    assert len(expected_events) == 12
+    for chronicle in [*deleted_chronicles, "kept"]:
+        wait_until_chronicle_archived(cluster, chronicle, end)
+    documented_order = FIRST_DIRECTORIES + list_remaining_entries(archive)
+    alphabetical_order = FIRST_DIRECTORIES + sorted(list_remaining_entries(archive))
+
+    # Each copy is interrupted by the collection of `chronicle` after `step_count` entries of its order.
+    documented_backups, alphabetical_backup = [], tmp_path / "alphabetical"
+    for chronicle in deleted_chronicles:
+        copies = [
+            (tmp_path / f"{chronicle}-before-{name}", documented_order, step_count)
+            for step_count, name in enumerate(documented_order)
+        ]
+        documented_backups += [backup for backup, _, _ in copies]
+        if chronicle == "first":
+            copies.append((alphabetical_backup, alphabetical_order, alphabetical_order.index("segments")))
+        for backup, order, step_count in copies:
+            copy_archive_entries(archive, backup, order[:step_count])
+        delete_and_collect_chronicle(cluster, chronicle)
+        for backup, order, step_count in copies:
+            copy_archive_entries(archive, backup, order[step_count:])
+
+    # This failure proves that the collection moved events of "kept".
+    refusal = replay_archive(alphabetical_backup, "kept", f"--end={end}", expected_status=1)
+    assert refusal.records[-1]["error"] == "DATA_LOSS"
+    for backup in documented_backups:
+        *events, verdict = replay_archive(backup, "kept", f"--end={end}", expected_status=0).records
+        assert (events, verdict["verdict"]) == (expected_events, "complete"), backup.name
+    for name in ("first-before-segments", "first-before-rewritten", "second-before-rewritten"):
+        restore_archive(cluster, tmp_path / name)
+        assert cluster.replay_events("kept", f"--end={end}", "--wait=60s") == expected_events, name
 
 
 @pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])
