@@ -73,6 +73,10 @@ usually between 100 and 350. The counts cover the rounds that reached the checke
 
 The last three rows are lower bounds, because a killed node loses its counters, and the first 12 rounds did not collect the last five.
 
+After the last fix, 75808f3, one more round passed: seed 6000 with `--faults damage_log_end damage_disk destroy_etcd fail_id_owner`.
+It had 29 faults, among them a recovery of etcd, 23 resharding commands, 1,052,771 appends and claims, and 22,506 reads. The
+earlier rounds had not revealed the defect that this commit fixes.
+
 Seeds 2101 and 2201 first failed in the new fault itself. It waited for a partition of three members, and a cluster on two
 machines has two. It now waits for the leader, and both seeds passed. Seven further rounds were stopped unchecked to free the CPU.
 
