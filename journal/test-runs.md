@@ -120,4 +120,26 @@ The workloads now race writers for one id. Of 12,525 seeds on cc8b50a, 14 failed
 | 30771223, 31731216, 32330010 | Repair takes over 120 s, probably also on a saturated disk. The bound on the disk queue may prolong an id index's rebuild | Open; no wrong answer |
 | 290 | The same | It passes on 0f00d6c, where its schedule may differ |
 
-One seed of an uncommitted build ended with an upload copy that lacked a second one for 120 s. Its cause is unknown, and none of these runs repeated it.
+One seed of an uncommitted build ended with an upload copy that lacked a second one for 120 s. None of these runs repeated it, but seed 42290115 below has the same symptom.
+
+## 104,928 simulation seeds on 3c2842a
+
+Twenty-two failed. Seven of them exceeded 100 s of real time on a slow machine. A cause is open unless its row says otherwise.
+
+| Seeds | Symptom | Diagnosis |
+|---|---|---|
+| 40810024 | **Wrong answer.** A read with `end=now` lacked an acknowledged event | A replica served reads from a salvaged log before its loss entry. Fixed in 75808f3 |
+| 40520190, 40760050, 41511434, 41591225 | Partitions never get a leader | The cluster restarted with clocks 8 days ahead, and then lost etcd and restarted with correct clocks. The recovery did not restore the later time, so every election ignores every log as being in the future. The likely gap is that `TimeRecorder` first writes 3 s after a node starts. Writing before the node serves, or reporting the logs' clocks, was not tried |
+| 42290115 | Upload copies lack a second one for 120 s | A livelock. Two mergers on one machine send the same file to a third within 2 ms. The second first part has an unexpected offset, which deletes the parts of both, and both retry after the same fixed suspension. Jitter was not tried |
+| 40941243 | A split story refuses appends after a loss | The lost range was published 122 s after the reopening. That matches `tiers.archive_grace` (2 min), for which an upload with a single copy waits. The seed passes with a longer timeout |
+| 41381248 | The same | The harness adds mergers only after 60 s. The accumulated appends then overload the id lookups, with disk jobs of up to 40 ms and a queue of 64 KiB. The seed passes with a longer timeout, of which it needs a few seconds |
+| 40011434 | The removal of a merger does not finish | The drain competes with the workload on disks with jobs of up to 40 ms. It finished 31 s after the workload was stopped. A move logged that both copies of a file were missing, but a replay of all stories after the removal was complete |
+| 40081230, 42010043 | Files lack a second copy after 120 s | Not diagnosed. Both have the slowest merger disks (40 ms) |
+| 40401231, 40750111, 42140080, 42361280 | An id index is still being rebuilt after 120 s | Not diagnosed. All have the slowest merger disks |
+| 41141286, 41240156, 41380051, 42511230 | Real-time limit | Simulated time advances. Given longer, 41141286 fails like the previous row, and 41240156 reaches the runner's CPU limit at 318 simulated seconds, during a repair. The other two were stopped after 153 and 170 simulated seconds |
+| 40410122, 40621274, 40641212 | Real-time limit | Not diagnosed. All have the slowest merger disks |
+
+The longer timeouts and the stopped workload were experiments, and the harness is unchanged.
+
+A second reader reviewed the test changes in 0f00d6c and 3561b81, and found both at least as strict as before. The first requires
+new events, and later ones, within the same timeout. The second keeps its assertion and removes a fault that hid a bug.
