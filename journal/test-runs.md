@@ -133,7 +133,7 @@ Twenty-two failed. Seven of them exceeded 100 s of real time on a slow machine. 
 | 42290115 | Upload copies lack a second one for 120 s | A livelock. Two mergers on one machine send the same file to a third within 2 ms. The second first part has an unexpected offset, which deletes the parts of both, and both retry after the same fixed suspension. Jitter was not tried |
 | 40941243 | A split story refuses appends after a loss | The lost range was published 122 s after the reopening. That matches `tiers.archive_grace` (2 min), for which an upload with a single copy waits. The seed passes with a longer timeout |
 | 41381248 | The same | The harness adds mergers only after 60 s. The accumulated appends then overload the id lookups, with disk jobs of up to 40 ms and a queue of 64 KiB. The seed passes with a longer timeout, of which it needs a few seconds |
-| 40011434 | The removal of a merger does not finish | The drain competes with the workload on disks with jobs of up to 40 ms. It finished 31 s after the workload was stopped. A move logged that both copies of a file were missing, but a replay of all stories after the removal was complete |
+| 40011434 | The removal of a merger does not finish | The drain competes with the workload on disks with jobs of up to 40 ms. It finished 31 s after the workload was stopped. A move logged that both copies of a file were missing, but a replay of all stories after the removal was complete and passed the checker |
 | 40081230, 42010043 | Files lack a second copy after 120 s | Not diagnosed. Both have the slowest merger disks (40 ms) |
 | 40401231, 40750111, 42140080, 42361280 | An id index is still being rebuilt after 120 s | Not diagnosed. All have the slowest merger disks |
 | 41141286, 41240156, 41380051, 42511230 | Real-time limit | Simulated time advances. Given longer, 41141286 fails like the previous row, and 41240156 reaches the runner's CPU limit at 318 simulated seconds, during a repair. The other two were stopped after 153 and 170 simulated seconds |
