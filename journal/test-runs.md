@@ -129,7 +129,7 @@ Twenty-two failed. Seven of them exceeded 100 s of real time on a slow machine. 
 | Seeds | Symptom | Diagnosis |
 |---|---|---|
 | 40810024 | **Wrong answer.** A read with `end=now` lacked an acknowledged event | A replica served reads from a salvaged log before its loss entry. Fixed in 75808f3 |
-| 40520190, 40760050, 41511434, 41591225 | Partitions never get a leader | The cluster restarted with clocks 8 days ahead, and then lost etcd and restarted with correct clocks. The recovery did not restore the later time, so every election ignores every log as being in the future. The likely gap is that `TimeRecorder` first writes 3 s after a node starts. Writing before the node serves, or reporting the logs' clocks, was not tried |
+| 40520190, 40760050, 41511434, 41591225 | Partitions never get a leader | The cluster restarted with clocks 8 days ahead, and then lost etcd and restarted with correct clocks. The recovery did not restore the later time, so every election ignores every log as being in the future. `TimeRecorder` first writes 3 s after a node starts. With a blocking write in its constructor, 41511434 and 41591225 keep their schedule through the loss of etcd and pass. That fix is not applied yet: it changes the seeds' schedules, and the coverage step then runs on to seed 1832, a slow repair that fails. No test reaches `fault.damaged_archive`, `merger.read_shed` or `wal.torn_tail` |
 | 42290115 | Upload copies lack a second one for 120 s | A livelock. Two mergers on one machine send the same file to a third within 2 ms. The second first part has an unexpected offset, which deletes the parts of both, and both retry after the same fixed suspension. Jitter was not tried |
 | 40941243 | A split story refuses appends after a loss | The lost range was published 122 s after the reopening. That matches `tiers.archive_grace` (2 min), for which an upload with a single copy waits. The seed passes with a longer timeout |
 | 41381248 | The same | The harness adds mergers only after 60 s. The accumulated appends then overload the id lookups, with disk jobs of up to 40 ms and a queue of 64 KiB. The seed passes with a longer timeout, of which it needs a few seconds |
