@@ -69,6 +69,7 @@ struct Verdict {
   std::optional<Timestamp> closes_at;        // If incomplete, when the range is expected to close.
   std::vector<std::string> overdue_keepers;  // Leaders that should already have closed a part of the range.
   std::vector<std::string> skipped_stories;  // Expired or deleted stories that the caller chose to omit.
+  std::vector<LostRange> lost_ranges;        // Those that `skip_lost` has read across. With any, `complete` is false.
 };
 
 }  // namespace storylog

@@ -33,6 +33,12 @@ struct ReplayOptions {
   bool skip_expired = false;
   Duration timeout = std::chrono::seconds(10);  // Fails with kUnavailable if a needed source is silent this long.
   uint32_t page_bytes = 1 << 20;
+  bool skip_lost = false;  // Returns the surviving events of lost ranges, and lists the ranges, instead of kDataLoss.
+
+  // At most one of these three may be set. Each selects among the events of the range that match `filter`.
+  std::optional<uint64_t> last;                           // The last this many events.
+  bool latest = false;                                    // The last event of each (story, run id, kind).
+  std::optional<std::vector<std::string>> operation_ids;  // The events with these ids.
 };
 
 struct FollowOptions {
@@ -42,6 +48,7 @@ struct FollowOptions {
   bool skip_expired = false;
   Duration timeout = std::chrono::seconds(60);
   uint32_t page_bytes = 1 << 20;
+  bool skip_lost = false;
 };
 
 // A stored event. The batch that holds it owns the viewed bytes.
@@ -68,6 +75,8 @@ struct EventBatch {
   std::string cursor;              // Resumes after all final events of this and earlier batches.
   std::optional<Verdict> verdict;  // Set in the last batch of a replay.
   std::vector<std::shared_ptr<const void>> buffers;
+  // With `skip_lost`, those found since the previous batch. Each is listed before complete_through enters it.
+  std::vector<LostRange> lost_ranges;
 };
 
 }  // namespace storylog

@@ -7,6 +7,9 @@
 #include <type_traits>
 #include <utility>
 #include <variant>
+#include <vector>
+
+#include "storylog/time_types.h"
 
 namespace storylog {
 
@@ -28,9 +31,17 @@ enum class ErrorCode : uint8_t {
 // Returns the public name of `code`, such as "NOT_FOUND".
 std::string_view get_error_name(ErrorCode code);
 
+// The range [start, end) may lack events that were stored.
+struct LostRange {
+  std::string story;  // "CHRONICLE/STORY", or "CHRONICLE" if whole stories of it may be missing.
+  Timestamp start;
+  Timestamp end;
+};
+
 struct Error {
   ErrorCode code = ErrorCode::kUnavailable;
   std::string message;
+  std::vector<LostRange> lost_ranges{};  // Of a read that fails with kDataLoss.
 };
 
 // A value, or the error that prevented it. Accessing the absent alternative throws.

@@ -6,13 +6,9 @@
 #include <string_view>
 
 #include "storylog/result.h"
+#include "storylog/time_types.h"
 
 namespace storylog {
-
-using Duration = std::chrono::nanoseconds;
-
-// Nanoseconds since the Unix epoch. A default-constructed value is the epoch, which precedes every event.
-using Timestamp = std::chrono::time_point<std::chrono::system_clock, Duration>;
 
 constexpr Timestamp make_timestamp(int64_t nanoseconds) { return Timestamp(Duration(nanoseconds)); }
 constexpr int64_t get_nanoseconds(Timestamp timestamp) { return timestamp.time_since_epoch().count(); }

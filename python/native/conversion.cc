@@ -50,6 +50,15 @@ py::list convert_events(const std::vector<Event>& events) {
   return objects;
 }
 
+py::list convert_lost_ranges(const std::vector<LostRange>& ranges) {
+  py::list objects;
+  for (const LostRange& range : ranges) {
+    objects.append(
+        get_result_class("LostRange")(range.story, get_nanoseconds(range.start), get_nanoseconds(range.end)));
+  }
+  return objects;
+}
+
 }  // namespace
 
 py::object convert_value(const Acknowledgement& acknowledgement) {
@@ -65,18 +74,22 @@ py::object convert_value(const Verdict& verdict) {
   return get_result_class("Verdict")(verdict.complete, get_nanoseconds(verdict.start), get_nanoseconds(verdict.end),
                                      get_nanoseconds(verdict.complete_through),
                                      convert_optional_timestamp(verdict.closes_at), verdict.overdue_keepers,
-                                     verdict.skipped_stories);
+                                     verdict.skipped_stories, convert_lost_ranges(verdict.lost_ranges));
 }
 
 py::object convert_value(const EventBatch& batch) {
   return get_result_class("EventBatch")(convert_events(batch.events), get_nanoseconds(batch.complete_through),
-                                        batch.cursor, batch.verdict ? convert_value(*batch.verdict) : py::none());
+                                        batch.cursor, batch.verdict ? convert_value(*batch.verdict) : py::none(),
+                                        convert_lost_ranges(batch.lost_ranges));
 }
 
 py::object convert_error(const Error& error) {
   // A message may quote invalid input.
   const py::object message = py::bytes(error.message).attr("decode")("utf-8", "replace");
-  return py::module_::import("storylog.errors").attr("ERROR_CLASSES")[py::str(get_error_name(error.code))](message);
+  py::object exception =
+      py::module_::import("storylog.errors").attr("ERROR_CLASSES")[py::str(get_error_name(error.code))](message);
+  if (!error.lost_ranges.empty()) exception.attr("lost_ranges") = convert_lost_ranges(error.lost_ranges);
+  return exception;
 }
 
 py::object convert_error(const AppendError& error) {

@@ -24,13 +24,22 @@ std::string format_event_json(const py::object& event) {
   return text;
 }
 
+std::vector<LostRange> get_lost_ranges(const py::object& object) {
+  std::vector<LostRange> ranges;
+  for (const py::object& range : object.attr("lost_ranges").cast<std::vector<py::object>>()) {
+    ranges.push_back(
+        {range.attr("story").cast<std::string>(), get_timestamp(range, "start"), get_timestamp(range, "end")});
+  }
+  return ranges;
+}
+
 std::string format_verdict_json(const py::object& verdict) {
   return serialize_json(encode_verdict(
       {verdict.attr("complete").cast<bool>(), get_timestamp(verdict, "start"), get_timestamp(verdict, "end"),
        get_timestamp(verdict, "complete_through"),
        verdict.attr("closes_at").is_none() ? std::nullopt : std::optional(get_timestamp(verdict, "closes_at")),
        verdict.attr("overdue_keepers").cast<std::vector<std::string>>(),
-       verdict.attr("skipped_stories").cast<std::vector<std::string>>()}));
+       verdict.attr("skipped_stories").cast<std::vector<std::string>>(), get_lost_ranges(verdict)}));
 }
 
 }  // namespace

@@ -102,23 +102,29 @@ void bind_writer(py::module_& module) {
 }
 
 Reader start_scan(const EventSource& source, OptionalText start, std::string_view end, TextList kinds, TextList run_ids,
-                  int64_t wait_ns, std::optional<uint8_t> tier, bool skip_expired, int64_t timeout_ns) {
+                  int64_t wait_ns, std::optional<uint8_t> tier, bool skip_expired, int64_t timeout_ns, bool skip_lost,
+                  std::optional<uint64_t> last, bool latest, std::optional<TextList> operation_ids) {
   return source.scan({.start = parse_start(start),
                       .end = get_value_or_raise(parse_time_bound(end)),
                       .filter = {std::move(kinds), std::move(run_ids)},
                       .wait = Duration(wait_ns),
                       .tier = tier ? std::optional(Tier{*tier}) : std::nullopt,
                       .skip_expired = skip_expired,
-                      .timeout = Duration(timeout_ns)});
+                      .timeout = Duration(timeout_ns),
+                      .skip_lost = skip_lost,
+                      .last = last,
+                      .latest = latest,
+                      .operation_ids = std::move(operation_ids)});
 }
 
 Reader start_follow(const EventSource& source, OptionalText start, std::optional<std::string> cursor, TextList kinds,
-                    TextList run_ids, bool skip_expired, int64_t timeout_ns) {
+                    TextList run_ids, bool skip_expired, int64_t timeout_ns, bool skip_lost) {
   return source.follow({.start = parse_start(start),
                         .cursor = std::move(cursor),
                         .filter = {std::move(kinds), std::move(run_ids)},
                         .skip_expired = skip_expired,
-                        .timeout = Duration(timeout_ns)});
+                        .timeout = Duration(timeout_ns),
+                        .skip_lost = skip_lost});
 }
 
 void bind_reader(py::module_& module) {

@@ -26,7 +26,7 @@ from .errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from .results import Acknowledgement, Claim, Event, FailedEvent, ProgressMark, ReplayResult, Verdict
+from .results import Acknowledgement, Claim, Event, FailedEvent, LostRange, ProgressMark, ReplayResult, Verdict
 
 __all__ = [
     "Acknowledgement",
@@ -42,6 +42,7 @@ __all__ = [
     "FailedEvent",
     "FollowOptions",
     "InvalidArgumentError",
+    "LostRange",
     "NotFoundError",
     "OperationIdConflictError",
     "OutcomeUnknownError",

@@ -14,8 +14,8 @@ import pyarrow.json
 
 from ._arguments import Time, convert_text_list, convert_time
 from ._native import resolve_time
-from .errors import ERROR_CLASSES, UnavailableError
-from .results import Verdict
+from .errors import ERROR_CLASSES, DataLossError, InvalidArgumentError, UnavailableError
+from .results import LostRange, Verdict
 
 _CHUNK_BYTES = 16 << 20
 _READ_OPTIONS = pyarrow.json.ReadOptions(block_size=8 << 20)  # A block must hold the longest line, about 6 MiB.
@@ -57,6 +57,10 @@ class ArchiveSource:
         kinds: str | Iterable[str] | None = None,
         run_ids: str | Iterable[str] | None = None,
         skip_expired: bool = False,
+        skip_lost: bool = False,
+        last: int | None = None,
+        latest: bool = False,
+        operation_ids: str | Iterable[str] | None = None,
     ) -> Generator[list[Any] | Verdict, None, None]:
         """Yield the columns of each batch, and then the verdict."""
         command = list(self._command)
@@ -65,6 +69,13 @@ class ArchiveSource:
         command += [f"--kind={kind}" for kind in convert_text_list(kinds)]
         command += [f"--run-id={run_id}" for run_id in convert_text_list(run_ids)]
         command += ["--skip-expired"] if skip_expired else []
+        command += ["--skip-lost"] if skip_lost else []
+        command += [] if last is None else [f"--last={last}"]
+        command += ["--latest"] if latest else []
+        id_options = [f"--operation-id={operation_id}" for operation_id in convert_text_list(operation_ids)]
+        if operation_ids is not None and not id_options:
+            raise InvalidArgumentError("operation_ids is empty")
+        command += id_options
         with subprocess.Popen([*command, "--", *self._paths], stdout=subprocess.PIPE) as process:
             assert process.stdout is not None
             try:
@@ -72,7 +83,10 @@ class ArchiveSource:
                     last_line_start = lines.rfind(b"\n", 0, -1) + 1
                     last_record = json.loads(lines[last_line_start:])
                     if "error" in last_record:
-                        raise ERROR_CLASSES[last_record["error"]](last_record["message"])
+                        error = ERROR_CLASSES[last_record["error"]](last_record["message"])
+                        if isinstance(error, DataLossError):
+                            error.lost_ranges = _decode_lost_ranges(last_record)
+                        raise error
                     if event_lines := memoryview(lines)[: last_line_start if "verdict" in last_record else None]:
                         yield _parse_events(event_lines)
                     if "verdict" in last_record:
@@ -96,6 +110,13 @@ def _parse_events(lines: memoryview) -> list[Any]:
     return [timestamps, *text_columns, payloads, provisional.fill_null(False), timestamps.cast(pyarrow.int64())]
 
 
+def _decode_lost_ranges(fields: dict[str, Any]) -> list[LostRange]:
+    return [
+        LostRange(item["story"], resolve_time(item["start"], 0), resolve_time(item["end"], 0))
+        for item in fields.get("lost_ranges", [])
+    ]
+
+
 def _decode_verdict(fields: dict[str, Any]) -> Verdict:
     return Verdict(
         complete=fields["verdict"] == "complete",
@@ -105,4 +126,5 @@ def _decode_verdict(fields: dict[str, Any]) -> Verdict:
         closes_at=None if fields["closes_at"] is None else resolve_time(fields["closes_at"], 0),
         overdue_keepers=fields.get("overdue_keepers", []),
         skipped_stories=fields.get("skipped_stories", []),
+        lost_ranges=_decode_lost_ranges(fields),
     )

@@ -45,6 +45,10 @@ class EventSource:
         tier: int | None,
         skip_expired: bool,
         timeout_ns: int,
+        skip_lost: bool,
+        last: int | None,
+        latest: bool,
+        operation_ids: list[str] | None,
         /,
     ) -> Reader: ...
     def follow(
@@ -55,6 +59,7 @@ class EventSource:
         run_ids: list[str],
         skip_expired: bool,
         timeout_ns: int,
+        skip_lost: bool,
         /,
     ) -> Reader: ...
 

@@ -1,16 +1,16 @@
 """The parts of reading that the blocking and the asyncio client share."""
 
 import bisect
+import operator
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Iterable
-from operator import attrgetter
 from typing import Any, Generic, Literal, Self, TypedDict, TypeVar, Unpack, overload
 
 from . import _native
 from ._arguments import DEFAULT_TIMEOUT_SECONDS, Duration, Time, convert_duration, convert_text_list, convert_time
 from .errors import InvalidArgumentError
-from .results import Event, EventBatch, ProgressMark, ReplayResult, Verdict
+from .results import Event, EventBatch, LostRange, ProgressMark, ReplayResult, Verdict
 
 _EventStream = TypeVar("_EventStream")
 _ProgressStream = TypeVar("_ProgressStream")
@@ -25,6 +25,8 @@ class ReadOptions(TypedDict, total=False):
     run_ids: str | Iterable[str] | None
     skip_expired: bool
     """Omits the expired or deleted stories of a chronicle instead of raising ExpiredError."""
+    skip_lost: bool
+    """Returns the surviving events of lost ranges, and lists the `lost_ranges`, instead of raising DataLossError."""
     timeout: Duration
     """How long a needed node may be unreachable. The default is 10 s, or 60 s for a follow."""
 
@@ -36,6 +38,12 @@ class ReplayOptions(ReadOptions, total=False):
     """Waits for the range to close, if it is due to within this time. The default is 5 s."""
     tier: Literal["keeper", "merged", "archive"] | None
     """Reads that tier alone, and fails unless it holds the whole range."""
+    last: int | None
+    """Selects the last this many events. `last`, `latest` and `operation_ids` exclude each other."""
+    latest: bool
+    """Selects the last event of each story, run id and kind."""
+    operation_ids: str | Iterable[str] | None
+    """Selects the events with these ids. An empty list selects none."""
 
 
 class FollowOptions(ReadOptions, total=False):
@@ -55,8 +63,14 @@ def start_scan(
     wait: Duration = 5.0,
     tier: str | None = None,
     skip_expired: bool = False,
+    skip_lost: bool = False,
     timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
+    last: int | None = None,
+    latest: bool = False,
+    operation_ids: str | Iterable[str] | None = None,
 ) -> _native.Reader:
+    if last is not None and (isinstance(last, bool) or not 0 <= operator.index(last) < 2**64):
+        raise InvalidArgumentError(f"last={last!r} is not an event count")
     if tier not in _TIER_NUMBERS:
         raise InvalidArgumentError(f"tier={tier!r} is not 'keeper', 'merged' or 'archive'")
     return source.scan(
@@ -68,6 +82,10 @@ def start_scan(
         _TIER_NUMBERS[tier],
         skip_expired,
         convert_duration("timeout", timeout),
+        skip_lost,
+        last,
+        latest,
+        None if operation_ids is None else convert_text_list(operation_ids),
     )
 
 
@@ -79,6 +97,7 @@ def start_follow(
     kinds: str | Iterable[str] | None = None,
     run_ids: str | Iterable[str] | None = None,
     skip_expired: bool = False,
+    skip_lost: bool = False,
     timeout: Duration = 60.0,
 ) -> _native.Reader:
     return source.follow(
@@ -88,11 +107,12 @@ def start_follow(
         convert_text_list(run_ids),
         skip_expired,
         convert_duration("timeout", timeout),
+        skip_lost,
     )
 
 
 def make_replay_result(events: list[Event], verdict: Verdict) -> ReplayResult:
-    final_count = bisect.bisect_left(events, True, key=attrgetter("provisional"))
+    final_count = bisect.bisect_left(events, True, key=operator.attrgetter("provisional"))
     return ReplayResult(**vars(verdict), events=events[:final_count], provisional_events=events[final_count:])
 
 
@@ -104,6 +124,8 @@ class BufferedStream:
         self._yields_progress = yields_progress
         self._items: deque[Any] = deque()
         self._verdict: Verdict | None = None
+        self.lost_ranges: list[LostRange] = []
+        """With `skip_lost`, those that the read has found so far."""
 
     @property
     def verdict(self) -> Verdict:
@@ -125,7 +147,8 @@ class BufferedStream:
     def _add_batch(self, batch: EventBatch) -> None:
         self._items.extend(batch.events)
         if self._yields_progress:
-            self._items.append(ProgressMark(batch.complete_through, batch.cursor))
+            self._items.append(ProgressMark(batch.complete_through, batch.cursor, batch.lost_ranges))
+        self.lost_ranges += batch.lost_ranges
         self._verdict = batch.verdict
 
 
@@ -151,7 +174,7 @@ class BaseEventSource(ABC, Generic[_EventStream, _ProgressStream]):
     def follow(self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]) -> Any:
         """Yield events as they become final, without end. With `progress`, also yield a ProgressMark every 100 ms.
 
-        The options are `cursor`, `kinds`, `run_ids`, `skip_expired` and `timeout`.
+        The options are `cursor`, `kinds`, `run_ids`, `skip_expired`, `skip_lost` and `timeout`.
         """
         return self._create_stream(start_follow(self._source, start, **options), progress)
 

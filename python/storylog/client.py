@@ -65,7 +65,8 @@ class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | Progre
     def replay(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> ReplayResult:
         """Return the events in [start, end) and the verdict. `start` defaults to the oldest retained time.
 
-        The options are `kinds`, `run_ids`, `wait`, `tier`, `skip_expired` and `timeout`.
+        The options are `kinds`, `run_ids`, `last`, `latest`, `operation_ids`, `wait`, `tier`, `skip_expired`,
+        `skip_lost` and `timeout`.
         """
         stream = self.scan(start, end, **options)
         return make_replay_result(list(stream), stream.verdict)

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, ClassVar
 
 if TYPE_CHECKING:
-    from .results import FailedEvent
+    from .results import FailedEvent, LostRange
 
 
 class StorylogError(Exception):
@@ -69,6 +69,8 @@ class DataLossError(StorylogError):
     """A part of the range has no intact copy."""
 
     code = "DATA_LOSS"
+    lost_ranges: Sequence["LostRange"] = ()
+    """For a read, the ranges that `skip_lost` would read across."""
 
 
 class InvalidArgumentError(StorylogError, ValueError):

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import json
+import logging
 import os
 import shutil
 import time
@@ -98,11 +99,12 @@ def write_parquet(
     return _write_parquet(source, Path(path), start, end, options, {})
 
 
-def write_backup(client: Client, source: str, directory: str | os.PathLike[str]) -> Verdict:
+def write_backup(client: Client, source: str, directory: str | os.PathLike[str], *, skip_lost: bool = True) -> Verdict:
     """Add a Parquet file to `directory` with the final events of `source` that its other files lack.
 
     `source` is "CHRONICLE" or "CHRONICLE/STORY". The verdict's `skipped_stories` lists the stories that were deleted
-    since the previous call, or whose events have expired before they were saved.
+    since the previous call, or whose events have expired before they were saved. Its `lost_ranges` are also logged as
+    a warning. With `skip_lost=False`, they raise DataLossError instead, and the backup does not advance.
     """
     directory = Path(directory).expanduser()
     directory.mkdir(parents=True, exist_ok=True)
@@ -117,8 +119,13 @@ def write_backup(client: Client, source: str, directory: str | os.PathLike[str])
             complete_through = json.loads(metadata[VERDICT_KEY])["complete_through"]
             start_ns = max(int(last_path.stem), _native.resolve_time(complete_through, 0))
         path = directory / f"{start_ns:019}.parquet"
-        options = ExportOptions(skip_expired=True)
-        return _write_parquet(client.stories([source]), path, start_ns, "now", options, {_SOURCE_KEY: source.encode()})
+        options = ExportOptions(skip_expired=True, skip_lost=skip_lost)
+        verdict = _write_parquet(
+            client.stories([source]), path, start_ns, "now", options, {_SOURCE_KEY: source.encode()}
+        )
+    if verdict.lost_ranges:
+        logging.getLogger(__name__).warning("%s may lack events in %s", path, verdict.lost_ranges)
+    return verdict
 
 
 def _write_parquet(

@@ -5,7 +5,7 @@ import asyncio
 import contextlib
 import json
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Any
 
 from mcp.server.fastmcp import FastMCP
@@ -16,12 +16,20 @@ from pydantic import Field
 from . import aio
 from ._arguments import encode_json
 from ._native import format_event_json, format_timestamp, format_verdict_json, resolve_time
-from .errors import InvalidArgumentError, StorylogError
-from .results import Event
+from ._reading import ReplayOptions
+from .errors import DataLossError, InvalidArgumentError, StorylogError
+from .results import Event, LostRange
 
 _MAX_EVENTS_BYTES = 64 << 10  # Of the JSON of one reply's events.
 _PREVIEW_CHARACTER_COUNT = 4096  # A multiple of 4, so that it also cuts base64 correctly.
 _MAX_STORY_COUNT = 200
+
+
+def _encode_lost_ranges(ranges: Iterable[LostRange]) -> dict[str, Any]:
+    items = [
+        {"story": path, "start": format_timestamp(start), "end": format_timestamp(end)} for path, start, end in ranges
+    ]
+    return {"lost_ranges": items} if items else {}
 
 
 @contextlib.contextmanager
@@ -29,7 +37,9 @@ def _convert_errors() -> Iterator[None]:
     try:
         yield
     except StorylogError as error:
-        fields = {"error": error.code, "message": str(error), "operation_id": error.operation_id}
+        fields: dict[str, Any] = {"error": error.code, "message": str(error), "operation_id": error.operation_id}
+        if isinstance(error, DataLossError):
+            fields |= _encode_lost_ranges(error.lost_ranges)
         raise ToolError(encode_json(fields)) from error
 
 
@@ -55,13 +65,17 @@ class _EventPage:
             name = "payload" if "payload" in fields else "payload_base64"
             self.events.append(fields | {name: fields[name][:_PREVIEW_CHARACTER_COUNT], "payload_truncated": True})
 
-    def encode_reply(self, verdict: dict[str, Any]) -> str:
+    def encode_reply(self, verdict: dict[str, Any], pins_end: bool = False) -> str:
         reply = verdict | {"truncated": self.truncated_event is not None}
         if self.truncated_event:
             reply["verdict"] = "incomplete"
+            if not self.truncated_event.provisional:
+                reply["complete_through"] = format_timestamp(self.truncated_event.timestamp)
             last = self.events[-1]
             if "provisional" not in last:
                 reply["next_page"] = {"start": last["timestamp"], "after": [last["story"], last["operation_id"]]}
+                # Which events are the last ones depends on the end.
+                reply["next_page"] |= {"end": verdict["end"]} if pins_end else {}
         return encode_json(reply | {"events": self.events})
 
 
@@ -99,12 +113,19 @@ class _Tools:
         end: str = "now",
         kinds: list[str] | None = None,
         run_ids: list[str] | None = None,
+        last: Annotated[int, Field(ge=1)] | None = None,
+        latest: bool = False,
+        operation_ids: list[str] | None = None,
+        skip_lost: bool = False,
         after: Annotated[list[str], Field(min_length=2, max_length=2)] | None = None,
         max_events: Annotated[int, Field(ge=1, le=1000)] = 100,
     ) -> str:
         """Read the events of CHRONICLE/STORY, or of a whole CHRONICLE, in [start, end) and in time order.
 
         Times are RFC 3339, "now" or "now-5m"; `start` defaults to the oldest retained time.
+        Use at most one of `last` (the last N events), `latest` (the last event of each run_id and kind, which is the
+        current state of every run) and `operation_ids`. They are fast on long stories too.
+        `skip_lost` reads across DATA_LOSS, and lists the `lost_ranges`.
         Only the verdict "complete" proves that the reply has every matching event and that none will be added.
         With "incomplete", that holds only below `complete_through`.
         If `truncated` is true, the reply reached its size limit: repeat the call with the arguments in `next_page`,
@@ -115,15 +136,18 @@ class _Tools:
         page = _EventPage(max_events)
         with _convert_errors():
             source = self._client.stories([path])
-            async with source.scan(start or None, end, kinds=kinds, run_ids=run_ids) as stream:
+            options = ReplayOptions(
+                kinds=kinds, run_ids=run_ids, last=last, latest=latest, operation_ids=operation_ids, skip_lost=skip_lost
+            )
+            async with source.scan(start or None, end, **options) as stream:
                 async for event in stream:
                     if after and [event.timestamp, event.story, event.operation_id] <= [resolve_time(start, 0), *after]:
                         continue
                     page.add_event(event)
                     # After a provisional event, only the scan's verdict has complete_through.
-                    if page.truncated_event and not event.provisional:
-                        return page.encode_reply({"complete_through": format_timestamp(event.timestamp)})
-                return page.encode_reply(json.loads(format_verdict_json(stream.verdict)))
+                    if page.truncated_event and not (event.provisional or last or latest):
+                        return page.encode_reply(_encode_lost_ranges(stream.lost_ranges))
+                return page.encode_reply(json.loads(format_verdict_json(stream.verdict)), pins_end=bool(last or latest))
 
 
 class _StrictServer(FastMCP):

@@ -72,12 +72,23 @@ class Event(NamedTuple):
         return json.loads(self.payload)
 
 
+class LostRange(NamedTuple):
+    """A half-open range [start, end) that may lack events which were stored."""
+
+    story: str
+    """The story's path, or a chronicle's name if whole stories of it may be missing."""
+    start: int
+    end: int
+
+
 @dataclass(frozen=True)
 class ProgressMark:
     """Reports that a follow has yielded every event below `complete_through`."""
 
     complete_through: int
     cursor: str
+    lost_ranges: list[LostRange] = field(default_factory=list, hash=False)
+    """With `skip_lost`, those that the follow has found since the previous mark."""
 
 
 @dataclass(frozen=True)
@@ -95,6 +106,8 @@ class Verdict:
     overdue_keepers: list[str]
     skipped_stories: list[str]
     """The expired or deleted stories that `skip_expired` omitted."""
+    lost_ranges: list[LostRange]
+    """The ranges that `skip_lost` has read across. With any, `complete` is false."""
 
 
 @dataclass(frozen=True)
@@ -114,3 +127,4 @@ class EventBatch:
     complete_through: int
     cursor: str
     verdict: Verdict | None
+    lost_ranges: list[LostRange]

@@ -19,10 +19,12 @@ class ArchivePlanner {
   ArchivePlanner(ObjectStore& store, const ReplayOptions& options, std::vector<std::string> paths)
       : store_(store), options_(options), paths_(std::move(paths)) {}
 
-  Result<std::unique_ptr<ArchiveScan>> plan_scan(const std::optional<TimeBound>& end, Timestamp wall_time) {
+  Result<std::unique_ptr<ArchiveScan>> plan_scan(const EventSelection& selection, const std::optional<TimeBound>& end,
+                                                 Timestamp wall_time) {
     if (auto loaded = load_stories(wall_time); !loaded) return loaded.error();
     if (auto resolved = resolve_range(end, wall_time); !resolved) return resolved.error();
-    scan_ = std::make_unique<ArchiveScan>(store_, start_, end_);
+    scan_ = std::make_unique<ArchiveScan>(store_, start_, end_, ArchiveScan::kDefaultBufferedBytes, selection,
+                                          options_.skip_lost);
     for (const std::string& path : paths_) {
       if (auto added = add_story(stories_.at(path), /*is_named=*/true); !added) return added.error();
       if (!is_registry_path(path)) continue;
@@ -147,7 +149,10 @@ class ArchivePlanner {
       if (!skipped) return skipped;
     }
     for (const TimeRange& range : list_unknown_ranges(record)) {
-      if (is_named && std::max(range.start, start_) < std::min(range.end, end_)) return make_lost_range_error(range);
+      if (!is_named || std::max(range.start, start_) >= std::min(range.end, end_)) continue;
+      const std::string source(is_registry_path(path) ? get_chronicle_name(path) : path);
+      if (!options_.skip_lost) return make_lost_range_error(range, source);
+      scan_->add_lost_range({source, range.start, range.end});
     }
     // A story that is not registered yet starts after all that its registry has archived.
     if (is_named || record.state != StoryState::kCreating) {
@@ -189,9 +194,11 @@ Result<std::unique_ptr<ArchiveScan>> start_archive_replay(ObjectStore& store, co
       .sources = sources,
       .start = options.start,
       .end = end.value_or(Now{}),
-      .parameters = {.filter = options.filter, .timeout = options.timeout, .page_bytes = options.page_bytes}};
+      .parameters = {.filter = options.filter, .timeout = options.timeout, .page_bytes = options.page_bytes},
+      .selection = make_selection(options)};
   if (const Result<void> valid = validate_specification(specification); !valid) return valid.error();
-  return ArchivePlanner(store, options, list_distinct_paths(sources)).plan_scan(end, wall_time);
+  return ArchivePlanner(store, options, list_distinct_paths(sources))
+      .plan_scan(*specification.selection, end, wall_time);
 }
 
 }  // namespace storylog

@@ -12,8 +12,8 @@
 
 namespace storylog {
 
-// Blocks. `wall_time` resolves Now, unless the archive proves a later time. Of `options`, it uses the start, the filter
-// and `skip_expired`. Without `end`, the range ends where all of its stories are archived, or after their last archived
+// Blocks. `wall_time` resolves Now, unless the archive proves a later time. Of `options`, it ignores the end, the wait
+// and the tier. Without `end`, the range ends where all of its stories are archived, or after their last archived
 // segment with events if that is later.
 Result<std::unique_ptr<ArchiveScan>> start_archive_replay(ObjectStore& store, const std::vector<std::string>& sources,
                                                           const ReplayOptions& options,

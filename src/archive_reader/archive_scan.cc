@@ -13,9 +13,12 @@ constexpr uint32_t kPageBytes = 16 * kMiB;
 
 }  // namespace
 
-ArchiveScan::ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, size_t max_buffered_bytes)
+ArchiveScan::ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, size_t max_buffered_bytes,
+                         const EventSelection& selection, bool skips_lost)
     : store_(store),
       end_(end),
+      skips_lost_(skips_lost),
+      selector_(selection, kPageBytes),
       tracker_({start}, end, /*is_follow=*/false),
       usage_{.page_bytes = kPageBytes, .max_buffered_bytes = max_buffered_bytes} {}
 
@@ -30,6 +33,15 @@ void ArchiveScan::add_story(const ArchivedStory& story, Timestamp start, const E
 
 Result<EventBatch> ArchiveScan::read_batch() {
   while (true) {
+    if (std::optional<EventBatch> selected = selector_.take_batch()) return std::move(*selected);
+    Result<EventBatch> batch = read_unselected_batch();
+    if (!batch) return batch;
+    if (auto added = selector_.add_batch(std::move(*batch)); !added) return added.error();
+  }
+}
+
+Result<EventBatch> ArchiveScan::read_unselected_batch() {
+  while (true) {
     OrderKey frontier = tracker_.get_frontier();
     const std::vector<PageBuffer*> buffers = select_buffers(tracker_, kPageBytes, frontier);
     EventBatch batch;
@@ -43,8 +55,15 @@ Result<EventBatch> ArchiveScan::read_batch() {
     const std::vector<ArchiveSource*> sources = select_sources();
     // The source at the frontier has an empty buffer, since all of its events were below the frontier.
     STORYLOG_CHECK(!sources.empty());
-    if (const Result<void>& status = sources.front()->get_status(); !status) return status.error();
-    fetch_pages(sources);
+    const Result<void>& status = sources.front()->get_status();
+    if (status) {
+      fetch_pages(sources);
+      continue;
+    }
+    if (!skips_lost_ || status.error().lost_ranges.empty()) return status.error();
+    add_lost_range(status.error().lost_ranges.front());
+    sources.front()->skip_lost_range();
+    remove_if_exhausted(*sources.front());
   }
 }
 

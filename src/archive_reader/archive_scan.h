@@ -3,23 +3,29 @@
 #include <map>
 
 #include "archive_reader/archive_source.h"
+#include "client/read/event_selector.h"
 
 namespace storylog {
 
 // Interleaves the range [start, end) of archived stories into the global order. Blocks. Not thread-safe.
 class ArchiveScan {
  public:
+  static constexpr size_t kDefaultBufferedBytes = 256 * kMiB;
+
   // Decoded events take about `max_buffered_bytes`, and up to twice that with the batches and the reads in progress.
-  ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, size_t max_buffered_bytes = 256 * kMiB);
+  ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, size_t max_buffered_bytes = kDefaultBufferedBytes,
+              const EventSelection& selection = {}, bool skips_lost = false);
 
   // Adds the events from `start` on. The archive has all of them below `complete_through`.
   void add_story(const ArchivedStory& story, Timestamp start, const EventFilter& filter, Timestamp complete_through);
   void add_skipped_story(const std::string& story_path) { tracker_.add_skipped_story(story_path); }
+  void add_lost_range(const LostRange& range) { tracker_.add_lost_range(range); }
 
   // The last batch has the verdict. An error follows the events before the unreadable range.
   Result<EventBatch> read_batch();
 
  private:
+  Result<EventBatch> read_unselected_batch();
   // Returns the source that the interleaving waits for, and those that it will need soon.
   std::vector<ArchiveSource*> select_sources();
   void fetch_pages(const std::vector<ArchiveSource*>& sources);
@@ -27,6 +33,8 @@ class ArchiveScan {
 
   ObjectStore& store_;
   const Timestamp end_;
+  const bool skips_lost_;
+  EventSelector selector_;
   VerdictTracker tracker_;
   ReadUsage usage_;
   StoryIndex story_count_ = 0;

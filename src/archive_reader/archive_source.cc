@@ -35,7 +35,8 @@ ArchiveSource::Steps ArchiveSource::list_extent_steps(std::span<const Extent> ex
   end = std::min(end, query_.end);
   const auto add_lost_step = [&](const Extent& extent) {
     const Error cause{ErrorCode::kDataLoss, "its events are lost"};
-    steps.push_back({.start = start, .extent = extent, .status = describe_error(extent, cause)});
+    steps.push_back({.start = start, .extent = extent, .has_surviving_events = static_cast<bool>(extent.file)});
+    steps.back().status = describe_error(steps.back(), cause);
   };
   for (const Extent& extent : find_extents_from(extents, start)) {
     if (start >= end || extent.start > start) break;
@@ -89,7 +90,7 @@ void ArchiveSource::open_first_extents(size_t step_count) {
     if (Result<Steps> parts = opening.get()) {
       steps_.splice(steps_.erase(step), *parts);
     } else {
-      step->status = describe_error(step->extent, parts.error());
+      step->status = describe_error(*step, parts.error());
     }
   }
 }
@@ -127,7 +128,7 @@ void ArchiveSource::append_pages(size_t max_bytes) {
       step.status = append_page(std::move(records), next_position, complete_through_);
       if (has_remainder) break;
     }
-    if (!page) step.status = describe_error(step.extent, page.error());
+    if (!page) step.status = describe_error(step, page.error());
     if (!step.status) break;
     steps_.pop_front();
   }
@@ -136,9 +137,22 @@ void ArchiveSource::append_pages(size_t max_bytes) {
   query_.start = get_fetch_position();
 }
 
-Error ArchiveSource::describe_error(const Extent& extent, const Error& cause) const {
-  return make_error(cause.code, "cannot read story {} in [{}, {}): {}", get_story_path(), extent.start, extent.end,
-                    cause.message);
+void ArchiveSource::skip_lost_range() {
+  if (std::exchange(steps_.front().has_surviving_events, false)) {
+    steps_.front().status = {};
+  } else {
+    steps_.pop_front();
+  }
+  append_pages(0);
+}
+
+Error ArchiveSource::describe_error(const Step& step, const Error& cause) const {
+  const LostRange range{get_story_path(), step.blocks ? step.start : step.extent.start,
+                        step.blocks ? step.blocks->end : step.extent.end};
+  Error error =
+      add_error_context(cause, fmt::format("cannot read story {} in [{}, {})", range.story, range.start, range.end));
+  if (error.code == ErrorCode::kDataLoss) error.lost_ranges = {range};
+  return error;
 }
 
 }  // namespace storylog

@@ -31,6 +31,8 @@ class ArchiveSource : public PageBuffer {
   void fetch_pages(size_t max_bytes, size_t thread_count);
   // Moves the fetched events to the buffer, and discards those beyond `max_bytes`.
   void append_pages(size_t max_bytes);
+  // Continues with the surviving events of the range that get_status reports as lost, or after it.
+  void skip_lost_range();
 
  private:
   // A manifest or a segment that has not been opened yet, or some of a segment's blocks.
@@ -40,6 +42,7 @@ class ArchiveSource : public PageBuffer {
     std::optional<BlockRead> blocks;
     RewrittenFilePointer rewritten_file;
     Result<void> status;
+    bool has_surviving_events = false;  // The extent is a lost range whose segment has not been tried yet.
   };
   using Steps = std::list<Step>;
 
@@ -48,7 +51,7 @@ class ArchiveSource : public PageBuffer {
   Result<Steps> open_extent(Step& step) const;
   void open_first_extents(size_t step_count);
   Result<RecordBuffer> read_blocks(Step& step) const;
-  Error describe_error(const Extent& extent, const Error& cause) const;
+  Error describe_error(const Step& step, const Error& cause) const;
 
   ObjectStore& store_;
   const StoryId story_;

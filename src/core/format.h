@@ -37,4 +37,10 @@ Error make_error(ErrorCode code, fmt::format_string<Arguments...> format, Argume
   return Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
+// Returns `error` with "CONTEXT: " before its message.
+inline Error add_error_context(Error error, std::string_view context) {
+  error.message.insert(0, ": ").insert(0, context);
+  return error;
+}
+
 }  // namespace storylog

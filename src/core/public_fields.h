@@ -9,8 +9,13 @@
 namespace storylog {
 
 template <>
+struct FieldTable<LostRange> {
+  STORYLOG_FIELDS((1, story), (2, start), (3, end))
+};
+
+template <>
 struct FieldTable<Error> {
-  STORYLOG_FIELDS((1, code), (2, message))
+  STORYLOG_FIELDS((1, code), (2, message), (3, lost_ranges))
 };
 
 template <>

@@ -78,6 +78,7 @@ Options read_common_options(Query& query) {
   Options options{.filter = {query.list_values("kind"), query.list_values("run_id")}};
   query.read_value("start", options.start);
   query.read_value("skip_expired", options.skip_expired);
+  query.read_value("skip_lost", options.skip_lost);
   query.read_value("timeout", options.timeout);
   return options;
 }
@@ -87,6 +88,9 @@ RouteResult replay_events(Call& call) {
   call.query.read_value("end", options.end);
   call.query.read_value("wait", options.wait);
   call.query.read_value("tier", options.tier);
+  call.query.read_value("last", options.last);
+  call.query.read_value("latest", options.latest);
+  if (auto ids = call.query.list_values("operation_id"); !ids.empty()) options.operation_ids = std::move(ids);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
   return std::make_unique<ReadHandler<JsonLinesFormat>>(call, std::move(options));
 }
@@ -106,10 +110,11 @@ RouteResult follow_events(Call& call) {
 }  // namespace
 
 std::vector<Route> list_read_routes() {
-  const std::vector<std::string_view> replay_parameters = {"start",  "end",  "wait",         "kind",
-                                                           "run_id", "tier", "skip_expired", "timeout"};
-  const std::vector<std::string_view> follow_parameters = {"start",  "cursor",       "kind",
-                                                           "run_id", "skip_expired", "timeout"};
+  const std::vector<std::string_view> replay_parameters = {"start",   "end",  "wait",         "kind",
+                                                           "run_id",  "tier", "skip_expired", "skip_lost",
+                                                           "timeout", "last", "latest",       "operation_id"};
+  const std::vector<std::string_view> follow_parameters = {"start",        "cursor",    "kind",   "run_id",
+                                                           "skip_expired", "skip_lost", "timeout"};
   return {
       {"GET", "/v1/chronicles/{chronicle}/stories/{story}/events", replay_parameters, replay_events},
       {"GET", "/v1/chronicles/{chronicle}/stories/{story}/follow", follow_parameters, follow_events},

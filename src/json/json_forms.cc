@@ -20,7 +20,20 @@ json::array encode_strings(const std::vector<std::string>& strings) {
   return array;
 }
 
+void add_lost_ranges(json::object& object, const std::vector<LostRange>& ranges) {
+  if (!ranges.empty()) object["lost_ranges"] = encode_lost_ranges(ranges);
+}
+
 }  // namespace
+
+json::array encode_lost_ranges(const std::vector<LostRange>& ranges) {
+  json::array array;
+  for (const LostRange& range : ranges) {
+    array.push_back(json::object{
+        {"story", range.story}, {"start", format_timestamp(range.start)}, {"end", format_timestamp(range.end)}});
+  }
+  return array;
+}
 
 void append_event_json(std::string& output, const Event& event) {
   append_json_string(output += R"({"timestamp":)", format_timestamp(event.timestamp));
@@ -53,11 +66,14 @@ json::object encode_verdict(const Verdict& verdict) {
   if (verdict.closes_at) object["closes_at"] = format_timestamp(*verdict.closes_at);
   if (!verdict.overdue_keepers.empty()) object["overdue_keepers"] = encode_strings(verdict.overdue_keepers);
   if (!verdict.skipped_stories.empty()) object["skipped_stories"] = encode_strings(verdict.skipped_stories);
+  add_lost_ranges(object, verdict.lost_ranges);
   return object;
 }
 
 json::object encode_progress_mark(const EventBatch& batch) {
-  return {{"complete_through", format_timestamp(batch.complete_through)}, {"cursor", batch.cursor}};
+  json::object object{{"complete_through", format_timestamp(batch.complete_through)}, {"cursor", batch.cursor}};
+  add_lost_ranges(object, batch.lost_ranges);
+  return object;
 }
 
 json::object encode_claim(const Claim& claim) {
@@ -66,6 +82,7 @@ json::object encode_claim(const Claim& claim) {
 
 json::object encode_error(const Error& error, const json::object& details) {
   json::object object{{"error", get_error_name(error.code)}, {"message", error.message}};
+  add_lost_ranges(object, error.lost_ranges);
   for (const auto& [key, value] : details) object[key] = value;
   return object;
 }

@@ -15,6 +15,7 @@ void append_acknowledgement_json(std::string& output, const Acknowledgement& ack
 // Replaces invalid UTF-8, which an error message may quote.
 std::string serialize_json(const json::object& object);
 
+json::array encode_lost_ranges(const std::vector<LostRange>& ranges);
 json::object encode_verdict(const Verdict& verdict);
 json::object encode_progress_mark(const EventBatch& batch);
 json::object encode_claim(const Claim& claim);

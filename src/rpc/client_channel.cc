@@ -146,7 +146,7 @@ Result<void> ClientChannel::handle_frame(Frame frame) {
   if (frame.header.type == FrameType::kError) {
     const Result<ErrorBody> body = deserialize<ErrorBody>(reply->body.view());
     if (!body) return body.error();
-    reply = Error{body->code, body->message};
+    reply = Error{body->code, body->message, body->lost_ranges};
     if (frame.header.call_id == kNoCallId) return reply.error();
   } else if (frame.header.type != FrameType::kReply) {
     return make_error(ErrorCode::kInvalidArgument, "frame has type={}, expected a reply",

@@ -7,8 +7,8 @@
 #include <string>
 #include <string_view>
 
-#include "core/fields.h"
 #include "core/identifiers.h"
+#include "core/public_fields.h"
 #include "rpc/message.h"
 #include "storylog/result.h"
 
@@ -43,8 +43,9 @@ struct Frame {
 struct ErrorBody {
   ErrorCode code = ErrorCode::kOutcomeUnknown;
   std::string message;
+  std::vector<LostRange> lost_ranges;
 
-  STORYLOG_FIELDS((1, code), (2, message))
+  STORYLOG_FIELDS((1, code), (2, message), (3, lost_ranges))
 };
 
 // A one-way request that names the cluster for which the connection's later requests are meant. A stored address may

@@ -31,8 +31,8 @@ void ServerConnection::send_reply(uint64_t call_id, std::string_view body, Share
 }
 
 void ServerConnection::send_error(uint64_t call_id, const Error& error) {
-  send_frame({.type = rpc::FrameType::kError, .call_id = call_id}, serialize(rpc::ErrorBody{error.code, error.message}),
-             {});
+  send_frame({.type = rpc::FrameType::kError, .call_id = call_id},
+             serialize(rpc::ErrorBody{error.code, error.message, error.lost_ranges}), {});
 }
 
 void ServerConnection::handle_data(std::string_view bytes) {

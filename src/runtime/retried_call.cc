@@ -78,7 +78,7 @@ void RetriedCall::report_lag(const std::string& node_name) {
 
 void RetriedCall::report_failure(const std::string& node_name, const Error& error, Duration min_delay) {
   NodeAttempts& attempts = end_attempt(node_name);
-  last_failure_ = make_error(error.code, "{}: {}", node_name, error.message);
+  last_failure_ = add_error_context(error, node_name);
   if (error.code == ErrorCode::kDataLoss && policy_.has_independent_copies) {
     STORYLOG_COVER("read.copy_damaged");
     attempts.has_lost_data = true;

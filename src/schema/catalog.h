@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "core/fields.h"
@@ -33,12 +35,13 @@ struct Extent {
   std::vector<DiskId> holders;    // The mergers' disks that store the file. Empty if it is in the archive.
   // The range may lack events, so reading it is kDataLoss. The segment, if `file` is set, has those that survived.
   bool is_lost = false;
+  bool excludes_loss = false;  // It is a manifest, and none of the extents at any level below it is lost.
 
   bool is_archived() const { return holders.empty(); }
   bool operator==(const Extent&) const = default;
 
   STORYLOG_FIELDS((1, start), (2, end), (3, empty_through), (4, file), (5, bytes), (6, index_size_bytes), (7, level),
-                  (8, holders), (10, is_lost))
+                  (8, holders), (10, is_lost), (11, excludes_loss))
 };
 
 // Returns the extent of a range of which no event survived.
@@ -52,8 +55,11 @@ struct Manifest {
 
   StoryId story;
   std::vector<Extent> extents;
+  std::string run_table;  // Of all extents; see storage/segment/run_table.h. May be absent.
+  // A segment in the manifest's own file, with the events of all extents. Its `file` is not stored.
+  std::optional<Extent> joined_copy;
 
-  STORYLOG_FIELDS((1, story), (2, extents))
+  STORYLOG_FIELDS((1, story), (2, extents), (3, run_table), (4, joined_copy))
 };
 
 // One story's entry in the catalog. Changed only by compare-and-swap; neither timestamp ever decreases.

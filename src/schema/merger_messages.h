@@ -8,6 +8,7 @@
 #include "core/public_fields.h"
 #include "core/story_position.h"
 #include "rpc/message.h"
+#include "schema/event_selection.h"
 #include "schema/segment_block.h"
 #include "schema/story.h"
 
@@ -30,14 +31,16 @@ struct ReadTierReply {
   Timestamp archived_through;
   // If the request asked for blocks, the attachment consists of these instead. They may hold events outside the page.
   std::vector<SegmentBlock> blocks;
-  std::vector<TierSlice> slices;  // Some of what follows. If there are any, the merger does not read ahead.
+  std::vector<TierSlice> slices;       // Some of what follows. If there are any, the merger does not read ahead.
+  std::vector<TimeRange> lost_ranges;  // Those that overlap the page, if the request includes them.
 
-  STORYLOG_FIELDS((1, next_position), (2, merged_through), (3, archived_through), (4, blocks), (5, slices))
+  STORYLOG_FIELDS((1, next_position), (2, merged_through), (3, archived_through), (4, blocks), (5, slices),
+                  (6, lost_ranges))
 };
 
 // Reads one page of a whole story (all shards) from the merged or archive tier. The merger reads ahead for a
 // request that continues at `next_position`, but correctness never depends on that state.
-// Errors: kExpired; kDataLoss if no copy is intact; kNotFound if `tier` does not hold the position;
+// Errors: kExpired; kDataLoss, with the range, if no copy is intact; kNotFound if `tier` does not hold the position;
 // kUnavailable or kOverloaded if another merger or a later attempt may succeed.
 struct ReadTierRequest {
   static constexpr MethodId kMethod = 120;
@@ -51,12 +54,13 @@ struct ReadTierRequest {
   std::optional<Tier> tier;     // Reads from that tier alone. Every tier holds a closed range without events.
   bool accepts_slices = false;  // The caller would read a large remainder in concurrent slices.
   // Asks for the stored blocks of whole row groups, of which the first may exceed `max_bytes`. Requires an empty
-  // filter.
+  // filter and no selection.
   bool requests_blocks = false;
   bool includes_lost_ranges = false;  // Returns the surviving events of a lost range instead of kDataLoss.
+  EventSelection selection;
 
   STORYLOG_FIELDS((1, story), (2, position), (3, end), (4, filter), (5, max_bytes), (6, tier), (7, accepts_slices),
-                  (8, requests_blocks), (20, includes_lost_ranges))
+                  (8, requests_blocks), (20, includes_lost_ranges), (40, selection))
 };
 
 struct TierWatermarks {

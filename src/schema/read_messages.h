@@ -9,6 +9,7 @@
 #include "core/public_fields.h"
 #include "core/story_position.h"
 #include "rpc/message.h"
+#include "schema/event_selection.h"
 #include "schema/rejection.h"
 
 namespace storylog {
@@ -80,10 +81,11 @@ struct ReadShardRequest {
   bool includes_lost_range = false;         // Otherwise the page stops at ReadShardReply::lost_range.
   Timestamp min_page_end;                   // Like `wait_through`, for a page with events.
   std::vector<uint64_t> dictionary_hashes;  // Of the dictionaries that the reader has.
+  EventSelection selection;
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, position), (4, end), (5, filter), (6, max_bytes),
                   (7, includes_provisional), (8, wait_through), (9, max_wait), (10, min_page_end),
-                  (20, includes_lost_range), (30, dictionary_hashes))
+                  (20, includes_lost_range), (30, dictionary_hashes), (40, selection))
 };
 
 struct ResolveNowReply {

@@ -26,9 +26,12 @@ struct TimeRange {
 };
 
 // Returns the error of a read that reaches a lost range.
-inline Error make_lost_range_error(const TimeRange& range) {
-  return make_error(ErrorCode::kDataLoss, "events in [{}, {}) may have been lost; read before or after that range",
-                    range.start, range.end);
+inline Error make_lost_range_error(const TimeRange& range, const std::string& story_path = {}) {
+  Error error = make_error(ErrorCode::kDataLoss,
+                           "events in [{}, {}) may have been lost; read before or after that range, or use skip_lost",
+                           range.start, range.end);
+  error.lost_ranges.push_back({story_path, range.start, range.end});
+  return error;
 }
 
 // The properties of a story. All are fixed at creation, except that `is_window_narrow` can become false.

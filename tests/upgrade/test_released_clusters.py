@@ -33,6 +33,20 @@ def check_events(cluster, record):
         assert cluster.append_events(story, events) == [{**item, "duplicate": True} for item in acknowledgements]
 
 
+def check_selections(cluster, record):
+    for story, (*events, verdict) in record["replays"].items():
+        latest_indexes = {(event["run_id"], event["kind"]): index for index, event in enumerate(events)}.values()
+        for arguments, expected_events in [
+            (["--last=7"], events[-7:]),
+            (["--latest"], [events[index] for index in sorted(latest_indexes)]),
+            (
+                ["--operation-id=absent", *(f"--operation-id={event['operation_id']}" for event in events[::9])],
+                events[::9],
+            ),
+        ]:
+            assert cluster.replay_events(story, f"--end={verdict['end']}", *arguments) == expected_events
+
+
 def check_claims(cluster, record):
     for claim in record["claims"]:
         arguments = ("claim", claim["story"], claim["operation_id"], "--owner=late")
@@ -58,6 +72,7 @@ def check_metadata(cluster, record):
 
 def check_cluster(cluster, record):
     check_events(cluster, record)
+    check_selections(cluster, record)
     check_claims(cluster, record)
     check_metadata(cluster, record)
 

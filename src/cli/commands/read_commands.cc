@@ -7,6 +7,7 @@
 #include "cli/connection.h"
 #include "cli/deferred_interrupt.h"
 #include "cli/read_options.h"
+#include "client/read/event_selector.h"
 #include "json/json_forms.h"
 #include "runtime/linux/linux_runtime.h"
 #include "storylog/client.h"
@@ -25,6 +26,7 @@ struct ReadArguments {
 struct ReplayArguments : ReadArguments<ReplayOptions> {
   std::string end = "now";
   std::optional<std::string> tier;
+  std::vector<std::string> operation_ids;
 };
 
 struct ArchiveReplayArguments : ReplayArguments {
@@ -82,6 +84,8 @@ Result<ReplayOptions> parse_replay_options(const ReplayArguments& arguments) {
         parse_time_option("--end", arguments.end, options.end), parse_tier_option(arguments.tier, options.tier)}) {
     if (!parsed) return parsed.error();
   }
+  if (!arguments.operation_ids.empty()) options.operation_ids = arguments.operation_ids;
+  if (const Result<EventSelection> selection = make_selection(options); !selection) return selection.error();
   return options;
 }
 
@@ -129,6 +133,13 @@ void add_selection_options(Command& command, ReadArguments<Options>& arguments) 
   command.add_option("--kind", options.filter.kinds, "Only events of this kind; repeatable");
   command.add_option("--run-id", options.filter.run_ids, "Only events of this run; repeatable");
   command.add_flag("--skip-expired", options.skip_expired, "Omit expired and deleted parts instead of failing");
+  command.add_flag("--skip-lost", options.skip_lost, "Read across lost ranges, and list them, instead of failing");
+}
+
+void add_query_options(Command& command, ReplayArguments& arguments) {
+  command.add_option("--last", arguments.options.last, "Only the last this many events");
+  command.add_flag("--latest", arguments.options.latest, "Only the last event of each story, run and kind");
+  command.add_option("--operation-id", arguments.operation_ids, "Only the event with this id; repeatable");
 }
 
 template <typename Options>
@@ -143,6 +154,7 @@ void declare_read_commands(Command& root) {
   Command& replay = root.add_subcommand("replay", "Print the events of a time range, and whether it is complete");
   auto& replay_arguments = replay.set_action(run_replay);
   add_read_options(replay, replay_arguments);
+  add_query_options(replay, replay_arguments);
   replay.add_option("--end", replay_arguments.end, "The exclusive end, in the same forms as --start");
   replay.add_option("--wait", replay_arguments.options.wait,
                     "Wait for the range to close, if it is due within this time");
@@ -151,6 +163,7 @@ void declare_read_commands(Command& root) {
   Command& archive_replay = add_archive_command(root, "replay", "Print the archived events of a time range");
   auto& archive_arguments = archive_replay.set_action(run_archive_replay);
   add_selection_options(archive_replay, archive_arguments);
+  add_query_options(archive_replay, archive_arguments);
   archive_replay.add_option(
       "--end", archive_arguments.explicit_end,
       "The exclusive end, in the same forms as --start (default: as far as the stories are archived)");

@@ -24,12 +24,16 @@ std::string describe_verdict(const Verdict& verdict) {
   if (verdict.closes_at) text += fmt::format("; closes at {}", *verdict.closes_at);
   if (!verdict.overdue_keepers.empty()) text += fmt::format("; overdue: {}", fmt::join(verdict.overdue_keepers, ", "));
   if (!verdict.skipped_stories.empty()) text += fmt::format("; skipped: {}", fmt::join(verdict.skipped_stories, ", "));
+  if (!verdict.lost_ranges.empty()) text += fmt::format("; lost ranges: {}", verdict.lost_ranges.size());
   return text;
 }
 
 }  // namespace
 
 void write_batch(const EventBatch& batch, Output& output) {
+  for (const LostRange& range : batch.lost_ranges) {
+    if (!output.is_json()) output.write_line(fmt::format("lost: {} [{}, {})", range.story, range.start, range.end));
+  }
   std::string lines;
   for (const Event& event : batch.events) {
     if (!lines.empty()) lines += '\n';

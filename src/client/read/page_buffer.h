@@ -15,8 +15,10 @@ namespace storylog {
 struct StorySelection {
   StoryLayout layout;
   const EventFilter& filter;
+  const EventSelection& selection;
   std::optional<Tier> tier;
   StoryIndex index = 0;
+  bool skips_lost = false;
   Task refresh_layout;
 };
 

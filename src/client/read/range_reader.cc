@@ -1,5 +1,6 @@
 #include "client/read/range_reader.h"
 
+#include "client/read/event_selector.h"
 #include "client/read/read_planner.h"
 #include "core/coverage.h"
 #include "core/logging.h"
@@ -14,14 +15,14 @@ ReadSpecification specify_read(std::vector<std::string> sources, Options& option
           .parameters = {.filter = std::move(options.filter),
                          .skips_expired = options.skip_expired,
                          .timeout = options.timeout,
-                         .page_bytes = options.page_bytes}};
+                         .page_bytes = options.page_bytes,
+                         .skips_lost = options.skip_lost}};
 }
 
-ReadSpecification specify_replay(std::vector<std::string> sources, ReplayOptions options, StoryId pinned_story = {},
-                                 std::vector<TimeRange>* lost_ranges = nullptr) {
+ReadSpecification specify_replay(std::vector<std::string> sources, ReplayOptions options, StoryId pinned_story = {}) {
   ReadSpecification specification = specify_read(std::move(sources), options);
   specification.pinned_story = pinned_story;
-  specification.parameters.lost_ranges = lost_ranges;
+  specification.selection = make_selection(options);
   specification.end = options.end;
   specification.wait = options.wait;
   specification.parameters.tier = options.tier;
@@ -49,6 +50,8 @@ class RangeReader::Implementation {
       session_.get_runtime().post_task(scope_.bind([this] { std::exchange(callback_, nullptr)(*final_error_); }));
     } else if (scan_) {
       scan_->schedule_update();
+    } else if (selector_) {
+      session_.get_runtime().post_task(scope_.bind([this] { deliver_batch(); }));
     } else {
       plan_read();
     }
@@ -59,6 +62,7 @@ class RangeReader::Implementation {
     planner_ = std::make_unique<ReadPlanner>(session_, specification_, [this](Result<ReadPlan> plan) {
       planner_.reset();
       if (!plan) return handle_error(plan.error());
+      selector_ = std::make_unique<EventSelector>(plan->parameters.selection, plan->parameters.page_bytes);
       scan_ = std::make_unique<RangeScan>(session_, std::move(*plan), [this] { advance_scan(); });
     });
   }
@@ -69,11 +73,17 @@ class RangeReader::Implementation {
     Result<EventBatch>& batch = *result;
     if (!batch) return handle_error(batch.error());
     can_restart_ = false;
-    if (batch->verdict) {
-      scan_.reset();
+    if (batch->verdict) scan_.reset();
+    const Result<void> added = selector_->add_batch(std::move(*batch));
+    added ? deliver_batch() : handle_error(added.error());
+  }
+
+  void deliver_batch() {
+    std::optional<EventBatch> batch = selector_->take_batch();
+    if (!batch) return scan_->schedule_update();
+    if (batch->verdict)
       final_error_ = Error{ErrorCode::kInvalidArgument, "the replay has already returned its verdict"};
-    }
-    std::exchange(callback_, nullptr)(std::move(batch));
+    std::exchange(callback_, nullptr)(std::move(*batch));
   }
 
   void handle_error(const Error& error) {
@@ -95,6 +105,7 @@ class RangeReader::Implementation {
   Callback<EventBatch> callback_;
   std::unique_ptr<ReadPlanner> planner_;
   std::unique_ptr<RangeScan> scan_;
+  std::unique_ptr<EventSelector> selector_;  // It may still have batches after the scan has ended.
   bool can_restart_ = true;
   std::optional<Error> final_error_;
   CallbackScope scope_;
@@ -104,10 +115,9 @@ RangeReader::RangeReader(Session& session, std::vector<std::string> sources, Rep
     : implementation_(
           std::make_unique<Implementation>(session, specify_replay(std::move(sources), std::move(options)))) {}
 
-RangeReader::RangeReader(Session& session, const StoryDescriptor& story, ReplayOptions options,
-                         std::vector<TimeRange>* lost_ranges)
-    : implementation_(std::make_unique<Implementation>(
-          session, specify_replay({story.path}, std::move(options), story.id, lost_ranges))) {}
+RangeReader::RangeReader(Session& session, const StoryDescriptor& story, ReplayOptions options)
+    : implementation_(
+          std::make_unique<Implementation>(session, specify_replay({story.path}, std::move(options), story.id))) {}
 
 RangeReader::RangeReader(Session& session, std::vector<std::string> sources, FollowOptions options)
     : implementation_(

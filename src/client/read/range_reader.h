@@ -18,10 +18,8 @@ class RangeReader {
   // Each source is "CHRONICLE/STORY" or "CHRONICLE".
   RangeReader(Session& session, std::vector<std::string> sources, ReplayOptions options);
   RangeReader(Session& session, std::vector<std::string> sources, FollowOptions options);
-  // Replays exactly `story`, which may be a registry story, regardless of its retention. With `lost_ranges`, the
-  // keepers' lost ranges are no error: the reader adds them to that list, and returns the events that survive in them.
-  RangeReader(Session& session, const StoryDescriptor& story, ReplayOptions options,
-              std::vector<TimeRange>* lost_ranges = nullptr);
+  // Replays exactly `story`, which may be a registry story, regardless of its retention.
+  RangeReader(Session& session, const StoryDescriptor& story, ReplayOptions options);
   ~RangeReader();
 
   // Only one call may be pending. A replay ends with a batch that

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/names.h"
+
 namespace storylog {
 
 Timestamp compute_idle_progress_time(Timestamp closed_through) {
@@ -63,8 +65,10 @@ void ReadContext::fail_read(Error error) {
 }
 
 void ReadContext::report_lost_range(const std::string& story_path, const TimeRange& range) {
-  if (std::max(range.start, parameters_.start.timestamp) < std::min(range.end, parameters_.end))
-    fail_read(make_error(ErrorCode::kDataLoss, "cannot read {}: {}", story_path, make_lost_range_error(range).message));
+  if (std::max(range.start, parameters_.start.timestamp) >= std::min(range.end, parameters_.end)) return;
+  const std::string source(is_registry_path(story_path) ? get_chronicle_name(story_path) : story_path);
+  if (parameters_.skips_lost) return tracker_.add_lost_range({source, range.start, range.end});
+  fail_read(add_error_context(make_lost_range_error(range, source), "cannot read " + story_path));
 }
 
 void ReadContext::report_expired_story(const std::string& story_path, std::string_view cause) {

@@ -11,6 +11,7 @@
 #include "client/read/verdict_tracker.h"
 #include "client/session.h"
 #include "runtime/callback_scope.h"
+#include "schema/event_selection.h"
 
 namespace storylog {
 
@@ -28,8 +29,9 @@ struct ReadParameters {
       wait_deadline;  // When a replay stops waiting for its range to close. Absent in a follow.
   Duration timeout{};
   uint32_t page_bytes = 0;
-  BarrierIndexes barrier_indexes;                 // Empty unless the read has resolved "now".
-  std::vector<TimeRange>* lost_ranges = nullptr;  // See RangeReader.
+  BarrierIndexes barrier_indexes;  // Empty unless the read has resolved "now".
+  bool skips_lost = false;
+  EventSelection selection;
 };
 
 // Numbers the stories of one read from 1. Zero stands for a registry, which every update visits.
@@ -90,7 +92,7 @@ class ReadContext {
   void fail_read(Error error);
   // Lists the story as skipped if the read allows that, and otherwise ends the read with kExpired.
   void report_expired_story(const std::string& story_path, std::string_view cause);
-  // Fails the read with kDataLoss if its range overlaps `range`.
+  // If the read overlaps `range`, lists that if the read allows it, and otherwise ends the read with kDataLoss.
   void report_lost_range(const std::string& story_path, const TimeRange& range);
 
   // Returns how long the read may still wait for a story with `acceptance_window` to close. Zero if the wait deadline

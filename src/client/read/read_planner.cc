@@ -59,6 +59,7 @@ bool is_relative(const std::optional<TimeBound>& bound) { return bound && std::h
 
 Result<void> validate_specification(const ReadSpecification& specification) {
   const ReadParameters& parameters = specification.parameters;
+  if (!specification.selection) return specification.selection.error();
   if (specification.start && specification.cursor) {
     return Error{ErrorCode::kInvalidArgument, "start and cursor exclude each other"};
   }
@@ -104,6 +105,7 @@ ReadPlanner::ReadPlanner(Session& session, const ReadSpecification& specificatio
 
 void ReadPlanner::start_planning() {
   if (const Result<void> valid = validate_specification(specification_); !valid) return finish_planning(valid);
+  plan_.parameters.selection = *specification_.selection;
   if (specification_.cursor) {
     Result<ReadPosition> position = decode_cursor(*specification_.cursor);
     if (!position) return finish_planning(position.error());

@@ -18,7 +18,8 @@ struct ReadSpecification {
   std::optional<std::string> cursor;
   TimeBound end = Timestamp::max();
   std::optional<Duration> wait;  // Absent in a follow.
-  ReadParameters parameters;     // The planner sets the range and the wait deadline.
+  ReadParameters parameters;     // The planner sets the range, the wait deadline and the selection.
+  Result<EventSelection> selection = EventSelection();
 };
 
 // Validates a specification, and resolves its names and time bounds.

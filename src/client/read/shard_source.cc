@@ -176,8 +176,9 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
                            .includes_provisional = includes_provisional(),
                            .wait_through = wait_through_,
                            .max_wait = max_wait_,
-                           .includes_lost_range = context_.get_parameters().lost_ranges != nullptr,
+                           .includes_lost_range = story_.skips_lost,
                            .min_page_end = context_.get_pacer().get_min_page_end(buffer_.get_final_through())};
+  request.selection = story_.selection;
   const DictionaryList listed_dictionaries = dictionary_cache_.prepare_request(request);
   context_.get_session().get_rpc_client().call(
       node.address, request, max_wait_ + HedgedCall::kAttemptTimeout,
@@ -216,8 +217,8 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
     if (reply.shard_end && reply.shard_end->successors.empty()) observer_.handle_shard_end(*reply.shard_end);
     return observer_.handle_trim(reply.trimmed_through);
   }
-  if (std::vector<TimeRange>* lost_ranges = context_.get_parameters().lost_ranges) {
-    if (reply.lost_range.start < reply.lost_range.end) lost_ranges->push_back(reply.lost_range);
+  if (story_.skips_lost) {
+    context_.report_lost_range(story_.layout.story.path, reply.lost_range);
   } else if (const Timestamp position = buffer_.get_fetch_position().timestamp;
              reply.lost_range.contains(position) && position < context_.get_parameters().end) {
     call_.report_success(node_name);

@@ -28,7 +28,8 @@ SliceFetch::SliceFetch(ReadContext& context, const StorySelection& story, StoryP
                .max_bytes = kPageBytes,
                .tier = story.tier,
                .accepts_slices = true,
-               .requests_blocks = true},
+               .requests_blocks = true,
+               .includes_lost_ranges = story.skips_lost},
       preferred_mergers_(slice.mergers),
       on_reply_(std::move(on_reply)),
       call_(context.get_session(), *this) {
@@ -51,6 +52,7 @@ void SliceFetch::send_attempt(const NodeEndpoint& node) {
           return call_.report_failure(node.name, valid.error());
         }
         call_.report_merger_page(node.name);
+        for (const TimeRange& range : reply->lost_ranges) context_.report_lost_range(story_.layout.story.path, range);
         on_reply_(*reply, node);
         decode_page(*reply, std::move(bytes));
         context_.schedule_story_update(story_.index);

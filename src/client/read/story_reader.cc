@@ -12,9 +12,10 @@ constexpr Duration kMinReopeningInterval = 500ms;
 
 StorySelection select_story(const ReadParameters& parameters, StoryLayout layout, StoryRole role, StoryIndex index) {
   static const EventFilter kMatchAll;
+  static const EventSelection kSelectAll;
   STORYLOG_CHECK((role == StoryRole::kRegistry) == (index == 0));
-  if (role == StoryRole::kRegistry) return {std::move(layout), kMatchAll, std::nullopt};
-  return {std::move(layout), parameters.filter, parameters.tier, index};
+  if (role == StoryRole::kRegistry) return {std::move(layout), kMatchAll, kSelectAll, std::nullopt};
+  return {std::move(layout), parameters.filter, parameters.selection, parameters.tier, index, parameters.skips_lost};
 }
 
 }  // namespace
@@ -138,8 +139,7 @@ void StoryReader::handle_trim(Timestamp trimmed_through) {
 
 void StoryReader::handle_lost_range(const TimeRange& range) {
   if (on_data_loss_) return on_data_loss_(range.end);
-  context_.fail_read(
-      make_error(ErrorCode::kDataLoss, "cannot read story {}: {}", get_path(), make_lost_range_error(range).message));
+  context_.fail_read(add_error_context(make_lost_range_error(range, get_path()), "cannot read story " + get_path()));
 }
 
 void StoryReader::handle_expiration(const Error& error) {

@@ -23,7 +23,8 @@ void TierSource::request_page() {
 }
 
 bool TierSource::can_read_ahead() const {
-  return is_empty_filter(story_.filter) && context_.get_parameters().page_bytes >= kMinReadAheadPageBytes &&
+  return is_empty_filter(story_.filter) && story_.selection.mode == SelectionMode::kAll &&
+         context_.get_parameters().page_bytes >= kMinReadAheadPageBytes &&
          SliceReadAhead::has_capacity(context_.get_session());
 }
 
@@ -51,7 +52,9 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
                                 .filter = story_.filter,
                                 .max_bytes = buffer_.get_page_size_bytes(),
                                 .tier = story_.tier,
-                                .accepts_slices = can_read_ahead()};
+                                .accepts_slices = can_read_ahead(),
+                                .includes_lost_ranges = story_.skips_lost,
+                                .selection = story_.selection};
   context_.get_session().get_rpc_client().call(
       node.address, request, HedgedCall::kAttemptTimeout,
       call_.get_scope().bind([this, node_name = node.name](const Result<ReadTierReply>& reply, SharedBytes records) {
@@ -68,6 +71,7 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
 
 Result<void> TierSource::accept_reply(const Result<ReadTierReply>& reply, SharedBytes records) {
   if (Result<void> valid = check_progress(reply, buffer_.get_fetch_position()); !valid) return valid;
+  for (const TimeRange& range : reply->lost_ranges) context_.report_lost_range(story_.layout.story.path, range);
   return append_page(std::move(records), reply->next_position);
 }
 
@@ -85,10 +89,18 @@ void TierSource::handle_call_delay() {
 }
 
 void TierSource::handle_call_failure(const Error& error) {
+  const StoryDescriptor& story = story_.layout.story;
+  Error story_error = add_error_context(error, fmt::format("cannot read story {} from the mergers", story.path));
+  for (LostRange& range : story_error.lost_ranges) {
+    range = {story.path, std::max(range.start, story.created_at), range.end};
+    if (!story_.skips_lost || !TimeRange{range.start, range.end}.contains(buffer_.get_fetch_position().timestamp))
+      continue;
+    context_.report_lost_range(story.path, {range.start, range.end});
+    buffer_.record_progress({std::min(range.end, buffer_.get_end())}, range.end);
+    return end_request();
+  }
   has_failed_ = true;
   release_request_slot();
-  const Error story_error =
-      make_error(error.code, "cannot read story {} from the mergers: {}", story_.layout.story.path, error.message);
   if (error.code == ErrorCode::kExpired) return observer_.handle_expiration(story_error);
   if (error.code == ErrorCode::kDataLoss) return observer_.handle_data_loss(story_error);
   context_.fail_read(story_error);

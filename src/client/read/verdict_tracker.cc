@@ -123,6 +123,7 @@ Result<bool> VerdictTracker::finish_batch(EventBatch& batch) {
   advance_cursor(batch.events);
   batch.complete_through = complete_through_;
   batch.cursor = encode_cursor(cursor_position_);
+  batch.lost_ranges = lost_ranges_.take_new_ranges();
   if (is_at_end) batch.verdict = make_verdict();
   return true;
 }
@@ -158,6 +159,8 @@ Verdict VerdictTracker::make_verdict() const {
     verdict.closes_at = closes_at_;
     verdict.overdue_keepers.assign(overdue_keepers_.begin(), overdue_keepers_.end());
   }
+  verdict.lost_ranges = lost_ranges_.list_ranges();
+  if (!verdict.lost_ranges.empty()) verdict.complete = false;
   return verdict;
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "client/read/lost_range_list.h"
 #include "client/read/read_position.h"
 #include "storylog/read.h"
 
@@ -115,6 +116,7 @@ class VerdictTracker {
 
   // These describe the verdict, and do not affect complete_through.
   void add_skipped_story(const std::string& story_path) { skipped_stories_.insert(story_path); }
+  void add_lost_range(const LostRange& range) { lost_ranges_.add_range(range); }
   void add_overdue_keeper(const std::string& keeper_name) { overdue_keepers_.insert(keeper_name); }
   const std::set<std::string>& get_overdue_keepers() const { return overdue_keepers_; }
   void raise_closing_time(Timestamp closes_at) { closes_at_ = std::max(closes_at_, closes_at); }
@@ -143,6 +145,7 @@ class VerdictTracker {
   Timestamp closes_at_;
   std::set<std::string> overdue_keepers_;
   std::set<std::string> skipped_stories_;
+  LostRangeList lost_ranges_;
 };
 
 }  // namespace storylog

@@ -1,6 +1,7 @@
 #include "keeper/read/shard_reader.h"
 
 #include "core/coverage.h"
+#include "keeper/read/selected_times.h"
 #include "keeper/rejections.h"
 #include "schema/page_refinement.h"
 #include "schema/tick.h"
@@ -21,6 +22,7 @@ Result<void> validate_read(const ReadShardRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "the position's operation_id has {} bytes; the limit is {}",
                       request.position.operation_id.size(), kMaxNameBytes + 1);
   }
+  if (auto valid = validate_selection(request.selection); !valid) return valid;
   return validate_filter(request.filter);
 }
 
@@ -234,7 +236,8 @@ void ShardReader::send_page(const std::shared_ptr<const Read>& read) {
   Timestamp end = request.includes_provisional ? request.end : std::min(request.end, reply.closed_through);
   if (!request.includes_lost_range && reply.lost_range.end > request.position.timestamp)
     end = std::min(end, reply.lost_range.start);
-  PageSelection page = shard->index.select_page({request.position, end, read->filter, request.max_bytes});
+  PageSelection page = shard->index.select_page(
+      {request.position, end, read->filter, request.max_bytes, find_selected_times(*shard, request, end)});
   reply.next_position = std::move(page.next_position);
   auto charge = partition_.keeper.read_scheduler.charge_page(page.size_bytes, page.scanned_count);
   if (page.payload_ranges.empty()) return read->responder.send_reply(reply);

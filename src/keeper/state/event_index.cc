@@ -150,7 +150,7 @@ void EventIndex::scan_events(const PageQuery& query, Visitor visit) const {
 PageSelection EventIndex::select_page(const PageQuery& query) const {
   PageSelection page{.next_position = std::max(query.position, StoryPosition{query.end})};
   PageFiller filler(page, query.max_bytes);
-  scan_events(query, [&](const IndexEntry& entry, std::string_view operation_id) {
+  const auto add_entry = [&](const IndexEntry& entry, std::string_view operation_id) {
     const bool is_match = query.filter.may_match(entry);
     const bool is_full = is_match && !filler.has_space(entry);
     if (is_full || ++page.scanned_count > kMaxScannedCount) {
@@ -162,8 +162,28 @@ PageSelection EventIndex::select_page(const PageQuery& query) const {
     }
     if (is_match) filler.add_record(entry);
     return true;
-  });
+  };
+  if (!query.times) {
+    scan_events(query, add_entry);
+    return page;
+  }
+  for (const auto& [end, start] : query.times->get_starts_by_end()) {
+    if (end <= query.position.timestamp) continue;
+    if (start >= page.next_position.timestamp) break;
+    scan_events({std::max(query.position, StoryPosition{start}), std::min(end, query.end), query.filter}, add_entry);
+  }
   return page;
+}
+
+Timestamp EventIndex::find_start_of_last_events(Timestamp end, size_t count) const {
+  auto ascending = std::ranges::lower_bound(ascending_events_, end, {}, &IndexEntry::timestamp);
+  const auto distance = static_cast<std::ptrdiff_t>(count);
+  const Timestamp start =
+      ascending - ascending_events_.begin() >= distance ? (ascending - distance)->timestamp : Timestamp();
+  if (count > kMaxScannedCount) return start;
+  auto reordered = reordered_events_.lower_bound({end});
+  for (; count > 0 && reordered != reordered_events_.begin(); --count) --reordered;
+  return count == 0 ? std::max(start, reordered->first.timestamp) : start;
 }
 
 std::optional<Timestamp> EventIndex::find_first_match(const PageQuery& query) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/story_position.h"
+#include "core/time_set.h"
 #include "keeper/state/block_deque.h"
 #include "replication/replicated_log.h"
 #include "schema/read_messages.h"
@@ -58,6 +59,7 @@ struct PageQuery {
   Timestamp end;
   const HashedFilter& filter;
   size_t max_bytes = 0;
+  std::optional<TimeSet> times;  // If present, select_page skips the events at other times.
 };
 
 // A superset of the matching events in [query position, next_position), in timestamp order. Once the records are
@@ -84,6 +86,8 @@ class EventIndex {
   PageSelection select_page(const PageQuery& query) const;
   // Returns a lower bound on the timestamp of the first match, or nullopt if nothing matches.
   std::optional<Timestamp> find_first_match(const PageQuery& query) const;
+  // Returns a lower bound on the timestamps of the last `count` events below `end`. Requires count > 0.
+  Timestamp find_start_of_last_events(Timestamp end, size_t count) const;
 
   size_t get_event_count() const { return ascending_events_.size() + reordered_events_.size(); }
   uint64_t get_record_bytes() const { return record_bytes_; }

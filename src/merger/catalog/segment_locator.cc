@@ -61,10 +61,12 @@ void SegmentLocator::search_extents(const Lookup& lookup, std::span<const Extent
 void SegmentLocator::search_manifest(const Lookup& lookup, const Extent& extent) {
   const std::pair key(extent.file, extent.bytes.offset);
   if (const ManifestPointer* manifest = manifests_.find(key)) return search_extents(lookup, (*manifest)->extents);
-  read_manifest_(lookup.story, extent, [this, key, lookup](Result<Manifest> manifest) {
+  read_manifest_(lookup.story, extent, [this, key, lookup, extent](Result<Manifest> manifest) {
     if (!manifest) {
-      return lookup.callback(make_error(manifest.error().code, "cannot read a manifest in archive object {:016x}: {}",
-                                        key.first, manifest.error().message));
+      Error error = add_error_context(manifest.error(),
+                                      fmt::format("cannot read a manifest in archive object {:016x}", key.first));
+      if (error.code == ErrorCode::kDataLoss) error.lost_ranges = {{.start = extent.start, .end = extent.end}};
+      return lookup.callback(std::move(error));
     }
     STORYLOG_COVER("merger.manifest_read");
     const ManifestPointer pointer = std::make_shared<Manifest>(std::move(*manifest));

@@ -20,8 +20,8 @@ PendingRangeReader::PendingRangeReader(Session& session, const PendingRange& pen
                             .wait = 500ms,
                             .tier = Tier::kKeeper,
                             .timeout = 2s,
-                            .page_bytes = kPageBytes},
-              &lost_ranges_),
+                            .page_bytes = kPageBytes,
+                            .skip_lost = true}),
       content_{pending_range.story.id, pending_range.start, pending_range.end},
       consume_budget_(std::move(consume_budget)),
       callback_(std::move(callback)) {
@@ -41,6 +41,7 @@ void PendingRangeReader::handle_batch(const EventBatch& batch) {
     size_bytes += events.back().get_record_size() + sizeof(EventView);
   }
   content_.buffers.insert(content_.buffers.end(), batch.buffers.begin(), batch.buffers.end());
+  for (const LostRange& range : batch.lost_ranges) lost_ranges_.push_back({range.start, range.end});
 
   const Timestamp complete_through = batch.verdict ? batch.verdict->complete_through : batch.complete_through;
   const bool has_final_event = !events.empty() && events.front().timestamp < complete_through;

@@ -16,9 +16,10 @@ Result<void> validate_request(const ReadTierRequest& request) {
   if (request.max_bytes > kMaxPageBytes) {
     return make_error(ErrorCode::kInvalidArgument, "max_bytes={} exceeds {}", request.max_bytes, kMaxPageBytes);
   }
-  if (request.requests_blocks && !is_empty_filter(request.filter)) {
-    return Error{ErrorCode::kInvalidArgument, "requests_blocks requires an empty filter"};
+  if (request.requests_blocks && (!is_empty_filter(request.filter) || request.selection.mode != SelectionMode::kAll)) {
+    return Error{ErrorCode::kInvalidArgument, "requests_blocks requires an empty filter and no selection"};
   }
+  if (auto valid = validate_selection(request.selection); !valid) return valid;
   return validate_filter(request.filter);
 }
 
@@ -38,8 +39,12 @@ void TierReadService::read_tier(const ReadTierRequest& request, const Responder<
       scrubber_.inspect_position(request.story, request.position.timestamp);
     if (!page) return responder.send_error(page.error());
     const TierWatermarks watermarks = get_watermarks(*page->record);
-    const ReadTierReply reply{page->next_position, watermarks.merged_through, watermarks.archived_through, page->blocks,
-                              page->slices ? page->slices->assign_mergers(tiers_.directory) : std::vector<TierSlice>()};
+    const ReadTierReply reply{page->next_position,
+                              watermarks.merged_through,
+                              watermarks.archived_through,
+                              page->blocks,
+                              page->slices ? page->slices->assign_mergers(tiers_.directory) : std::vector<TierSlice>(),
+                              page->lost_ranges};
     if (request.tier && reply.next_position == request.position) return read_empty_tail(request, reply, responder);
     responder.send_reply(reply, page->records);
   });

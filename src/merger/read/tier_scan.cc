@@ -188,9 +188,19 @@ void TierScan::start_reads() {
 void TierScan::deliver_page() {
   if (!callback_ || !has_page()) return;
   const Result<ReadContent>& content = *reads_.front()->content;
-  Result<TierPage> page = content ? Result<TierPage>(take_page()) : content.error();
-  if (page && request_.accepts_slices) page->slices = split_remainder();
+  if (!content) return finish_call(describe_failure(*reads_.front(), content.error()));
+  TierPage page = take_page();
+  if (request_.accepts_slices) page.slices = split_remainder();
   finish_call(std::move(page));
+}
+
+Error TierScan::describe_failure(const PendingRead& read, Error error) const {
+  if (error.code != ErrorCode::kDataLoss || !error.lost_ranges.empty() || !read.extent.file) return error;
+  // If the index is intact, the segment's other blocks may be too.
+  const bool has_index = !read.blocks.blocks.empty();
+  error.lost_ranges = {{.start = has_index ? request_.position.timestamp : read.extent.start,
+                        .end = has_index ? read.blocks.end : read.extent.end}};
+  return error;
 }
 
 void TierScan::finish_call(Result<TierPage> page) {
@@ -200,6 +210,7 @@ void TierScan::finish_call(Result<TierPage> page) {
 TierPage TierScan::take_page() {
   std::vector<SharedBytes> parts;
   std::vector<SegmentBlock> blocks;
+  std::vector<TimeRange> lost_ranges;
   size_t record_bytes = 0;
   while (has_page() && *reads_.front()->content) {
     const BlockRead& read = reads_.front()->blocks;
@@ -207,6 +218,8 @@ TierPage TierScan::take_page() {
     record_bytes += block_bytes.empty() ? records.get_size_bytes() : read.record_bytes;
     // Only the first part of a page may be partial, so that large reads are sent without a copy.
     if (!parts.empty() && record_bytes > max_page_bytes_) break;
+    if (const Extent& extent = reads_.front()->extent; extent.is_lost)
+      lost_ranges.push_back({extent.start, extent.end});
     if (!block_bytes.empty()) {
       parts.push_back(block_bytes);
       blocks.insert(blocks.end(), read.blocks.begin(), read.blocks.end());
@@ -220,7 +233,8 @@ TierPage TierScan::take_page() {
     reads_.pop_front();
     window_size_ = std::min(2 * window_size_, kMaxWindowSize);
   }
-  return {concatenate_parts(parts), request_.position, record_, std::move(blocks)};
+  return {concatenate_parts(parts), request_.position, record_,
+          std::move(blocks),        std::nullopt,      std::move(lost_ranges)};
 }
 
 std::optional<SliceList> TierScan::split_remainder() {

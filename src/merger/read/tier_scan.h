@@ -19,6 +19,7 @@ struct TierPage {
   CatalogRecordPointer record;
   std::vector<SegmentBlock> blocks;
   std::optional<SliceList> slices;  // If present, the scan has ended.
+  std::vector<TimeRange> lost_ranges;
 };
 
 // The result of a BlockRead: the records that no page has taken yet, or the verified blocks.
@@ -70,6 +71,8 @@ class TierScan {
   void queue_planned_reads();
   void start_reads();
   void deliver_page();
+  // Adds the unreadable range to a kDataLoss error.
+  Error describe_failure(const PendingRead& read, Error error) const;
   void finish_call(Result<TierPage> page);
   TierPage take_page();
   std::optional<SliceList> split_remainder();

@@ -61,6 +61,19 @@ def test_appends_lists_and_replays(run_session, story, chronicle_name):
     run_session(use_session)
 
 
+def test_pages_through_selected_events(run_session, story):
+    for index in range(9):
+        story.append(str(index), operation_id=str(index), run_id=str(index % 5))
+
+    async def use_session(session):
+        for selection in [{"last": 5}, {"latest": True}, {"operation_ids": list("45678")}]:
+            pages = await read_pages(session, path=story.path, max_events=2, **selection)
+            assert [event["payload"] for page in pages for event in page["events"]] == list("45678")
+            assert [page["verdict"] for page in pages] == ["incomplete", "incomplete", "complete"]
+
+    run_session(use_session)
+
+
 def test_pages_through_events_with_one_timestamp(run_session, client, story):
     client.admin().create_story(story.path, acceptance_window="4s")
     timestamp = story.append("first").timestamp + 3_000_000_000
