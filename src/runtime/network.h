@@ -52,6 +52,9 @@ class Connection {
   // A hint to deliver this connection's data ahead of a backlog on other connections. The simulator ignores it.
   virtual void raise_priority() {}
 
+  // Returns a suffix for the message of a timeout. It is empty unless a connection to a host name is being opened.
+  virtual std::string describe_connect_delay() const { return {}; }
+
   // Returns whether the peer presented a certificate of the cluster's CA. It is known once data has arrived.
   virtual bool has_trusted_certificate() const { return false; }
 };
