@@ -76,6 +76,7 @@ bool append_frames_by_kind(std::string& batch, std::string_view records) {
   std::string common_records;
   std::string rare_records;
   common_records.reserve(records.size());
+  rare_records.reserve(records.size() / 4);
   for (const EventView event : EventRecords(records)) {
     const bool is_rare = sizes_by_kind[event.kind] <= max_rare_kind_bytes;
     frame_indexes.push_back(is_rare ? 1 : 0);

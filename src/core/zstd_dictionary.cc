@@ -1,5 +1,6 @@
 #include "core/zstd_dictionary.h"
 
+#define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
 
 #include <algorithm>
@@ -7,6 +8,18 @@
 #include "core/hash.h"
 
 namespace storylog {
+namespace {
+
+// A writer's tables leave the CPU's cache between two requests. zstd's default hash table has up to 128 KiB.
+ZSTD_CDict* create_compression_tables(std::string_view bytes) {
+  ZSTD_compressionParameters parameters = ZSTD_getCParams(ZstdDictionary::kCompressionLevel, 0, bytes.size());
+  parameters.hashLog = 12;
+  parameters.minMatch = 6;
+  return ZSTD_createCDict_advanced(bytes.data(), bytes.size(), ZSTD_dlm_byRef, ZSTD_dct_auto, parameters,
+                                   ZSTD_defaultCMem);
+}
+
+}  // namespace
 
 ZstdDictionary::ZstdDictionary(std::string bytes) : bytes_(std::move(bytes)), hash_(compute_hash64(bytes_.view())) {}
 
@@ -18,14 +31,13 @@ ZstdDictionary::~ZstdDictionary() {
 uint32_t ZstdDictionary::get_id() const { return ZSTD_getDictID_fromDict(bytes_.data(), bytes_.size()); }
 
 const ZSTD_CDict* ZstdDictionary::get_compression_tables() const {
-  std::call_once(compression_flag_,
-                 [this] { compression_tables_ = ZSTD_createCDict(bytes_.data(), bytes_.size(), kCompressionLevel); });
+  std::call_once(compression_flag_, [this] { compression_tables_ = create_compression_tables(bytes_.view()); });
   return compression_tables_;
 }
 
 const ZSTD_DDict* ZstdDictionary::get_decompression_tables() const {
   std::call_once(decompression_flag_,
-                 [this] { decompression_tables_ = ZSTD_createDDict(bytes_.data(), bytes_.size()); });
+                 [this] { decompression_tables_ = ZSTD_createDDict_byReference(bytes_.data(), bytes_.size()); });
   return decompression_tables_;
 }
 

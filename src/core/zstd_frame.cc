@@ -1,5 +1,6 @@
 #include "core/zstd_frame.h"
 
+#define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
 
 #include <memory>
@@ -16,6 +17,7 @@ ZSTD_CCtx* create_compression_context() {
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, 1);
   ZSTD_CCtx_setParameter(context, ZSTD_c_hashLog, 12);
   ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, 7);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_prefetchCDictTables, ZSTD_ps_enable);
   return context;
 }
 
@@ -29,16 +31,13 @@ void append_zstd_frame(std::string& output, std::string_view content, const Zstd
   // A context only holds scratch memory, so reusing it does not affect the output.
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(create_compression_context(),
                                                                                   ZSTD_freeCCtx);
-  const size_t offset = output.size();
-  output.resize(offset + ZSTD_compressBound(content.size()));
-  const std::span<char> frame = std::span(output).subspan(offset);
-  const ZSTD_CDict* tables = dictionary != nullptr ? dictionary->get_compression_tables() : nullptr;
-  const size_t frame_size =
-      tables != nullptr
-          ? ZSTD_compress_usingCDict(context.get(), frame.data(), frame.size(), content.data(), content.size(), tables)
-          : ZSTD_compress2(context.get(), frame.data(), frame.size(), content.data(), content.size());
+  // Resizing `output` instead would write zeros over several times the size of the frame.
+  const size_t capacity_bytes = ZSTD_compressBound(content.size());
+  const auto frame = std::make_unique_for_overwrite<char[]>(capacity_bytes);  // NOLINT(*-avoid-c-arrays)
+  ZSTD_CCtx_refCDict(context.get(), dictionary != nullptr ? dictionary->get_compression_tables() : nullptr);
+  const size_t frame_size = ZSTD_compress2(context.get(), frame.get(), capacity_bytes, content.data(), content.size());
   STORYLOG_CHECK(ZSTD_isError(frame_size) == 0, "zstd: {}", ZSTD_getErrorName(frame_size));
-  output.resize(offset + frame_size);
+  output.append(frame.get(), frame_size);
 }
 
 uint64_t get_zstd_content_size(std::string_view frame) { return ZSTD_getFrameContentSize(frame.data(), frame.size()); }
