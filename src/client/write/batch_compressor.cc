@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMinCompressedBatchBytes = 1536;
 // A writer that sends less would not save what receiving a dictionary costs.
 constexpr size_t kBytesPerDictionaryQuery = 32 * kKiB;
+// From the second failure on, the number of skipped batches doubles, from 1 to 16.
+constexpr int kMaxFailureCount = 6;
 
 // The writers of one thread share equal dictionaries, because a copy for each of many writers exceeds the CPU's cache.
 SharedDictionary intern_dictionary(std::string bytes) {
@@ -25,9 +27,26 @@ SharedDictionary intern_dictionary(std::string bytes) {
 }  // namespace
 
 SharedBytes try_compress_records(const SharedBytes& records, const ZstdDictionary* dictionary) {
-  if (dictionary == nullptr && records.size() < kMinCompressedBatchBytes) return {};
   SharedBytes compressed(compress_batch(records.view(), dictionary));
   return compressed.size() < records.size() / 8 * 7 ? compressed : SharedBytes();
+}
+
+bool BatchCompressor::skip_batch() {
+  if (remaining_skip_count_ == 0) return false;
+  --remaining_skip_count_;
+  return true;
+}
+
+void BatchCompressor::record_result(const SharedBytes& compressed_records) {
+  failure_count_ = compressed_records.empty() ? std::min(failure_count_ + 1, kMaxFailureCount) : 0;
+  remaining_skip_count_ = (1 << failure_count_) / 4;
+}
+
+SharedBytes BatchCompressor::compress_records(const SharedBytes& records, const ZstdDictionary* dictionary) {
+  if ((dictionary == nullptr && records.size() < kMinCompressedBatchBytes) || skip_batch()) return {};
+  SharedBytes compressed_records = try_compress_records(records, dictionary);
+  record_result(compressed_records);
+  return compressed_records;
 }
 
 SharedBytes BatchCompressor::encode_batch(AppendBatch& batch, AppendRequest& request, MonotonicTime now) {
@@ -35,13 +54,13 @@ SharedBytes BatchCompressor::encode_batch(AppendBatch& batch, AppendRequest& req
   const SharedBytes& records = is_first_attempt ? batch.seal_records() : batch.sent_records;
   if (can_use_dictionary(records.size())) {
     if (now >= dictionary_expiry_ || request.allows_forwarding) discard_dictionary();
-    batch.compressed_records = try_compress_records(records, dictionary_.get());
+    batch.compressed_records = compress_records(records, dictionary_.get());
     if (dictionary_) request.dictionary_hash = dictionary_->get_hash();
     bytes_since_query_ += records.size();
     request.accepts_dictionary = bytes_since_query_ >= kBytesPerDictionaryQuery;
     if (request.accepts_dictionary) bytes_since_query_ = 0;
   } else if (is_first_attempt) {
-    batch.compressed_records = try_compress_records(records);
+    batch.compressed_records = compress_records(records, nullptr);
   }
   request.is_compressed = !batch.compressed_records.empty();
   return request.is_compressed ? batch.compressed_records : records;

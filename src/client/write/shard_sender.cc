@@ -27,6 +27,16 @@ bool can_add_event(const AppendBatch& batch, const EventView& event, const Deliv
          batch.open_records.size() + event.get_record_size() <= kMaxBatchBytes;
 }
 
+void reserve_events(AppendBatch& batch, size_t first_record_bytes, bool is_bulk) {
+  constexpr size_t kTypicalEventsPerTick = 4;
+  constexpr size_t kTypicalBulkEventCount = 256;
+  if (!is_bulk && !batch.tick_time) return batch.open_records.reserve(first_record_bytes);
+  batch.appends.reserve(is_bulk ? kTypicalBulkEventCount : kTypicalEventsPerTick);
+  const size_t expected_bytes =
+      is_bulk ? kMaxBatchBytes : std::min(kTypicalEventsPerTick * first_record_bytes, kMinBulkBatchBytes);
+  batch.open_records.reserve(std::max(first_record_bytes, expected_bytes));
+}
+
 }  // namespace
 
 ShardSender::ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard)
@@ -43,7 +53,7 @@ void ShardSender::start_batch(const DeliveryState& delivery) {
   if (!progress_timer_->is_pending()) progress_timer_->start(kStallTimeout, [this] { check_progress(); });
 }
 
-void ShardSender::add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery,
+bool ShardSender::add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery,
                             TickTime tick_time) {
   if (batches_.empty() || !can_add_event(batches_.back(), event, delivery)) {
     // A batch that follows a nearly full, unsent one is likely to fill too.
@@ -52,13 +62,22 @@ void ShardSender::add_event(const EventView& event, PendingAppend&& append, cons
     if (is_bulk) compress_in_background(batches_.back());
     start_batch(delivery);
     batches_.back().tick_time = tick_time;
-    batches_.back().open_records.reserve(std::max(event.get_record_size(), is_bulk ? kMaxBatchBytes : 0));
+    reserve_events(batches_.back(), event.get_record_size(), is_bulk);
   }
-  append_event_record(batches_.back().open_records, event);
-  batches_.back().appends.push_back(std::move(append));
+  AppendBatch& batch = batches_.back();
+  append_event_record(batch.open_records, event);
+  batch.appends.push_back(std::move(append));
   ++offered_event_count_;
   ++backlog_event_count_;
-  if (!tick_time || batches_.back().open_records.size() >= kMinBulkBatchBytes) flushed_batch_id_ = batch_count_;
+  if (!tick_time || batch.open_records.size() >= kMinBulkBatchBytes) flushed_batch_id_ = batch_count_;
+  if (!waits_for_tick(batch)) return true;
+  if (!tick_timer_->is_pending()) start_tick_timer(batch.tick_time.value());
+  return false;
+}
+
+void ShardSender::start_tick_timer(MonotonicTime expiry) {
+  tick_timer_expiry_ = expiry;
+  tick_timer_->start(session_.get_time_until(expiry), [this] { send_batches(); });
 }
 
 void ShardSender::flush_events() {
@@ -72,7 +91,8 @@ void ShardSender::flush_events() {
 // On a split story, that delay and the registration would make every later request miss its slot too.
 MonotonicTime ShardSender::get_send_time(const AppendBatch& batch) const {
   if (!waits_for_tick(batch)) return MonotonicTime::min();
-  return batch.tick_time.value() + (in_flight_count_ > 0 && shard_.hash_range == HashRange() ? tick_ / 2 : 0ns);
+  return batch.tick_time.value() +
+         (in_flight_count_ > 0 && shard_.hash_range == HashRange() ? owner_.get_tick() / 2 : 0ns);
 }
 
 void ShardSender::send_batches() {
@@ -89,8 +109,7 @@ void ShardSender::send_batches() {
   for (auto batch = batches_.begin(); batch != batches_.end(); ++batch) {
     if (batch->sequence != 0) continue;
     if (const MonotonicTime send_time = get_send_time(*batch); send_time > now) {
-      if (std::exchange(tick_timer_expiry_, send_time) != send_time || !tick_timer_->is_pending())
-        tick_timer_->start(send_time - now, [this] { send_batches(); });
+      if (tick_timer_expiry_ != send_time || !tick_timer_->is_pending()) start_tick_timer(send_time);
       return;
     }
     is_window_limited_ = in_flight_bytes_ + batch->get_records().size() > congestion_window_.get_size_bytes();
@@ -107,11 +126,13 @@ void ShardSender::send_batches() {
 void ShardSender::compress_in_background(AppendBatch& batch) {
   const size_t size_bytes = batch.open_records.size();
   if (size_bytes < kMinBackgroundCompressionBytes || size_bytes > congestion_window_.get_size_bytes()) return;
-  batch.is_compressing = true;
   const SharedBytes records = batch.seal_records();
+  if (compressor_.skip_batch()) return;
+  batch.is_compressing = true;
   session_.get_compression_pool().compute_result(
       [records] { return try_compress_records(records); },
       scope_.bind([this, batch_id = batch.id, records](SharedBytes compressed_records) {
+        compressor_.record_result(compressed_records);
         const auto sealed = std::ranges::find(batches_, batch_id, &AppendBatch::id);
         // The batch may have failed or been split in the meantime.
         if (sealed == batches_.end() || sealed->sent_records.data() != records.data()) return;
@@ -199,7 +220,6 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
     congestion_window_.handle_acknowledgement(batch->sent_records.size(), latency, reply->commit_latency,
                                               is_window_limited_);
     if (!reply->dictionary.empty()) compressor_.set_dictionary(reply->dictionary, attempt.send_time);
-    tick_ = reply->tick;
     backoff_ = {};
     next_layout_refresh_time_.reset();
     std::optional<Error> timeout_error;

@@ -23,6 +23,8 @@ class ShardSender {
 
     // Returns a request to `shard` with the writer's id, its next sequence number and the id owner.
     virtual AppendRequest create_request(const ShardDescriptor& shard) = 0;
+    // Returns the tick of the last reply that was passed to handle_outcomes.
+    virtual Duration get_tick() const = 0;
     // The outcomes of `reply` cover exactly the events of `batch`. `timeout_error` is set if any is kDeadlinePassed.
     virtual void handle_outcomes(AppendBatch batch, const AppendReply& reply,
                                  const std::optional<Error>& timeout_error) = 0;
@@ -36,8 +38,9 @@ class ShardSender {
 
   ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard);
 
-  // Queues the event until the next send_batches call. Without `tick_time`, the earlier events stop waiting too.
-  void add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery, TickTime tick_time);
+  // Queues the event, and returns whether it needs a send_batches call. Otherwise it is sent at its tick.
+  // Without `tick_time`, the earlier events stop waiting too.
+  bool add_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery, TickTime tick_time);
   // From the next send_batches call on, no added event waits for a tick, here or on the keeper.
   void flush_events();
   void send_batches();
@@ -62,6 +65,7 @@ class ShardSender {
   void start_batch(const DeliveryState& delivery);
   bool waits_for_tick(const AppendBatch& batch) const { return batch.tick_time && batch.id > flushed_batch_id_; }
   MonotonicTime get_send_time(const AppendBatch& batch) const;
+  void start_tick_timer(MonotonicTime expiry);
   bool can_pipeline_batch(const AppendBatch& batch) const;
   void compress_in_background(AppendBatch& batch);
   void send_batch(AppendBatch& batch, MonotonicTime now);
@@ -107,7 +111,6 @@ class ShardSender {
   std::optional<ShardEnd> reported_shard_end_;
   std::optional<ShardEnd> shard_end_;
 
-  Duration tick_{};  // Of the last acknowledgement.
   MonotonicTime tick_timer_expiry_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> retry_timer_;

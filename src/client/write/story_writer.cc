@@ -60,7 +60,6 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   void append_valid_event(const EventView& view, Duration timeout, AppendCallback&& callback, bool reports_failure,
                           TickTime tick_time) {
-    schedule_step();
     PendingAppend append{.operation_id = std::string(view.operation_id),
                          .callback = std::move(callback),
                          .size_bytes = static_cast<uint32_t>(view.get_record_size()),
@@ -70,6 +69,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     const MonotonicTime deadline = runtime_.get_monotonic_time() + timeout;
     if (shard_map_) return admit_event(view, std::move(append), deadline, tick_time);
     unresolved_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
+    schedule_step();
   }
 
   TickTime get_next_tick_time(Duration timeout) const {
@@ -119,7 +119,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
       return sequencer_.hold_event(make_held_event(event, std::move(append), delivery));
     }
     if (!append.is_keeper_stamped) tick_time.reset();  // The wait would use up its acceptance window.
-    get_sender(shard).add_event(event, std::move(append), delivery, tick_time);
+    if (get_sender(shard).add_event(event, std::move(append), delivery, tick_time)) schedule_step();
   }
 
   const ShardDescriptor& find_shard(std::string_view operation_id) const {
@@ -283,6 +283,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     return request;
   }
 
+  Duration get_tick() const override { return tick_; }
+
   void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) override {
     // Without successors, the story was deleted, and the sender's own shard ends too.
     if (!end.successors.empty()) shard_map_->replace_shard(id_owner, end.successors);
@@ -303,6 +305,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     const bool has_failure = std::ranges::any_of(reply.outcomes, [](const AppendOutcome& outcome) {
       return outcome.status != AppendStatus::kStored && outcome.status != AppendStatus::kDuplicate;
     });
+    if (finished_appends_.empty()) finished_appends_.reserve(batch.appends.size());
     auto append = batch.appends.begin();
     auto record = EventRecords(batch.get_records()).begin();
     for (const AppendOutcome& outcome : reply.outcomes) {
