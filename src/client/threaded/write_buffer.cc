@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxSubmissionBytes = kMiB;
 // Approximates the bookkeeping of one event, so that empty events fill the buffer too.
 constexpr size_t kEventOverheadBytes = 256;
+// A writer whose submissions are further apart is unlikely to have an event at the next tick.
+constexpr Duration kMaxSteadyInterval = 45ms;
 
 }  // namespace
 
@@ -119,9 +121,21 @@ void WriteBuffer::start_submission(Submission& submission) {
   if (!tick_time) return submit_events(submission, std::nullopt);
   delayed_submission_ = &submission;
   Session& session = loop_->get_session();
-  tick_task_ = session.schedule_task(session.get_time_until(*tick_time), [this, time = *tick_time] {
-    submit_events(*std::exchange(delayed_submission_, nullptr), time);
-  });
+  tick_task_ =
+      session.schedule_task(session.get_time_until(*tick_time), [this, time = *tick_time] { handle_tick(time); });
+}
+
+// For a steady writer, the loop opens the next submission itself, so that its first event needs no wake-up either.
+void WriteBuffer::handle_tick(MonotonicTime tick_time) {
+  Submission& submission = *std::exchange(delayed_submission_, nullptr);
+  submit_events(submission, tick_time);
+  if (submission.appends.empty() || tick_time - std::exchange(last_tick_time_, tick_time) > kMaxSteadyInterval) return;
+  std::unique_lock lock(mutex_);
+  if (&submissions_.back() != &submission) return;
+  submissions_.push_back({shared_from_this()});
+  Submission& next_submission = submissions_.back();
+  lock.unlock();
+  start_submission(next_submission);
 }
 
 void WriteBuffer::flush_events() {
@@ -134,6 +148,10 @@ void WriteBuffer::submit_events(Submission& submission, client::TickTime tick_ti
   {
     const std::lock_guard lock(mutex_);
     submission.is_sealed = true;
+  }
+  if (submission.appends.empty()) {
+    loop_->get_session().get_runtime().post_task([this, &submission] { finish_submission(submission); });
+    return;
   }
   StoryWriter& writer = get_writer();
   const std::string records = std::move(submission.records);

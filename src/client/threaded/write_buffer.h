@@ -65,6 +65,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // These functions are for the loop's thread.
   StoryWriter& get_writer();
   void start_submission(Submission& submission);
+  void handle_tick(MonotonicTime tick_time);
   void flush_events();
   void submit_events(Submission& submission, client::TickTime tick_time);
   void finish_append(Submission& submission, BufferedAppend& append, AppendResult result);
@@ -80,6 +81,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // Only the loop uses these. A submission stays open until the tick, so that its later events need no wake-up.
   Submission* delayed_submission_ = nullptr;
   client::TaskId tick_task_;
+  MonotonicTime last_tick_time_;   // At which events were submitted.
   StoryWriter* writer_ = nullptr;  // Owned by the loop.
 
   std::mutex mutex_;
