@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -41,6 +42,7 @@ struct ThreadContext {
   RunState& run;
   const Workload& workload;
   EventGenerator generator;
+  std::string operation_id;  // Of the last generated event.
   SplitMix random;
   Measurements measurements;
 };

@@ -39,7 +39,10 @@ void ArrivalProcess::deliver_due_arrivals() {
     draw_next_time();
   }
   if (is_finished()) return;
-  timer_->start(context_.get_delay_until(next_time_), [this] { deliver_due_arrivals(); });
+  // A wake-up costs more than an append. The delay counts towards the measured latencies.
+  constexpr Duration kMinWakeUpInterval = 250us;
+  timer_->start(context_.get_delay_until(next_time_ <= now ? now : std::max(next_time_, now + kMinWakeUpInterval)),
+                [this] { deliver_due_arrivals(); });
 }
 
 }  // namespace storylog::bench

@@ -11,7 +11,8 @@ void EventSender::open_story(uint32_t story_index, Callback<void> callback) {
 
 GeneratedEvent EventSender::generate_event(uint32_t story_index, const PayloadHeader& header) {
   GeneratedEvent generated = context_.generator.generate_event(story_index, header);
-  generated.event.operation_id = make_operation_id(context_.workload, header, generated.event.run_id, operation_id_);
+  generated.event.operation_id =
+      make_operation_id(context_.workload, header, generated.event.run_id, context_.operation_id);
   return generated;
 }
 

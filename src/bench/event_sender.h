@@ -39,7 +39,6 @@ class EventSender {
   ThreadContext& context_;
   const std::unique_ptr<LogClient> client_;
   std::map<uint32_t, std::unique_ptr<EventSink>> sinks_by_story_;
-  std::string operation_id_;
   size_t pending_duplicate_count_ = 0;
 };
 

@@ -28,23 +28,30 @@ void LoadWriter::open_stories(Callback<void> callback) {
 
 void LoadWriter::append_batch(Duration send_time) {
   const uint32_t story_index = choose_story(send_time);
-  EventSink& sink = sender_.get_sink(story_index);
-  AppendHistory* history = &context_.measurements.stories[story_index].appends;
+  if (destination_.sink == nullptr || destination_.story_index != story_index)
+    destination_ = {story_index, &sender_.get_sink(story_index), &context_.measurements.stories[story_index].appends};
   for (uint32_t count = 0; count < context_.workload.batch_size; ++count) {
     PayloadHeader header{writer_index_, next_sequence_++, std::chrono::floor<std::chrono::microseconds>(send_time)};
     const GeneratedEvent generated = sender_.generate_event(story_index, header);
     header.checksum = generated.checksum;
-    const PendingAppend append{history, header, story_index, generated.event.kind == kRareKind};
+    appends_.push_back({destination_.history, header, story_index, generated.event.kind == kRareKind});
     ++pending_count_;
-    sink.append_event(generated.event, [this, append](const AppendResult& result) {
-      result ? record_acknowledgement(append, *result) : record_failure(append, result.error().code);
-      --pending_count_;
-      on_outcome_(*this);
+    // With only two captures, the callback needs no allocation.
+    destination_.sink->append_event(generated.event, [this, &append = appends_.back()](const AppendResult& result) {
+      finish_append(append, result);
     });
     if (generated.event.operation_id && context_.random.generate_fraction() < context_.workload.duplicate_share) {
       append_random_duplicate();
     }
   }
+}
+
+void LoadWriter::finish_append(PendingAppend& append, const AppendResult& result) {
+  result ? record_acknowledgement(append, *result) : record_failure(append, result.error().code);
+  append.has_ended = true;
+  while (!appends_.empty() && appends_.front().has_ended) appends_.pop_front();
+  --pending_count_;
+  on_outcome_(*this);
 }
 
 uint32_t LoadWriter::choose_story(Duration send_time) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -32,10 +33,18 @@ class LoadWriter {
     PayloadHeader header;
     uint32_t story_index;
     bool is_rare;
+    bool has_ended = false;
+  };
+
+  struct Destination {
+    uint32_t story_index = 0;
+    EventSink* sink = nullptr;
+    AppendHistory* history = nullptr;
   };
 
   uint32_t choose_story(Duration send_time);
   void append_random_duplicate();
+  void finish_append(PendingAppend& append, const AppendResult& result);
   void remember_original(const AcknowledgedEvent& event);
   void record_acknowledgement(const PendingAppend& append, const Acknowledgement& acknowledgement);
   void record_failure(const PendingAppend& append, ErrorCode code);
@@ -46,6 +55,8 @@ class LoadWriter {
   const uint32_t writer_index_;
   const Duration campaign_start_;
   const std::function<void(LoadWriter&)> on_outcome_;
+  Destination destination_;            // Of the last batch.
+  std::deque<PendingAppend> appends_;  // From the oldest that has not ended.
   // Element k is replaced at every 2^(k+1)-th acknowledgement, so the ages span the run on a logarithmic scale.
   std::vector<AcknowledgedEvent> originals_;
   uint64_t acknowledged_count_ = 0;

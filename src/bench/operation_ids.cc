@@ -11,12 +11,14 @@ namespace {
 
 // Writes a version 4 UUID.
 void write_uuid(std::array<uint64_t, 2> random_bits, std::string& buffer) {
-  buffer = "xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx";
+  constexpr std::string_view kTemplate = "xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx";
+  char* characters = buffer.assign(kTemplate).data();
   size_t digit_count = 0;
-  for (char& character : buffer) {
-    if (character != 'x' && character != 'y') continue;
+#pragma GCC unroll 36
+  for (size_t index = 0; index < kTemplate.size(); ++index) {
+    if (kTemplate[index] != 'x' && kTemplate[index] != 'y') continue;
     uint64_t& bits = random_bits[digit_count++ % 2];
-    character = character == 'x' ? "0123456789abcdef"[bits & 15] : "89ab"[bits & 3];
+    characters[index] = kTemplate[index] == 'x' ? "0123456789abcdef"[bits & 15] : "89ab"[bits & 3];
     bits >>= 4;
   }
 }
