@@ -17,11 +17,18 @@ constexpr size_t kReadConcurrency = 16;
 constexpr size_t kMaxQueuedBuildCount = 16;
 
 SegmentFileDraft encode_segments(const std::vector<PendingRangeContent>& contents) {
-  SegmentFileDraft draft;
+  std::vector<EncodedSegment> segments;
+  size_t size_bytes = 0;
   for (const PendingRangeContent& content : contents) {
-    draft.add_segment(
+    segments.push_back(
         encode_segment(content.story, content.start, content.end, content.events, build_id_section(content.events)));
-    draft.table.entries.back().extent.is_lost = content.is_lost;
+    size_bytes += segments.back().bytes.size();
+  }
+  SegmentFileDraft draft;
+  draft.content.reserve(size_bytes);
+  for (size_t index = 0; index < contents.size(); ++index) {
+    draft.add_segment(std::exchange(segments[index], {}));
+    draft.table.entries.back().extent.is_lost = contents[index].is_lost;
   }
   draft.finish_content();
   return draft;

@@ -24,6 +24,8 @@ std::string build_id_section(std::span<const EventView> events) {
     prefetch_later_header(events, index);
     const EventView& event = events[index];
     if (!needs_id_record(event.operation_id, event.timestamp)) continue;
+    constexpr size_t kPrefetchDistance = 4;
+    if (index + kPrefetchDistance < events.size()) prefetch_payload(events[index + kPrefetchDistance]);
     const IdRecord record{compute_id_fingerprint(event.operation_id), event.timestamp, compute_content_checksum(event)};
     section.append(view_bytes(toggle_version_flag(make_id_location(record))));
   }

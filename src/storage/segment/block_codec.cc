@@ -8,6 +8,7 @@
 
 #include "core/operation_id.h"
 #include "core/zstd_frame.h"
+#include "storage/segment/header_prefetch.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -193,18 +194,19 @@ Result<size_t> decode_headers(std::string_view frame, uint32_t event_count, cons
 }  // namespace
 
 SegmentBlock append_block(std::string& segment, std::span<const EventView* const> events) {
-  SegmentBlock block{.bytes = {.offset = segment.size()},
-                     .event_count = static_cast<uint32_t>(events.size()),
-                     .kinds = compute_bounds(events, &EventView::kind),
-                     .run_ids = compute_bounds(events, &EventView::run_id)};
+  SegmentBlock block{.bytes = {.offset = segment.size()}, .event_count = static_cast<uint32_t>(events.size())};
+  for (const EventView* event : events) block.record_bytes += event->get_record_size();
   HeaderEncoder headers;
-  for (const EventView* event : events) {
-    headers.add_event(*event);
-    block.record_bytes += event->get_record_size();
-  }
   std::string payloads;
   payloads.reserve(block.record_bytes);
-  for (const EventView* event : events) payloads.append(event->payload);
+  for (size_t index = 0; index < events.size(); ++index) {
+    constexpr size_t kPrefetchDistance = 4;
+    if (index + kPrefetchDistance < events.size()) prefetch_payload(*events[index + kPrefetchDistance]);
+    headers.add_event(*events[index]);
+    payloads.append(events[index]->payload);
+  }
+  block.kinds = compute_bounds(events, &EventView::kind);
+  block.run_ids = compute_bounds(events, &EventView::run_id);
 
   append_zstd_frame(segment, serialize(headers.get_columns()));
   block.header_size_bytes = segment.size() - block.bytes.offset;

@@ -14,4 +14,13 @@ namespace storylog {
   __builtin_prefetch(events[index + kPrefetchDistance].payload.data());
 }
 
+// For loops that read whole payloads. The hardware continues the prefetch of a long one.
+[[gnu::always_inline]] inline void prefetch_payload(const EventView& event) {
+  constexpr size_t kCacheLineBytes = 64;
+  constexpr size_t kMaxPrefetchBytes = 2048;
+  const std::string_view prefix = event.payload.substr(0, kMaxPrefetchBytes);
+  __builtin_prefetch(event.operation_id.data());
+  for (size_t offset = 0; offset < prefix.size(); offset += kCacheLineBytes) __builtin_prefetch(&prefix[offset], 0, 2);
+}
+
 }  // namespace storylog

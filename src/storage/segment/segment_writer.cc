@@ -85,6 +85,14 @@ std::vector<SegmentBlock> append_row_group(std::string& segment, std::span<const
   return blocks;
 }
 
+// Extrapolates from the first row group, with a margin for the index and for other compression ratios.
+size_t estimate_segment_size(size_t first_row_group_bytes, std::span<const EventView> later_events) {
+  size_t record_bytes = 0;
+  for (const EventView& event : later_events) record_bytes += event.get_record_size();
+  const size_t later_bytes = record_bytes * std::min(first_row_group_bytes, kRowGroupBytes) / kRowGroupBytes;
+  return (first_row_group_bytes + later_bytes) / 8 * 9;
+}
+
 ByteRange append_section(std::string& segment, std::string_view bytes) {
   segment.append(bytes);
   return {segment.size() - bytes.size(), bytes.size()};
@@ -112,6 +120,8 @@ EncodedSegment encode_segment(StoryId story, Timestamp start, Timestamp end, std
     events = events.subspan(row_group_events.size());
     segment.index.row_groups.push_back(
         {events.empty() ? end : events.front().timestamp, append_row_group(segment.bytes, row_group_events)});
+    if (segment.index.row_groups.size() == 1)
+      segment.bytes.reserve(estimate_segment_size(segment.bytes.size(), events) + id_section.size());
   }
   if (!id_section.empty()) {
     segment.index.id_sections.push_back(
