@@ -9,6 +9,8 @@ namespace {
 
 constexpr double kMaxUsableCoreCount = 4;  // A keeper gains nothing from further idle cores.
 constexpr double kMaxCoresPerLoop = 8;     // The machine's CPU time for each second of the event loop's.
+// A small machine is saturated at this utilization, because a keeper's work does not spread evenly over its cores.
+constexpr double kSaturatedMachineUtilization = 0.7;
 
 void update_average(double& average, double sample) { average = (average + std::clamp(sample, 0.0, 1.0)) / 2; }
 
@@ -31,6 +33,11 @@ double CpuMeter::get_own_utilization() const {
 
 double CpuMeter::get_utilization() const {
   return std::min(get_cpu_utilization() + KeeperLoad::kStolenTimeWeight * stolen_share_, 1.0);
+}
+
+double CpuMeter::get_tick_utilization() const {
+  const double cpu_utilization = std::max(loop_utilization_ * kSaturatedMachineUtilization, machine_utilization_);
+  return std::min(cpu_utilization + KeeperLoad::kStolenTimeWeight * stolen_share_, 1.0);
 }
 
 }  // namespace storylog::keeper

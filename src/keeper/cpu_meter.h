@@ -25,6 +25,8 @@ class CpuMeter {
   double get_stolen_share() const { return stolen_share_; }
   // Returns the CPU utilization plus the weighted stolen share.
   double get_utilization() const;
+  // The same, with the event loop's share scaled so that a saturated loop equals a saturated machine.
+  double get_tick_utilization() const;
 
  private:
   Duration loop_time_;

@@ -26,6 +26,11 @@ TEST(CpuMeterTest, CountsASaturatedLoopOnALargeMachineOrWithoutMachineTimes) {
   EXPECT_NEAR(measure_steady_load(1s, {}).get_own_utilization(), 1, 0.01);
 }
 
+TEST(CpuMeterTest, TickUtilizationDiscountsTheLoopButNotTheMachine) {
+  EXPECT_NEAR(measure_steady_load(600ms, {.busy = 1s, .idle = 31s}).get_tick_utilization(), 0.42, 0.01);
+  EXPECT_NEAR(measure_steady_load(600ms, {.busy = 1200ms, .idle = 800ms}).get_tick_utilization(), 0.6, 0.01);
+}
+
 TEST(CpuMeterTest, CountsOtherProcessesOfALargeMachineOnlyIfFewCoresAreIdle) {
   EXPECT_NEAR(measure_steady_load(100ms, {.busy = 26s, .idle = 6s}).get_utilization(), 0.1, 0.01);
   const CpuMeter meter = measure_steady_load(100ms, {.busy = 31s, .idle = 1s});
