@@ -37,6 +37,8 @@ COLUMNS = {
     "idle_replay_p99_us": ("idle", 1000),
     "send_delay_p99_us": ("late", 1000),
     "events_per_server_cpu_second": ("k/cpu", 1000),
+    "events_per_cpu_second": ("k/total-cpu", 1000),
+    "client_cpu_ms": ("client", 1000),
     "keeper_cpu_ms": ("keeper", 1000),
     "merger_cpu_ms": ("merger", 1000),
     "error_count": ("errors", 1),

@@ -52,6 +52,9 @@ struct IntervalMeasurements {
                   (7, filtered_followers), (8, send_delay))
 };
 
+// The key of the benchmark's own processes in Measurements::usage_by_role.
+constexpr std::string_view kClientRole = "client";
+
 struct RoleUsage {
   Duration cpu_time{};               // Summed over the role's processes.
   uint64_t peak_resident_bytes = 0;  // Of its largest process.

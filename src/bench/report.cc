@@ -44,13 +44,16 @@ void add_reader_figures(json::object& report, const Workload& workload, const Me
 }
 
 void add_server_figures(json::object& report, const Measurements& measurements, uint64_t event_count) {
-  Duration cpu_time{};
+  Duration cpu_time{};  // Of the servers.
+  Duration total_cpu_time{};
   for (const auto& [role, usage] : measurements.usage_by_role) {
-    cpu_time += usage.cpu_time;
+    if (role != kClientRole) cpu_time += usage.cpu_time;
+    total_cpu_time += usage.cpu_time;
     report[role + "_cpu_ms"] = usage.cpu_time / 1ms;
     if (usage.peak_resident_bytes > 0) report[role + "_peak_mib"] = usage.peak_resident_bytes / kMiB;
   }
   if (cpu_time > 0s) report["events_per_server_cpu_second"] = compute_rate_per_second(event_count, cpu_time);
+  if (total_cpu_time > 0s) report["events_per_cpu_second"] = compute_rate_per_second(event_count, total_cpu_time);
 }
 
 uint64_t count_errors(const std::map<std::string, uint64_t>& error_counts) {

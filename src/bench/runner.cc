@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "bench/story_follower.h"
+#include "bench/usage_monitor.h"
 #include "bench/writer_group.h"
 #include "core/format.h"
 #include "runtime/linux/linux_runtime.h"
@@ -236,7 +237,9 @@ Result<Measurements> run_workload(const Workload& workload, const ProcessOptions
   RunState run(workload, 1 + load_thread_count);
   std::deque<Worker> workers;
   Worker& monitor = workers.emplace_back(run, target);
-  monitor.add_activities(target.create_monitors(monitor.get_context(), options.process_index));
+  ActivityList monitors = target.create_monitors(monitor.get_context(), options.process_index);
+  monitors.push_back(std::make_unique<ClientUsageMonitor>(monitor.get_context()));
+  monitor.add_activities(std::move(monitors));
   if (is_shared) {
     add_shared_workers(run, options, target, workers);
   } else if (const uint64_t index = options.process_index - counts.shared_count; index < counts.hot_follower_count) {

@@ -1,5 +1,7 @@
 #include "bench/usage_monitor.h"
 
+#include <ctime>
+
 namespace storylog::bench {
 
 void UsageMonitor::record_sample(const std::string& role, const ProcessStatistics& statistics) {
@@ -15,6 +17,11 @@ void UsageMonitor::schedule_samples(Duration time) {
     const Duration load_end = context_.run.get_load_end();
     if (time < load_end) schedule_samples(std::min(time + 1s, load_end));
   });
+}
+
+void ClientUsageMonitor::request_samples() {
+  const std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>> cpu_time(std::clock());
+  record_sample(std::string(kClientRole), {.cpu_time = cpu_time});
 }
 
 }  // namespace storylog::bench

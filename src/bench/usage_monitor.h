@@ -34,4 +34,13 @@ class UsageMonitor : public Activity {
   std::map<uint64_t, Duration> cpu_times_by_instance_;
 };
 
+// Samples this process: its writers, its readers, and the generation and verification of their events.
+class ClientUsageMonitor final : public UsageMonitor {
+ public:
+  using UsageMonitor::UsageMonitor;
+
+ private:
+  void request_samples() override;
+};
+
 }  // namespace storylog::bench

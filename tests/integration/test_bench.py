@@ -34,7 +34,7 @@ def test_verified_event_count_matches_an_independent_replay(shared_cluster):
     assert [row["second"] for row in timeline] == [0, 1]
     assert summary["offered_per_second"] == pytest.approx(1500, rel=0.15)
     assert (summary["error_count"], summary["violation_count"]) == (0, 0)
-    assert summary["events_per_server_cpu_second"] > 0
+    assert summary["events_per_server_cpu_second"] > summary["events_per_cpu_second"] > 0
 
     *events, _ = shared_cluster.run_client_command("replay", "bench-single").records
     assert len(events) == summary["events_checked_by_digest"]

@@ -319,3 +319,17 @@ def test_events_that_wait_for_a_tick_are_flushed_in_order(count_stored_events, s
     """
     assert count_stored_events(source, expected_status) == 4000
     assert [event.json() for event in story.replay().events[1:]] == list(range(4000))
+
+
+def test_flushes_between_ticks_wait_for_every_earlier_event(count_stored_events):
+    source = """
+        open_writer()
+        for round_index in range(40):
+            for _ in range(20):
+                futures = [writer.append("x") for _ in range(5)]
+                time.sleep(0.002)
+            time.sleep(round_index % 20 / 1000)  # Some flushes follow a tick, with no new event.
+            writer.flush()
+            assert all(future.done() for future in futures)
+    """
+    assert count_stored_events(source, 0) == 4000
