@@ -33,6 +33,10 @@ IdStep IdCheck::start_check(const StoredShard& shard, const IdCheckOptions& opti
   bound_ = {};
   PublishedIds& published_ids = shard.ids->get_published_ids(shard.record.shard.id);
   const bool may_be_published = options.absent_through == Timestamp() || options.absent_through < *pin_;
+  for (const CheckedId& id : ids_) {
+    if (may_be_published && !id.is_generated && !needs_registration(shard, id))
+      published_ids.prefetch_filters(id.fingerprint);
+  }
   IdStep step = IdStep::kDone;
   for (CheckedId& id : ids_) {
     if (is_repeated) id = {id.fingerprint, id.id_time, id.is_generated};

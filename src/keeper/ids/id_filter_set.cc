@@ -19,7 +19,8 @@ void IdFilterSet::add_key(IdKey key, Timestamp start, Timestamp end) {
   if (end <= skipped_through_) return;
   if (free_key_count_ == 0) allocate_next_filter();
   --free_key_count_;
-  filters_.back().filter.prefetch_block(pending_keys_.emplace_back(key));
+  filters_.back().filter.prefetch_block(key);
+  pending_keys_.emplace_back(key);
   filters_.back().times.add_interval(start, end);
   if (pending_keys_.size() == kMaxPendingKeyCount) add_pending_keys();
 }
@@ -83,6 +84,10 @@ void IdFilterSet::add_loaded_part(size_t block_count, IdFilterPart part) {
   loading_filter_.reset();
 }
 
+void IdFilterSet::prefetch_key(IdKey key) const {
+  for (const auto& [filter, times] : filters_) filter.prefetch_block(key);
+}
+
 TimeHull IdFilterSet::probe_key(IdKey key) {
   add_pending_keys();
   TimeHull matching_times;
@@ -90,7 +95,6 @@ TimeHull IdFilterSet::probe_key(IdKey key) {
   if (filters_.empty()) return matching_times;
 
   const IdFilterProbe probe(key);
-  for (const auto& [filter, times] : filters_) filter.prefetch_block(probe);
   for (const auto& [filter, times] : filters_) {
     if (filter.may_contain(probe)) matching_times.add_interval(times.start, times.end);
   }

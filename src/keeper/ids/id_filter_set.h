@@ -41,6 +41,7 @@ class IdFilterSet {
   void add_loaded_part(size_t block_count, IdFilterPart part);
 
   size_t get_size_bytes() const { return size_bytes_; }
+  void prefetch_key(IdKey key) const;
   TimeHull probe_key(IdKey key);
 
  private:

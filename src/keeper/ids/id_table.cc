@@ -1,162 +1,131 @@
 #include "keeper/ids/id_table.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
-#include <boost/container/static_vector.hpp>
-#include <utility>
-
-#include "runtime/prefetch.h"
+#include <span>
 
 namespace storylog::keeper {
 namespace {
 
 constexpr size_t kLinkBatchSize = 64;
+constexpr size_t kEntriesPerSegment = 1024;
+constexpr size_t kMaxCellsPerBucket = 5;  // On average over a segment.
 
-uint16_t get_tag(IdFingerprint fingerprint) { return 1U << (fingerprint.high & 15); }
-
-// Returns the bucket that holds the entries of `bucket_index` while that bucket does not exist.
-size_t get_parent_index(size_t bucket_index) { return bucket_index - std::bit_floor(bucket_index); }
+// The low bits of the fingerprints of generated ids are consecutive, which would cluster their cells.
+uint32_t get_cell_hash(IdFingerprint fingerprint) { return fingerprint.low >> 32; }
 
 }  // namespace
 
 IdMatch IdTable::find_entries(IdFingerprint fingerprint, uint64_t end_sequence) const {
   IdMatch match;
-  const auto compare_slot = [&](uint64_t sequence) -> const Slot& {
-    const Slot& slot = get_slot(sequence);
-    if (slot.record.fingerprint == fingerprint && sequence < end_sequence) {
-      const IdRecord*& newest = slot.is_registration != 0 ? match.registration : match.event;
-      if (newest == nullptr) newest = &slot.record;
-    }
-    return slot;
+  size_t event_offset = 0;
+  size_t registration_offset = 0;
+  const auto compare_entry = [&](size_t offset) {
+    if (first_sequence_ + offset >= std::min(end_sequence, end_sequence_)) return;
+    const IdRecord& record = records_[offset];
+    if (record.fingerprint != fingerprint) return;
+    const bool is_registration = flags_[offset].is_registration;
+    size_t& newest_offset = is_registration ? registration_offset : event_offset;
+    if (offset < newest_offset) return;
+    newest_offset = offset;
+    (is_registration ? match.registration : match.event) = &record;
   };
-  for (uint64_t sequence = get_end_sequence(); sequence > first_unlinked_sequence_; --sequence)
-    compare_slot(sequence - 1);
-  const Bucket bucket = buckets_[get_bucket_index(fingerprint)];
-  if ((bucket.tags & get_tag(fingerprint)) == 0) return match;
-  for (uint64_t sequence = bucket.newest_sequence; sequence >= first_sequence_;) {
-    sequence = compare_slot(sequence).previous_sequence;
+  for (uint64_t sequence = first_unlinked_sequence_; sequence < end_sequence_; ++sequence)
+    compare_entry(sequence - first_sequence_);
+  if (segments_.empty()) return match;
+  const uint32_t hash = get_cell_hash(fingerprint);
+  const Segment& segment = segments_[get_segment_index(hash)];
+  for (size_t index = segment.get_first_index(hash);; index = segment.get_next_index(index)) {
+    const Bucket& bucket = segment.buckets[index];
+    for (const Cell cell : bucket.cells) {
+      if (cell.hash == hash) compare_entry(get_offset(cell));
+    }
+    if (!bucket.is_full()) return match;
   }
-  return match;
 }
 
 void IdTable::prefetch_bucket(IdFingerprint fingerprint) const {
-  __builtin_prefetch(&buckets_[get_bucket_index(fingerprint)]);
+  if (segments_.empty()) return;
+  const uint32_t hash = get_cell_hash(fingerprint);
+  const Segment& segment = segments_[get_segment_index(hash)];
+  __builtin_prefetch(&segment.buckets[segment.get_first_index(hash)]);
 }
 
 void IdTable::push_back(const IdEntry& entry) {
-  slots_.push_back({entry.record, 0, entry.needs_id_record ? 1U : 0U, entry.is_registration ? 1U : 0U});
-  if (get_end_sequence() - first_unlinked_sequence_ >= kLinkBatchSize) link_pending_entries();
+  prefetch_bucket(entry.record.fingerprint);
+  records_.push_back(entry.record);
+  flags_.push_back({entry.needs_id_record, entry.is_registration});
+  if (++end_sequence_ - first_unlinked_sequence_ >= kLinkBatchSize) link_pending_entries();
 }
 
 void IdTable::link_pending_entries() {
-  const uint64_t end_sequence = get_end_sequence();
-  for (uint64_t sequence = first_unlinked_sequence_ + 1; sequence < end_sequence; ++sequence) {
-    prefetch_bucket(get_slot(sequence).record.fingerprint);
+  if (segments_.empty()) segments_.push_back(rebuild_segment({}));
+  for (auto record = records_.nth(first_unlinked_sequence_ - first_sequence_); record != records_.end(); ++record) {
+    const Cell cell{get_cell_hash(record->fingerprint), static_cast<uint32_t>(first_unlinked_sequence_++)};
+    Segment& segment = segments_[get_segment_index(cell.hash)];
+    segment.insert_cell(cell);
+    if (segment.cell_count > kMaxCellsPerBucket * segment.buckets.size()) segment = rebuild_segment(segment);
   }
-  for (; first_unlinked_sequence_ < end_sequence; ++first_unlinked_sequence_) link_slot(first_unlinked_sequence_);
-  while (slots_.size() > buckets_.size()) add_buckets();
+  while (end_sequence_ - first_sequence_ > kEntriesPerSegment * segments_.size()) {
+    const uint32_t child_bit = std::bit_floor(segments_.size());
+    const size_t parent_index = segments_.size() - child_bit;
+    segments_.push_back(rebuild_segment(segments_[parent_index], child_bit, child_bit));
+    segments_[parent_index] = rebuild_segment(segments_[parent_index], child_bit, 0);
+  }
 }
 
 void IdTable::pop_front() {
-  slots_.pop_front();
+  // Periodic trimming leaves only a few percent of the entries, which should not shrink the index.
+  constexpr size_t kMinEntriesPerSegment = 2;
+  records_.pop_front();
+  flags_.pop_front();
   first_unlinked_sequence_ = std::max(first_unlinked_sequence_, ++first_sequence_);
-  remove_excess_buckets();
+  if (segments_.empty() || end_sequence_ - first_sequence_ > kMinEntriesPerSegment * (segments_.size() - 1)) return;
+  segments_ = std::vector<Segment>();
+  first_unlinked_sequence_ = first_sequence_;
+  if (!records_.empty()) link_pending_entries();
 }
 
 void IdTable::pop_back() {
-  link_pending_entries();
-  --first_unlinked_sequence_;
-  buckets_[get_bucket_index(slots_.back().record.fingerprint)].newest_sequence = slots_.back().previous_sequence;
-  slots_.pop_back();
-  remove_excess_buckets();
+  records_.pop_back();
+  flags_.pop_back();
+  first_unlinked_sequence_ = std::min(first_unlinked_sequence_, --end_sequence_);
 }
 
 IdEntry IdTable::get_entry(uint64_t sequence) const {
-  const Slot& slot = get_slot(sequence);
-  return {slot.record, slot.needs_id_record != 0, slot.is_registration != 0};
+  const Flags flags = flags_[sequence - first_sequence_];
+  return {records_[sequence - first_sequence_], flags.needs_id_record, flags.is_registration};
 }
 
-size_t IdTable::get_bucket_index(IdFingerprint fingerprint) const {
-  const size_t bucket_count = buckets_.size();
-  const size_t index = fingerprint.low & (std::bit_ceil(bucket_count) - 1);
-  return index < bucket_count ? index : get_parent_index(index);
+size_t IdTable::get_segment_index(uint32_t hash) const {
+  const size_t child_bit = std::bit_floor(segments_.size());
+  const size_t index = hash & (2 * child_bit - 1);
+  return index - child_bit * static_cast<size_t>(index >= segments_.size());
 }
 
-void IdTable::link_slot(uint64_t sequence) {
-  Slot& slot = slots_[sequence - first_sequence_];
-  Bucket& bucket = buckets_[get_bucket_index(slot.record.fingerprint)];
-  if (bucket.newest_sequence < first_sequence_) bucket.tags = 0;
-  bucket.tags |= get_tag(slot.record.fingerprint);
-  slot.previous_sequence = bucket.newest_sequence;
-  bucket.newest_sequence = sequence;
+void IdTable::Segment::insert_cell(Cell cell) {
+  size_t index = get_first_index(cell.hash);
+  while (buckets[index].is_full()) index = get_next_index(index);
+  Bucket& bucket = buckets[index];
+  bucket.cells[bucket.cell_count++] = cell;
+  ++cell_count;
 }
 
-void IdTable::detach_chain(size_t bucket_index) {
-  uint64_t sequence = std::exchange(buckets_[bucket_index], {}).newest_sequence;
-  for (; sequence >= first_sequence_; sequence = get_slot(sequence).previous_sequence) {
-    detached_sequences_.push_back(sequence);
-  }
-}
-
-void IdTable::link_detached_slots() {
-  std::ranges::sort(detached_sequences_);
-  for (const uint64_t sequence : detached_sequences_) link_slot(sequence);
-  detached_sequences_.clear();
-}
-
-void IdTable::add_buckets() {
-  // A chain that is being divided between a bucket and its new child.
-  struct Split {
-    uint64_t next_sequence;
-    uint64_t child_bit;  // Of a fingerprint.
-    std::array<Bucket*, 2> buckets;
-    std::array<Slot*, 2> oldest_slots;
-  };
-  constexpr size_t kMaxCount = 64;
-  boost::container::static_vector<Split, kMaxCount> splits;
-  // With this count, no bucket is a parent twice, or both a child and a parent.
-  for (size_t count = std::min(kMaxCount, buckets_.size() / 4 + 1); count > 0; --count) {
-    const uint64_t child_bit = std::bit_floor(buckets_.size());
-    Bucket& parent = buckets_[get_parent_index(buckets_.size())];
-    Bucket& child = buckets_.emplace_back();
-    const uint64_t sequence = std::exchange(parent, {}).newest_sequence;
-    if (sequence < first_sequence_) continue;
-    prefetch_object(get_slot(sequence));
-    splits.push_back({sequence, child_bit, {&parent, &child}, {}});
-  }
-  // Reading a chain costs one cache miss per entry, so each round moves one entry of every chain.
-  while (!splits.empty()) {
-    size_t remaining_count = 0;
-    for (Split split : splits) {
-      Slot& slot = slots_[split.next_sequence - first_sequence_];
-      const size_t side = (slot.record.fingerprint.low & split.child_bit) != 0 ? 1 : 0;
-      split.buckets[side]->tags |= get_tag(slot.record.fingerprint);
-      if (Slot* newer_slot = std::exchange(split.oldest_slots[side], &slot)) {
-        newer_slot->previous_sequence = split.next_sequence;
-      } else {
-        split.buckets[side]->newest_sequence = split.next_sequence;
-      }
-      split.next_sequence = slot.previous_sequence;
-      slot.previous_sequence = 0;
-      if (split.next_sequence < first_sequence_) continue;
-      prefetch_object(get_slot(split.next_sequence));
-      splits[remaining_count++] = split;
+IdTable::Segment IdTable::rebuild_segment(const Segment& source, uint32_t mask, uint32_t value) const {
+  std::vector<Cell> kept_cells(source.cell_count + 1);
+  size_t kept_count = 0;
+  const size_t entry_count = end_sequence_ - first_sequence_;
+  for (const Bucket& bucket : source.buckets) {
+    // Any branch here would be mispredicted for half of the cells.
+    for (size_t index = 0; index < bucket.cells.size(); ++index) {
+      const Cell cell = kept_cells[kept_count] = bucket.cells[index];
+      kept_count += static_cast<size_t>(index < bucket.cell_count) & static_cast<size_t>((cell.hash & mask) == value) &
+                    static_cast<size_t>(get_offset(cell) < entry_count);
     }
-    splits.resize(remaining_count);
   }
-}
-
-void IdTable::remove_excess_buckets() {
-  // Periodic trimming leaves only a few percent of the entries, which should not move any bucket.
-  constexpr size_t kMaxBucketsPerEntry = 128;
-  while (buckets_.size() > kMaxBucketsPerEntry * slots_.size() + 1) {
-    detach_chain(buckets_.size() - 1);
-    buckets_.pop_back();
-    if (detached_sequences_.empty()) continue;
-    detach_chain(get_parent_index(buckets_.size()));
-    link_detached_slots();
-  }
+  Segment segment{std::vector<Bucket>(2 * kept_count / kMaxCellsPerBucket + 2)};
+  for (const Cell cell : std::span(kept_cells).first(kept_count)) segment.insert_cell(cell);
+  return segment;
 }
 
 }  // namespace storylog::keeper

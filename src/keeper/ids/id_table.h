@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -25,12 +26,12 @@ struct IdMatch {
 
 // A queue of operation ids with lookup by fingerprint. Entries have consecutive sequence numbers.
 //
-// Every operation takes constant time: the buckets grow and shrink a few at a time (linear hashing), so a table of
-// millions of ids never stalls the event loop with a rehash. Each bucket chains its entries from newest to oldest,
-// and a chain ends at the first sequence number that has left the queue, so removal needs no search.
+// Its hash index consists of small open-addressing tables, the segments, whose number grows one at a time (linear
+// hashing). A lookup of a new id therefore costs one cache miss, and a table of millions of ids never stalls the event
+// loop with a rehash. Removing an entry leaves a stale cell, which the next rebuild of its segment drops.
 class IdTable {
  public:
-  static constexpr size_t kBytesPerEntry = 48;  // Including one bucket.
+  static constexpr size_t kBytesPerEntry = 48;  // Including its share of the index.
 
   // Ignores the entries from `end_sequence` on.
   IdMatch find_entries(IdFingerprint fingerprint, uint64_t end_sequence = UINT64_MAX) const;
@@ -38,7 +39,7 @@ class IdTable {
   // Starts loading the memory that find_id reads first.
   void prefetch_bucket(IdFingerprint fingerprint) const;
 
-  // Adds entries to their buckets in batches, whose cache misses overlap. Until then, find_id compares them one by one.
+  // Adds entries to the index in batches, whose cache misses overlap. Until then, find_id compares them one by one.
   void push_back(const IdEntry& entry);
   void link_pending_entries();
   // Both require that the table is not empty.
@@ -46,35 +47,49 @@ class IdTable {
   void pop_back();
 
   uint64_t get_first_sequence() const { return first_sequence_; }
-  uint64_t get_end_sequence() const { return first_sequence_ + slots_.size(); }
+  uint64_t get_end_sequence() const { return end_sequence_; }
   IdEntry get_entry(uint64_t sequence) const;
 
  private:
-  struct Slot {
-    IdRecord record;
-    uint64_t previous_sequence : 62;
-    uint64_t needs_id_record : 1;
-    uint64_t is_registration : 1;
+  struct Flags {
+    bool needs_id_record : 1;
+    bool is_registration : 1;
   };
 
-  struct Bucket {
-    uint64_t newest_sequence : 48;
-    uint64_t tags : 16;  // Has the bit of each entry in the chain, so most lookups of a new id read no entry.
+  // Only a hint: it may be unused, or its entry may have been removed, and the sequence number reused.
+  struct Cell {
+    uint32_t hash;
+    uint32_t sequence;  // The low bits.
   };
 
-  const Slot& get_slot(uint64_t sequence) const { return slots_[sequence - first_sequence_]; }
-  size_t get_bucket_index(IdFingerprint fingerprint) const;
-  void link_slot(uint64_t sequence);
-  void detach_chain(size_t bucket_index);
-  void link_detached_slots();
-  void add_buckets();
-  void remove_excess_buckets();
+  // One cache line. A full bucket overflows into the next one.
+  struct alignas(64) Bucket {
+    std::array<Cell, 7> cells;
+    uint32_t cell_count;
 
-  BlockDeque<Slot> slots_;
-  BlockDeque<Bucket> buckets_ = {Bucket{}};
-  std::vector<uint64_t> detached_sequences_;
+    bool is_full() const { return cell_count == cells.size(); }
+  };
+
+  struct Segment {
+    std::vector<Bucket> buckets;  // Not all are full.
+    size_t cell_count = 0;
+
+    size_t get_first_index(uint32_t hash) const { return hash * buckets.size() >> 32; }
+    size_t get_next_index(size_t index) const { return index + 1 < buckets.size() ? index + 1 : 0; }
+    void insert_cell(Cell cell);
+  };
+
+  uint32_t get_offset(Cell cell) const { return cell.sequence - static_cast<uint32_t>(first_sequence_); }
+  size_t get_segment_index(uint32_t hash) const;
+  // Returns a segment with the current cells of `source` for which (hash & mask) == value.
+  Segment rebuild_segment(const Segment& source, uint32_t mask = 0, uint32_t value = 0) const;
+
+  BlockDeque<IdRecord> records_;
+  BlockDeque<Flags> flags_;  // Separate, because padding would add 7 bytes to each record.
+  std::vector<Segment> segments_;
   uint64_t first_sequence_ = 1;
   uint64_t first_unlinked_sequence_ = 1;
+  uint64_t end_sequence_ = 1;
 };
 
 }  // namespace storylog::keeper

@@ -87,6 +87,8 @@ class ShardPublishedIds final : public PublishedIds {
     return trim_point_ > start && filters_.probe_key(make_id_key(fingerprint)).end > start;
   }
 
+  void prefetch_filters(IdFingerprint fingerprint) const override { filters_.prefetch_key(make_id_key(fingerprint)); }
+
   void find_ids(std::vector<QueriedId> ids, Timestamp start,
                 Callback<std::vector<std::optional<IdRecord>>> callback) override {
     IdSearch search = plan_search(ids, start);

@@ -49,6 +49,9 @@ class PublishedIds {
   // Returns false only if no event in [start, trim point) has this id, given that the id is not in memory.
   virtual bool may_contain(IdFingerprint fingerprint, Timestamp id_time, Timestamp start) = 0;
 
+  // Starts loading the memory that may_contain reads.
+  virtual void prefetch_filters(IdFingerprint /*fingerprint*/) const {}
+
   // Asks a merger for each id's event in [start, trim point).
   // An error proves nothing about the ids.
   virtual void find_ids(std::vector<QueriedId> ids, Timestamp start,

@@ -159,7 +159,7 @@ Result<IdFilterPart> IdFileDirectory::build_filter_part(std::span<const IdFilePo
     for (cursor.seek_key((first_index << 32) / block_count << 32); cursor.get_location() != nullptr;
          cursor.advance_position()) {
       const IdFilterProbe probe(cursor.get_location()->key);
-      const size_t index = probe.get_block_index(block_count);
+      const size_t index = get_filter_block_index(probe.get_key(), block_count);
       if (index >= first_index + part.size()) break;
       if (index >= first_index) probe.add_to_block(part[index - first_index]);
     }

@@ -22,14 +22,15 @@ using IdFilterPart = std::vector<IdFilterBlock>;
 size_t count_filter_blocks(size_t key_capacity);
 // Returns zero if a filter of `block_count` blocks has no such part.
 size_t count_filter_part_blocks(size_t block_count, size_t part_index);
+// Never decreases as `key` increases, so a part has a range of keys. Requires block_count < 2^32.
+inline size_t get_filter_block_index(IdKey key, size_t block_count) { return (key >> 32) * block_count >> 32; }
 
 // The bits of one key, computed once for probes of several filters.
 class IdFilterProbe {
  public:
   explicit IdFilterProbe(IdKey key);
 
-  // Never decreases as the key increases, so a part has a range of keys. Requires block_count < 2^32.
-  size_t get_block_index(size_t block_count) const { return (key_ >> 32) * block_count >> 32; }
+  IdKey get_key() const { return key_; }
   bool matches_block(const IdFilterBlock& block) const;
   void add_to_block(IdFilterBlock& block) const;
 
@@ -52,15 +53,15 @@ class IdFilter {
   void append_part(IdFilterPart part);
 
   // These require a complete filter.
-  void add_key(const IdFilterProbe& probe) { probe.add_to_block(get_block(*this, probe)); }
-  bool may_contain(const IdFilterProbe& probe) const { return probe.matches_block(get_block(*this, probe)); }
+  void add_key(const IdFilterProbe& probe) { probe.add_to_block(get_block(*this, probe.get_key())); }
+  bool may_contain(const IdFilterProbe& probe) const { return probe.matches_block(get_block(*this, probe.get_key())); }
   // Starts to load the key's block, so that the cache misses of several filters or keys overlap.
-  void prefetch_block(const IdFilterProbe& probe) const { __builtin_prefetch(&get_block(*this, probe)); }
+  void prefetch_block(IdKey key) const { __builtin_prefetch(&get_block(*this, key)); }
 
  private:
   template <typename Filter>
-  static auto get_block(Filter& filter, const IdFilterProbe& probe) -> decltype(filter.parts_[0][0]) {
-    const size_t index = probe.get_block_index(filter.block_count_);
+  static auto get_block(Filter& filter, IdKey key) -> decltype(filter.parts_[0][0]) {
+    const size_t index = get_filter_block_index(key, filter.block_count_);
     return filter.parts_[index / kBlocksPerFilterPart][index % kBlocksPerFilterPart];
   }
 

@@ -47,5 +47,22 @@ TEST(IdTableTest, MatchesAQueueWhileGrowingAndShrinking) {
   }
 }
 
+TEST(IdTableTest, FindsTheNewestEntryOfEachKindBelowASequence) {
+  IdTable table;
+  const IdFingerprint repeated = compute_id_fingerprint("repeated");
+  for (uint64_t sequence = 1; sequence <= 9000; ++sequence) {
+    table.push_back(sequence % 3 == 0 ? make_entry(sequence)
+                                      : IdEntry{{repeated, {}, sequence}, true, sequence % 3 == 2});
+  }
+  for (const uint64_t end_sequence : {3, 3000, 9000}) {
+    const IdMatch match = table.find_entries(repeated, end_sequence);
+    EXPECT_EQ(match.event->content_checksum, end_sequence - 2);
+    EXPECT_EQ(match.registration->content_checksum, end_sequence - 1);
+  }
+  while (table.get_end_sequence() > 2) table.pop_back();
+  EXPECT_EQ(table.find_id(repeated)->content_checksum, 1);
+  EXPECT_EQ(table.find_entries(repeated).registration, nullptr);
+}
+
 }  // namespace
 }  // namespace storylog::keeper
