@@ -12,7 +12,8 @@ constexpr size_t kBytesPerDictionaryQuery = 32 * kKiB;
 // From the second failure on, the number of skipped batches doubles, from 1 to 16.
 constexpr int kMaxFailureCount = 6;
 
-// The writers of one thread share equal dictionaries, because a copy for each of many writers exceeds the CPU's cache.
+}  // namespace
+
 SharedDictionary intern_dictionary(std::string bytes) {
   constexpr size_t kSlotCount = 1024;
   thread_local std::vector<std::weak_ptr<const ZstdDictionary>> slots(kSlotCount);
@@ -23,8 +24,6 @@ SharedDictionary intern_dictionary(std::string bytes) {
   slot = dictionary;
   return dictionary;
 }
-
-}  // namespace
 
 SharedBytes try_compress_records(const SharedBytes& records, const ZstdDictionary* dictionary) {
   SharedBytes compressed(compress_batch(records.view(), dictionary));

@@ -9,6 +9,9 @@ namespace storylog::client {
 // The result is empty if compression saves too little. Thread-safe.
 SharedBytes try_compress_records(const SharedBytes& records, const ZstdDictionary* dictionary = nullptr);
 
+// The writers of one thread share equal dictionaries, because a copy for each of many writers exceeds the CPU's cache.
+SharedDictionary intern_dictionary(std::string bytes);
+
 // Compresses the requests of one writer to one shard: the small ones with the dictionary of its leader, if it has one.
 class BatchCompressor {
  public:

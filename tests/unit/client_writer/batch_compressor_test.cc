@@ -43,5 +43,22 @@ TEST_F(BatchCompressorTest, SkipsAtMostSixteenBatchesAfterManyIncompressibleOnes
   EXPECT_LE(skipped_count, 16);
 }
 
+TEST(InternDictionaryTest, SharesEqualDictionariesOnlyWhileTheyAreInUse) {
+  SharedDictionary dictionary = intern_dictionary("content");
+  EXPECT_EQ(intern_dictionary("content"), dictionary);
+  const std::weak_ptr<const ZstdDictionary> observer = dictionary;
+  dictionary.reset();
+  EXPECT_TRUE(observer.expired());
+  EXPECT_EQ(intern_dictionary("content")->get_bytes().view(), "content");
+}
+
+TEST(InternDictionaryTest, DistinguishesDictionariesThatShareASlot) {
+  DictionaryList dictionaries;
+  for (int index = 0; index < 5000; ++index) {
+    const std::string bytes = std::to_string(index);
+    ASSERT_EQ(dictionaries.emplace_back(intern_dictionary(bytes))->get_bytes().view(), bytes);
+  }
+}
+
 }  // namespace
 }  // namespace storylog::client
