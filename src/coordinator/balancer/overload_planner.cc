@@ -29,6 +29,7 @@ constexpr size_t kMaxEarlySplitShardCount = 8;
 // Every append of a story waits for its id owner, whose keeper therefore keeps this share of the story's cost free.
 constexpr double kIdOwnerReserveShare = 0.07;
 constexpr double kMaxIdOwnerReserve = 0.3;
+constexpr size_t kMaxShardCountOfSharedIdOwner = 4;
 
 // A story's first split is sized for the rate after this time, so that a ramp needs no second one.
 // A story that is just starting has more of its ramp ahead, and not all of its writers have arrived.
@@ -178,9 +179,14 @@ void OverloadPlanner::split_large_shards(std::string_view keeper, bool is_load_s
     } else if (large_shard->writer_count > 1) {
       // Each set of handoffs stalls the story, so the shards that are almost as large are split too.
       constexpr double kSiblingShare = 0.8;
-      for (const ShardLoad* shard : story_shards_.at(large_shard->story)) {
+      const std::vector<const ShardLoad*>& shards = story_shards_.at(large_shard->story);
+      for (const ShardLoad* shard : shards) {
         const double cost = model_.estimate_cost(*shard);
-        if (cost > kSiblingShare * max_cost) split_shard(*shard, count_successors(cost, target_cost), cost);
+        // The id owner of a large story passes nearly all of its writers to a new shard.
+        const bool is_busy_id_owner =
+            shard->shard.hash_range.contains(0) && shards.size() > kMaxShardCountOfSharedIdOwner;
+        if (cost > kSiblingShare * max_cost || is_busy_id_owner)
+          split_shard(*shard, count_successors(cost, target_cost), cost);
       }
     }
   }

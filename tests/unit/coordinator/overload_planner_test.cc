@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/balancer/handoff_scheduler.h"
+#include "coordinator/balancer/shard_planner.h"
 #include "coordinator/cluster/load_averages.h"
 #include "unit/coordinator/cluster_view_builder.h"
 
@@ -97,6 +98,26 @@ TEST_F(OverloadPlannerTest, DoesNotSplitAShardAgainBecauseOfAStall) {
   shard.load.requests_per_second = 3000;
   shard.offered_rate_growth = 100'000;
   EXPECT_THAT(plan_handoffs(1), IsEmpty());
+}
+
+TEST_F(OverloadPlannerTest, SecondSplitTakesTheWritersFromTheIdOwner) {
+  StoryRecord& record = add_story(50'000, 60'000);
+  std::vector<PartitionId> partitions;
+  for (int index = 5; index >= 0; --index) partitions.push_back(get_led_partition(index).partition);
+  record.shards = divide_shard({}, partitions);
+  record.target_shard_count = partitions.size();
+  get_led_partition().busiest_shards.front().shard = record.shards.back();
+  for (int index = 1; index <= 5; ++index) {
+    get_led_partition(index).busiest_shards.push_back({.story = record.story.id,
+                                                       .shard = record.shards[5 - index],
+                                                       .load = {.events_per_second = 10'000},
+                                                       .offered_events_per_second = 10'000,
+                                                       .writer_count = 50});
+  }
+  const std::vector<HandoffIntent> handoffs = plan_handoffs(1);
+  ASSERT_THAT(handoffs, SizeIs(2));
+  for (const HandoffIntent& handoff : handoffs) apply_handoff(record.shards, handoff);
+  EXPECT_LT(get_hash_count(record.shards.front().hash_range), get_hash_count({}) / 200);
 }
 
 TEST_F(OverloadPlannerTest, MovesNothingToASaturatedKeeper) {
