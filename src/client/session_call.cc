@@ -5,25 +5,33 @@
 namespace storylog::client {
 namespace {
 
+// A failover ends before a probe fails, so forwarding is used only for a leader that its followers can reach.
+constexpr Duration kProbeTimeout = 290ms;
+constexpr Duration kProbeInterval = 500ms;
+
 class SessionCall : protected RetriedCall::Handler {
  public:
-  SessionCall(TaskId id, Session& session, NodeHealth* health, ErasedRequest request, Duration timeout)
+  SessionCall(TaskId id, Session& session, NodeHealth* health, ErasedRequest&& request, Duration timeout)
       : session_(session),
         deadline_(session.get_runtime().get_monotonic_time() + timeout),
         call_(session.get_runtime(), *this, health),
         id_(id),
         request_(std::move(request)) {}
 
-  void start_call(Duration hedge_delay = RetryPolicy::kNever) {
-    call_.start_call({.timeout = session_.get_time_until(deadline_), .hedge_delay = hedge_delay});
+  void start_call(RetryPolicy policy) {
+    policy.timeout = session_.get_time_until(deadline_);
+    call_.start_call(policy);
   }
 
  protected:
   // Runs before an attempt is reported as failed.
   virtual void handle_failure(const Error& error) = 0;
+  virtual void handle_success(const std::string& /*node_name*/) {}
 
-  void send_request(const NodeEndpoint& node, Duration max_timeout) {
-    request_.send_attempt(node.address, std::min(max_timeout, session_.get_time_until(deadline_)),
+  bool is_forwardable() const { return request_.is_forwardable; }
+
+  void send_request(const NodeEndpoint& node, Duration max_timeout, bool is_forwarded = false) {
+    request_.send_attempt(node.address, std::min(max_timeout, session_.get_time_until(deadline_)), is_forwarded,
                           call_.get_scope().bind(std::bind_front(&SessionCall::handle_result, this, node.name)));
   }
 
@@ -41,6 +49,7 @@ class SessionCall : protected RetriedCall::Handler {
     const Rejection* rejection = result ? *result : nullptr;
     if (result ? !rejection || rejection->reason == RejectionReason::kShardEnded : !is_retryable(result.error().code)) {
       call_.report_success(node_name);
+      handle_success(node_name);
       const auto self = session_.get_scheduler().release_task(id_);
       return complete();
     }
@@ -80,20 +89,67 @@ class CoordinatorCall final : public SessionCall {
 class LeaderCall final : public SessionCall {
  public:
   LeaderCall(TaskId id, Session& session, PartitionId partition, ErasedRequest request, Duration timeout)
-      : SessionCall(id, session, nullptr, std::move(request), timeout), partition_(partition) {}
+      : SessionCall(id, session, request.is_forwardable ? &session.get_node_health() : nullptr, std::move(request),
+                    timeout),
+        partition_(partition) {}
+
+  void start_attempts() {
+    constexpr RetryPolicy kForwardingPolicy{.hedge_delay = 100ms, .has_independent_copies = true};
+    start_call(is_forwardable() ? kForwardingPolicy : RetryPolicy());
+  }
 
  private:
   std::vector<NodeEndpoint> list_nodes() override {
-    if (const PartitionRoute* route = session_.find_route(partition_)) return {route->keepers.front()};
+    if (const PartitionRoute* route = session_.find_route(partition_)) {
+      if (!is_forwardable()) return {route->keepers.front()};
+      if (call_.get_last_failure().code != ErrorCode::kOverloaded) return route->keepers;
+      return {session_.get_node_health().select_node(route->keepers, session_.get_runtime().get_monotonic_time())};
+    }
     watch_route();
     return {};
   }
 
   void send_attempt(const NodeEndpoint& node) override {
     watch_scope_.cancel_callbacks();
-    epoch_ = session_.find_route(partition_)->epoch;
+    const PartitionRoute& route = *session_.find_route(partition_);
+    epoch_ = route.epoch;
     stall_timer_->start(kStallTimeout, [this] { watch_route(); });
-    send_request(node, Duration::max());
+    const bool is_forwarded = node != route.keepers.front();
+    if (is_forwarded) renew_suspicion(route.keepers.front());
+    send_request(node, Duration::max(), is_forwarded);
+  }
+
+  // Forwarding to a leader that is only slow would add to its load.
+  bool admit_hedge() override {
+    const NodeEndpoint& leader = session_.find_route(partition_)->keepers.front();
+    if (!is_forwardable() || session_.get_node_health().is_suspect(leader.name, get_time())) return true;
+    if (get_time() >= next_probe_time_) probe_leader(leader);
+    return false;
+  }
+
+  // The suspicion lasts until the leader answers a probe, so that no later call waits for its hedge.
+  void renew_suspicion(const NodeEndpoint& leader) {
+    NodeHealth& health = session_.get_node_health();
+    const bool is_recent = health.is_suspect(leader.name, get_time() + NodeHealth::kSuspicionDuration - kProbeInterval);
+    if (is_recent || !health.is_suspect(leader.name, get_time())) return;
+    health.mark_suspect(leader.name, get_time());
+    probe_leader(leader);
+  }
+
+  void probe_leader(const NodeEndpoint& leader) {
+    next_probe_time_ = get_time() + kProbeInterval;
+    const auto on_reply = [&session = session_, name = leader.name](const Result<PartitionRoute>& route) {
+      if (route) return session.get_node_health().clear_suspicion(name);
+      session.get_node_health().mark_suspect(name, session.get_runtime().get_monotonic_time());
+    };
+    session_.get_rpc_client().call(leader.address, GetRouteRequest{partition_}, kProbeTimeout, on_reply);
+  }
+
+  MonotonicTime get_time() const { return session_.get_runtime().get_monotonic_time(); }
+
+  // A leader that answers other requests is reachable, so it needs no probe.
+  void handle_success(const std::string& node_name) override {
+    if (is_forwardable()) session_.get_node_health().record_page(node_name, get_time());
   }
 
   void handle_failure(const Error& error) override {
@@ -111,12 +167,13 @@ class LeaderCall final : public SessionCall {
   void watch_route() {
     watch_scope_.cancel_callbacks();
     session_.wait_for_newer_route(partition_, epoch_, kRouteWatchTimeout, watch_scope_.bind([this] {
-      session_.has_newer_route(partition_, epoch_) ? start_call() : watch_route();
+      session_.has_newer_route(partition_, epoch_) ? start_attempts() : watch_route();
     }));
   }
 
   const PartitionId partition_;
   Epoch epoch_;
+  MonotonicTime next_probe_time_;
   std::unique_ptr<Timer> stall_timer_ = session_.get_runtime().create_timer();
   CallbackScope watch_scope_;
 };
@@ -127,11 +184,11 @@ void start_coordinator_call(Session& session, NodeHealth& health, ErasedRequest 
                             Duration hedge_delay) {
   session.get_scheduler()
       .create_task<CoordinatorCall>(session, &health, std::move(request), timeout)
-      .start_call(hedge_delay);
+      .start_call({.hedge_delay = hedge_delay});
 }
 
 void start_leader_call(Session& session, PartitionId partition, ErasedRequest request, Duration timeout) {
-  session.get_scheduler().create_task<LeaderCall>(session, partition, std::move(request), timeout).start_call();
+  session.get_scheduler().create_task<LeaderCall>(session, partition, std::move(request), timeout).start_attempts();
 }
 
 }  // namespace storylog::client

@@ -46,11 +46,14 @@ struct ErasedRequest {
   using AttemptHandler = std::function<void(const Result<const Rejection*>&, const Task& complete)>;
 
   template <typename Request, typename Reply = typename Request::Reply>
-  ErasedRequest(RpcClient& rpc_client, Request request, Callback<Reply> callback) {
+  ErasedRequest(RpcClient& rpc_client, Request request, Callback<Reply> callback)
+      : is_forwardable(requires { request.allows_forwarding; }) {
     const auto shared_callback = std::make_shared<Callback<Reply>>(std::move(callback));
     report_error = [shared_callback](Error error) { (*shared_callback)(std::move(error)); };
     send_attempt = [&rpc_client, shared_callback, request = std::move(request)](
-                       const Address& address, Duration timeout, AttemptHandler handler) {
+                       const Address& address, Duration timeout, [[maybe_unused]] bool is_forwarded,
+                       AttemptHandler handler) mutable {
+      if constexpr (requires { request.allows_forwarding; }) request.allows_forwarding = is_forwarded;
       rpc_client.call(address, request, timeout, [shared_callback, handler = std::move(handler)](Result<Reply> reply) {
         const Task complete = [&] { (*shared_callback)(std::move(reply)); };
         if (!reply) return handler(reply.error(), complete);
@@ -62,7 +65,8 @@ struct ErasedRequest {
     };
   }
 
-  std::function<void(const Address&, Duration, AttemptHandler)> send_attempt;
+  bool is_forwardable;  // A partition's other keepers pass it to a leader that the caller cannot reach.
+  std::function<void(const Address&, Duration, bool is_forwarded, AttemptHandler)> send_attempt;
   std::function<void(Error)> report_error;
 };
 

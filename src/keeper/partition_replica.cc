@@ -5,6 +5,11 @@
 #include "core/names.h"
 
 namespace storylog::keeper {
+namespace {
+
+constexpr Duration kForwardingTimeout = 5s;
+
+}  // namespace
 
 PartitionReplica::Leadership::Leadership(PartitionContext& partition)
     : proposer(partition.log, partition.state, partition.keeper.options),
@@ -129,7 +134,6 @@ void PartitionReplica::handle_append(AppendCall call) {
 }
 
 void PartitionReplica::forward_append(AppendCall call, const Address& leader_address) {
-  constexpr Duration kForwardingTimeout = 5s;
   STORYLOG_COVER("keeper.append_forwarded");
   call.request.allows_forwarding = false;
   call.request.accepts_dictionary = false;  // The leader cannot check the client's rights.
@@ -139,12 +143,25 @@ void PartitionReplica::forward_append(AppendCall call, const Address& leader_add
       [responder = std::move(call.responder)](const Result<AppendReply>& reply) { responder.send_result(reply); });
 }
 
+template <typename Request>
+bool PartitionReplica::try_forward_request(Request& request, const Responder<typename Request::Reply>& responder) {
+  const NodeEndpoint* leader = find_remote_leader();
+  if (leader == nullptr || !std::exchange(request.allows_forwarding, false)) return false;
+  STORYLOG_COVER("ids.request_forwarded");
+  partition_.keeper.session.get_rpc_client().call(
+      leader->address, request, kForwardingTimeout,
+      [responder](const Result<typename Request::Reply>& reply) { responder.send_result(reply); });
+  return true;
+}
+
 void PartitionReplica::handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder) {
+  if (try_forward_request(request, responder)) return;
   if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
   leadership_->id_owner.register_ids(std::move(request), std::move(responder));
 }
 
-void PartitionReplica::handle_request(const ResolveIdsRequest& request, const Responder<ResolveIdsReply>& responder) {
+void PartitionReplica::handle_request(ResolveIdsRequest request, const Responder<ResolveIdsReply>& responder) {
+  if (try_forward_request(request, responder)) return;
   if (!leadership_) return send_rejection(responder, make_not_leader_rejection());
   responder.send_reply(resolve_ids(partition_.state, request));
 }

@@ -31,7 +31,7 @@ class PartitionReplica final : public StateMachine {
   SharedDictionary find_dictionary(const AppendRequest& request) const;
   void handle_append(AppendCall call);
   void handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder);
-  void handle_request(const ResolveIdsRequest& request, const Responder<ResolveIdsReply>& responder);
+  void handle_request(ResolveIdsRequest request, const Responder<ResolveIdsReply>& responder);
   void handle_request(ReadShardRequest request, Responder<ReadShardReply> responder);
   void handle_request(const WatchPartitionRequest& request, Responder<WatchPartitionReply> responder);
   void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
@@ -88,6 +88,8 @@ class PartitionReplica final : public StateMachine {
   // Returns whether the caller's token may append to the shard, and answers the call if not.
   bool authorize_append(const AppendCall& call) const;
   void forward_append(AppendCall call, const Address& leader_address);
+  template <typename Request>
+  bool try_forward_request(Request& request, const Responder<typename Request::Reply>& responder);
 
   PartitionContext partition_;
   RouteWatchers route_watchers_;

@@ -11,9 +11,6 @@ namespace {
 
 constexpr Duration kMinEntryGap = 2ms;
 constexpr Duration kFrequentClosesDuration = 300ms;
-// The late slot lies this far before the next tick, and the main slot half a tick earlier. Both slots of a tick
-// are therefore slots of the shorter ones.
-constexpr Duration kLateSlotLead = kShortTick / 4;
 // While the cluster clock is slewed, the timer of a slot can expire just before it.
 constexpr Duration kSlotTolerance = 200us;
 

@@ -23,6 +23,7 @@ class NodeHealth {
   void mark_suspect(const std::string& node_name, MonotonicTime now) {
     suspect_until_[node_name] = now + kSuspicionDuration;
   }
+  void clear_suspicion(const std::string& node_name) { suspect_until_.erase(node_name); }
   // Also ends the node's preference, so that it is not the first choice while all nodes are suspect.
   void mark_failed(const std::string& node_name, MonotonicTime now) {
     mark_suspect(node_name, now);

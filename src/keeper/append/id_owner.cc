@@ -9,6 +9,10 @@ namespace storylog::keeper {
 namespace {
 
 constexpr size_t kMaxWaitingCallCount = 8192;
+// With one retry in 1,000 ids, deferring would cost most bulk writers a second commit in each round trip. A request
+// with this many ids for each that needs a lookup therefore waits a short time for the lookups.
+constexpr size_t kMinIdsPerAwaitedLookup = 64;
+constexpr Duration kMaxDeferralDelay = 20ms;
 
 Result<void> validate_request(const RegisterIdsRequest& request) {
   const uint64_t id_count = request.id_counts.empty()
@@ -21,6 +25,24 @@ Result<void> validate_request(const RegisterIdsRequest& request) {
                     request.fingerprints.size(), id_count, 2 * kMaxAppendEventCount);
 }
 
+bool should_wait_for_lookups(const RegisterIdsRequest& request, const IdCheck& check) {
+  if (request.id_counts.empty()) return true;
+  const size_t id_count = check.get_ids().size();
+  const size_t lookup_count = id_count - std::ranges::count(check.get_ids(), IdStep::kDone, &CheckedId::step);
+  return !request.waits_for_tick && lookup_count * kMinIdsPerAwaitedLookup <= id_count;
+}
+
+// Requires that the check of `id` has just read the id table.
+void add_new_id(RegisteredIds& new_ids, const CheckedId& id) {
+  // Many entries of one id would slow its lookups.
+  if (new_ids.fingerprints.empty() || new_ids.fingerprints.back() != id.fingerprint)
+    new_ids.fingerprints.push_back(id.fingerprint);
+  if (id.registered_range.end == Timestamp()) return;
+  TimeRange& range = new_ids.registration.range;
+  range.start = std::min(range.start, id.registered_range.start);
+  range.end = std::max(range.end, id.registered_range.end + 1ns);
+}
+
 }  // namespace
 
 void IdOwner::register_ids(RegisterIdsRequest request, Responder<RegisterIdsReply> responder) {
@@ -29,12 +51,13 @@ void IdOwner::register_ids(RegisterIdsRequest request, Responder<RegisterIdsRepl
   const StoredShard* owner = require_open_owner(call);
   if (owner == nullptr) return;
   const auto fingerprints = load_array<IdFingerprint>(call.request.fingerprints);
+  partition_.keeper.tick_selector.count_events(fingerprints.size());
   call.check.reserve_ids(fingerprints.size());
   for (const IdFingerprint fingerprint : fingerprints) call.check.add_id(*owner, fingerprint, std::nullopt);
   const IdStep step = call.check.start_check(*owner, {.expired_through = call.request.expired_through,
                                                       .storing_shard = call.request.shard.id,
                                                       .storing_trim_point = call.request.trim_point});
-  if (step == IdStep::kDone || !call.request.id_counts.empty()) return finish_call(call, *owner);
+  if (step == IdStep::kDone || !should_wait_for_lookups(call.request, call.check)) return finish_call(call, *owner);
   start_lookup(std::move(call), *owner, step);
 }
 
@@ -62,15 +85,17 @@ void IdOwner::start_lookup(Call call, const StoredShard& owner, IdStep step) {
         {.append_rejection = make_overload_rejection("too many registrations wait for id lookups")});
   }
   const auto waiting = waiting_calls_.insert(waiting_calls_.end(), std::move(call));
-  waiting->lookup =
-      std::make_unique<IdLookup>(partition_, owner, waiting->check, step, [this, waiting](const Result<IdStep>& done) {
-        if (!done) {
-          waiting->responder.send_reply({.append_rejection = make_unavailable_rejection(done.error().message)});
-        } else if (const StoredShard* current_owner = require_open_owner(*waiting)) {
-          finish_call(*waiting, *current_owner);
-        }
-        waiting_calls_.erase(waiting);
-      });
+  const auto end_lookup = [this, waiting](const Result<IdStep>& done) {
+    if (!done && waiting->request.id_counts.empty()) {
+      waiting->responder.send_reply({.append_rejection = make_unavailable_rejection(done.error().message)});
+    } else if (const StoredShard* current_owner = require_open_owner(*waiting)) {
+      if (!done) waiting->check.continue_check(*current_owner);
+      finish_call(*waiting, *current_owner);
+    }
+    waiting_calls_.erase(waiting);
+  };
+  waiting->lookup = std::make_unique<IdLookup>(partition_, owner, waiting->check, step, end_lookup);
+  if (!waiting->request.id_counts.empty()) waiting->lookup->set_timeout(kMaxDeferralDelay);
 }
 
 std::optional<Rejection> IdOwner::check_new_ids(const Call& call, const StoredShard& owner) const {
@@ -90,8 +115,8 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
   RegisterIdsReply reply{.expired_through = call.check.get_min_id_horizon(owner),
                          .unaccepted_lost_through = call.check.get_unaccepted_lost_through(owner),
                          .lost_through = call.check.get_lost_through(owner)};
-  std::vector<IdFingerprint> new_ids;
-  new_ids.reserve(ids.size());
+  RegisteredIds new_ids{{call.request.shard, call.request.range}};
+  new_ids.fingerprints.reserve(ids.size());
   for (uint32_t append_index = 0, end_index = 0; end_index < ids.size(); ++append_index) {
     const uint32_t first_index = end_index;
     end_index += id_counts.empty() ? ids.size() : id_counts[append_index];
@@ -109,30 +134,19 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
       if (ids[index].original) {
         reply.originals.emplace_hint(reply.originals.end(), index, *ids[index].original);
       } else {
-        new_ids.push_back(ids[index].fingerprint);
+        add_new_id(new_ids, ids[index]);
       }
     }
   }
   // A reply that decides nothing needs no commit.
-  if (new_ids.empty() && reply.originals.empty()) return call.responder.send_reply(reply);
-  if (!new_ids.empty()) {
-    log_registration(call.request, owner, std::move(new_ids));
+  if (new_ids.fingerprints.empty() && reply.originals.empty()) return call.responder.send_reply(reply);
+  if (!new_ids.fingerprints.empty()) {
+    STORYLOG_COVER("ids.registered");
+    proposer_.add_registration(owner, new_ids);
     proposer_.raise_id_times(owner, Timestamp(), reply.expired_through);
   }
-  proposer_.reply_after_commit(call.responder, std::move(reply));
-}
-
-void IdOwner::log_registration(const RegisterIdsRequest& request, const StoredShard& owner,
-                               std::vector<IdFingerprint> fingerprints) {
-  STORYLOG_COVER("ids.registered");
-  TimeRange range = request.range;
-  for (const IdFingerprint fingerprint : fingerprints) {
-    const IdRecord* replaced = owner.ids->get_table().find_entries(fingerprint).registration;
-    if (replaced == nullptr) continue;
-    range.start = std::min(range.start, owner.ids->get_registration(*replaced).range.start);
-    range.end = std::max(range.end, replaced->timestamp + 1ns);
-  }
-  proposer_.add_registration(owner, {{request.shard, range}, std::move(fingerprints)});
+  const EntryTiming timing = call.request.waits_for_tick ? EntryTiming::kSharedTick : EntryTiming::kImmediate;
+  proposer_.reply_after_commit(call.responder, std::move(reply), timing);
 }
 
 void IdOwner::handle_shard_end() {

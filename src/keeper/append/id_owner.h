@@ -37,8 +37,6 @@ class IdOwner {
   // Returns why no new id can be registered now.
   std::optional<Rejection> check_new_ids(const Call& call, const StoredShard& owner) const;
   void finish_call(const Call& call, const StoredShard& owner);
-  void log_registration(const RegisterIdsRequest& request, const StoredShard& owner,
-                        std::vector<IdFingerprint> fingerprints);
 
   PartitionContext& partition_;
   Proposer& proposer_;

@@ -10,10 +10,8 @@ namespace storylog::keeper {
 namespace {
 
 constexpr Duration kRequestTimeout = 4s;  // Above that of the owner's requests to a merger.
-constexpr Duration kTickLinger = 2ms;     // The writers of a tick send at about the same time.
 constexpr Duration kSlowOwnerLatency = 20ms;
-constexpr Duration kSlowOwnerTickOffset = 8ms;  // Nearly all requests of a tick have arrived by then.
-constexpr size_t kRequestEventCount = 2048;     // No further append joins a request of this size.
+constexpr size_t kRequestEventCount = 2048;  // No further append joins a request of this size.
 constexpr size_t kSmallAppendEventCount = 16;
 // Over all shards of a story. The owner must process that many well within the timeout of a failover.
 constexpr size_t kMaxPendingIdCount = 49152;
@@ -24,6 +22,19 @@ uint32_t estimate_shard_count(const StoredShard& shard) {
   constexpr uint64_t kMaxCount = 32;
   const HashRange range = shard.record.shard.hash_range;
   return std::min((uint64_t{1} << 32) / (uint64_t{range.last} - range.first + 1), kMaxCount);
+}
+
+// All shards send just before a slot of the owner, which logs their registrations in one entry.
+struct SendSchedule {
+  Duration interval;   // Between the slots that are used, which include the late one.
+  Duration slot_lead;  // The time that a request has to reach the owner.
+};
+
+SendSchedule select_send_schedule(Duration tick, uint32_t shard_count, Duration owner_latency) {
+  constexpr uint32_t kMaxShardCountForAllSlots = 8;
+  if (tick < kLongTick && shard_count <= kMaxShardCountForAllSlots) return {kShortTick / 2, 1250us};
+  if (tick < kLongTick || owner_latency < kSlowOwnerLatency) return {kLongTick / 2, 2500us};
+  return {kLongTick, 6ms};
 }
 
 std::optional<Rejection> find_append_rejection(const Result<RegisterIdsReply>& reply) {
@@ -66,18 +77,19 @@ MonotonicTime IdRegistrar::choose_send_time(const Queue& queue, const StoredShar
                                             const CheckedAppend& append) const {
   const AppendCall& call = append.get_call();
   const MonotonicTime now = runtime_.get_monotonic_time();
-  // This interval limits the owner to about 4,000 requests a second.
-  const MonotonicTime paced_time = queue.last_send_time + std::max<Duration>(estimate_shard_count(shard) * 250us, 1ms);
   if (!call.request.waits_for_tick) {
+    // This interval limits the owner to about 4,000 requests a second.
+    const MonotonicTime paced_time =
+        queue.last_send_time + std::max<Duration>(estimate_shard_count(shard) * 250us, 1ms);
     // Any delay shortens the acceptance window of a supplied timestamp.
     const bool is_urgent = queue.pending_request_count == 0 || call.event_count > kSmallAppendEventCount ||
                            append.has_supplied_timestamp();
     return is_urgent ? now : std::max(now, paced_time);
   }
-  const Duration tick = partition_.keeper.tick_selector.get_tick();
-  if (tick < kLongTick || queue.latency < kSlowOwnerLatency) return std::max(now + kTickLinger, paced_time);
-  const Timestamp shifted_time = partition_.keeper.node.clock.get_time() - kSlowOwnerTickOffset;
-  return now + (compute_next_tick(shifted_time, kLongTick) - shifted_time);
+  const SendSchedule schedule =
+      select_send_schedule(partition_.keeper.tick_selector.get_tick(), estimate_shard_count(shard), queue.latency);
+  const Timestamp shifted_time = partition_.keeper.node.clock.get_time() + kLateSlotLead + schedule.slot_lead;
+  return now + (compute_next_tick(shifted_time, schedule.interval) - shifted_time);
 }
 
 void IdRegistrar::flush_queue(QueueKey key) {
@@ -109,12 +121,14 @@ void IdRegistrar::send_request(const QueueKey& key, std::vector<Waiter> waiters,
                              .owner = key.owner,
                              .shard = record.shard.get_reference(),
                              .trim_point = shard->ids->get_trim_point(),
-                             .expired_through = std::max(key.expired_through, shard->ids->get_expired_through())};
+                             .expired_through = std::max(key.expired_through, shard->ids->get_expired_through()),
+                             .waits_for_tick = true};
   Duration bound_lead{};
   for (Waiter& waiter : waiters) {
     waiter.id_count = waiter.append->get_id_check().append_unregistered_ids(request.fingerprints);
     if (may_defer) request.id_counts.push_back(waiter.id_count);
     bound_lead = std::max(bound_lead, waiter.append->get_bound_lead());
+    request.waits_for_tick &= waiter.append->get_call().request.waits_for_tick;
   }
   Queue& queue = queues_.at(key);
   // A bound that passes before the reply would double the load of an owner that is slow already. The limit leaves a

@@ -20,6 +20,11 @@ IdLookup::IdLookup(PartitionContext& partition, const StoredShard& shard, IdChec
   start_step(shard, step);
 }
 
+void IdLookup::set_timeout(Duration timeout) {
+  timeout_timer_ = partition_.keeper.node.runtime.create_timer();
+  timeout_timer_->start(timeout, [this] { finish_lookup(Error{ErrorCode::kUnavailable, "the id lookup timed out"}); });
+}
+
 void IdLookup::start_step(const StoredShard& shard, IdStep step) {
   if (step == IdStep::kResolve) return resolve_registrations(shard);
   step == IdStep::kSearch ? search_published_ids(shard) : finish_lookup(step);

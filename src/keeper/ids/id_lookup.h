@@ -14,6 +14,9 @@ class IdLookup {
   IdLookup(PartitionContext& partition, const StoredShard& shard, IdCheck& check, IdStep step,
            Callback<IdStep> on_done);
 
+  // Makes the lookup fail if it is still running after `timeout`.
+  void set_timeout(Duration timeout);
+
  private:
   void start_step(const StoredShard& shard, IdStep step);
   void search_published_ids(const StoredShard& shard);
@@ -30,6 +33,7 @@ class IdLookup {
   ShardId unresolved_shard_;  // Of a resolution that must be repeated.
   Duration polled_duration_{};
   std::unique_ptr<Timer> poll_timer_;
+  std::unique_ptr<Timer> timeout_timer_;
   CallbackScope scope_;
 };
 

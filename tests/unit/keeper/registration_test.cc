@@ -226,6 +226,26 @@ TEST_F(RegistrationTest, DefersOnlyTheAppendsThatMustWait) {
   EXPECT_THAT(append_to(kRemote, {{"c"}}), ElementsAre(Pair(kStored, testing::Gt(start + 250ms))));
 }
 
+TEST_F(RegistrationTest, LargeRequestWaitsOnlyBrieflyForALookup) {
+  const auto make_large_request = [&](const std::string& old_id, const std::string& new_id) {
+    std::vector<std::string> ids(100, new_id);
+    ids.front() = old_id;
+    RegisterIdsRequest request = make_registration(kLocal, ids);
+    request.id_counts = {1, 99};
+    return request;
+  };
+  append_to(kRemote, {{"stored"}, {"refused", simulator_.get_time() - 1s}});
+  Result<RegisterIdsReply> reply = call_leader(kFirstPartition, make_large_request("stored", "a"));
+  EXPECT_THAT(reply->deferred_appends, IsEmpty());
+  EXPECT_THAT(reply->originals, ElementsAre(Pair(0, _)));
+
+  const auto response = send_request(get_leader_index(kFirstPartition), make_large_request("refused", "b"));
+  EXPECT_THAT(append_to(kOwner, {{"b"}}), ElementsAre(Pair(kStored, _)));
+  reply = wait_for_reply(response);
+  EXPECT_THAT(reply->deferred_appends, ElementsAre(Pair(0, Deferral::kSeparately)));
+  EXPECT_EQ(reply->originals.size(), 99);
+}
+
 TEST_F(RegistrationTest, AnswersEachAppendOfABatch) {
   const std::vector<TestEvent> events = make_events("old", 40);
   const auto duplicates = convert_to_duplicates(append_to(kRemote, events));

@@ -1,0 +1,104 @@
+// Caller-chosen ids on a story with several shards, with default settings.
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "schema/admin_messages.h"
+#include "schema/tick.h"
+#include "simulation/harness/simulated_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+constexpr const char* kStory = "chronicle/story";
+constexpr uint32_t kShardCount = 12;
+
+struct SplitStoryTest : testing::Test {
+  SplitStoryTest() {
+    simulator.run_for(10s);
+    call_coordinator(CreateStoryRequest{kStory});
+    call_coordinator(ReshardStoryRequest{kStory, kShardCount});
+    simulator.run_for(2s);
+    layout = call_coordinator(ResolveStoryRequest{kStory}).layout;
+    while (writers.size() < 60) writers.emplace_back(session, kStory, StoryWriterOptions{.waits_for_tick = true});
+    run_writers(1s, 3ms);
+  }
+
+  template <typename Request>
+  typename Request::Reply call_coordinator(const Request& request) {
+    std::optional<Result<typename Request::Reply>> reply;
+    session.call_coordinator(request, 10s, [&](auto result) { reply = std::move(result); });
+    simulator.run_until([&] { return reply.has_value(); });
+    EXPECT_TRUE(reply.value()) << reply->error().message;
+    return **reply;
+  }
+
+  std::string get_leader(const ShardDescriptor& shard) const {
+    return session.find_route(shard.partition)->keepers.front().name;
+  }
+
+  // Each writer appends one id per `interval`. Returns the sorted latencies.
+  std::vector<Duration> run_writers(Duration duration, Duration interval, bool expects_duplicates = false) {
+    std::vector<Duration> latencies;
+    const size_t first_id = next_id;
+    for (const Timestamp end = simulator.get_time() + duration; simulator.get_time() < end;
+         simulator.run_for(interval)) {
+      for (StoryWriter& writer : writers) {
+        writer.append_event({.operation_id = std::to_string(next_id++)},
+                            [&, start = simulator.get_time()](const AppendResult& result) {
+                              latencies.push_back(simulator.get_time() - start);
+                              ASSERT_TRUE(result) << result.error().message;
+                              EXPECT_EQ(result->duplicate, expects_duplicates);
+                            });
+      }
+    }
+    simulator.run_until([&] { return latencies.size() == next_id - first_id; });
+    std::ranges::sort(latencies);
+    return latencies;
+  }
+
+  Simulator simulator;
+  const Scenario scenario{.keeper_count = kShardCount,
+                          .coordinator_count = 1,
+                          .merger_count = 2,
+                          .node_options = {.data_directory = "/data"}};
+  WorkloadState workload;
+  SimulatedCluster cluster{simulator, scenario, workload};
+  Session session{simulator.start_process("writer"), cluster.get_coordinators()};
+  StoryLayout layout;
+  std::list<StoryWriter> writers;
+  size_t next_id = 0;
+};
+
+TEST_F(SplitStoryTest, OwnerGetsOneRegistrationPerShardAndTick) {
+  const std::string owner = get_leader(layout.shards.front());
+  const uint64_t request_count = simulator.get_network().get_request_count(owner);
+  EXPECT_LT(run_writers(1s, 3ms).back() / 1ms, 30);
+  // The keeper also receives the entries of two other partitions.
+  EXPECT_LT(simulator.get_network().get_request_count(owner) - request_count, (kShardCount + 3) * (1s / kShortTick));
+}
+
+TEST_F(SplitStoryTest, ShardThatCannotReachTheOwnerUsesItsFollowers) {
+  const ShardDescriptor& owner = layout.shards.front();
+  const auto has_replica = [&](const ShardDescriptor& shard, const std::string& keeper) {
+    return std::ranges::count(session.find_route(shard.partition)->keepers, keeper, &NodeEndpoint::name) > 0;
+  };
+  // Without the link between two replicas, a failover could replace one of the leaders.
+  const auto shard = std::ranges::find_if(layout.shards, [&](const ShardDescriptor& other) {
+    return !has_replica(other, get_leader(owner)) && !has_replica(owner, get_leader(other));
+  });
+  ASSERT_NE(shard, layout.shards.end());
+  simulator.get_network().cut_link(get_leader(*shard), get_leader(owner));
+  simulator.get_network().cut_link(get_leader(owner), get_leader(*shard));
+  const auto is_one_probe_timeout = testing::AllOf(testing::Gt(300), testing::Lt(500));
+  EXPECT_THAT(run_writers(1s, 100ms).back() / 1ms, is_one_probe_timeout);
+  EXPECT_LT(run_writers(3 * NodeHealth::kSuspicionDuration, 100ms).back() / 1ms, 50);
+
+  // The owner must ask the other shards for the originals of these ids.
+  next_id -= writers.size();
+  writers.reverse();
+  EXPECT_THAT(run_writers(100ms, 100ms, true).back() / 1ms, is_one_probe_timeout);
+}
+
+}  // namespace
+}  // namespace storylog::simulation
