@@ -7,6 +7,7 @@
 #include "schema/append_messages.h"
 #include "schema/clock_messages.h"
 #include "schema/coordinator_messages.h"
+#include "schema/follow_messages.h"
 #include "schema/keeper_control_messages.h"
 #include "schema/merger_messages.h"
 #include "schema/metrics_messages.h"
@@ -14,7 +15,6 @@
 #include "schema/read_messages.h"
 #include "schema/route_messages.h"
 #include "schema/token_messages.h"
-#include "schema/watch_messages.h"
 
 namespace storylog {
 namespace {
@@ -26,13 +26,6 @@ Result<void> check_resolution(const TokenRights& rights, const ResolveStoryReque
   const std::string_view chronicle = get_chronicle_name(request.path);
   if (rights.has_right(Right::kWrite, chronicle)) return {};
   return rights.check_right(request.creates_if_missing ? Right::kWrite : Right::kRead, chronicle);
-}
-
-Result<void> check_watch(const TokenRights& rights, const WatchPartitionRequest& request) {
-  for (const std::string& chronicle : request.chronicles) {
-    if (auto allowed = rights.check_right(Right::kRead, chronicle); !allowed) return allowed;
-  }
-  return {};
 }
 
 }  // namespace
@@ -131,11 +124,10 @@ void AccessPolicy::add_coordinator_rules() {
 }
 
 void AccessPolicy::add_keeper_rules() {
-  add_rule<WatchPartitionRequest>(check_watch);
-
   // Only the partition's state knows a shard's chronicle, so their handlers call ReplyChannel::require_right.
   allow_any_token<AppendRequest>();
   allow_any_token<ReadShardRequest>();
+  allow_any_token<FollowRequest>();
   allow_any_token<ResolveNowRequest>();
   allow_any_token<DescribeShardRequest>();
 }

@@ -17,7 +17,7 @@ Session::Session(Runtime& runtime, std::vector<Address> coordinators)
       rpc_client_(runtime, /*has_priority=*/false, kIdleConnectionTimeout),
       scheduler_(runtime),
       routes_(*this),
-      read_state_(std::make_unique<SharedReadState>()) {
+      read_state_(std::make_unique<SharedReadState>(runtime.generate_random())) {
   STORYLOG_CHECK(!coordinators.empty());
   // Clients spread over the coordinators, and each keeps its own until that fails.
   const auto first_index = static_cast<int>(runtime.generate_random() % coordinators.size());

@@ -70,7 +70,6 @@ void KeeperService::register_partition_handler(Function get_partition) {
 void KeeperService::register_handlers() {
   const auto get_shard_partition = [](const auto& request) { return request.shard.partition; };
   register_partition_handler<ReadShardRequest>();
-  register_partition_handler<WatchPartitionRequest>();
   register_partition_handler<ResolveNowRequest>();
   register_partition_handler<DescribeShardRequest>();
   register_partition_handler<HandOffShardRequest>();
@@ -92,6 +91,9 @@ void KeeperService::register_handlers() {
       [this](AppendRequest request, SharedBytes records, Responder<AppendReply> responder) {
         handle_append({.request = request, .records = std::move(records), .responder = std::move(responder)});
       });
+  server.register_handler<FollowRequest>([this](FollowRequest request, Responder<FollowReply> responder) {
+    follow_service_.handle_request(std::move(request), std::move(responder));
+  });
   server.register_handler<GetRouteRequest>([this](GetRouteRequest request, Responder<PartitionRoute> responder) {
     PartitionReplica* replica = find_replica(request.partition);
     if (replica != nullptr) return replica->handle_request(request, std::move(responder));
@@ -110,9 +112,13 @@ PartitionReplica* KeeperService::find_replica(PartitionId partition) {
   return replica == replicas_.end() ? nullptr : &replica->second;
 }
 
+FeedIndex* KeeperService::find_feed_index(PartitionId partition) {
+  PartitionReplica* replica = find_replica(partition);
+  return replica == nullptr ? nullptr : &replica->get_feed_index();
+}
+
 Rejection KeeperService::make_no_replica_rejection(PartitionId partition) const {
-  return {RejectionReason::kWrongKeeper,
-          fmt::format("{} has no replica of partition={}", context_.node.self.name, partition)};
+  return keeper::make_no_replica_rejection(context_.node.self.name, partition);
 }
 
 void KeeperService::handle_append(AppendCall call) {

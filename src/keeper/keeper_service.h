@@ -4,6 +4,7 @@
 #include <map>
 
 #include "keeper/partition_replica.h"
+#include "keeper/read/follow_service.h"
 #include "keeper/resource_monitor.h"
 #include "replication/replication_service.h"
 #include "runtime/periodic_timer.h"
@@ -26,6 +27,7 @@ class KeeperService final : public StateMachineHost {
   void register_handlers();
 
   PartitionReplica* find_replica(PartitionId partition);
+  FeedIndex* find_feed_index(PartitionId partition);
   Rejection make_no_replica_rejection(PartitionId partition) const;
   void handle_append(AppendCall call);
 
@@ -39,6 +41,7 @@ class KeeperService final : public StateMachineHost {
   std::function<uint64_t()> get_wal_bytes_;
   ResourceMonitor resource_monitor_;
   std::map<PartitionId, PartitionReplica> replicas_;
+  FollowService follow_service_{context_.node, [this](PartitionId partition) { return find_feed_index(partition); }};
   std::string back_pressure_cause_;
   PeriodicTimer maintenance_timer_;
   CallbackScope scope_;

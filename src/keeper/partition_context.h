@@ -19,6 +19,7 @@ struct KeeperContext {
   TickSelector tick_selector{options.tick_thresholds};
   AppendScheduler append_scheduler{node.runtime, options};
   ReadScheduler read_scheduler{node.runtime};
+  size_t subscription_count = 0;
 };
 
 // What the components of one partition's replica share. It outlives them.

@@ -23,12 +23,12 @@ PartitionReplica::PartitionReplica(KeeperContext& keeper, PartitionId partition,
     : partition_{keeper, partition, log, PartitionState(std::move(create_published_ids))},
       route_watchers_(keeper.node.runtime, partition),
       reader_(partition_),
-      change_watchers_(partition_, reader_),
+      feed_index_(partition_),
       back_pressure_timer_(keeper.node.runtime.create_timer()) {}
 
 void PartitionReplica::apply_entry(const LogEntry& entry) {
   const Timestamp previous_clock = partition_.state.get_clock();
-  if (auto applied = partition_.state.apply_entry(entry, change_watchers_); !applied) {
+  if (auto applied = partition_.state.apply_entry(entry, feed_index_); !applied) {
     return partition_.keeper.node.runtime.terminate_process(
         make_error(ErrorCode::kDataLoss, "partition={} cannot apply the entry at index={}: {}", partition_.id,
                    entry.index, applied.error().message));
@@ -39,7 +39,7 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
     partition_.keeper.tick_selector.count_commit(commit_latency);
   }
   reader_.handle_applied_entry(previous_clock);
-  change_watchers_.handle_applied_entry();
+  feed_index_.handle_applied_entry(reader_.get_close_delay());
   if (leadership_) leadership_->proposer.handle_applied_entry(entry.index);
   if (leadership_ && partition_.state.has_ended_shard()) {
     leadership_->appender.handle_shard_end();
@@ -67,14 +67,14 @@ EntryContent PartitionReplica::make_loss_content() const {
 void PartitionReplica::handle_route_change() {
   route_watchers_.update_route(partition_.log.get_route());
   reader_.set_epoch(get_route().epoch);
+  feed_index_.set_epoch(get_route().epoch);
   if (!get_route().keepers.empty()) partition_.keeper.session.update_route(get_route());
 }
 
 void PartitionReplica::abandon_requests() {
   if (leadership_) stop_leading();
   const Rejection rejection = make_wrong_keeper_rejection("the keeper no longer holds the partition", get_route());
-  reader_.reject_delayed_reads(rejection);
-  change_watchers_.reject_watches(rejection);
+  feed_index_.reject_feeds(rejection);
   route_watchers_.answer_all_watchers();
 }
 
@@ -168,10 +168,6 @@ void PartitionReplica::handle_request(ResolveIdsRequest request, const Responder
 
 void PartitionReplica::handle_request(ReadShardRequest request, Responder<ReadShardReply> responder) {
   reader_.read_shard(std::move(request), std::move(responder));
-}
-
-void PartitionReplica::handle_request(const WatchPartitionRequest& request, Responder<WatchPartitionReply> responder) {
-  change_watchers_.watch_partition(request, std::move(responder));
 }
 
 void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {

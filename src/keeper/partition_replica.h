@@ -4,7 +4,7 @@
 
 #include "keeper/append/appender.h"
 #include "keeper/append/id_owner.h"
-#include "keeper/read/change_watchers.h"
+#include "keeper/read/feed_index.h"
 #include "keeper/read/route_watchers.h"
 #include "keeper/read/shard_reader.h"
 #include "keeper/rejections.h"
@@ -33,7 +33,6 @@ class PartitionReplica final : public StateMachine {
   void handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder);
   void handle_request(ResolveIdsRequest request, const Responder<ResolveIdsReply>& responder);
   void handle_request(ReadShardRequest request, Responder<ReadShardReply> responder);
-  void handle_request(const WatchPartitionRequest& request, Responder<WatchPartitionReply> responder);
   void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
   void handle_request(const HandOffShardRequest& request, Responder<ControlReply> responder);
 
@@ -63,6 +62,7 @@ class PartitionReplica final : public StateMachine {
   // Answers every waiting request, without calling the log, before the replica is removed.
   void abandon_requests();
 
+  FeedIndex& get_feed_index() { return feed_index_; }
   size_t get_index_bytes() const { return partition_.state.get_index_bytes(); }
   PartitionLoad make_load_report() const;
 
@@ -94,7 +94,7 @@ class PartitionReplica final : public StateMachine {
   PartitionContext partition_;
   RouteWatchers route_watchers_;
   ShardReader reader_;
-  ChangeWatchers change_watchers_;
+  FeedIndex feed_index_;
   std::unique_ptr<Leadership> leadership_;
   std::unique_ptr<Timer> back_pressure_timer_;
 };

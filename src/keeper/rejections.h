@@ -34,6 +34,10 @@ inline Rejection make_wrong_keeper_rejection(std::string message, PartitionRoute
   return rejection;
 }
 
+inline Rejection make_no_replica_rejection(std::string_view keeper_name, PartitionId partition) {
+  return {RejectionReason::kWrongKeeper, fmt::format("{} has no replica of partition={}", keeper_name, partition)};
+}
+
 inline Rejection make_not_open_rejection(ShardId shard) {
   return {RejectionReason::kShardNotOpen, fmt::format("shard={} is not open on this keeper", shard), 2ms};
 }

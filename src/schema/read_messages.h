@@ -16,6 +16,8 @@ namespace storylog {
 
 constexpr size_t kMaxPageBytes = 4 * kMiB;
 constexpr Duration kMaxReadWait = 10s;
+constexpr size_t kReaderDictionaryCount =
+    2;  // A reader keeps this many of a shard. A leader accepts no more at a time.
 
 // Locates one record in the attachment of a ReadShardReply. Sent as is.
 struct RecordLocation {
@@ -50,15 +52,13 @@ struct ReadShardReply {
   std::string record_locations;
   TimeRange lost_range;      // The shard may lack events in it.
   Duration open_duration{};  // StoryDescriptor::get_open_duration at `applied_index`. It can increase later.
-  // If not zero, the shard has many filtered readers, and this one should ask for one page per interval at most.
-  Duration page_interval{};
   std::vector<std::string> dictionaries;  // Those of the page's frames that the request does not list.
 
-  // Field 12 is reserved.
+  // Fields 12 and 15 are reserved.
   STORYLOG_FIELDS((1, rejection), (2, trimmed_through), (3, next_position), (4, closed_through), (5, predecessors),
                   (6, shard_end), (7, close_delay), (8, epoch), (9, cluster_time), (10, applied_index),
-                  (11, highest_timestamp), (13, record_locations), (14, open_duration), (15, page_interval),
-                  (20, lost_range), (30, dictionaries))
+                  (11, highest_timestamp), (13, record_locations), (14, open_duration), (20, lost_range),
+                  (30, dictionaries))
 };
 
 // Reads one page of committed events from any caught-up replica. The keeper keeps no state between pages.
@@ -74,18 +74,13 @@ struct ReadShardRequest {
   uint32_t max_bytes = kMiB;  // At most kMaxPageBytes. A page exceeds it only to hold a single event.
   // Without it, the page stops at closed_through. With it, the page includes committed events up to `end`.
   bool includes_provisional = false;
-  // While the page would be empty and closed_through is below min(`wait_through`, `end`), the reply is delayed
-  // by up to `max_wait`.
-  Timestamp wait_through;
-  Duration max_wait{};
   bool includes_lost_range = false;         // Otherwise the page stops at ReadShardReply::lost_range.
-  Timestamp min_page_end;                   // Like `wait_through`, for a page with events.
   std::vector<uint64_t> dictionary_hashes;  // Of the dictionaries that the reader has.
   EventSelection selection;
 
+  // Fields 8 to 10 are reserved.
   STORYLOG_FIELDS((1, partition), (2, shard), (3, position), (4, end), (5, filter), (6, max_bytes),
-                  (7, includes_provisional), (8, wait_through), (9, max_wait), (10, min_page_end),
-                  (20, includes_lost_range), (30, dictionary_hashes), (40, selection))
+                  (7, includes_provisional), (20, includes_lost_range), (30, dictionary_hashes), (40, selection))
 };
 
 struct ResolveNowReply {

@@ -4,10 +4,10 @@
 #include "schema/admin_messages.h"
 #include "schema/append_messages.h"
 #include "schema/coordinator_messages.h"
+#include "schema/follow_messages.h"
 #include "schema/merger_messages.h"
 #include "schema/read_messages.h"
 #include "schema/route_messages.h"
-#include "schema/watch_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::fuzz {
@@ -61,7 +61,7 @@ TEST_P(ArbitraryRequestTest, ReadRequestsDoNoHarm) {
     send_request<ReadShardRequest>(NodeRole::kKeeper);
     send_request<ResolveNowRequest>(NodeRole::kKeeper);
     send_request<GetRouteRequest>(NodeRole::kKeeper);
-    send_request<WatchPartitionRequest>(NodeRole::kKeeper);
+    send_request<FollowRequest>(NodeRole::kKeeper);
     send_request<ReadTierRequest>(NodeRole::kMerger);
     send_request<GetWatermarksRequest>(NodeRole::kMerger);
     send_request<GetStoryRequest>(NodeRole::kCoordinator);

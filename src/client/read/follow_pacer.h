@@ -2,50 +2,46 @@
 
 #include <algorithm>
 
-#include "schema/tick.h"
+#include "schema/follow_messages.h"
 
 namespace storylog {
 
-// Decides how often the shards of a follow send pages while its events keep arriving. All times are those of the
-// shards, so it performs no I/O and reads no clock.
+// Predicts how long the events of a follow will keep arriving. Each of them needs the progress of all other shards, and
+// asking for it in advance saves a request and a round trip. All times are partition clocks.
 class FollowPacer {
  public:
-  // `random_value` selects the ticks at which the pages are due, so that not all follows use the same ones.
-  explicit FollowPacer(uint64_t random_value) : phase_(kLongTick * static_cast<int>(random_value % 4)) {}
-
-  // Takes the fields of a ReadShardReply of an open shard.
-  void record_page(Timestamp closed_through, Duration page_interval, bool has_events) {
+  // Takes the fields of a FeedUpdate that has events for the follow.
+  void record_events(Timestamp partition_clock, Duration page_interval) {
+    constexpr Duration kMaxPrediction = 1s;
     constexpr Duration kIntervalLifetime = 1s;
-    if (has_events) {
-      const Timestamp busy_end = closed_through + std::max(interval_, kLongTick) * 3 / 2;
-      if (closed_through < last_event_expiry_) busy_end_ = std::max(busy_end_, busy_end);
-      last_event_expiry_ = std::max(last_event_expiry_, busy_end);
+    if (page_interval >= page_interval_ || partition_clock >= interval_end_) {
+      page_interval_ = std::clamp<Duration>(page_interval, 0ns, kMaxPageInterval);
+      interval_end_ = partition_clock + kIntervalLifetime;
     }
-    if (page_interval < interval_ && closed_through < interval_end_) return;
-    interval_ = std::clamp<Duration>(page_interval, 0ns, 4 * kLongTick);
-    was_paced_ |= interval_ > 0ns;
-    interval_end_ = closed_through + kIntervalLifetime;
+    const Duration max_gap = std::max(page_interval_, kLongTick) * 3 / 2;
+    const Timestamp busy_end = last_event_clock_ + (partition_clock < busy_until_ ? 2 : 1) * max_gap;
+    if (partition_clock <= last_event_clock_) return;
+    last_event_clock_ = partition_clock;
+    if (partition_clock > busy_end) {
+      busy_since_ = partition_clock;
+      return;
+    }
+    // The prediction grows with the busy period, so that a short one causes few useless updates.
+    const Duration prediction = std::min((partition_clock - busy_since_) / 4, kMaxPrediction);
+    if (busy_until_ < partition_clock + max_gap / 2 + prediction / 2)
+      busy_until_ = partition_clock + max_gap + prediction;
   }
 
-  // Returns whether a keeper has ever asked for an interval.
-  bool was_paced() const { return was_paced_; }
-
-  // Returns whether some shard probably has another event just after `closed_through`.
-  bool is_busy(Timestamp closed_through) const { return closed_through < busy_end_; }
-
-  // Returns ReadShardRequest::min_page_end. It is the same time on all shards, so that none waits for another's pacing.
-  Timestamp get_min_page_end(Timestamp closed_through) const {
-    if (interval_ == 0ns || !is_busy(closed_through)) return closed_through + 1ns;
-    return compute_next_tick(closed_through + phase_, interval_) - phase_;
-  }
+  Timestamp get_busy_until() const { return busy_until_; }
+  // Returns the longest interval that a replica has recently set.
+  Duration get_page_interval() const { return page_interval_; }
 
  private:
-  Duration phase_;
-  bool was_paced_ = false;
-  Duration interval_{};  // The longest that a keeper has recently asked for.
+  Duration page_interval_{};
   Timestamp interval_end_;
-  Timestamp last_event_expiry_;  // A second page with events before it makes the follow busy.
-  Timestamp busy_end_;
+  Timestamp last_event_clock_;
+  Timestamp busy_since_;
+  Timestamp busy_until_;
 };
 
 }  // namespace storylog

@@ -4,24 +4,23 @@
 
 namespace storylog {
 
-// A live partition advances at least every 100 ms, so a long poll without progress indicates a fault.
-constexpr Duration kLongPollDuration = 110ms;
-constexpr Duration kLongPollHedgeDelay = 150ms;
 // A replica lags if its partition clock is this far behind the cluster time.
 constexpr Duration kMaxReplicaLag = 150ms;
 
 // A RetriedCall for data of which several keepers or mergers have a copy. The reads of a session share suspicions.
 class HedgedCall : public RetriedCall {
  public:
-  // How long to wait for one node before asking it again, in addition to a long poll's duration.
+  // How long to wait for one node before asking it again.
   static constexpr Duration kAttemptTimeout = 5s;
 
   HedgedCall(Session& session, Handler& handler)
       : RetriedCall(session.get_runtime(), handler, &session.get_node_health()), session_(session) {}
 
-  void start_call(Duration hedge_delay, Duration timeout) {
-    RetriedCall::start_call(
-        {.timeout = timeout, .hedge_delay = hedge_delay, .has_independent_copies = true, .delay_report_interval = 1s});
+  void start_call(Duration hedge_delay, Duration timeout, Duration delay_report_interval = 1s) {
+    RetriedCall::start_call({.timeout = timeout,
+                             .hedge_delay = hedge_delay,
+                             .has_independent_copies = true,
+                             .delay_report_interval = delay_report_interval});
   }
 
   // Like report_success, and delays the hedging of the session's other requests to that merger. That would be wrong
@@ -61,12 +60,18 @@ class HedgedCall : public RetriedCall {
       if (!rejection->route && rejection->reason == RejectionReason::kWrongKeeper) session_.refresh_route(partition);
       report_failure(node_name, {ErrorCode::kUnavailable, rejection->message}, rejection->retry_delay);
     } else {
-      const PartitionRoute* route = session_.find_route(partition);
-      if (route == nullptr || reply->epoch > route->epoch) session_.refresh_route(partition);
-      session_.observe_cluster_time(reply->cluster_time);
+      observe_reply(partition, *reply);
       return true;
     }
     return false;
+  }
+
+  // Like check_reply, for a reply without a rejection. It need not belong to an attempt.
+  template <typename Reply>
+  void observe_reply(PartitionId partition, const Reply& reply) {
+    const PartitionRoute* route = session_.find_route(partition);
+    if (route == nullptr || reply.epoch > route->epoch) session_.refresh_route(partition);
+    session_.observe_cluster_time(reply.cluster_time);
   }
 
  private:

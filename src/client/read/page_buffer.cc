@@ -65,8 +65,7 @@ uint32_t PageBuffer::get_page_size_bytes() const {
   const size_t proportional_bytes = usage_.max_buffered_bytes / 2 * last_page_bytes_ / (usage_.last_page_bytes + 1);
   const size_t grown_bytes =
       usage_.has_spare_memory() ? std::min(kPageGrowthFactor * last_page_bytes_, proportional_bytes) : 0;
-  const uint32_t page_bytes = usage_.page_bytes;
-  const size_t max_bytes = allows_large_pages_ && page_bytes >= kMiB ? kMaxPageBytes : page_bytes;
+  const size_t max_bytes = allows_large_pages_ ? get_large_page_bytes(usage_.page_bytes) : usage_.page_bytes;
   return std::min(std::max({kMinPageBytes, share_bytes, grown_bytes}), max_bytes);
 }
 

@@ -168,17 +168,16 @@ class PageAssembly {
 
 }  // namespace
 
-DictionaryList DictionaryCache::prepare_request(ReadShardRequest& request) const {
-  for (const SharedDictionary& dictionary : dictionaries_) request.dictionary_hashes.push_back(dictionary->get_hash());
-  return dictionaries_;
+std::vector<uint64_t> DictionaryCache::list_hashes() const {
+  std::vector<uint64_t> hashes(dictionaries_.size());
+  std::ranges::transform(dictionaries_, hashes.begin(), &ZstdDictionary::get_hash);
+  return hashes;
 }
 
-DictionaryList DictionaryCache::accept_reply(ReadShardReply& reply, DictionaryList dictionaries) {
-  constexpr size_t kMaxCachedCount = 2;  // A leader accepts no more at a time.
-  if (reply.dictionaries.empty()) return dictionaries;
-  for (std::string& bytes : std::exchange(reply.dictionaries, {}))
-    dictionaries.push_back(std::make_shared<ZstdDictionary>(std::move(bytes)));
-  const auto newest = std::span(dictionaries).last(std::min(dictionaries.size(), kMaxCachedCount));
+DictionaryList DictionaryCache::add_dictionaries(DictionaryList dictionaries, std::vector<std::string> received) {
+  if (received.empty()) return dictionaries;
+  for (std::string& bytes : received) dictionaries.push_back(std::make_shared<ZstdDictionary>(std::move(bytes)));
+  const auto newest = std::span(dictionaries).last(std::min(dictionaries.size(), kReaderDictionaryCount));
   dictionaries_.assign(newest.begin(), newest.end());
   return dictionaries;
 }

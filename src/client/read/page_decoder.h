@@ -13,10 +13,10 @@ using PageHandler = std::function<void(const ReadShardReply& reply, Result<Share
 // The dictionaries of the last pages of one shard.
 class DictionaryCache {
  public:
-  // Lists the cached dictionaries in `request`, and returns them.
-  DictionaryList prepare_request(ReadShardRequest& request) const;
-  // Returns the dictionaries that decode `reply`, given the result of prepare_request for its request.
-  DictionaryList accept_reply(ReadShardReply& reply, DictionaryList dictionaries);
+  const DictionaryList& get_dictionaries() const { return dictionaries_; }
+  std::vector<uint64_t> list_hashes() const;
+  // Returns the dictionaries that decode a page: `dictionaries`, which the keeper knows to be cached, and `received`.
+  DictionaryList add_dictionaries(DictionaryList dictionaries, std::vector<std::string> received);
 
  private:
   DictionaryList dictionaries_;

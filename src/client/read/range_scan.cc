@@ -54,6 +54,7 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   for (const auto& registry : registries_) registry->request_pages();
   for (const StoryIndex index : context_.take_due_stories()) update_story(index);
   while (const std::optional<StoryIndex> index = context_.take_resumable_story()) update_story(*index);
+  context_.update_demand();
   return batch;
 }
 
@@ -82,23 +83,12 @@ void RangeScan::raise_min_timestamp(const EventBatch& batch) {
   if (stamps_end != batch.events.begin()) session.raise_min_timestamp(std::prev(stamps_end)->timestamp);
 }
 
-// A long poll must end early if a replay's wait has ended, or if a follow has an event that waits for its shard.
+// The subscriptions of a replay end with its wait.
 void RangeScan::mark_waiting_stories() {
-  if (!context_.is_follow()) {
-    const MonotonicTime now = context_.get_session().get_runtime().get_monotonic_time();
-    if (now < context_.get_parameters().wait_deadline || std::exchange(has_passed_wait_deadline_, true)) return;
-    for (const auto& [index, story] : stories_) context_.mark_story_due(index);
-    return;
-  }
-  const std::optional<Timestamp> event_time = context_.get_tracker().get_oldest_buffered();
-  const std::optional<Timestamp> previous_time = std::exchange(announced_event_time_, event_time);
-  if (!event_time) return;
-  VerdictTracker::FinalIndex& sources = context_.get_tracker().get_unfinished_sources();
-  const auto first =
-      previous_time && previous_time <= event_time ? sources.upper_bound(*previous_time) : sources.begin();
-  for (auto source = first, last = sources.upper_bound(*event_time); source != last; ++source) {
-    if (!source->is_registry()) context_.mark_story_due(static_cast<PageBuffer&>(*source).get_story_index());
-  }
+  if (context_.is_follow()) return;
+  const MonotonicTime now = context_.get_session().get_runtime().get_monotonic_time();
+  if (now < context_.get_parameters().wait_deadline || std::exchange(has_passed_wait_deadline_, true)) return;
+  for (const auto& [index, story] : stories_) context_.mark_story_due(index);
 }
 
 // The interleaving needs these last.

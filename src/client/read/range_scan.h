@@ -46,8 +46,6 @@ class RangeScan {
   std::map<StoryIndex, StoryReader> stories_;
   StoryIndex story_count_ = 0;
   bool has_passed_wait_deadline_ = false;
-  // Every source that is final through at most this time knows that a buffered event waits for it.
-  std::optional<Timestamp> announced_event_time_;
 };
 
 }  // namespace storylog

@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
+#include "client/read/shared_read_state.h"
 #include "core/names.h"
 
 namespace storylog {
-
-Timestamp compute_idle_progress_time(Timestamp closed_through) {
-  // Without the rounding to a tick, a late entry would delay the next reply by a whole tick.
-  return compute_next_tick(closed_through, kLongTick) + 3 * kLongTick;
-}
 
 Error make_expiry_error(std::string_view story_path, std::string_view cause) {
   return make_error(ErrorCode::kExpired, "story {} {}; use a later start, or skip_expired to omit that part",
@@ -18,11 +14,12 @@ Error make_expiry_error(std::string_view story_path, std::string_view cause) {
 
 ReadContext::ReadContext(Session& session, ReadParameters parameters, Task on_update)
     : session_(session),
+      id_(++session.get_read_state().last_id),
       parameters_(std::move(parameters)),
       on_update_(std::move(on_update)),
       tracker_(parameters_.start, parameters_.end, is_follow()),
       usage_{.page_bytes = parameters_.page_bytes},
-      pacer_(session.get_runtime().generate_random()),
+      awaited_time_(parameters_.end),
       deadline_timer_(session.get_runtime().create_timer()) {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
   if (parameters_.wait_deadline > now) {
@@ -84,11 +81,15 @@ Duration ReadContext::get_remaining_wait(Duration acceptance_window) const {
   return is_due ? remaining_wait : 0ns;
 }
 
-Timestamp ReadContext::choose_wait_through(Timestamp closed_through) const {
-  const Timestamp wait_through = std::min(compute_idle_progress_time(closed_through), parameters_.end);
+void ReadContext::update_demand() {
+  if (!is_follow()) return;
   const std::optional<Timestamp> oldest_buffered = tracker_.get_oldest_buffered();
-  if (!is_follow() || oldest_buffered < closed_through) return wait_through;
-  return std::min(wait_through, *oldest_buffered + 1ns);
+  const Timestamp awaited_time = oldest_buffered ? *oldest_buffered + 1ns : Timestamp::max();
+  const Timestamp busy_until = usage_.source_count > 1 ? pacer_.get_busy_until() : Timestamp();
+  if (awaited_time == awaited_time_ && busy_until == busy_until_) return;
+  awaited_time_ = awaited_time;
+  busy_until_ = busy_until;
+  for (DemandListener& listener : demand_listeners_) listener.handle_demand_change();
 }
 
 }  // namespace storylog

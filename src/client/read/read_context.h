@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -12,6 +14,7 @@
 #include "client/session.h"
 #include "runtime/callback_scope.h"
 #include "schema/event_selection.h"
+#include "schema/read_messages.h"
 
 namespace storylog {
 
@@ -34,6 +37,9 @@ struct ReadParameters {
   EventSelection selection;
 };
 
+// Returns the size limit of a page that arrives compressed. Only a `page_bytes` below the default lowers it.
+inline uint32_t get_large_page_bytes(uint32_t page_bytes) { return page_bytes >= kMiB ? kMaxPageBytes : page_bytes; }
+
 // Numbers the stories of one read from 1. Zero stands for a registry, which every update visits.
 using StoryIndex = uint64_t;
 
@@ -47,7 +53,7 @@ struct ReadUsage {
   size_t source_count = 0;
   size_t last_page_bytes = 0;  // The sum over the sources.
   MonotonicTime last_large_page_time;
-  size_t request_count = 0;  // Excludes long polls.
+  size_t request_count = 0;
   std::set<std::pair<Timestamp, StoryIndex>> deferred_stories;
 
   bool has_spare_memory() const { return buffered_bytes < max_buffered_bytes / 2; }
@@ -55,9 +61,6 @@ struct ReadUsage {
   // The story's next request waits for a request slot, and for spare memory or the frontier to reach `fetch_time`.
   void defer_story(StoryIndex story, Timestamp fetch_time) { deferred_stories.emplace(fetch_time, story); }
 };
-
-// Returns the time through which an idle shard closes before its next reply, so that progress takes under 100 ms.
-Timestamp compute_idle_progress_time(Timestamp closed_through);
 
 Error make_expiry_error(std::string_view story_path, std::string_view cause);
 
@@ -68,9 +71,20 @@ Error make_expiry_error(std::string_view story_path, std::string_view cause);
 // requests.
 class ReadContext {
  public:
+  // Its destruction removes it from the context.
+  class DemandListener
+      : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    virtual ~DemandListener() = default;
+
+    // get_awaited_time or get_busy_until has a new result.
+    virtual void handle_demand_change() = 0;
+  };
+
   // `on_update` also runs at the wait deadline, and may destroy the context.
   ReadContext(Session& session, ReadParameters parameters, Task on_update);
 
+  uint64_t get_id() const { return id_; }
   Session& get_session() const { return session_; }
   const ReadParameters& get_parameters() const { return parameters_; }
   VerdictTracker& get_tracker() { return tracker_; }
@@ -99,17 +113,26 @@ class ReadContext {
   // has passed or the range is not due to close before it.
   Duration get_remaining_wait(Duration acceptance_window) const;
 
-  // Returns the time through which an open shard must close before the read needs to hear from it, even without events.
-  Timestamp choose_wait_through(Timestamp closed_through) const;
+  // Returns the time through which the read needs all shards closed as soon as possible, or Timestamp::max().
+  Timestamp get_awaited_time() const { return awaited_time_; }
+  // Returns the partition clock until which the read needs every advance of every shard.
+  Timestamp get_busy_until() const { return busy_until_; }
+  void add_demand_listener(DemandListener& listener) { demand_listeners_.push_back(listener); }
+  // Recomputes both times. Call it after consuming events.
+  void update_demand();
 
  private:
   Session& session_;
+  uint64_t id_;
   ReadParameters parameters_;
   Task on_update_;
   VerdictTracker tracker_;
   std::optional<Error> error_;
   ReadUsage usage_;
   FollowPacer pacer_;
+  Timestamp awaited_time_;
+  Timestamp busy_until_;
+  boost::intrusive::list<DemandListener, boost::intrusive::constant_time_size<false>> demand_listeners_;
   std::vector<StoryIndex> due_stories_;
   bool is_update_scheduled_ = false;
   std::unique_ptr<Timer> deadline_timer_;

@@ -4,17 +4,19 @@
 #include <limits>
 
 #include "core/coverage.h"
-#include "core/names.h"
+#include "schema/page_refinement.h"
 
 namespace storylog {
 namespace {
 
 constexpr Duration kHedgeDelay = 100ms;
-// A session with fewer sources in a partition polls each, which takes one request per event instead of three.
-constexpr size_t kMinWatchedSourceCount = 8;
 // Twice the time within which a failover is expected to finish.
 constexpr Duration kBarrierTimeout = 1s;
 constexpr Duration kExpectedRecoveryDuration = 500ms;
+
+PartitionFeed& get_feed(Session& session, PartitionId partition) {
+  return session.get_read_state().feeds.try_emplace(partition, session, partition).first->second;
+}
 
 }  // namespace
 
@@ -23,27 +25,18 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
     : PageSource(context, story, std::move(position), context.get_parameters().end),
       observer_(observer),
       shard_(shard),
-      partition_reads_(context.get_session().get_read_state().partitions[shard.partition]),
+      feed_(get_feed(context.get_session(), shard.partition)),
       is_caught_up_(handoff_time != Timestamp()),
       open_duration_(story.layout.story.get_open_duration()) {
   buffer_.set_floor(handoff_time);
-  if (context.is_follow()) prefer_live_replica();
-  ++partition_reads_.source_count;
+  if (context.is_follow()) call_.prefer_leader();
 }
 
-ShardSource::~ShardSource() {
-  leave_watch();
-  --partition_reads_.source_count;
-}
-
-void ShardSource::prefer_live_replica() {
-  // The leader is the busiest replica, and its earlier commits matter little to a paced follow.
-  context_.get_pacer().was_paced() ? call_.prefer_follower() : call_.prefer_leader();
-}
+ShardSource::~ShardSource() { end_subscription(); }
 
 void ShardSource::choose_replica(Timestamp page_start, Timestamp closed_through) {
   const Timestamp page_end = buffer_.get_fetch_position().timestamp;
-  if (page_end >= closed_through) return prefer_live_replica();
+  if (page_end >= closed_through) return call_.prefer_leader();
   // A follow catches up only as fast as its slowest shard, so each must send well above the rate of its appends.
   const Duration latency = context_.get_session().get_runtime().get_monotonic_time() - attempt_time_;
   if (2 * latency > page_end - page_start) call_.prefer_next_member();
@@ -63,83 +56,63 @@ void ShardSource::skip_to(Timestamp timestamp) {
 
 void ShardSource::handle_position_change() {
   end_request();
-  leave_watch();
+  end_subscription();
   is_caught_up_ = false;
 }
 
 void ShardSource::request_page() {
   if (phase_ != Phase::kAbandoned && buffer_.evict_if_over_budget()) handle_position_change();
-  if (buffer_.has_fetched_all()) return leave_watch();
+  if (buffer_.has_fetched_all()) return end_subscription();
   if (has_failed_ || phase_ == Phase::kBarrier || !buffer_.should_fetch()) return;
-  if (phase_ == Phase::kFinal && is_caught_up_) return wait_for_close();
-  if (call_.is_active() || !acquire_request_slot()) return;
+  if (phase_ == Phase::kFinal && is_caught_up_) {
+    if (context_.get_remaining_wait(open_duration_) == 0ns) return start_barrier();
+    if (can_subscribe_ && subscription_id_ == 0)
+      subscription_id_ = feed_.add_subscription(*this, context_, story_.filter, open_duration_);
+  }
+  if (subscription_id_ != 0 || call_.is_active() || !acquire_request_slot()) return;
   const Duration timeout = context_.get_parameters().timeout;
-  wait_through_ = {};
-  max_wait_ = {};
   call_.start_call(kHedgeDelay, phase_ == Phase::kLeaderless ? std::min(timeout, kBarrierTimeout) : timeout);
 }
 
-void ShardSource::wait_for_close() {
-  const Duration remaining_wait = context_.get_remaining_wait(open_duration_);
-  if (remaining_wait == 0ns) return start_barrier();
-  if (watch_ == nullptr && should_join_watch()) join_watch();
-  if (watch_ != nullptr) {
-    const Timestamp wait_through = context_.choose_wait_through(buffer_.get_final_through());
-    return watch_->set_wake_clock(subscription_, wait_through + open_duration_);
+void ShardSource::end_subscription() {
+  if (subscription_id_ != 0) feed_.remove_subscription(std::exchange(subscription_id_, 0));
+}
+
+ShardSubscription ShardSource::describe_subscription() const {
+  return {.shard = shard_.id,
+          .position = buffer_.get_fetch_position(),
+          .dictionary_hashes = dictionary_cache_.list_hashes()};
+}
+
+void ShardSource::handle_release() {
+  subscription_id_ = 0;
+  can_subscribe_ = false;
+  schedule_update();
+}
+
+void ShardSource::handle_page(FeedPage page, SharedBytes attachment) {
+  const DictionaryList dictionaries =
+      dictionary_cache_.add_dictionaries(dictionary_cache_.get_dictionaries(), std::move(page.dictionaries));
+  if (page.next_position <= buffer_.get_fetch_position()) return;
+  const ReadShardRequest request{
+      .position = buffer_.get_fetch_position(), .filter = story_.filter, .max_bytes = UINT32_MAX};
+  ReadShardReply reply{.next_position = page.next_position,
+                       .closed_through = page.next_position.timestamp,
+                       .record_locations = std::move(page.record_locations)};
+  Result<SharedBytes> records = decode_page(request, reply, std::move(attachment), dictionaries);
+  if (records && reply.record_locations.empty() && count_event_records(records->view()))
+    records = refine_page(std::move(*records), request, reply.next_position);
+  if (!records || !buffer_page(reply, std::move(*records)) || !buffer_.should_fetch()) {
+    STORYLOG_COVER("read.subscription_ended");
+    return handle_position_change();
   }
-
-  const Timestamp wait_through = choose_wait_through();
-  if (call_.is_active() && wait_through_ <= wait_through) return;
-  wait_through_ = wait_through;
-  max_wait_ = std::min(remaining_wait, kLongPollDuration);
-  call_.start_call(kLongPollHedgeDelay, context_.get_parameters().timeout + max_wait_);
-}
-
-Timestamp ShardSource::choose_wait_through() {
-  const Timestamp final_through = buffer_.get_final_through();
-  const FollowPacer& pacer = context_.get_pacer();
-  // Another shard's next event needs this shard's progress, and replacing an idle request then costs a second one.
-  if (context_.get_usage().source_count > 1 && pacer.is_busy(final_through))
-    return pacer.get_min_page_end(final_through);
-  const Timestamp wait_through = context_.choose_wait_through(final_through);
-  if (call_.is_active() || wait_through < compute_idle_progress_time(final_through)) return wait_through;
-  Timestamp& progress_time = partition_reads_.progress_time;
-  if (partition_reads_.source_count == 1 || progress_time <= final_through) progress_time = wait_through;
-  return std::min(wait_through, progress_time);
-}
-
-bool ShardSource::should_join_watch() const {
-  return idle_index_ && partition_reads_.source_count >= kMinWatchedSourceCount &&
-         (was_last_page_empty_ || !context_.is_follow());
-}
-
-void ShardSource::join_watch() {
-  Session& session = context_.get_session();
-  call_.cancel_call();
-  watch_ = &session.get_read_state().watches.try_emplace(shard_.partition, session, shard_.partition).first->second;
-  subscription_ =
-      watch_->add_shard({this, &context_, story_.index, shard_.id,
-                         std::string(get_chronicle_name(story_.layout.story.path)), *idle_index_, open_duration_});
-}
-
-void ShardSource::leave_watch() {
-  if (watch_ != nullptr) watch_->remove_shard(subscription_);
-  handle_shard_change();
-}
-
-void ShardSource::handle_shard_change() {
-  watch_ = nullptr;
-  idle_index_.reset();
-}
-
-void ShardSource::handle_idle_progress(Timestamp closed_through) {
-  was_last_page_empty_ = true;
-  buffer_.record_progress({std::min(closed_through, buffer_.get_end())}, closed_through);
+  schedule_update();
 }
 
 void ShardSource::start_barrier() {
   call_.cancel_call();
-  leave_watch();
+  release_request_slot();
+  end_subscription();
   const ReadParameters& parameters = context_.get_parameters();
   const BarrierIndexes& known_indexes = parameters.barrier_indexes;
   if (known_indexes.contains(shard_.partition))
@@ -167,21 +140,19 @@ void ShardSource::finish_barrier(Phase next_phase, LogIndex barrier_index) {
 void ShardSource::send_attempt(const NodeEndpoint& node) {
   attempt_time_ = context_.get_session().get_runtime().get_monotonic_time();
   is_decoding_ = false;
-  ReadShardRequest request{.partition = shard_.partition,
-                           .shard = shard_.id,
-                           .position = buffer_.get_fetch_position(),
-                           .end = context_.get_parameters().end,
-                           .filter = story_.filter,
-                           .max_bytes = buffer_.get_page_size_bytes(),
-                           .includes_provisional = includes_provisional(),
-                           .wait_through = wait_through_,
-                           .max_wait = max_wait_,
-                           .includes_lost_range = story_.skips_lost,
-                           .min_page_end = context_.get_pacer().get_min_page_end(buffer_.get_final_through())};
-  request.selection = story_.selection;
-  const DictionaryList listed_dictionaries = dictionary_cache_.prepare_request(request);
+  const ReadShardRequest request{.partition = shard_.partition,
+                                 .shard = shard_.id,
+                                 .position = buffer_.get_fetch_position(),
+                                 .end = context_.get_parameters().end,
+                                 .filter = story_.filter,
+                                 .max_bytes = buffer_.get_page_size_bytes(),
+                                 .includes_provisional = includes_provisional(),
+                                 .includes_lost_range = story_.skips_lost,
+                                 .dictionary_hashes = dictionary_cache_.list_hashes(),
+                                 .selection = story_.selection};
+  const DictionaryList listed_dictionaries = dictionary_cache_.get_dictionaries();
   context_.get_session().get_rpc_client().call(
-      node.address, request, max_wait_ + HedgedCall::kAttemptTimeout,
+      node.address, request, HedgedCall::kAttemptTimeout,
       call_.get_scope().bind([this, node_name = node.name, request, listed_dictionaries](Result<ReadShardReply> reply,
                                                                                          SharedBytes attachment) {
         if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
@@ -189,7 +160,8 @@ void ShardSource::send_attempt(const NodeEndpoint& node) {
           if (!std::exchange(is_reported_unknown_, true) && buffer_.get_floor() == Timestamp()) story_.refresh_layout();
         }
         if (!call_.check_reply(shard_.partition, node_name, reply)) return;
-        const DictionaryList dictionaries = dictionary_cache_.accept_reply(*reply, listed_dictionaries);
+        const DictionaryList dictionaries =
+            dictionary_cache_.add_dictionaries(listed_dictionaries, std::exchange(reply->dictionaries, {}));
         if (!is_large_page(*reply, attachment))
           return handle_reply(node_name, *reply, decode_page(request, *reply, std::move(attachment), dictionaries));
         decode_in_background(node_name, request, std::move(*reply), std::move(attachment), dictionaries);
@@ -227,26 +199,14 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
     return observer_.handle_lost_range(reply.lost_range);
   }
   if (is_overdue(reply)) call_.report_lag(node_name);
-  if (includes_provisional()) {
-    if (is_behind_barrier(reply)) {
-      STORYLOG_COVER("read.replica_behind_barrier");
-      return call_.report_failure(node_name, {ErrorCode::kUnavailable, "the replica lags behind its leader"});
-    }
-  } else if (reply.next_position <= buffer_.get_fetch_position() &&
-             reply.closed_through <= buffer_.get_closed_through()) {
-    return handle_stall(node_name);
+  if (includes_provisional() && is_behind_barrier(reply)) {
+    STORYLOG_COVER("read.replica_behind_barrier");
+    return call_.report_failure(node_name, {ErrorCode::kUnavailable, "the replica lags behind its leader"});
   }
 
-  was_last_page_empty_ = records->empty();
   const Timestamp page_start = buffer_.get_fetch_position().timestamp;
-  if (reply.record_locations.empty()) {
-    const Result<void> appended = buffer_.append_page(std::move(*records), reply.next_position, reply.closed_through);
-    if (!appended) return call_.report_failure(node_name, appended.error());
-  } else {
-    buffer_.allow_large_pages();
-    buffer_.append_valid_page(std::move(*records), load_array<RecordLocation>(reply.record_locations),
-                              reply.next_position, reply.closed_through);
-  }
+  if (const Result<void> buffered = buffer_page(reply, std::move(*records)); !buffered)
+    return call_.report_failure(node_name, buffered.error());
   call_.report_success(node_name);
   accept_page(reply);
   if (context_.is_follow()) choose_replica(page_start, reply.closed_through);
@@ -254,25 +214,20 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
   is_caught_up_ ? end_request() : prefetch_next_page();
 }
 
-void ShardSource::handle_stall(const std::string& node_name) {
-  if (!is_caught_up_) {
-    is_caught_up_ = true;
-    return end_request();
-  }
-  STORYLOG_COVER("read.replica_stalled");
-  wait_through_ = buffer_.get_final_through() + 1ns;
-  call_.report_stall(node_name);
+Result<void> ShardSource::buffer_page(const ReadShardReply& reply, SharedBytes records) {
+  if (reply.record_locations.empty())
+    return buffer_.append_page(std::move(records), reply.next_position, reply.closed_through);
+  buffer_.allow_large_pages();
+  buffer_.append_valid_page(std::move(records), load_array<RecordLocation>(reply.record_locations), reply.next_position,
+                            reply.closed_through);
+  return {};
 }
 
 void ShardSource::accept_page(const ReadShardReply& reply) {
   const StoryPosition closed_position{reply.closed_through, {}};
   is_caught_up_ = buffer_.get_fetch_position() >= closed_position;
-  const bool is_idle = is_caught_up_ && reply.closed_through == buffer_.get_closed_through() &&
-                       reply.highest_timestamp < buffer_.get_fetch_position().timestamp;
+  can_subscribe_ = true;
   open_duration_ = reply.open_duration;
-  if (context_.is_follow() && !reply.shard_end)
-    context_.get_pacer().record_page(reply.closed_through, reply.page_interval, !was_last_page_empty_);
-  idle_index_ = is_idle ? std::optional(reply.applied_index) : std::nullopt;
   if (includes_provisional() && buffer_.get_fetch_position() > closed_position && buffer_.freeze_progress()) {
     estimate_closing_time(reply.close_delay, phase_ == Phase::kLeaderless || is_overdue(reply));
   }

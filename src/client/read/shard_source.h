@@ -9,10 +9,10 @@ namespace storylog {
 
 // Reads one shard from the replicas of its partition.
 //
-// It reads final pages, and once it has reached closed_through it long-polls, or joins its partition's watch. When a
+// It reads final pages, and once it has reached closed_through it subscribes to its partition's feed. When a
 // replay stops waiting, it has the leader commit an entry (the barrier) and reads the open remainder from a replica
 // that has applied that entry.
-class ShardSource final : public PageSource, private PartitionWatch::Subscriber {
+class ShardSource final : public PageSource, private SubscriptionTable::Subscriber {
  public:
   class Observer {
    public:
@@ -53,25 +53,22 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
   bool admit_hedge() override;
   void handle_call_delay() override;
   void handle_call_failure(const Error& error) override;
-  void handle_idle_progress(Timestamp closed_through) override;
-  void handle_shard_change() override;
+  VerdictTracker::Source& get_source() override { return buffer_; }
+  ShardSubscription describe_subscription() const override;
+  void handle_page(FeedPage page, SharedBytes attachment) override;
+  void handle_release() override;
 
   bool includes_provisional() const { return phase_ == Phase::kProvisional || phase_ == Phase::kLeaderless; }
-  void prefer_live_replica();
   // Chooses the replica of a follow's next request, after a page that began at `page_start`.
   void choose_replica(Timestamp page_start, Timestamp closed_through);
   void handle_position_change();
-  void wait_for_close();
-  Timestamp choose_wait_through();
-  bool should_join_watch() const;
-  void join_watch();
-  void leave_watch();
+  void end_subscription();
   void start_barrier();
   void finish_barrier(Phase next_phase, LogIndex barrier_index);
   void decode_in_background(const std::string& node_name, const ReadShardRequest& request, ReadShardReply reply,
                             SharedBytes attachment, const DictionaryList& dictionaries);
   void handle_reply(const std::string& node_name, const ReadShardReply& reply, Result<SharedBytes> records);
-  void handle_stall(const std::string& node_name);
+  Result<void> buffer_page(const ReadShardReply& reply, SharedBytes records);
   void accept_page(const ReadShardReply& reply);
   bool is_behind_barrier(const ReadShardReply& reply) const;
   bool is_overdue(const ReadShardReply& reply) const;
@@ -79,19 +76,15 @@ class ShardSource final : public PageSource, private PartitionWatch::Subscriber 
 
   Observer& observer_;
   ShardDescriptor shard_;
-  PartitionReads& partition_reads_;
+  PartitionFeed& feed_;
   Phase phase_ = Phase::kFinal;
   bool is_caught_up_;         // The last page reached closed_through.
   Duration open_duration_;    // Of the last page. It predicts when a time closes, and never shows that it has.
   bool is_decoding_ = false;  // The last attempt's page has arrived.
   bool has_failed_ = false;
-  bool was_last_page_empty_ = true;
+  bool can_subscribe_ = false;  // It has had a page since the last release, and so knows the shard's neighbours.
   bool is_reported_unknown_ = false;
-  std::optional<LogIndex> idle_index_;  // As of this entry, the shard was open and had no unfetched event.
-  PartitionWatch* watch_ = nullptr;
-  PartitionWatch::Subscription subscription_;
-  Timestamp wait_through_;  // Of the pending request.
-  Duration max_wait_{};
+  uint64_t subscription_id_ = 0;  // Zero while there is none.
   MonotonicTime attempt_time_;
   LogIndex barrier_index_ = 0;
   DictionaryCache dictionary_cache_;

@@ -2,21 +2,21 @@
 
 #include <map>
 
-#include "client/read/partition_watch.h"
+#include "client/read/partition_feed.h"
 
 namespace storylog {
 
-struct PartitionReads {
-  size_t source_count = 0;
-  Timestamp progress_time;  // Idle shards wait for the same time, so that their replies share a packet.
-};
-
 // What the reads of one session share.
 struct SharedReadState {
+  // `random_value` selects the times of periodic updates, so that not all sessions use the same ones.
+  explicit SharedReadState(uint64_t random_value) : phase(kLongTick * static_cast<int>(random_value % 4)) {}
+
   size_t read_ahead_count = 0;      // Of SliceReadAhead objects.
   MonotonicTime short_refresh_end;  // In the future if no coordinator has answered recently.
-  std::map<PartitionId, PartitionReads> partitions;
-  std::map<PartitionId, PartitionWatch> watches;
+  Duration phase;                   // FollowRequest::phase.
+  uint64_t last_id = 0;             // Of a read or a feed.
+  std::map<Address, FollowStream> streams;
+  std::map<PartitionId, PartitionFeed> feeds;
 };
 
 }  // namespace storylog

@@ -21,7 +21,7 @@ VerdictTracker::Source::Source(VerdictTracker& tracker, std::string story_path, 
 
 OrderKey VerdictTracker::Source::get_frontier() const {
   if (has_fetched_all()) return {Timestamp::max()};
-  const auto& [timestamp, operation_id] = fetch_position_;
+  const auto& [timestamp, operation_id] = get_fetch_position();
   // A source at the start of a timestamp may not have closed it, so it also holds back other stories' events there.
   return std::max(operation_id.empty() ? OrderKey{timestamp} : OrderKey{timestamp, story_path_, operation_id},
                   OrderKey{floor_});
@@ -38,7 +38,16 @@ void VerdictTracker::Source::record_progress(const StoryPosition& next_position,
   update_indexes();
 }
 
+void VerdictTracker::Source::share_progress(const Source* other) {
+  STORYLOG_CHECK(other == nullptr || (other->end_ == end_ && !is_frozen_));
+  fetch_position_ = StoryPosition(get_fetch_position());
+  closed_through_ = get_closed_through();
+  shared_progress_ = other;
+  update_indexes();
+}
+
 bool VerdictTracker::Source::freeze_progress() {
+  STORYLOG_CHECK(shared_progress_ == nullptr);
   tracker_.frozen_through_ = std::min(tracker_.frozen_through_, std::max(get_final_through(), floor_));
   const bool was_frozen = std::exchange(is_frozen_, true);
   update_indexes();
@@ -63,6 +72,7 @@ void VerdictTracker::Source::extend_range(Timestamp end) {
 
 void VerdictTracker::Source::rewind_to(StoryPosition position) {
   STORYLOG_CHECK(!is_abandoned_ && position.timestamp == first_buffered_);
+  share_progress(nullptr);
   fetch_position_ = std::move(position);
   set_first_buffered(std::nullopt);
 }
@@ -74,8 +84,9 @@ void VerdictTracker::Source::set_first_buffered(std::optional<Timestamp> timesta
 
 void VerdictTracker::Source::update_indexes() {
   for (IndexHook* hook : {&frontier_hook_, &final_hook_, &buffered_hook_}) hook->unlink();
-  indexed_frontier_ = get_frontier();
-  indexed_final_through_ = has_fetched_all() ? Timestamp::max() : std::max(get_final_through(), floor_);
+  const bool holds_read_back = shared_progress_ == nullptr && !has_fetched_all();
+  indexed_frontier_ = holds_read_back ? get_frontier() : OrderKey{Timestamp::max()};
+  indexed_final_through_ = holds_read_back ? std::max(get_final_through(), floor_) : Timestamp::max();
   if (is_registry_) {
     indexed_frontier_ = {std::min(indexed_frontier_.timestamp, first_buffered_)};
     indexed_final_through_ = std::min(indexed_final_through_, first_buffered_);

@@ -3,6 +3,7 @@
 
 #include <boost/intrusive/set.hpp>
 
+#include <algorithm>
 #include <optional>
 #include <set>
 #include <string>
@@ -40,18 +41,27 @@ class VerdictTracker {
     const std::string& get_story_path() const { return story_path_; }
     bool is_registry() const { return is_registry_; }
     // Every matching event of the source below this position is buffered, returned or left to another source.
-    const StoryPosition& get_fetch_position() const { return fetch_position_; }
-    Timestamp get_closed_through() const { return closed_through_; }
+    const StoryPosition& get_fetch_position() const {
+      return shared_progress_ == nullptr ? fetch_position_
+                                         : std::max(fetch_position_, shared_progress_->fetch_position_);
+    }
+    Timestamp get_closed_through() const {
+      return shared_progress_ == nullptr ? closed_through_
+                                         : std::max(closed_through_, shared_progress_->closed_through_);
+    }
     Timestamp get_floor() const { return floor_; }
     Timestamp get_end() const { return end_; }
     // Every event of the source below this time is final and fetched.
-    Timestamp get_final_through() const { return std::min(closed_through_, fetch_position_.timestamp); }
+    Timestamp get_final_through() const { return std::min(get_closed_through(), get_fetch_position().timestamp); }
     // No event that is yet to be fetched is below this key, which is valid until the source changes.
     OrderKey get_frontier() const;
     bool has_fetched_all() const;
 
     // The events below `next_position` are fetched, and no event will be added below `closed_through`.
     void record_progress(const StoryPosition& next_position, Timestamp closed_through);
+    // Until the next call, all progress of `other` is this source's too, and only `other` holds the read back. It has
+    // the same end, and must exist until then. Null ends the sharing.
+    void share_progress(const Source* other);
     // The fetch position may have passed events that are not stored yet. Returns false if it was frozen before.
     bool freeze_progress();
     // The remainder of the source cannot be read, so the read ends as incomplete.
@@ -59,7 +69,7 @@ class VerdictTracker {
     // The source has no event below `floor`, even if it has not replied yet.
     void set_floor(Timestamp floor);
     void extend_range(Timestamp end);
-    // The buffered events, which start at `position`, were discarded and will be fetched again.
+    // The buffered events, which start at `position`, were discarded and will be fetched again. Ends any sharing.
     void rewind_to(StoryPosition position);
     // Sets the timestamp of the earliest event that is fetched and not returned.
     void set_first_buffered(std::optional<Timestamp> timestamp);
@@ -74,6 +84,7 @@ class VerdictTracker {
     bool is_registry_;
     bool is_frozen_ = false;
     bool is_abandoned_ = false;
+    const Source* shared_progress_ = nullptr;
     StoryPosition fetch_position_;
     Timestamp closed_through_;
     Timestamp floor_;

@@ -74,7 +74,7 @@ void create_quiet_stories(Workload& workload);
 // Appends bursts that fill several batches, which the client compresses in the background and pipelines.
 void run_bulk_appends(const std::stop_token& stop, Workload& workload);
 void run_quiet_appends(const std::stop_token& stop, Workload& workload);
-// Follows one low-rate story at a time. From 16 concurrent follows, `client` advances them through shared watches.
+// Follows one low-rate story at a time. The concurrent follows of `client` share its feeds.
 void run_idle_follows(const std::stop_token& stop, Workload& workload, RecordingClient& client);
 // Appends so rarely that `client` closes all of its connections in between.
 void run_idle_client(const std::stop_token& stop, Workload& workload, RecordingClient& client);

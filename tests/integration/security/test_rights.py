@@ -21,7 +21,7 @@ NODE_ONLY_METHODS = [
     152,
     9999,
 ]
-APPEND, READ_SHARD, RESOLVE_NOW, WATCH_PARTITION, DESCRIBE_SHARD = 40, 41, 42, 44, 51
+APPEND, READ_SHARD, RESOLVE_NOW, FOLLOW, DESCRIBE_SHARD = 40, 41, 42, 44, 51
 RESOLVE_STORY, GET_STORY, READ_TIER, GET_WATERMARKS = 80, 81, 120, 121
 
 # The right that each command needs.
@@ -121,13 +121,11 @@ def test_ids_are_checked_against_the_real_chronicle(secure_cluster, chronicle):
     secure_cluster.run_command(token, "append", own_path, "payload")
     story, partition, shard = resolve_story(secure_cluster, path)
     own_story, _, _ = resolve_story(secure_cluster, own_path)
-    leader = list_members(secure_cluster, path)[0]
     calls = [
         ("coordinator-0", GET_STORY, encode_message(story)),
         ("merger-0", READ_TIER, encode_message(story)),
         ("merger-0", GET_WATERMARKS, encode_message(encode_message(story, own_path.encode()))),
         ("merger-0", GET_WATERMARKS, encode_message(encode_message(own_story, path.encode()))),
-        (leader, WATCH_PARTITION, encode_message(partition, chronicle.encode())),
     ]
     for call in calls:
         assert secure_cluster.call_method(token, *call)[0] == PERMISSION_DENIED, call
@@ -139,6 +137,19 @@ def test_ids_are_checked_against_the_real_chronicle(secure_cluster, chronicle):
         )
 
     wait_until(lambda: all(map(is_denied_by_leader, [READ_SHARD, RESOLVE_NOW, DESCRIBE_SHARD])))
+
+
+def test_subscription_needs_the_read_right(secure_cluster, chronicle):
+    path = f"{chronicle}/story"
+    _, partition, shard = resolve_story(secure_cluster, path)
+    end, max_bytes = 2**63 - 2, 4096
+    batch = encode_message(b"", end, max_bytes, 0, encode_message(1, shard, encode_message(end - 2)))
+    released_field = 4
+    for stream, right in enumerate(["read", "write"], start=1):
+        token = secure_cluster.create_token(f"--{right}={chronicle}")["token"]
+        request = encode_message(stream, 0, 0, encode_message(1, partition, 0, batch))
+        _, reply = secure_cluster.call_method(token, list_members(secure_cluster, path)[0], FOLLOW, request)
+        assert (released_field in decode_message(decode_message(reply)[1])) == (right == "write")
 
 
 def test_follower_checks_an_append_before_forwarding_it(secure_cluster, chronicle):

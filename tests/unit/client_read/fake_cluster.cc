@@ -34,26 +34,20 @@ RpcServer& FakeCluster::start_node(FakeNode& node, const std::string& name) {
 }
 
 void FakeCluster::serve_shard_reads(FakeNode& keeper, RpcServer& server) {
-  server.register_handler<ReadShardRequest>([&](const ReadShardRequest& request,
-                                                const Responder<ReadShardReply>& responder) {
-    ++keeper.request_count;
-    if (keeper.error) return responder.send_error(*keeper.error);
-    poll_for_reply(
-        keeper, std::max(request.max_wait, keeper.page_delay), [this, &keeper, request, responder](bool is_due) {
-          if (keeper.page_delay > 0ms && !is_due) return false;
+  server.register_handler<ReadShardRequest>(
+      [&](const ReadShardRequest& request, const Responder<ReadShardReply>& responder) {
+        ++keeper.request_count;
+        if (keeper.error) return responder.send_error(*keeper.error);
+        const auto send_page = [this, &keeper, request, responder] {
           std::string records;
           ReadShardReply reply = model_.read_shard(request, get_view_time(keeper), records);
-          const bool is_redirect = reply.rejection || reply.trimmed_through > request.position.timestamp;
-          const bool is_closed = reply.closed_through >= std::min(request.wait_through, request.end);
-          if (!is_due && !is_redirect && !is_closed && (records.empty() || reply.closed_through < request.min_page_end))
-            return false;
-          reply.page_interval = keeper.page_interval;
           reply.cluster_time = simulator_.get_time();
           keeper.sent_bytes += records.size();
           responder.send_reply(reply, SharedBytes(std::move(records)));
-          return true;
-        });
-  });
+        };
+        if (keeper.page_delay == 0ms) return send_page();
+        simulator_.schedule_task(keeper.page_delay, [&keeper, send_page] { keeper.process->post_task(send_page); });
+      });
 }
 
 void FakeCluster::serve_partition_requests(FakeNode& keeper, RpcServer& server) {
@@ -61,17 +55,11 @@ void FakeCluster::serve_partition_requests(FakeNode& keeper, RpcServer& server) 
       [this](const ResolveNowRequest& request, const Responder<ResolveNowReply>& responder) {
         if (stalled_at_ == Timestamp::max()) responder.send_reply(model_.resolve_now(request.shard));
       });
-  server.register_handler<WatchPartitionRequest>(
-      [&](const WatchPartitionRequest& request, const Responder<WatchPartitionReply>& responder) {
-        ++keeper.request_count;
-        poll_for_reply(keeper, request.max_wait, [this, &keeper, request, responder](bool is_due) {
-          WatchPartitionReply reply = model_.list_changes(request, get_view_time(keeper));
-          if (!is_due && reply.changes.empty() && reply.partition_clock < request.wait_clock) return false;
-          reply.cluster_time = simulator_.get_time();
-          responder.send_reply(reply);
-          return true;
-        });
-      });
+  server.register_handler<FollowRequest>([&](const FollowRequest& request, const Responder<FollowReply>& responder) {
+    if (keeper.error) return responder.send_error(*keeper.error);
+    if (!keeper.streams[request.stream].handle_request(request, responder)) keeper.streams.erase(request.stream);
+    if (request.sequence == 0) poll_stream(keeper, request.stream);
+  });
 }
 
 void FakeCluster::serve_tier_reads(FakeNode& merger, RpcServer& server) {
@@ -101,10 +89,13 @@ void FakeCluster::serve_layouts(RpcServer& server) {
       });
 }
 
-void FakeCluster::poll_for_reply(FakeNode& node, Duration max_wait, const std::function<bool(bool)>& try_reply) {
-  if (try_reply(max_wait <= 0ms)) return;
-  simulator_.schedule_task(1ms, [this, &node, max_wait, try_reply] {
-    node.process->post_task([this, &node, max_wait, try_reply] { poll_for_reply(node, max_wait - 1ms, try_reply); });
+void FakeCluster::poll_stream(FakeNode& keeper, uint64_t stream_id) {
+  const auto stream = keeper.streams.find(stream_id);
+  if (stream == keeper.streams.end()) return;
+  if (stream->second.send_due_updates({model_, simulator_.get_time(), get_view_time(keeper), keeper.page_interval}))
+    ++keeper.request_count;
+  simulator_.schedule_task(1ms, [this, &keeper, stream_id] {
+    keeper.process->post_task([this, &keeper, stream_id] { poll_stream(keeper, stream_id); });
   });
 }
 

@@ -1,12 +1,11 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <optional>
 
 #include "rpc/rpc_server.h"
 #include "schema/coordinator_messages.h"
-#include "unit/client_read/story_model.h"
+#include "unit/client_read/fake_stream.h"
 
 namespace storylog {
 
@@ -17,8 +16,9 @@ struct FakeNode {
   std::optional<Error> error;  // The reply to every read.
   Duration page_interval{};
   Duration page_delay{};
-  size_t request_count = 0;
+  size_t request_count = 0;  // A FollowRequest counts once it is answered.
   size_t sent_bytes = 0;
+  std::map<uint64_t, FakeStream> streams;
 };
 
 // Three keepers, two mergers and a coordinator that answer from a StoryModel. The first keeper leads every partition.
@@ -41,8 +41,8 @@ class FakeCluster {
   void serve_partition_requests(FakeNode& keeper, RpcServer& server);
   void serve_tier_reads(FakeNode& merger, RpcServer& server);
   void serve_layouts(RpcServer& server);
-  // Calls `try_reply` every millisecond until it returns true, which it must if its argument `is_due` is set.
-  void poll_for_reply(FakeNode& node, Duration max_wait, const std::function<bool(bool is_due)>& try_reply);
+  // Sends the due updates of a stream every millisecond.
+  void poll_stream(FakeNode& keeper, uint64_t stream_id);
   Timestamp get_view_time(const FakeNode& keeper) const;
   PartitionRoute get_route(PartitionId partition) const;
   StoryLayout add_endpoints(StoryLayout layout) const;

@@ -72,7 +72,7 @@ TEST_F(FollowTest, PageIntervalDoesNotDelayRareEvents) {
   expect_prompt_delivery(*start_idle_follow(), 157ms);
 }
 
-TEST_F(FollowTest, WatchesAWideChronicleWithOneRequestPerPartition) {
+TEST_F(FollowTest, FollowsAWideChronicleWithOneRequestPerPartition) {
   create_stories(500);
   const auto read = start_idle_follow({"c"});
   EXPECT_LE(count_requests_in_one_second(), (StoryModel::kPartitionCount + 1) * 13);
@@ -88,7 +88,7 @@ TEST_F(FollowTest, SeparateIdleFollowsShareOneRequestPerPartition) {
   for (const auto& idle_read : idle_reads) EXPECT_LE(idle_read->get_longest_freeze(), 100ms);
 }
 
-TEST_F(FollowTest, FollowsThatShareAWatchKeepTheirOwnTimeouts) {
+TEST_F(FollowTest, FollowsThatShareAFeedKeepTheirOwnTimeouts) {
   const auto idle_reads = start_separate_follows(20);
   const auto read = start_read(FollowOptions{.timeout = 2s});
   simulator.run_for(1s);
@@ -140,6 +140,17 @@ TEST_F(FollowTest, LeavesAPausedOrLaggingReplica) {
     EXPECT_GT(read->marks.back().complete_through, simulator.get_time() - 200ms);
     keeper.lag = 0s;
   }
+}
+
+TEST_F(FollowTest, ChangesReplicasAfterItsNewestSubscriptionsHaveEnded) {
+  const auto read = start_idle_follow({"c"});
+  create_stories(20);
+  simulator.run_for(1s);
+  for (int index = 0; index < 20; ++index) model.delete_story(fmt::format("c/idle-{}", index));
+  simulator.run_for(1s);
+  cluster.keepers[0].process->pause();
+  simulator.run_for(1s);
+  EXPECT_GT(read->marks.back().complete_through, simulator.get_time() - 200ms);
 }
 
 TEST_F(FollowTest, LeavesALaggingReplicaWhileTheSessionSuspectsAllKeepers) {

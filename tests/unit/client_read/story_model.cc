@@ -191,19 +191,4 @@ ResolveNowReply StoryModel::resolve_now(ShardId shard_id) const {
   return {.now = now, .cluster_time = now, .index = get_index(now)};
 }
 
-WatchPartitionReply StoryModel::list_changes(const WatchPartitionRequest& request, Timestamp view_time) const {
-  WatchPartitionReply reply{
-      .listed_after_index = request.after_index, .applied_index = get_index(view_time), .partition_clock = view_time};
-  for (const Duration open_duration : request.open_durations) reply.closed_times.push_back(view_time - open_duration);
-  for (const auto& [id, shard] : shards_) {
-    if (shard.partition != request.partition) continue;
-    Timestamp changed_at = shard.ended_at < view_time ? shard.ended_at : Timestamp();
-    for (const auto& [event, committed_at] : shard.events) {
-      if (committed_at < view_time) changed_at = std::max(changed_at, committed_at);
-    }
-    if (get_index(changed_at) >= request.after_index) reply.changes.push_back({id, get_index(changed_at) + 1});
-  }
-  return reply;
-}
-
 }  // namespace storylog

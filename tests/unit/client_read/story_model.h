@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "schema/merger_messages.h"
-#include "schema/watch_messages.h"
+#include "schema/read_messages.h"
 #include "simulator/simulator.h"
 
 namespace storylog {
@@ -58,7 +58,6 @@ class StoryModel {
   ReadShardReply read_shard(const ReadShardRequest& request, Timestamp view_time, std::string& records) const;
   Result<ReadTierReply> read_tier(const ReadTierRequest& request, std::string& records) const;
   ResolveNowReply resolve_now(ShardId shard_id) const;
-  WatchPartitionReply list_changes(const WatchPartitionRequest& request, Timestamp view_time) const;
 
  private:
   using CommitTimes = std::map<ModelEvent, Timestamp>;

@@ -56,11 +56,12 @@ class DictionaryTest : public KeeperFixture {
          position.timestamp <= stored_events_.back().timestamp;) {
       ReadShardRequest request = make_read_request();
       request.position = position;
-      const DictionaryList listed = cache.prepare_request(request);
+      request.dictionary_hashes = cache.list_hashes();
       const auto response = send_read(request);
       ReadShardReply reply = *wait_for_reply(response);
       dictionary_counts.push_back(reply.dictionaries.size());
-      records.append(decode_page(request, reply, response->attachment, cache.accept_reply(reply, listed))->view());
+      const DictionaryList dictionaries = cache.add_dictionaries(cache.get_dictionaries(), reply.dictionaries);
+      records.append(decode_page(request, reply, response->attachment, dictionaries)->view());
       if (std::exchange(position, reply.next_position) >= reply.next_position) break;
     }
     EXPECT_TRUE(records == encode_events(stored_events_).view());

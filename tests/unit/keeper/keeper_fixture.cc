@@ -134,6 +134,15 @@ std::vector<EventOutcome> KeeperFixture::append_events(const std::vector<TestEve
   return list_outcomes(*try_append(events, shard));
 }
 
+FollowRequest KeeperFixture::make_follow_request() {
+  const SubscriptionBatch batch{.end = Timestamp::max(),
+                                .max_bytes = kMiB,
+                                .open_duration = story_.get_open_duration(),
+                                .subscriptions = {{1, kShard.id, {simulator_.get_time()}}}};
+  return {.stream = simulator_.get_random().draw_integer(1, UINT32_MAX),
+          .changes = {{.feed = 1, .partition = kFirstPartition, .added = {batch}}}};
+}
+
 ReadShardRequest KeeperFixture::make_read_request(const ShardDescriptor& shard) {
   return {.partition = shard.partition, .shard = shard.id, .end = Timestamp::max()};
 }

@@ -97,6 +97,8 @@ class KeeperFixture : public testing::Test {
   static ReadShardRequest make_read_request(const ShardDescriptor& shard = kShard);
   // Sends `request` to the partition's follower.
   PendingResponse<ReadShardReply> send_read(const ReadShardRequest& request);
+  // Returns the first request of a new stream. Its feed has subscription 1, for kShard from the current time on.
+  FollowRequest make_follow_request();
   // Waits for the shard to close past all events so far, and returns one page.
   std::vector<std::string> read_final_ids(const ShardDescriptor& shard = kShard);
 

@@ -1,4 +1,3 @@
-#include "schema/watch_messages.h"
 #include "unit/keeper/keeper_fixture.h"
 
 namespace storylog::keeper {
@@ -6,7 +5,6 @@ namespace {
 
 using testing::_;
 using testing::ElementsAre;
-using testing::FieldsAre;
 using testing::Pair;
 
 class NarrowWindowTest : public KeeperFixture {
@@ -64,14 +62,13 @@ TEST_F(NarrowWindowTest, RefusesATimestampThatAnUncommittedEntryCloses) {
   EXPECT_THAT(list_outcomes(*wait_for_reply(response)), ElementsAre(Pair(AppendStatus::kTimestampTooEarly, _)));
 }
 
-TEST_F(NarrowWindowTest, WatchReportsTheWideningAsAChange) {
-  const auto response = send_request(1, WatchPartitionRequest{.partition = kFirstPartition,
-                                                              .chronicles = {"chronicle"},
-                                                              .after_index = read_page().applied_index,
-                                                              .wait_clock = Timestamp::max(),
-                                                              .max_wait = 1s});
+TEST_F(NarrowWindowTest, WideningReleasesASubscription) {
+  FollowRequest request = make_follow_request();
+  request.changes[0].added[0].subscriptions[0].position.timestamp += 1s;
+  const auto response = send_request(1, request);
+  simulator_.run_for(5ms);
   ASSERT_THAT(call_leader(kFirstPartition, WidenShardWindowRequest{kFirstPartition, kShard.id}), IsAccepted());
-  EXPECT_THAT(wait_for_reply(response)->changes, ElementsAre(FieldsAre(kShard.id, _)));
+  EXPECT_THAT(wait_for_reply(response)->updates.at(0).released, ElementsAre(1));
 }
 
 TEST_F(NarrowWindowTest, SuccessorKeepsANarrowWindow) {
