@@ -1,4 +1,4 @@
-"""Starts a local cluster, lets two agents steer a search while the story's leader is killed, and checks the result."""
+"""Starts a local cluster, lets agents steer a search while one of them and a keeper are killed, and checks it."""
 
 import argparse
 import json
@@ -9,15 +9,14 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
-from steering_agent import RUN_COUNT, STEP_COUNT, steer_search
+import steering_agent
+from steering_agent import CLAIM_IDS, RUN_COUNT, STEP_COUNT
 
 import storylog
 
-AGENT_NAMES = ("agent-1", "agent-2")
 STORY_PATH = "demo/learning-rate-search"
 
 
@@ -36,6 +35,16 @@ def run_local_cluster(binary: str) -> Iterator[dict[str, Any]]:
             run_command("stop")
 
 
+@contextmanager
+def run_agent(endpoint: str, name: str) -> Iterator[subprocess.Popen[bytes]]:
+    options = [f"--endpoint={endpoint}", f"--story={STORY_PATH}", f"--name={name}"]
+    with subprocess.Popen([sys.executable, steering_agent.__file__, *options]) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
 def kill_leader(client: storylog.Client, nodes: list[dict[str, Any]]) -> None:
     leader = client.admin().describe_story(STORY_PATH).shards[0].leader
     print(f"*** Killing {leader}, the story's leader")
@@ -47,13 +56,14 @@ def kill_leader(client: storylog.Client, nodes: list[dict[str, Any]]) -> None:
 
 def check_story(story: storylog.Story, earlier_result: storylog.ReplayResult) -> bool:
     result = story.replay()
-    finished_runs = [event.run_id for event in result.events if event.kind == "result"]
-    expected_event_count = RUN_COUNT * (STEP_COUNT + 2) + len(AGENT_NAMES)
+    claim_steps = [event.json() for event in result.events if event.kind == "claim"]
+    finished_ids = [step["id"] for step in claim_steps if step.get("action") == "finish"]
+    checkpoint_count = sum(event.kind == "checkpoint" for event in result.events)
     repeated_result = story.replay(earlier_result.start, earlier_result.end)
     checks = {
         "the whole story reads as complete": result.complete,
-        f"all {expected_event_count} events are stored once": len(result.events) == expected_event_count,
-        f"each of {RUN_COUNT} runs was launched once": len(finished_runs) == len(set(finished_runs)) == RUN_COUNT,
+        f"all {RUN_COUNT * STEP_COUNT} checkpoints are stored once": checkpoint_count == RUN_COUNT * STEP_COUNT,
+        f"each of {RUN_COUNT} runs has exactly one result": sorted(finished_ids) == sorted(CLAIM_IDS),
         "the range that was complete before the kill is unchanged": repeated_result == earlier_result,
     }
     for description, has_passed in checks.items():
@@ -63,16 +73,18 @@ def check_story(story: storylog.Story, earlier_result: storylog.ReplayResult) ->
 
 def run_demo(cluster: dict[str, Any]) -> bool:
     print(f"Started {', '.join(node['name'] for node in cluster['nodes'])} at {cluster['endpoint']}")
-    with ThreadPoolExecutor() as executor, storylog.connect(cluster["endpoint"]) as client:
+    with ExitStack() as stack, storylog.connect(cluster["endpoint"]) as client:
         client.admin().create_story(STORY_PATH)
         story = client.story(STORY_PATH)
-        agents = [executor.submit(steer_search, story, name) for name in AGENT_NAMES]
+        first_agent = stack.enter_context(run_agent(cluster["endpoint"], "agent-1"))
+        next(story.follow(kinds="checkpoint", run_ids="run-1"))
+        first_agent.kill()
+        print("*** Killed agent-1 during its run", flush=True)
+        agents = [stack.enter_context(run_agent(cluster["endpoint"], name)) for name in ("agent-2", "agent-3")]
         next(story.follow(kinds="checkpoint", run_ids=f"run-{RUN_COUNT // 2}"))
         earlier_result = story.replay()
         kill_leader(client, cluster["nodes"])
-        for agent in agents:
-            agent.result()
-        return check_story(story, earlier_result)
+        return all(agent.wait() == 0 for agent in agents) and check_story(story, earlier_result)
 
 
 def main() -> None:

@@ -1,9 +1,10 @@
-"""An agent that steers a learning-rate search: it replays the story, decides, and claims a launch.
+"""An agent that steers a learning-rate search: it reads each run's state, decides, and claims a launch.
 
-Start any number of agents on one story. Each run is launched by exactly one of them.
+Start any number of agents on one story, and kill any of them. Each run is finished exactly once.
 """
 
 import argparse
+import json
 import math
 import os
 import time
@@ -13,54 +14,72 @@ import storylog
 
 RUN_COUNT = 12
 STEP_COUNT = 10
-
-
-def choose_run_index(events: Sequence[storylog.Event]) -> int | None:
-    """Return the first run that no agent has claimed."""
-    claimed_ids = {event.operation_id for event in events if event.kind == "claim"}
-    return next((index for index in range(RUN_COUNT) if f"launch/run-{index}" not in claimed_ids), None)
+LEASE_SECONDS = 2
+CLAIM_IDS = [f"launch/run-{index}" for index in range(RUN_COUNT)]
 
 
 def choose_learning_rate(events: Sequence[storylog.Event], run_index: int) -> float:
-    """Search on alternate sides of the best finished run, in shrinking steps."""
-    results = [event.json() for event in events if event.kind == "result"]
-    best_result = min(results, key=lambda result: result["loss"], default={"learning_rate": 1e-2})
-    return float(best_result["learning_rate"] * 10 ** (-0.8) ** (run_index + 1))
+    """Search on alternate sides of the best evaluated run, in shrinking steps."""
+    evaluations = [event.json() for event in events if event.kind == "evaluation"]
+    best = min(evaluations, key=lambda evaluation: evaluation["loss"], default={"learning_rate": 1e-2})
+    return float(best["learning_rate"] * 10 ** (-0.8) ** (run_index + 1))
 
 
-def train_model(story: storylog.Story, run_id: str, learning_rate: float) -> None:
-    """Simulate a job that logs its checkpoints and its result."""
-    final_loss = abs(math.log10(learning_rate / 3e-4))
+def find_last_step(events: Sequence[storylog.Event], run_id: str) -> int:
+    return next((event.json()["step"] for event in events if (event.run_id, event.kind) == (run_id, "checkpoint")), 0)
+
+
+def train_model(story: storylog.Story, claim: storylog.Claim, learning_rate: float, first_step: int) -> None:
+    """Simulate a job that logs checkpoints, renews its lease, and finishes the claim with its result."""
+    loss = abs(math.log10(learning_rate / 3e-4))
     with story.writer() as writer:
-        for step in range(1, STEP_COUNT + 1):
+        for step in range(first_step, STEP_COUNT + 1):
             time.sleep(0.02)
-            writer.append({"step": step, "loss": final_loss + 1 / step}, kind="checkpoint", run_id=run_id)
-        writer.append({"learning_rate": learning_rate, "loss": final_loss}, kind="result", run_id=run_id)
+            claim.renew()
+            checkpoint = {"step": step, "loss": loss + 1 / step}
+            writer.append(checkpoint, kind="checkpoint", run_id=claim.run_id, operation_id=f"{claim.run_id}/{step}")
+        writer.append({"learning_rate": learning_rate, "loss": loss}, kind="evaluation", run_id=claim.run_id)
+    claim.finish({"loss": loss})
 
 
 def steer_search(story: storylog.Story, agent_name: str) -> None:
-    """Launch runs until all of them are claimed."""
+    """Launch runs, and take over those of dead agents, until all are finished."""
 
     def print_status(message: str) -> None:
         print(f"{agent_name}: {message}\n", end="", flush=True)
 
     story.append({"agent": agent_name}, kind="agent-start")  # Also creates the story.
-    while True:
-        history = story.replay(kinds=["claim", "result"])
-        complete_through = storylog.format_timestamp(history.complete_through)
-        if not history.complete:
-            print_status(f"incomplete after {complete_through}; not deciding yet")
+    while unfinished := [status for status in story.list_claims(CLAIM_IDS) if status.state != "finished"]:
+        candidate = next((status for status in unfinished if status.state != "held"), None)
+        if candidate is None:
             time.sleep(0.1)
             continue
-        run_index = choose_run_index(history.events)
-        if run_index is None:
-            return
+        run_index = CLAIM_IDS.index(candidate.operation_id)
         run_id = f"run-{run_index}"
-        claim = story.claim(f"launch/{run_id}", owner=agent_name)
-        decision = f"launching {run_id}" if claim.won else f"lost {run_id} to {claim.owner}"
-        print_status(f"{len(history.events):2} events, complete through {complete_through}; {decision}")
-        if claim.won:
-            train_model(story, run_id, choose_learning_rate(history.events, run_index))
+        view = story.replay(latest=True, kinds=["checkpoint", "evaluation"])
+        if candidate.payload:  # The run of an expired claim continues with its own configuration.
+            learning_rate = json.loads(candidate.payload)["learning_rate"]
+        else:
+            learning_rate = choose_learning_rate(view.events, run_index)
+        claim = story.claim(
+            candidate.operation_id,
+            agent_name,
+            lease=LEASE_SECONDS,
+            unchanged_since=view.complete_through,
+            kinds=["evaluation"],
+            run_id=run_id,
+            payload={"learning_rate": learning_rate},
+        )
+        if not claim.won:
+            print_status("a new evaluation came first" if claim.stale else f"lost {run_id} to {claim.owner}")
+            continue
+        first_step = find_last_step(view.events, run_id) + 1
+        action = "launching" if claim.generation == 1 else "taking over"
+        print_status(f"{action} {run_id} at step {first_step}, with learning rate {learning_rate:.2g}")
+        try:
+            train_model(story, claim, learning_rate, first_step)
+        except storylog.LeaseLostError:
+            print_status(f"another agent has taken over {run_id}")
 
 
 def main() -> None:

@@ -81,6 +81,22 @@ paths:
         default: *error
   /v1/chronicles/{chronicle}/stories/{story}/claims:
     parameters: *story_path
+    get:
+      operationId: listClaims
+      summary: Look up claims, or scan the story for all of them
+      parameters:
+        - $ref: "#/components/parameters/claim_id"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The claims, in the order of the parameters, or else of their ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/ClaimStatus"}}}
+        default: *error
     post:
       operationId: claimId
       summary: Claim an operation id; one call wins
@@ -94,7 +110,15 @@ paths:
               type: object
               required: [operation_id, owner]
               additionalProperties: false
-              properties: {operation_id: {type: string}, owner: {type: string}}
+              properties:
+                operation_id: {type: string}
+                owner: {type: string}
+                lease: &lease {type: [string, number], description: "Seconds, or a duration such as 5m."}
+                unchanged_since: {type: [string, integer], description: RFC 3339 or nanoseconds.}
+                kinds: {type: array, items: {type: string}}
+                run_id: {type: string}
+                payload: &claim_payload {description: "A string is stored as UTF-8, and any other value as its JSON text."}
+                payload_base64: {type: string}
       responses:
         "200":
           description: This call won.
@@ -106,6 +130,74 @@ paths:
             application/json:
               schema: {oneOf: [{$ref: "#/components/schemas/Claim"}, {$ref: "#/components/schemas/Error"}]}
         default: *error
+  /v1/chronicles/{chronicle}/stories/{story}/claims/renew:
+    parameters: *story_path
+    post:
+      operationId: renewClaim
+      summary: Start a claim's lease again
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [operation_id, owner, generation]
+              additionalProperties: false
+              properties:
+                operation_id: {type: string}
+                owner: {type: string}
+                generation: {type: integer}
+                lease: *lease
+      responses: &claim_update_responses
+        "200":
+          description: The claim after the call. A caller that does not hold it gets LEASE_LOST, with status 409.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ClaimStatus"}}
+        default: *error
+  /v1/chronicles/{chronicle}/stories/{story}/claims/release:
+    parameters: *story_path
+    post:
+      operationId: releaseClaim
+      summary: Make a claim free
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [operation_id, owner, generation]
+              additionalProperties: false
+              properties:
+                operation_id: {type: string}
+                owner: {type: string}
+                generation: {type: integer}
+      responses: *claim_update_responses
+  /v1/chronicles/{chronicle}/stories/{story}/claims/finish:
+    parameters: *story_path
+    post:
+      operationId: finishClaim
+      summary: Store a claim's one result
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [operation_id, owner, generation]
+              additionalProperties: false
+              properties:
+                operation_id: {type: string}
+                owner: {type: string}
+                generation: {type: integer}
+                result: *claim_payload
+                result_base64: {type: string}
+      responses: *claim_update_responses
   /v1/chronicles/{chronicle}/stories/{story}:
     parameters: *story_path
     get:
@@ -207,6 +299,7 @@ components:
       in: query
       description: Answers as soon as the cluster is healthy, or after this time.
       schema: {type: string, default: 0s}
+    claim_id: {name: operation_id, in: query, schema: {type: array, items: {type: string}}}
     kind: {name: kind, in: query, schema: &strings {type: array, items: {type: string}}}
     run_id: {name: run_id, in: query, schema: *strings}
     tier: {name: tier, in: query, description: Reads only this tier., schema: {enum: [keeper, merged, archive]}}
@@ -273,10 +366,26 @@ components:
         closes_at: {oneOf: [*timestamp, {type: "null"}]}
         overdue_keepers: *strings
         skipped_stories: *strings
-    Claim:
+    ClaimStatus:
       type: object
-      required: [won, owner, timestamp]
-      properties: {won: {type: boolean}, owner: {type: string}, timestamp: *timestamp}
+      required: [operation_id, state, owner, generation, timestamp, expires_at, run_id, complete]
+      properties:
+        operation_id: {type: string}
+        state: {enum: [free, held, expired, finished]}
+        owner: *optional_string
+        generation: {type: integer}
+        timestamp: {oneOf: [*timestamp, {type: "null"}]}
+        expires_at: {oneOf: [*timestamp, {type: "null"}]}
+        run_id: *optional_string
+        payload: *optional_string
+        payload_base64: {type: string}
+        result: *optional_string
+        result_base64: {type: string}
+        complete: {type: boolean}
+    Claim:
+      allOf:
+        - $ref: "#/components/schemas/ClaimStatus"
+        - {type: object, required: [won, stale], properties: {won: {type: boolean}, stale: {type: boolean}}}
     List:
       type: object
       required: [items]
@@ -287,7 +396,7 @@ components:
       properties:
         error:
           enum: [OUTSIDE_ACCEPTANCE_WINDOW, OPERATION_ID_CONFLICT, OUTCOME_UNKNOWN, OVERLOADED, UNAVAILABLE, NOT_FOUND,
-                 EXPIRED, DATA_LOSS, INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED]
+                 EXPIRED, DATA_LOSS, INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, LEASE_LOST]
         message: {type: string}
         operation_id: {type: string}
         timestamp: *timestamp

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "storylog/access.h"
+#include "storylog/claim.h"
 #include "storylog/event.h"
 #include "storylog/read.h"
 
@@ -161,10 +162,25 @@ class Story : public EventSource {
   AppendResult append(const NewEvent& event, Duration timeout = kDefaultTimeout) const;
   void append(const NewEvent& event, Duration timeout, AppendCallback callback) const;
 
-  // Appends an event of kind "claim" that is unique to this call, so that one call per `operation_id` wins. Fails
-  // with kOperationIdConflict if the id belongs to an event that is not a claim.
+  // Wins if the claim is free or its lease has expired; of concurrent calls, one wins. Fails with kOperationIdConflict
+  // if the id belongs to an event that is not a claim.
+  ClaimResult claim(std::string operation_id, std::string owner, ClaimOptions options) const;
+  void claim(std::string operation_id, std::string owner, ClaimOptions options, const ClaimCallback& callback) const;
   ClaimResult claim(std::string operation_id, std::string owner, Duration timeout = kDefaultTimeout) const;
   void claim(std::string operation_id, std::string owner, Duration timeout, const ClaimCallback& callback) const;
+
+  // These fail with kLeaseLost unless `holder` still has the claim. After kOutcomeUnknown, repeat the call.
+  ClaimResult renew_claim(ClaimHolder holder, std::optional<Duration> lease = std::nullopt) const;
+  ClaimResult release_claim(ClaimHolder holder) const;
+  ClaimResult finish_claim(ClaimHolder holder, std::optional<std::string> result = std::nullopt) const;
+  ClaimResult update_claim(ClaimHolder holder, ClaimUpdate update) const;
+  void update_claim(ClaimHolder holder, ClaimUpdate update, const ClaimCallback& callback) const;
+
+  // Looks up the claims with `operation_ids`, in that order. Without them, scans the story for all claims.
+  ClaimListResult list_claims(std::optional<std::vector<std::string>> operation_ids = std::nullopt,
+                              Duration timeout = kDefaultTimeout) const;
+  void list_claims(std::optional<std::vector<std::string>> operation_ids, Duration timeout,
+                   std::function<void(ClaimListResult)> callback) const;
 
   Writer writer(const WriterOptions& options = {}) const;
 

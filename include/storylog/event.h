@@ -42,15 +42,6 @@ struct AppendError : Error {
 using AppendResult = Result<Acknowledgement, AppendError>;
 using AppendCallback = std::function<void(AppendResult)>;
 
-struct Claim {
-  bool won = false;     // True for at most one call per operation id, even among calls with the same owner.
-  std::string owner;    // Of the winning call.
-  Timestamp timestamp;  // Of the winning call's event.
-};
-
-using ClaimResult = Result<Claim, AppendError>;
-using ClaimCallback = std::function<void(ClaimResult)>;
-
 // Selects events whose kind is in `kinds` and whose run id is in `run_ids`. An empty list matches every value.
 struct EventFilter {
   std::vector<std::string> kinds;

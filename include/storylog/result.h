@@ -26,6 +26,7 @@ enum class ErrorCode : uint8_t {
   kInvalidArgument = 9,
   kUnauthenticated = 10,
   kPermissionDenied = 11,
+  kLeaseLost = 12,
 };
 
 // Returns the public name of `code`, such as "NOT_FOUND".

@@ -66,10 +66,6 @@ py::object convert_value(const Acknowledgement& acknowledgement) {
                                              acknowledgement.duplicate);
 }
 
-py::object convert_value(const Claim& claim) {
-  return get_result_class("Claim")(claim.won, claim.owner, get_nanoseconds(claim.timestamp));
-}
-
 py::object convert_value(const Verdict& verdict) {
   return get_result_class("Verdict")(verdict.complete, get_nanoseconds(verdict.start), get_nanoseconds(verdict.end),
                                      get_nanoseconds(verdict.complete_through),

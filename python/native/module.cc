@@ -1,5 +1,6 @@
 // The extension module storylog._native, whose interface _native.pyi describes.
 #include "admin_bindings.h"
+#include "claim_bindings.h"
 #include "completion_queue.h"
 #include "conversion.h"
 #include "event_columns.h"
@@ -150,18 +151,9 @@ void bind_story(py::module_& module) {
              const NewEvent event = make_event(fields);
              return run_blocking_call([&] { return story.append(event, Duration(timeout_ns)); });
            })
-      .def("start_append",
-           [](const Story& story, CompletionQueue& queue, uint64_t token, const EventFields& fields,
-              int64_t timeout_ns) {
-             story.append(make_event(fields), Duration(timeout_ns), queue.make_callback(token));
-           })
-      .def("claim",
-           [](const Story& story, const std::string& operation_id, const std::string& owner, int64_t timeout_ns) {
-             return run_blocking_call([&] { return story.claim(operation_id, owner, Duration(timeout_ns)); });
-           })
-      .def("start_claim", [](const Story& story, CompletionQueue& queue, uint64_t token,
-                             const std::string& operation_id, const std::string& owner, int64_t timeout_ns) {
-        story.claim(operation_id, owner, Duration(timeout_ns), queue.make_callback(token));
+      .def("start_append", [](const Story& story, CompletionQueue& queue, uint64_t token, const EventFields& fields,
+                              int64_t timeout_ns) {
+        story.append(make_event(fields), Duration(timeout_ns), queue.make_callback(token));
       });
 }
 
@@ -193,6 +185,7 @@ PYBIND11_MODULE(_native, module) {
   bind_story(module);
   bind_client(module);
   bind_admin(module);
+  bind_claims(module);
   bind_event_columns(module);
   bind_exit(module);
   bind_json_forms(module);

@@ -11,11 +11,13 @@ from . import admin, aio
 from ._arguments import Duration, Time
 from ._native import AppendFuture, __version__, format_timestamp
 from ._reading import FollowOptions, ReplayOptions
+from .claims import Claim, ClaimStatus
 from .client import Client, EventSource, EventStream, Story, Writer, connect
 from .errors import (
     DataLossError,
     ExpiredError,
     InvalidArgumentError,
+    LeaseLostError,
     NotFoundError,
     OperationIdConflictError,
     OutcomeUnknownError,
@@ -26,12 +28,13 @@ from .errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from .results import Acknowledgement, Claim, Event, FailedEvent, LostRange, ProgressMark, ReplayResult, Verdict
+from .results import Acknowledgement, Event, FailedEvent, LostRange, ProgressMark, ReplayResult, Verdict
 
 __all__ = [
     "Acknowledgement",
     "AppendFuture",
     "Claim",
+    "ClaimStatus",
     "Client",
     "DataLossError",
     "Duration",
@@ -42,6 +45,7 @@ __all__ = [
     "FailedEvent",
     "FollowOptions",
     "InvalidArgumentError",
+    "LeaseLostError",
     "LostRange",
     "NotFoundError",
     "OperationIdConflictError",

@@ -3,9 +3,12 @@
 A start_* function returns at once, and later adds a completion with `token` to `queue`.
 """
 
+from typing import Any
+
 from ._arguments import EventFields
 from .admin import ChronicleSummary, ClusterStatus, NodeDescription, StoryDescription, StorySummary
-from .results import Acknowledgement, Claim, Event, EventBatch, Verdict
+from .claims import ClaimFields, ClaimStatus, HolderFields, UpdateFields
+from .results import Acknowledgement, Event, EventBatch, Verdict
 
 __version__: str
 
@@ -67,10 +70,6 @@ class Story(EventSource):
     def writer(self, is_ordered: bool, timeout_ns: int, max_buffered_bytes: int, /) -> Writer: ...
     def append(self, event: EventFields, timeout_ns: int, /) -> Acknowledgement: ...
     def start_append(self, queue: CompletionQueue, token: int, event: EventFields, timeout_ns: int, /) -> None: ...
-    def claim(self, operation_id: str, owner: str, timeout_ns: int, /) -> Claim: ...
-    def start_claim(
-        self, queue: CompletionQueue, token: int, operation_id: str, owner: str, timeout_ns: int, /
-    ) -> None: ...
 
 class Client:
     def story(self, path: str, /) -> Story: ...
@@ -103,6 +102,20 @@ class Admin:
 def connect(
     endpoint: bytes, timeout_ns: int, ca_file: bytes, token: bytes, token_file: bytes, flush_on_signal: bool, /
 ) -> Client: ...
+def claim(story: Story, operation_id: str, owner: str, fields: ClaimFields, /) -> tuple[Any, ...]:
+    """Return the fields of a Claim, as update_claim does."""
+
+def update_claim(story: Story, holder: HolderFields, fields: UpdateFields, /) -> tuple[Any, ...]: ...
+def list_claims(story: Story, operation_ids: list[str] | None, timeout_ns: int, /) -> list[ClaimStatus]: ...
+def start_claim(
+    queue: CompletionQueue, token: int, story: Story, operation_id: str, owner: str, fields: ClaimFields, /
+) -> None: ...
+def start_claim_update(
+    queue: CompletionQueue, token: int, story: Story, holder: HolderFields, fields: UpdateFields, /
+) -> None: ...
+def start_claim_listing(
+    queue: CompletionQueue, token: int, story: Story, operation_ids: list[str] | None, timeout_ns: int, /
+) -> None: ...
 def start_wait(queue: CompletionQueue, token: int, future: AppendFuture, /) -> None: ...
 def read_columns(reader: Reader, /) -> tuple[int, list[list[bytes | None]], Verdict | None]:
     """Return the next rows of a scan: their count, the Arrow buffers of each column, and at the end the verdict."""

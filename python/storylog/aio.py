@@ -17,6 +17,7 @@ from ._arguments import (
     convert_optional_duration,
 )
 from ._async_admin import Admin
+from ._async_claims import Claim, StoryClaims
 from ._connection import Connection, Credentials, FilePath
 from ._dispatcher import Dispatcher
 from ._reading import (
@@ -26,9 +27,9 @@ from ._reading import (
     make_replay_result,
 )
 from .errors import merge_failed_events
-from .results import Acknowledgement, Claim, Event, EventBatch, ProgressMark, ReplayResult
+from .results import Acknowledgement, Event, EventBatch, ProgressMark, ReplayResult
 
-__all__ = ["Admin", "AppendFuture", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
+__all__ = ["Admin", "AppendFuture", "Claim", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
 
 _Item = TypeVar("_Item")
 # asyncio.run turns Ctrl-C into a cancellation.
@@ -144,7 +145,7 @@ class Writer:
                 await self.flush()
 
 
-class Story(EventSource):
+class Story(EventSource, StoryClaims):
     """One story. The first append creates it and its chronicle."""
 
     def __init__(self, dispatcher: Dispatcher, path: str) -> None:
@@ -169,13 +170,6 @@ class Story(EventSource):
         event = convert_event(payload, kind, run_id, operation_id, timestamp)
         result: Awaitable[Acknowledgement] = self._dispatcher.start_operation(
             self._story.start_append, event, convert_duration("timeout", timeout)
-        )
-        return await result
-
-    async def claim(self, operation_id: str, owner: str, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Claim:
-        """Append an event that is unique to this call, so that one call per `operation_id` wins."""
-        result: Awaitable[Claim] = self._dispatcher.start_operation(
-            self._story.start_claim, operation_id, owner, convert_duration("timeout", timeout)
         )
         return await result
 

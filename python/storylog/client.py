@@ -22,8 +22,9 @@ from ._reading import (
     make_replay_result,
 )
 from .admin import Admin
+from .claims import StoryClaims
 from .errors import merge_failed_events
-from .results import Acknowledgement, Claim, Event, ProgressMark, ReplayResult
+from .results import Acknowledgement, Event, ProgressMark, ReplayResult
 
 _Item = TypeVar("_Item")
 
@@ -113,7 +114,7 @@ class Writer:
                 self.flush()
 
 
-class Story(EventSource):
+class Story(EventSource, StoryClaims):
     """One story. The first append creates it and its chronicle."""
 
     def __init__(self, connection: Connection, path: str) -> None:
@@ -141,10 +142,6 @@ class Story(EventSource):
         """
         event = convert_event(payload, kind, run_id, operation_id, timestamp)
         return self._story.append(event, convert_duration("timeout", timeout))
-
-    def claim(self, operation_id: str, owner: str, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> Claim:
-        """Append an event of kind "claim" that is unique to this call, so that one call per `operation_id` wins."""
-        return self._story.claim(operation_id, owner, convert_duration("timeout", timeout))
 
     def writer(
         self,

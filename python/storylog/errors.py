@@ -91,6 +91,12 @@ class PermissionDeniedError(StorylogError):
     code = "PERMISSION_DENIED"
 
 
+class LeaseLostError(StorylogError):
+    """The caller does not hold the claim: it was taken over, released or finished."""
+
+    code = "LEASE_LOST"
+
+
 ERROR_CLASSES = {error_class.code: error_class for error_class in StorylogError.__subclasses__()}
 
 

@@ -2,10 +2,8 @@
 
 import argparse
 import asyncio
-import contextlib
 import json
 import sys
-from collections.abc import Iterable, Iterator
 from typing import Annotated, Any
 
 from mcp.server.fastmcp import FastMCP
@@ -15,32 +13,14 @@ from pydantic import Field
 
 from . import aio
 from ._arguments import encode_json
+from ._mcp_claims import ClaimTools
+from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors, encode_lost_ranges
 from ._native import format_event_json, format_timestamp, format_verdict_json, resolve_time
 from ._reading import ReplayOptions
-from .errors import DataLossError, InvalidArgumentError, StorylogError
-from .results import Event, LostRange
+from .errors import InvalidArgumentError, StorylogError
+from .results import Event
 
-_MAX_EVENTS_BYTES = 64 << 10  # Of the JSON of one reply's events.
-_PREVIEW_CHARACTER_COUNT = 4096  # A multiple of 4, so that it also cuts base64 correctly.
 _MAX_STORY_COUNT = 200
-
-
-def _encode_lost_ranges(ranges: Iterable[LostRange]) -> dict[str, Any]:
-    items = [
-        {"story": path, "start": format_timestamp(start), "end": format_timestamp(end)} for path, start, end in ranges
-    ]
-    return {"lost_ranges": items} if items else {}
-
-
-@contextlib.contextmanager
-def _convert_errors() -> Iterator[None]:
-    try:
-        yield
-    except StorylogError as error:
-        fields: dict[str, Any] = {"error": error.code, "message": str(error), "operation_id": error.operation_id}
-        if isinstance(error, DataLossError):
-            fields |= _encode_lost_ranges(error.lost_ranges)
-        raise ToolError(encode_json(fields)) from error
 
 
 class _EventPage:
@@ -57,13 +37,13 @@ class _EventPage:
             return
         fields = {name: value for name, value in json.loads(format_event_json(event)).items() if value is not None}
         self._size_bytes += len(encode_json(fields).encode()) + 1
-        if self._size_bytes <= _MAX_EVENTS_BYTES and len(self.events) < self._max_event_count:
+        if self._size_bytes <= MAX_REPLY_BYTES and len(self.events) < self._max_event_count:
             self.events.append(fields)
             return
         self.truncated_event = event
         if not self.events:
             name = "payload" if "payload" in fields else "payload_base64"
-            self.events.append(fields | {name: fields[name][:_PREVIEW_CHARACTER_COUNT], "payload_truncated": True})
+            self.events.append(fields | {name: fields[name][:PREVIEW_CHARACTER_COUNT], "payload_truncated": True})
 
     def encode_reply(self, verdict: dict[str, Any], pins_end: bool = False) -> str:
         reply = verdict | {"truncated": self.truncated_event is not None}
@@ -90,7 +70,7 @@ class _Tools:
 
         If `truncated` is true, call again with `after` set to the last path.
         """
-        with _convert_errors():
+        with convert_errors():
             stories = await self._client.admin().list_stories(chronicle or None)
         paths = [story.path for story in stories if story.path > after]
         return encode_json({"truncated": len(paths) > _MAX_STORY_COUNT, "stories": paths[:_MAX_STORY_COUNT]})
@@ -100,7 +80,7 @@ class _Tools:
 
         A repeated `operation_id` stores nothing new. After OUTCOME_UNKNOWN, retry with the id in the error.
         """
-        with _convert_errors():
+        with convert_errors():
             ack = await self._client.story(story).append(
                 payload, kind=kind, run_id=run_id, operation_id=operation_id or None
             )
@@ -134,7 +114,7 @@ class _Tools:
         if after and not start:
             raise ToolError("`after` needs the `start` of the same next_page")
         page = _EventPage(max_events)
-        with _convert_errors():
+        with convert_errors():
             source = self._client.stories([path])
             options = ReplayOptions(
                 kinds=kinds, run_ids=run_ids, last=last, latest=latest, operation_ids=operation_ids, skip_lost=skip_lost
@@ -146,7 +126,7 @@ class _Tools:
                     page.add_event(event)
                     # After a provisional event, only the scan's verdict has complete_through.
                     if page.truncated_event and not (event.provisional or last or latest):
-                        return page.encode_reply(_encode_lost_ranges(stream.lost_ranges))
+                        return page.encode_reply(encode_lost_ranges(stream.lost_ranges))
                 return page.encode_reply(json.loads(format_verdict_json(stream.verdict)), pins_end=bool(last or latest))
 
 
@@ -163,7 +143,7 @@ class _StrictServer(FastMCP):
         for tool in await self.list_tools():
             parameters = tool.inputSchema["properties"]
             if tool.name == name and (unknown_names := sorted(arguments.keys() - parameters.keys())):
-                with _convert_errors():
+                with convert_errors():
                     raise InvalidArgumentError(
                         f"unknown argument {unknown_names[0]!r}; {name} takes {', '.join(parameters)}"
                     )
@@ -178,6 +158,10 @@ async def _serve_tools(endpoint: str | None) -> None:
         server.add_tool(tools.list_stories, annotations=read_only, structured_output=False)
         server.add_tool(tools.append, annotations=ToolAnnotations(destructiveHint=False), structured_output=False)
         server.add_tool(tools.replay, annotations=read_only, structured_output=False)
+        claims = ClaimTools(client)
+        for tool in (claims.claim, claims.renew_claim, claims.release_claim, claims.finish_claim):
+            server.add_tool(tool, annotations=ToolAnnotations(destructiveHint=False), structured_output=False)
+        server.add_tool(claims.list_claims, annotations=read_only, structured_output=False)
         await server.run_stdio_async()
 
 

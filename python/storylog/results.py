@@ -21,20 +21,6 @@ class Acknowledgement:
 
 
 @dataclass(frozen=True)
-class Claim:
-    """The result of a claim. Its truth value is `won`."""
-
-    won: bool
-    """True for at most one call per operation id, even among calls with the same owner."""
-    owner: str
-    """The owner that the winning call named."""
-    timestamp: int
-
-    def __bool__(self) -> bool:
-        return self.won
-
-
-@dataclass(frozen=True)
 class FailedEvent:
     """An event that a writer could not confirm, with everything needed to append it again."""
 

@@ -26,6 +26,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "UNAUTHENTICATED";
     case ErrorCode::kPermissionDenied:
       return "PERMISSION_DENIED";
+    case ErrorCode::kLeaseLost:
+      return "LEASE_LOST";
   }
   return "UNRECOGNIZED_ERROR";
 }

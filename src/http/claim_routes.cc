@@ -1,26 +1,13 @@
-#include "client/write/claim.h"
+#include "client/claims/claim_operation.h"
 #include "http/routes.h"
+#include "json/claim_json.h"
 #include "json/json_forms.h"
 #include "json/line_splitter.h"
-#include "json/object_scanner.h"
 
 namespace storylog::http {
 namespace {
 
-constexpr size_t kMaxBodyBytes = 64 * kKiB;
-
-Result<void> decode_claim(std::string_view text, ClaimRequest& request) {
-  const Error error{ErrorCode::kInvalidArgument, R"(a claim has exactly the strings "operation_id" and "owner")"};
-  Result<void> scanned = ObjectScanner().scan_object(text, [&](const JsonMember& member) -> Result<void> {
-    if (!member.is_string || (member.name != "operation_id" && member.name != "owner")) return error;
-    std::string& field = member.name == "owner" ? request.owner : request.operation_id;
-    if (!field.empty()) return make_error(ErrorCode::kInvalidArgument, "field {:?} appears twice", member.name);
-    field = member.text;
-    return {};
-  });
-  if (scanned && (request.operation_id.empty() || request.owner.empty())) return error;
-  return scanned;
-}
+constexpr size_t kMaxBodyBytes = kMiB;
 
 class ClaimHandler final : public RequestHandler {
  public:
@@ -33,10 +20,13 @@ class ClaimHandler final : public RequestHandler {
 
   void finish_body() override {
     ResponseWriter& response = call_.response;
-    const Result<void> decoded = decode_claim(remove_byte_order_mark(body_), request_);
+    const Result<void> decoded =
+        decode_claim_request(remove_byte_order_mark(body_), request_.action, request_.holder, request_.options);
     if (!decoded) return response.send_error(decoded.error());
-    operation_.emplace(call_.get_session(), std::move(request_), [&response](const ClaimResult& claim) {
+    const bool is_take = request_.action == ClaimAction::kTake;
+    operation_.emplace(call_.get_session(), std::move(request_), [&response, is_take](const ClaimResult& claim) {
       if (!claim) return response.send_error(claim.error(), encode_error_details(claim.error()));
+      if (!is_take) return response.send_json(Status::kOk, encode_claim_status(*claim));
       response.send_json(claim->won ? Status::kOk : Status::kConflict, encode_claim(*claim));
     });
   }
@@ -48,17 +38,49 @@ class ClaimHandler final : public RequestHandler {
   std::optional<ClaimOperation> operation_;
 };
 
-RouteResult start_claim(Call& call) {
-  ClaimRequest request{.story_path = call.source};
-  call.query.read_value("timeout", request.timeout);
+class ClaimListHandler final : public RequestHandler {
+ public:
+  ClaimListHandler(Call& call, std::optional<std::vector<std::string>> operation_ids, Duration timeout)
+      : listing_(call.get_session(), call.source, std::move(operation_ids), timeout,
+                 [&response = call.response](const ClaimListResult& statuses) {
+                   if (!statuses) return response.send_error(statuses.error());
+                   json::array claims;
+                   for (const ClaimStatus& status : *statuses) claims.push_back(encode_claim_status(status));
+                   response.send_json(Status::kOk, {{"items", std::move(claims)}});
+                 }) {}
+
+ private:
+  ClaimListing listing_;
+};
+
+RouteResult start_claim(ClaimAction action, Call& call) {
+  ClaimRequest request{.story_path = call.source, .action = action};
+  call.query.read_value("timeout", request.options.timeout);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
   return std::make_unique<ClaimHandler>(call, std::move(request));
+}
+
+RouteResult start_listing(Call& call) {
+  Duration timeout = kDefaultTimeout;
+  call.query.read_value("timeout", timeout);
+  if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
+  std::optional operation_ids = call.query.list_values("operation_id");
+  if (operation_ids->empty()) operation_ids.reset();
+  return std::make_unique<ClaimListHandler>(call, std::move(operation_ids), timeout);
+}
+
+Route make_action_route(std::string_view path, ClaimAction action) {
+  return {"POST", path, {"timeout"}, std::bind_front(start_claim, action)};
 }
 
 }  // namespace
 
 std::vector<Route> list_claim_routes() {
-  return {{"POST", "/v1/chronicles/{chronicle}/stories/{story}/claims", {"timeout"}, start_claim}};
+  return {make_action_route("/v1/chronicles/{chronicle}/stories/{story}/claims", ClaimAction::kTake),
+          make_action_route("/v1/chronicles/{chronicle}/stories/{story}/claims/renew", ClaimAction::kRenew),
+          make_action_route("/v1/chronicles/{chronicle}/stories/{story}/claims/release", ClaimAction::kRelease),
+          make_action_route("/v1/chronicles/{chronicle}/stories/{story}/claims/finish", ClaimAction::kFinish),
+          {"GET", "/v1/chronicles/{chronicle}/stories/{story}/claims", {"operation_id", "timeout"}, start_listing}};
 }
 
 }  // namespace storylog::http

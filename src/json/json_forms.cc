@@ -76,10 +76,6 @@ json::object encode_progress_mark(const EventBatch& batch) {
   return object;
 }
 
-json::object encode_claim(const Claim& claim) {
-  return {{"won", claim.won}, {"owner", claim.owner}, {"timestamp", format_timestamp(claim.timestamp)}};
-}
-
 json::object encode_error(const Error& error, const json::object& details) {
   json::object object{{"error", get_error_name(error.code)}, {"message", error.message}};
   add_lost_ranges(object, error.lost_ranges);

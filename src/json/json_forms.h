@@ -18,7 +18,6 @@ std::string serialize_json(const json::object& object);
 json::array encode_lost_ranges(const std::vector<LostRange>& ranges);
 json::object encode_verdict(const Verdict& verdict);
 json::object encode_progress_mark(const EventBatch& batch);
-json::object encode_claim(const Claim& claim);
 // Returns {"error": ..., "message": ...} with the members of `details`.
 json::object encode_error(const Error& error, const json::object& details = {});
 // Returns the members that the JSON form of `error` has besides "error" and "message".

@@ -95,11 +95,14 @@ struct AppendRequest {
   bool waits_for_tick = false;
   uint64_t dictionary_hash = 0;     // Of the writer's dictionary, or 0. If the request is compressed, it uses that one.
   bool accepts_dictionary = false;  // The reply may have another one.
+  // If set, a new event is refused with kExpired unless the story has kept every id from this time on. The epoch
+  // stands for the story's creation, and any other time before that is refused too.
+  std::optional<Timestamp> required_ids_from;
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
                   (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
-                  (30, dictionary_hash), (31, accepts_dictionary))
+                  (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from))
 };
 
 }  // namespace storylog

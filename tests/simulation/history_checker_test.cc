@@ -94,7 +94,7 @@ TEST_F(HistoryCheckerTest, DetectsStaleNow) {
 
 TEST_F(HistoryCheckerTest, DetectsSecondClaimWinner) {
   for (const char* owner : {"first", "second"})
-    history.claims.push_back({"c/s", "1", owner, Claim{true, owner, make_timestamp(1)}});
+    history.claims.push_back({"c/s", "1", owner, ClaimOutcome{true, owner, make_timestamp(1)}});
   expect_violation("one winner");
 }
 

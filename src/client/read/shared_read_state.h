@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/claims/claim_view.h"
 #include "client/read/partition_feed.h"
 
 namespace storylog {
@@ -17,6 +18,7 @@ struct SharedReadState {
   uint64_t last_id = 0;             // Of a read or a feed.
   std::map<Address, FollowStream> streams;
   std::map<PartitionId, PartitionFeed> feeds;
+  client::ClaimCache claims;
 };
 
 }  // namespace storylog

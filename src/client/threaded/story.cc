@@ -1,7 +1,6 @@
 #include "client/threaded/client_thread.h"
 #include "client/threaded/process_exit.h"
 #include "client/threaded/write_buffer.h"
-#include "client/write/claim.h"
 #include "storylog/client.h"
 
 namespace storylog {
@@ -26,26 +25,6 @@ void Story::append(const NewEvent& event, Duration timeout, AppendCallback callb
   if (buffer_->has_capacity()) return buffer_->add_event(event, timeout, std::move(callback));
   callback(make_refusal(event, make_error(ErrorCode::kOverloaded, "pending appends to story {:?} exceed {} bytes",
                                           paths_.front(), kDirectAppendOptions.max_buffered_bytes)));
-}
-
-ClaimResult Story::claim(std::string operation_id, std::string owner, Duration timeout) const {
-  return thread_->wait_for_callback<Claim, AppendError>(
-      [&](const ClaimCallback& callback) { claim(std::move(operation_id), std::move(owner), timeout, callback); });
-}
-
-void Story::claim(std::string operation_id, std::string owner, Duration timeout, const ClaimCallback& callback) const {
-  client::ClientLoop& loop = *thread_->get_loop();
-  const ClaimRequest request{paths_.front(), std::move(operation_id), std::move(owner), timeout};
-  const Result<void> posted = loop.post_task([&loop, request, callback] {
-    const uint64_t id = loop.allocate_object_id();
-    const auto write = loop.begin_write([&loop, id] { loop.get_object<ClaimOperation>(id).cancel_claim(); });
-    loop.get_or_create_object<ClaimOperation>(id, request, [&loop, id, write, callback](ClaimResult result) {
-      callback(std::move(result));
-      loop.release_object(id);
-      loop.end_write(write);
-    });
-  });
-  if (!posted) callback(AppendError{posted.error(), request.operation_id});
 }
 
 Writer Story::writer(const WriterOptions& options) const {

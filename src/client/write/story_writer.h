@@ -18,6 +18,7 @@ struct StoryWriterOptions {
   bool waits_for_tick = false;  // Small batches are sent at the tick of a busy keeper. See flush_events.
   // Receives each failed event whose append has `reports_failure`, before its callback. It must not use the writer.
   std::function<void(const EventView&, const AppendError&)> on_failure;
+  std::optional<Timestamp> required_ids_from;  // See AppendRequest.
 };
 
 // Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs.

@@ -17,6 +17,7 @@ Status get_error_status(ErrorCode code) {
     case ErrorCode::kNotFound:
       return Status::kNotFound;
     case ErrorCode::kOperationIdConflict:
+    case ErrorCode::kLeaseLost:
       return Status::kConflict;
     case ErrorCode::kExpired:
       return Status::kGone;

@@ -257,6 +257,10 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   const AppendCall& call = append.get_call();
   ClusterClock& cluster_clock = partition_.keeper.node.clock;
   if (!require_id_horizon(append, shard, partition_clock)) return 0ns;
+  if (const Result<void> kept = append.check_required_ids(shard); !kept) {
+    call.responder.send_error(kept.error());
+    return 0ns;
+  }
   const Timestamp required_clock = std::max(call.request.min_timestamp, shard.record.min_stamp - 1ns);
   const bool may_store = partition_clock <= call.request.deadline;
 

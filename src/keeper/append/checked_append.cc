@@ -103,6 +103,15 @@ Result<void> CheckedAppend::validate_id_horizon(const StoredShard& shard, Timest
   return make_error(ErrorCode::kUnavailable, "the operation ids of the events before {} have expired", expired_through);
 }
 
+Result<void> CheckedAppend::check_required_ids(const StoredShard& shard) const {
+  if (!call_.request.required_ids_from) return {};
+  const Timestamp created_at = shard.record.story.created_at;
+  const Timestamp required_from = *call_.request.required_ids_from;
+  const Timestamp kept_from = std::max(created_at, id_check_.get_min_id_horizon(shard));
+  if (kept_from <= (required_from == Timestamp() ? created_at : required_from) || !has_new_event(shard)) return {};
+  return make_error(ErrorCode::kExpired, "the operation ids of the events before {} have expired", kept_from);
+}
+
 const IdRecord* CheckedAppend::find_original(const StoredShard& shard, size_t index) const {
   return id_check_.find_original(shard, id_check_.get_ids()[index]);
 }

@@ -49,6 +49,9 @@ class CheckedAppend {
   // Checks AppendRequest::id_horizon. `closed_through` is the shard's.
   Result<void> validate_id_horizon(const StoredShard& shard, Timestamp closed_through) const;
 
+  // Checks AppendRequest::required_ids_from.
+  Result<void> check_required_ids(const StoredShard& shard) const;
+
   // Return whether an event that is not stored yet exists, and whether one needs a keeper stamp.
   bool has_new_event(const StoredShard& shard) const;
   bool needs_stamp(const StoredShard& shard) const;

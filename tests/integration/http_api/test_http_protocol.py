@@ -32,7 +32,7 @@ def test_openapi_file_lists_exactly_the_routes(api):
         (MISSING_STORY_URL, 404, "http-missing/story"),
         (make_story_url("http-missing", "follow"), 404, "http-missing/story"),
         (make_story_url("http-missing", "follow?cursor=x"), 400, "cursor"),
-        (make_story_url("http-missing", "claims"), 405, "takes POST"),
+        (make_story_url("http-missing", "claims/renew"), 405, "takes POST"),
         (MISSING_STORY_URL + "?kinds=a", 400, 'unknown parameter "kinds"'),
         (MISSING_STORY_URL + "?wait=5", 400, "parameter wait"),
         (MISSING_STORY_URL + "?tier=disk", 400, "parameter tier"),

@@ -45,7 +45,9 @@ def test_appends_lists_and_replays(run_session, story, chronicle_name):
     payload = '{"score": 0.930, "seed": 12345678901234567890}'
 
     async def use_session(session):
-        assert {tool.name for tool in (await session.list_tools()).tools} == {"list_stories", "append", "replay"}
+        names = {tool.name for tool in (await session.list_tools()).tools}
+        claim_names = {"claim", "renew_claim", "release_claim", "finish_claim", "list_claims"}
+        assert names == {"list_stories", "append", "replay"} | claim_names
         for is_duplicate in [False, True]:
             ack = await call_tool(session, "append", story=story.path, payload=payload, operation_id="null")
             assert (ack["duplicate"], ack["operation_id"]) == (is_duplicate, "null")
@@ -129,3 +131,28 @@ def test_refuses_unknown_arguments_and_times_in_seconds(run_session, story):
 
     run_session(use_session)
     assert len(story.replay().events) == 1
+
+
+def test_claims_renews_finishes_and_lists(run_session, story):
+    since = storylog.format_timestamp(story.append("", kind="probe").timestamp)
+    other_ids = [f"other-{index:02}" for index in range(20)]
+    for operation_id in other_ids:
+        story.claim(operation_id, "other", payload="x" * 5000)
+    call = {"story": story.path, "operation_id": "launch", "owner": "agent"}
+
+    async def use_session(session):
+        assert (await call_tool(session, "claim", **call, unchanged_since=since, kinds=["probe"]))["stale"]
+        first = await call_tool(session, "claim", **call, lease=600, payload='{"rate": 1}')
+        assert (first["won"], first["payload"]) == (True, '{"rate": 1}')
+        renewed = await call_tool(session, "renew_claim", **call, generation=1, lease="1h")
+        assert renewed["expires_at"] > first["expires_at"]
+        await call_tool(session, "release_claim", **call, generation=1)
+        assert (await call_tool(session, "claim", **call))["generation"] == 2
+        assert "LEASE_LOST" in (await session.call_tool("finish_claim", call | {"generation": 1})).content[0].text
+        finished = await call_tool(session, "finish_claim", **call, generation=2, result="0.93")
+        page = await call_tool(session, "list_claims", story=story.path)
+        rest = await call_tool(session, "list_claims", story=story.path, after=page["claims"][-1]["operation_id"])
+        assert (page["claims"][0], page["truncated"], rest["truncated"]) == (finished, True, False)
+        assert [claim["operation_id"] for claim in page["claims"] + rest["claims"]] == ["launch", *other_ids]
+
+    run_session(use_session)

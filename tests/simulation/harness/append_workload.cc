@@ -142,11 +142,11 @@ void AppendWorkload::start_random_claim() {
 void AppendWorkload::start_claim(const std::string& story, const std::string& operation_id) {
   ClaimCall& call =
       history_.claims.emplace_back(ClaimCall{story, operation_id, fmt::format("owner-{}", history_.claims.size())});
-  claims_.try_emplace(call.owner, client_.session, ClaimRequest{call.story, call.operation_id, call.owner},
+  claims_.try_emplace(call.owner, client_.session, ClaimRequest{call.story, {call.operation_id, call.owner}},
                       [this, &call](const ClaimResult& result) {
                         if (result) {
                           STORYLOG_COVER("workload.claim_decided");
-                          call.claim = *result;
+                          call.claim = {result->won, result->owner, result->timestamp};
                           STORYLOG_LOG(kDebug, "claim story={} id={} owner={} has winner={} timestamp={}", call.story,
                                        call.operation_id, call.owner, result->owner, result->timestamp);
                         } else {

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "client/write/claim.h"
+#include "client/claims/claim_operation.h"
 #include "client/write/story_writer.h"
 #include "simulation/harness/client_context.h"
 

@@ -15,6 +15,7 @@ struct WorkloadState {
   History history;
   std::vector<std::string> payloads;    // Of `history.appends`, for retries.
   std::set<std::string> removed_nodes;  // The operator has started to remove them.
+  std::set<std::string> finished_leases;
   size_t race_count = 0;
   bool are_drains_suspended = false;
   // Once set, clients start no more calls, and followers stop after they pass this cluster time.

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/hash.h"
-#include "storylog/event.h"
+#include "storylog/claim.h"
 
 namespace storylog::simulation {
 
@@ -47,12 +47,38 @@ struct AppendCall {
   bool is_duplicate = false;
 };
 
+struct ClaimOutcome {
+  bool won = false;
+  std::string owner;
+  Timestamp timestamp;
+};
+
+// A claim without a lease or a condition.
 struct ClaimCall {
   std::string story;
   std::string operation_id;
   std::string owner;  // Unique to the call.
-  std::optional<Claim> claim;
+  std::optional<ClaimOutcome> claim;
   std::optional<Error> error;
+};
+
+struct LeaseCall {
+  size_t index = 0;
+  std::string story;
+  std::string operation_id;           // No other story has it.
+  std::optional<ClaimAction> action;  // Absent for a listing.
+  std::string owner;
+  uint64_t generation = 0;
+  std::optional<Duration> lease;
+  std::optional<Timestamp> unchanged_since;
+  std::vector<std::string> kinds;
+  std::optional<std::string> payload;  // Of a take or a finish. Unique to the call.
+  Timestamp call_time;
+  Timestamp return_time = Timestamp::max();
+  std::optional<ClaimStatus> status;
+  bool won = false;
+  bool stale = false;
+  Error error{ErrorCode::kOutcomeUnknown, "the call did not return"};  // Applies if there is no status.
 };
 
 struct ReadEvent {
@@ -81,6 +107,7 @@ struct ReadCall {
 struct History {
   std::deque<AppendCall> appends;
   std::deque<ClaimCall> claims;
+  std::deque<LeaseCall> leases;
   std::deque<ReadCall> reads;
   std::set<std::string> deleted_stories;        // Their deletion was requested, with any outcome.
   std::set<std::string> recreated_stories;      // Likewise for their explicit creation.

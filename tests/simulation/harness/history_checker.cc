@@ -8,6 +8,7 @@
 
 #include "clock/saved_time.h"
 #include "core/format.h"
+#include "simulation/harness/lease_checker.h"
 
 namespace storylog::simulation {
 namespace {
@@ -62,6 +63,7 @@ class HistoryChecker {
     check_uniqueness();
     for (const AppendCall& call : history_.appends) check_append(call);
     check_claims();
+    check_lease_calls();
     for (const StoredEvent& event : final_events_) check_origin(event);
     check_writer_order();
     for (const ReadCall& read : history_.reads) {
@@ -189,7 +191,7 @@ class HistoryChecker {
     }
     for (const ClaimCall& call : history_.claims) {
       if (!call.claim) continue;
-      const Claim& claim = *call.claim;
+      const ClaimOutcome& claim = *call.claim;
       const OperationKey key(call.story, call.operation_id);
       const bool is_stored = find_event(key, claim.timestamp) != nullptr || !has_final_replay(call.story);
       // The uniqueness check requires that the earlier claim's event is lost.
@@ -205,7 +207,16 @@ class HistoryChecker {
     }
   }
 
+  void check_lease_calls() {
+    for (const LeaseCall& call : history_.leases) {
+      if (!call.status && (call.error.code != ErrorCode::kLeaseLost || call.generation == 0))
+        check_append_error(call.story, call.operation_id, call.error);
+    }
+    std::ranges::copy(check_leases(history_, final_events_), std::back_inserter(violations_));
+  }
+
   void check_origin(const StoredEvent& event) {
+    if (std::ranges::any_of(history_.leases, [&](const LeaseCall& call) { return is_claim_step(event, call); })) return;
     const auto may_have_stored = [&](const AppendCall* call) {
       return !is_refusal(call->error) && call->story == event.story && call->content == event.content &&
              (call->operation_id.empty() || call->operation_id == event.operation_id) &&

@@ -130,6 +130,7 @@ Scenario draw_scenario(SeededRandom& random) {
   if (random.draw_bool(0.4)) draw_machines(random, scenario);
   if (scenario.node_options.coordinator.acceptance_window == 0s && random.draw_bool(0.8))
     scenario.supplied_timestamp_delay = random.draw_duration({0s, scenario.fault_phase_duration * 3 / 2});
+  scenario.has_leases = random.draw_bool();
   return scenario;
 }
 

@@ -37,6 +37,7 @@ struct Scenario {
   bool has_permanent_follows = false;
   bool has_resharding = false;
   bool has_drains = false;
+  bool has_leases = false;
   // The first stories are resharded often, and several writers send them the same operation id at about the same time.
   size_t contended_story_count = 0;
 

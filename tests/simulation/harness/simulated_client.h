@@ -2,6 +2,7 @@
 
 #include "simulation/harness/admin_workload.h"
 #include "simulation/harness/append_workload.h"
+#include "simulation/harness/lease_workload.h"
 #include "simulation/harness/read_workload.h"
 
 namespace storylog::simulation {
@@ -13,6 +14,7 @@ struct SimulatedClient {
 
   ClientContext context;
   AppendWorkload appends{context};
+  LeaseWorkload leases{context};
   ReadWorkload reads{context};
   AdminWorkload administration{context};
 };

@@ -127,7 +127,7 @@ Result<void> Simulation::drain_clients() {
   STORYLOG_LOG(kInfo, "ending the workload");
   workload_.end_timestamp = std::ranges::max_element(workload_.history.appends, {}, &AppendCall::timestamp)->timestamp;
   Result<void> drained = wait_for_clients("has an append that never returns", [](const SimulatedClient& client) {
-    return client.appends.get_pending_count() == 0;
+    return client.appends.get_pending_count() + client.leases.get_pending_count() == 0;
   });
   if (!drained) return drained;
   return wait_for_clients("has a read that never finishes",
@@ -168,7 +168,8 @@ Result<void> Simulation::replay_stories(const std::vector<std::string>& stories,
 
 uint64_t Simulation::compute_history_hash() const {
   const History& history = workload_.history;
-  return hash_recursively(history.reads, hash_recursively(history.claims, hash_recursively(history.appends, 0)));
+  const uint64_t claim_hash = hash_recursively(history.leases, hash_recursively(history.claims, 0));
+  return hash_recursively(history.reads, hash_recursively(history.appends, claim_hash));
 }
 
 }  // namespace storylog::simulation

@@ -92,10 +92,6 @@ void FakeCluster::start_keeper(size_t keeper_index) {
                   request.is_compressed ? decompress_batch(records, kMaxAppendRequestBytes)->records : records,
                   responder);
   });
-  server.register_handler<ReadShardRequest>(
-      [this](const ReadShardRequest& request, const Responder<ReadShardReply>& responder) {
-        handle_read(request, responder);
-      });
   server.register_handler<GetRouteRequest>(
       [this, keeper_index](GetRouteRequest request, const Responder<PartitionRoute>& responder) {
         const Task reply = [this, request, responder] { responder.send_reply(get_route(request.partition)); };
@@ -174,19 +170,6 @@ AppendOutcome FakeCluster::store_event(const AppendRequest& request, const Event
   events.push_back({timestamp, std::string(event.operation_id), std::string(event.kind), std::string(event.run_id),
                     std::string(event.payload), request.shard});
   return {AppendStatus::kStored, 1, timestamp};
-}
-
-void FakeCluster::handle_read(const ReadShardRequest& request, const Responder<ReadShardReply>& responder) const {
-  std::string records;
-  for (const StoredEvent& event : events) {
-    const EventView view{event.timestamp, event.operation_id, event.kind, event.run_id, event.payload};
-    if (!is_before(view, request.position) && event.timestamp < request.end) append_event_record(records, view);
-  }
-  responder.send_reply({.next_position = {request.end},
-                        .closed_through = request.end,
-                        .epoch = epoch_,
-                        .cluster_time = get_cluster_time()},
-                       SharedBytes(std::move(records)));
 }
 
 }  // namespace storylog

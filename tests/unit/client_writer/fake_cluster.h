@@ -62,7 +62,6 @@ struct FakeCluster {
                      const Responder<AppendReply>& responder);
   std::optional<Rejection> check_request(const AppendRequest& request);
   AppendOutcome store_event(const AppendRequest& request, const EventView& event);
-  void handle_read(const ReadShardRequest& request, const Responder<ReadShardReply>& responder) const;
 
   Epoch epoch_{1};
   size_t leader_index_ = 0;

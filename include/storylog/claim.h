@@ -1,0 +1,70 @@
+// The options and results of claims, which decide who does a piece of work.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storylog/event.h"
+
+namespace storylog {
+
+enum class ClaimState : uint8_t {
+  kFree,      // Never won, or released.
+  kHeld,      // Its owner has no lease, or one that is running.
+  kExpired,   // The next claim call takes it over. Until then, its owner can still renew or finish it.
+  kFinished,  // It is never won again.
+};
+
+struct ClaimStatus {
+  std::string operation_id;
+  ClaimState state = ClaimState::kFree;
+  std::string owner;        // Empty if the claim is free.
+  uint64_t generation = 0;  // The number of calls that have won the claim.
+  Timestamp timestamp;      // Of the winning call's event. The epoch if the claim is free.
+  std::optional<Timestamp> expires_at;
+  std::string run_id;                  // Of the winning call.
+  std::optional<std::string> payload;  // Of the winning call, while the story retains its event.
+  std::optional<std::string> result;   // Of the call that finished the claim.
+  bool complete = true;                // False if a lost range of the story may hide a later change.
+};
+
+struct Claim : ClaimStatus {
+  bool won = false;    // True for at most one claim call per generation, even among calls with the same owner.
+  bool stale = false;  // The call lost only because of `unchanged_since`, and the claim can still be won.
+};
+
+using ClaimResult = Result<Claim, AppendError>;
+using ClaimCallback = std::function<void(ClaimResult)>;
+using ClaimListResult = Result<std::vector<ClaimStatus>>;
+
+struct ClaimOptions {
+  std::optional<Duration> lease;  // From the claim's event, and from each renewal. Without it, the claim never expires.
+  // The call wins only if the story has no event of `kinds` from this time up to the claim's own event.
+  std::optional<Timestamp> unchanged_since;
+  std::vector<std::string> kinds;  // If empty, every event counts.
+  std::string run_id;
+  std::optional<std::string> payload;
+  Duration timeout = std::chrono::seconds(10);  // Applies to each append and read of the call.
+};
+
+// Identifies a winning call. Any process that knows it can renew, release or finish the claim.
+struct ClaimHolder {
+  std::string operation_id;
+  std::string owner;
+  uint64_t generation = 0;
+};
+
+enum class ClaimAction : uint8_t { kTake, kRenew, kRelease, kFinish };
+
+struct ClaimUpdate {
+  ClaimAction action = ClaimAction::kRenew;  // Not kTake.
+  std::optional<Duration> lease;             // For kRenew: replaces the claim's lease duration.
+  std::optional<std::string> result;         // For kFinish.
+  Duration timeout = std::chrono::seconds(10);
+};
+
+}  // namespace storylog

@@ -1,0 +1,93 @@
+"""The claim tools of the MCP server. Their docstrings are the tool descriptions."""
+
+import dataclasses
+from typing import Any
+
+from . import aio
+from ._arguments import encode_json
+from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors
+from ._native import format_timestamp
+from .claims import ClaimStatus
+
+
+def _convert_status(status: ClaimStatus) -> dict[str, Any]:
+    fields = {name: value for name, value in dataclasses.asdict(status).items() if value is not None}
+    for name in fields.keys() & {"timestamp", "expires_at"}:
+        fields[name] = format_timestamp(fields[name])
+    for name in fields.keys() & {"payload", "result"}:
+        text = fields[name].decode(errors="backslashreplace")
+        fields[name] = text[:PREVIEW_CHARACTER_COUNT]
+        if len(text) > PREVIEW_CHARACTER_COUNT:
+            fields[f"{name}_truncated"] = True
+    return fields
+
+
+class ClaimTools:
+    def __init__(self, client: aio.Client) -> None:
+        self._client = client
+
+    async def claim(
+        self,
+        story: str,
+        operation_id: str,
+        owner: str,
+        lease: float | str | None = None,
+        unchanged_since: str = "",
+        kinds: list[str] | None = None,
+        run_id: str = "",
+        payload: str = "",
+    ) -> str:
+        """Claim a piece of work, such as a launch, in the story CHRONICLE/STORY. Do the work only if `won` is true.
+
+        With `lease` (seconds, or text such as "5m"), another call can take the claim over unless it is renewed in time.
+        With `unchanged_since` (a replay's `complete_through`), the call loses as `stale` if an event of `kinds` (by
+        default, any event) came first: replay, and decide again. After OUTCOME_UNKNOWN, claim again and check `owner`.
+        """
+        with convert_errors():
+            claim = await self._client.story(story).claim(
+                operation_id,
+                owner,
+                lease=lease,
+                unchanged_since=unchanged_since or None,
+                kinds=kinds,
+                run_id=run_id,
+                payload=payload or None,
+            )
+        return encode_json(_convert_status(claim))
+
+    async def renew_claim(
+        self, story: str, operation_id: str, owner: str, generation: int, lease: float | str | None = None
+    ) -> str:
+        """Start the lease of a won claim again. LEASE_LOST means that it was taken over, so stop the work."""
+        with convert_errors():
+            status = await self._client.story(story).renew_claim(operation_id, owner, generation, lease)
+        return encode_json(_convert_status(status))
+
+    async def release_claim(self, story: str, operation_id: str, owner: str, generation: int) -> str:
+        """Make a won claim free, so that another call can win it."""
+        with convert_errors():
+            status = await self._client.story(story).release_claim(operation_id, owner, generation)
+        return encode_json(_convert_status(status))
+
+    async def finish_claim(self, story: str, operation_id: str, owner: str, generation: int, result: str = "") -> str:
+        """Store the one result of a won claim, which is never won again. Fails with LEASE_LOST after a takeover."""
+        with convert_errors():
+            status = await self._client.story(story).finish_claim(operation_id, owner, generation, result or None)
+        return encode_json(_convert_status(status))
+
+    async def list_claims(self, story: str, operation_ids: list[str] | None = None, after: str = "") -> str:
+        """Tell which claims are free, held, expired or finished: those with `operation_ids`, or else all of the story.
+
+        If `truncated` is true, call again with `after` set to the last `operation_id`.
+        """
+        with convert_errors():
+            statuses = await self._client.story(story).list_claims(operation_ids and sorted(operation_ids))
+        remaining = [status for status in statuses if status.operation_id > after]
+        claims: list[dict[str, Any]] = []
+        size_bytes = 0
+        for fields in map(_convert_status, remaining):
+            size_bytes += len(encode_json(fields).encode()) + 1
+            if size_bytes > MAX_REPLY_BYTES:
+                break
+            claims.append(fields)
+        return encode_json({"truncated": len(claims) < len(remaining), "claims": claims})

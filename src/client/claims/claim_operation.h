@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/claims/claim_search.h"
+#include "client/write/story_writer.h"
+
+namespace storylog {
+
+struct ClaimRequest {
+  std::string story_path;
+  ClaimHolder holder;  // A take ignores the generation.
+  ClaimAction action = ClaimAction::kTake;
+  ClaimOptions options{};  // A renewal uses the lease, and a finish has its result as the payload.
+};
+
+ClaimRequest make_update_request(std::string story_path, ClaimHolder holder, ClaimUpdate update);
+
+// Takes, renews, releases or finishes a claim by appending its next step; see docs/internals/claims.md.
+//
+// The step has a random nonce. Only this call can have stored that content, so the step is the call's own if the
+// append succeeds, even as a duplicate. After a conflict, the call reads the claim and decides again.
+class ClaimOperation {
+ public:
+  // Destruction is allowed inside `callback`.
+  ClaimOperation(Session& session, ClaimRequest request, ClaimCallback callback);
+
+  // Makes a pending call fail soon, without waiting for replies.
+  void cancel_claim();
+
+ private:
+  enum class Phase { kReading, kAppending, kConfirming };
+
+  Result<void> validate_request() const;
+  void start_operation();
+  void start_search(client::StepNumber stored_number, std::optional<Timestamp> start);
+  void decide_take();
+  void decide_update();
+  bool is_own_step_newest() const;
+  bool is_holder() const;
+  client::ClaimStep make_next_step() const;
+  void append_step(client::ClaimStep step);
+  void handle_append_error(const client::ClaimStep& step, const AppendError& error);
+  void handle_stored_step(client::ClaimStep step);
+  void report_stored_step();
+  void fail_claim(Error error);
+  void finish_claim(ClaimResult result);
+
+  Session& session_;
+  const ClaimRequest request_;
+  ClaimCallback callback_;
+  Phase phase_ = Phase::kReading;
+  bool is_cancelled_ = false;
+  bool is_stale_ = false;  // The condition failed before the call stored a step.
+  MonotonicTime deadline_;
+  client::ClaimView view_;
+  Timestamp view_time_;  // See ClaimSnapshot::time. The epoch until the claim has been read.
+  std::optional<Timestamp> conflict_timestamp_;
+  std::unique_ptr<client::ClaimSearch> search_;
+  std::unique_ptr<client::ConditionCheck> condition_check_;
+  std::unique_ptr<StoryWriter> writer_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

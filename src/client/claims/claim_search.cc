@@ -1,0 +1,226 @@
+#include "client/claims/claim_search.h"
+
+#include <algorithm>
+
+#include "client/read/shared_read_state.h"
+#include "client/write/append_outcome.h"
+#include "core/coverage.h"
+#include "core/names.h"
+
+namespace storylog {
+namespace client {
+namespace {
+
+constexpr size_t kMaxLookupIdCount = 8192;
+constexpr size_t kMaxConditionCheckCount = 32;
+// For up to this many claims, a request costs more than its ids, so each lookup tries more numbers.
+constexpr size_t kMaxWideSearchClaimCount = 8;
+constexpr uint64_t kWideMultipleCount = 8;
+constexpr uint64_t kNarrowMultipleCount = 2;
+constexpr uint64_t kNarrowConsecutiveCount = 3;
+// The expiry advances during a search, so the numbers around an expiry this much earlier must suffice.
+constexpr Duration kMaxExpiryAdvance = 1s;
+constexpr Duration kRestartDelay = 20ms;
+
+}  // namespace
+
+ClaimSearch::ClaimSearch(Session& session, ClaimSearchRequest request, Callback<ClaimSnapshot> callback)
+    : session_(session),
+      request_(std::move(request)),
+      callback_(std::move(callback)),
+      timer_(session.get_runtime().create_timer()) {
+  session_.get_runtime().post_task(scope_.bind([this] {
+    if (const Result<void> valid = validate_request(); !valid) return finish_search(valid.error());
+    deadline_ = session_.get_runtime().get_monotonic_time() + request_.timeout;
+    start_search();
+  }));
+}
+
+Result<void> ClaimSearch::validate_request() const {
+  if (auto valid = validate_story_path(request_.story_path); !valid) return valid;
+  if (!request_.claim_ids) return validate_append({}, request_.timeout);
+  for (const std::string& claim_id : *request_.claim_ids) {
+    if (auto valid = validate_append({.operation_id = claim_id}, request_.timeout); !valid) return valid;
+  }
+  return {};
+}
+
+void ClaimSearch::start_search() {
+  entries_.clear();
+  end_.reset();
+  if (!request_.claim_ids) return start_read({.filter = {.kinds = {std::string(kClaimKind)}}});
+  for (const std::string& claim_id : *request_.claim_ids) entries_[claim_id].view.claim_id = claim_id;
+  start_lookup();
+}
+
+bool ClaimSearch::is_resolved(const Entry& entry) const {
+  if (!request_.claim_ids) return true;
+  const auto is_probed = [&](StepNumber number) { return std::ranges::binary_search(entry.probed_numbers, number); };
+  const std::optional<ClaimStep>& newest = entry.view.newest;
+  if (!newest) return is_probed(0) && expired_through_ <= entry.probed_expiry + kMaxExpiryAdvance;
+  return is_probed(newest->compute_next_number()) && is_probed(newest->take_number);
+}
+
+std::vector<StepNumber> ClaimSearch::choose_numbers(Entry& entry) {
+  std::vector<StepNumber> numbers;
+  if (entry.view.newest) {
+    add_following_numbers(*entry.view.newest, numbers);
+  } else if (entry.probed_numbers.empty()) {
+    numbers.push_back(request_.stored_number);
+    add_following_numbers({}, numbers);
+    const ClaimView* cached = session_.get_read_state().claims.find_view(request_.story_path, entry.view.claim_id);
+    if (cached != nullptr) add_following_numbers(cached->newest.value(), numbers);
+  } else {
+    for (StepNumber number = 1; number <= kLastConsecutiveStep; ++number) numbers.push_back(number);
+    add_step_numbers_around(expired_through_, end_.value(), kNarrowMultipleCount, numbers);
+    entry.probed_expiry = expired_through_;
+  }
+  std::ranges::sort(numbers);
+  numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
+  std::erase_if(numbers, [&](StepNumber number) { return std::ranges::binary_search(entry.probed_numbers, number); });
+  entry.probed_numbers.insert(entry.probed_numbers.end(), numbers.begin(), numbers.end());
+  std::ranges::sort(entry.probed_numbers);
+  return numbers;
+}
+
+void ClaimSearch::add_following_numbers(const ClaimStep& step, std::vector<StepNumber>& numbers) const {
+  const bool is_wide = entries_.size() <= kMaxWideSearchClaimCount;
+  numbers.insert(numbers.end(), {step.take_number, step.number, step.compute_next_number()});
+  if (step.number >= kLastConsecutiveStep) {
+    return add_step_numbers_around(step.timestamp, end_.value_or(session_.estimate_cluster_time()),
+                                   is_wide ? kWideMultipleCount : kNarrowMultipleCount, numbers);
+  }
+  const StepNumber last = is_wide ? kLastConsecutiveStep : step.number + kNarrowConsecutiveCount;
+  for (StepNumber number = step.number + 1; number <= std::min(last, kLastConsecutiveStep); ++number)
+    numbers.push_back(number);
+  if (step.number > 0) numbers.insert(numbers.end(), {(last + kLastConsecutiveStep) / 2, kLastConsecutiveStep});
+}
+
+void ClaimSearch::start_lookup() {
+  std::vector<std::string> step_ids;
+  for (auto& [claim_id, entry] : entries_) {
+    if (step_ids.size() >= kMaxLookupIdCount) break;
+    if (is_resolved(entry)) continue;
+    for (const StepNumber number : choose_numbers(entry)) step_ids.push_back(format_step_id(claim_id, number));
+  }
+  if (!step_ids.empty()) return start_read({.operation_ids = std::move(step_ids)});
+  for (auto& [claim_id, entry] : entries_) {
+    if (entry.view.newest && entry.view.newest->unchanged_since) unchecked_views_.push_back(&entry.view);
+  }
+  check_conditions();
+}
+
+void ClaimSearch::start_read(ReplayOptions options) {
+  options.timeout = session_.get_time_until(deadline_);
+  if (options.timeout < 1ms)
+    return finish_search(make_error(ErrorCode::kUnavailable, "reading the claim timed out after {}", request_.timeout));
+  options.start = request_.start;
+  if (end_) options.end = *end_;
+  options.wait = 0ms;        // A provisional event is committed too.
+  options.skip_lost = true;  // The keepers refuse a step that may repeat a lost one.
+  reader_ = std::make_unique<RangeReader>(session_, std::vector{request_.story_path}, std::move(options));
+  read_next_batch();
+}
+
+void ClaimSearch::read_next_batch() {
+  reader_->read_batch(
+      [this](const Result<EventBatch>& batch) { batch ? handle_batch(*batch) : handle_read_error(batch.error()); });
+}
+
+void ClaimSearch::handle_batch(const EventBatch& batch) {
+  for (const Event& event : batch.events) {
+    std::optional<ClaimStep> step = decode_step(event);
+    if (!request_.claim_ids) {
+      if (!step) continue;
+      entries_[step->claim_id].view.claim_id = step->claim_id;
+    }
+    if (!step || !entries_.contains(step->claim_id)) {
+      return finish_search(make_error(ErrorCode::kOperationIdConflict,
+                                      "operation_id {:?} belongs to an event of kind {:?} that is not a claim",
+                                      event.operation_id, event.kind));
+    }
+    ClaimView& view = entries_.at(step->claim_id).view;
+    view.add_step(std::move(*step));
+  }
+  batch.verdict ? handle_verdict(*batch.verdict) : read_next_batch();
+}
+
+void ClaimSearch::handle_verdict(const Verdict& verdict) {
+  // Without its leader, a replica may lack acknowledged steps.
+  if (end_ && !verdict.overdue_keepers.empty()) return restart_search();
+  end_ = verdict.end;
+  for (const LostRange& range : verdict.lost_ranges) lost_through_ = std::max(lost_through_, range.end);
+  session_.resolve_story({.path = request_.story_path}, request_.timeout,
+                         scope_.bind([this](const Result<StoryLayout>& layout) {
+                           if (!layout) return handle_read_error(layout.error());
+                           if (layout->expired_through > layout->story.created_at)
+                             expired_through_ = layout->expired_through;
+                           start_lookup();
+                         }));
+}
+
+void ClaimSearch::handle_read_error(const Error& error) {
+  if (error.code == ErrorCode::kExpired) return restart_search();
+  if (error.code != ErrorCode::kNotFound) return finish_search(error);
+  end_ ? restart_search() : finish_search(make_snapshot());
+}
+
+void ClaimSearch::restart_search() {
+  request_.start.reset();
+  timer_->start(kRestartDelay, [this] { start_search(); });
+}
+
+void ClaimSearch::check_conditions() {
+  for (; !unchecked_views_.empty() && condition_checks_.size() < kMaxConditionCheckCount; unchecked_views_.pop_back()) {
+    ClaimView& view = *unchecked_views_.back();
+    condition_checks_.try_emplace(view.claim_id, session_, request_.story_path, view.newest.value(), request_.timeout,
+                                  [this, &view](const auto& outcome) { handle_condition(view, outcome); });
+  }
+  if (condition_checks_.empty()) finish_search(make_snapshot());
+}
+
+void ClaimSearch::handle_condition(ClaimView& view, const Result<ConditionCheck::Outcome>& outcome) {
+  // A take whose range can no longer be read counts as valid, because its caller may have been told that it won.
+  if (!outcome && outcome.error().code != ErrorCode::kExpired && outcome.error().code != ErrorCode::kDataLoss)
+    return finish_search(outcome.error());
+  view.is_stale = outcome && outcome->is_stale;
+  if (view.is_stale) STORYLOG_COVER("claim.found_stale_take");
+  condition_checks_.erase(view.claim_id);
+  check_conditions();
+}
+
+ClaimSnapshot ClaimSearch::make_snapshot() {
+  ClaimSnapshot snapshot{.time = end_.value_or(Timestamp())};
+  for (auto& [claim_id, entry] : entries_) {
+    ClaimView& view = entry.view;
+    view.is_complete = lost_through_ <= (view.newest ? view.newest->timestamp : Timestamp());
+    session_.get_read_state().claims.insert_view(request_.story_path, view);
+    if (!request_.claim_ids) snapshot.views.push_back(std::move(view));
+  }
+  if (!request_.claim_ids) return snapshot;
+  for (const std::string& claim_id : *request_.claim_ids) snapshot.views.push_back(entries_.at(claim_id).view);
+  return snapshot;
+}
+
+void ClaimSearch::finish_search(Result<ClaimSnapshot> result) {
+  reader_.reset();
+  condition_checks_.clear();
+  std::exchange(callback_, {})(std::move(result));
+}
+
+}  // namespace client
+
+ClaimListing::ClaimListing(Session& session, std::string story_path,
+                           std::optional<std::vector<std::string>> operation_ids, Duration timeout,
+                           Callback<std::vector<ClaimStatus>> callback)
+    : search_(session, {std::move(story_path), std::move(operation_ids), timeout},
+              [callback = std::move(callback)](const Result<client::ClaimSnapshot>& snapshot) {
+                if (!snapshot) return callback(snapshot.error());
+                std::vector<ClaimStatus> statuses;
+                statuses.reserve(snapshot->views.size());
+                for (const client::ClaimView& view : snapshot->views)
+                  statuses.push_back(view.make_status(snapshot->time));
+                callback(std::move(statuses));
+              }) {}
+
+}  // namespace storylog

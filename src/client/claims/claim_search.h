@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/claims/claim_view.h"
+#include "client/claims/condition_check.h"
+
+namespace storylog {
+namespace client {
+
+struct ClaimSearchRequest {
+  std::string story_path;
+  std::optional<std::vector<std::string>> claim_ids;  // If absent, a scan of the story finds all claims.
+  Duration timeout = 10s;
+  StepNumber stored_number = 0;      // A step that is known to be stored, which shortens the search.
+  std::optional<Timestamp> start{};  // If known, a time at or before the take of the newest step.
+};
+
+struct ClaimSnapshot {
+  std::vector<ClaimView> views;  // In the order of `claim_ids`, or else sorted by id.
+  // The views have every step that was acknowledged before it, and the session's later stamps are above it. The epoch
+  // if the story does not exist.
+  Timestamp time;
+};
+
+// Finds the newest step of claims, with a number of lookups that is logarithmic in their step count, and evaluates its
+// condition. Destruction is allowed inside the callback.
+class ClaimSearch {
+ public:
+  ClaimSearch(Session& session, ClaimSearchRequest request, Callback<ClaimSnapshot> callback);
+
+ private:
+  struct Entry {
+    ClaimView view;
+    std::vector<StepNumber> probed_numbers;  // Sorted.
+    Timestamp probed_expiry;                 // The story's expiry around which a claim without a step was looked up.
+  };
+
+  Result<void> validate_request() const;
+  void start_search();
+  bool is_resolved(const Entry& entry) const;
+  std::vector<StepNumber> choose_numbers(Entry& entry);
+  void add_following_numbers(const ClaimStep& step, std::vector<StepNumber>& numbers) const;
+  void start_lookup();
+  void start_read(ReplayOptions options);
+  void read_next_batch();
+  void handle_batch(const EventBatch& batch);
+  void handle_verdict(const Verdict& verdict);
+  void handle_read_error(const Error& error);
+  void restart_search();
+  void check_conditions();
+  void handle_condition(ClaimView& view, const Result<ConditionCheck::Outcome>& outcome);
+  ClaimSnapshot make_snapshot();
+  void finish_search(Result<ClaimSnapshot> result);
+
+  Session& session_;
+  ClaimSearchRequest request_;
+  Callback<ClaimSnapshot> callback_;
+  MonotonicTime deadline_;
+  std::map<std::string, Entry> entries_;
+  std::optional<Timestamp> end_;  // Fixed by the first read, so that a busy owner cannot prolong the search.
+  Timestamp expired_through_;     // The epoch unless events of the story have expired.
+  Timestamp lost_through_;
+  std::unique_ptr<RangeReader> reader_;
+  std::vector<ClaimView*> unchecked_views_;
+  std::map<std::string, ConditionCheck> condition_checks_;  // By claim id.
+  std::unique_ptr<Timer> timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace client
+
+// Reports the status of the claims with `operation_ids`, in that order, or else of all claims of the story. Destruction
+// is allowed inside `callback`.
+class ClaimListing {
+ public:
+  ClaimListing(Session& session, std::string story_path, std::optional<std::vector<std::string>> operation_ids,
+               Duration timeout, Callback<std::vector<ClaimStatus>> callback);
+
+ private:
+  client::ClaimSearch search_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,90 @@
+#include "client/claims/claim_operation.h"
+#include "client/threaded/client_thread.h"
+#include "storylog/client.h"
+
+namespace storylog {
+namespace {
+
+void start_claim_operation(client::ClientLoop& loop, const ClaimRequest& request, const ClaimCallback& callback) {
+  const Result<void> posted = loop.post_task([&loop, request, callback] {
+    const uint64_t id = loop.allocate_object_id();
+    const auto write = loop.begin_write([&loop, id] { loop.get_object<ClaimOperation>(id).cancel_claim(); });
+    loop.get_or_create_object<ClaimOperation>(id, request, [&loop, id, write, callback](ClaimResult result) {
+      callback(std::move(result));
+      loop.release_object(id);
+      loop.end_write(write);
+    });
+  });
+  if (!posted) callback(AppendError{posted.error(), request.holder.operation_id});
+}
+
+}  // namespace
+
+ClaimResult Story::claim(std::string operation_id, std::string owner, ClaimOptions options) const {
+  return thread_->wait_for_callback<Claim, AppendError>([&](const ClaimCallback& callback) {
+    claim(std::move(operation_id), std::move(owner), std::move(options), callback);
+  });
+}
+
+void Story::claim(std::string operation_id, std::string owner, ClaimOptions options,
+                  const ClaimCallback& callback) const {
+  start_claim_operation(
+      *thread_->get_loop(),
+      {paths_.front(), {std::move(operation_id), std::move(owner)}, ClaimAction::kTake, std::move(options)}, callback);
+}
+
+ClaimResult Story::claim(std::string operation_id, std::string owner, Duration timeout) const {
+  return claim(std::move(operation_id), std::move(owner), ClaimOptions{.timeout = timeout});
+}
+
+void Story::claim(std::string operation_id, std::string owner, Duration timeout, const ClaimCallback& callback) const {
+  claim(std::move(operation_id), std::move(owner), ClaimOptions{.timeout = timeout}, callback);
+}
+
+ClaimResult Story::renew_claim(ClaimHolder holder, std::optional<Duration> lease) const {
+  return update_claim(std::move(holder), {.action = ClaimAction::kRenew, .lease = lease});
+}
+
+ClaimResult Story::release_claim(ClaimHolder holder) const {
+  return update_claim(std::move(holder), {.action = ClaimAction::kRelease});
+}
+
+ClaimResult Story::finish_claim(ClaimHolder holder, std::optional<std::string> result) const {
+  return update_claim(std::move(holder), {.action = ClaimAction::kFinish, .result = std::move(result)});
+}
+
+ClaimResult Story::update_claim(ClaimHolder holder, ClaimUpdate update) const {
+  return thread_->wait_for_callback<Claim, AppendError>(
+      [&](const ClaimCallback& callback) { update_claim(std::move(holder), std::move(update), callback); });
+}
+
+void Story::update_claim(ClaimHolder holder, ClaimUpdate update, const ClaimCallback& callback) const {
+  if (update.action == ClaimAction::kTake) {
+    return callback(
+        AppendError{{ErrorCode::kInvalidArgument, "action is kTake; call claim instead"}, holder.operation_id});
+  }
+  start_claim_operation(*thread_->get_loop(), make_update_request(paths_.front(), std::move(holder), std::move(update)),
+                        callback);
+}
+
+ClaimListResult Story::list_claims(std::optional<std::vector<std::string>> operation_ids, Duration timeout) const {
+  return thread_->wait_for_callback<std::vector<ClaimStatus>>(
+      [&](auto callback) { list_claims(std::move(operation_ids), timeout, std::move(callback)); });
+}
+
+void Story::list_claims(std::optional<std::vector<std::string>> operation_ids, Duration timeout,
+                        std::function<void(ClaimListResult)> callback) const {
+  thread_->start_operation<std::vector<ClaimStatus>>(
+      [&loop = *thread_->get_loop(), path = paths_.front(), operation_ids = std::move(operation_ids), timeout](
+          Session&, const Callback<std::vector<ClaimStatus>>& on_result) {
+        const uint64_t id = loop.allocate_object_id();
+        loop.get_or_create_object<ClaimListing>(id, path, operation_ids, timeout,
+                                                [&loop, id, on_result](ClaimListResult result) {
+                                                  on_result(std::move(result));
+                                                  loop.release_object(id);
+                                                });
+      },
+      std::move(callback));
+}
+
+}  // namespace storylog

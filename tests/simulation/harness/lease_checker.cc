@@ -1,0 +1,168 @@
+#include "simulation/harness/lease_checker.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "client/claims/claim_step.h"
+#include "core/format.h"
+
+namespace storylog::simulation {
+namespace {
+
+// The generation, whether it has ended, and its expiry. It never decreases, since no renewal shortens a lease.
+using Progress = std::tuple<uint64_t, bool, Timestamp>;
+
+// For kLeaseLost, the result is a lower bound.
+std::optional<Progress> get_progress(const LeaseCall& call) {
+  if (call.error.code == ErrorCode::kLeaseLost) return Progress(call.generation, true, {});
+  if (!call.status) return std::nullopt;
+  const bool has_ended = call.status->state == ClaimState::kFree || call.status->state == ClaimState::kFinished;
+  return Progress(call.status->generation, has_ended, call.status->expires_at.value_or(Timestamp()));
+}
+
+bool may_have_succeeded(const LeaseCall& call, ClaimAction action) {
+  return call.action == action && (call.status ? call.won : call.error.code == ErrorCode::kOutcomeUnknown);
+}
+
+// Checks the calls of one claim.
+class LeaseChecker {
+ public:
+  LeaseChecker(const History& history, const std::set<StoredEvent>& events, const std::vector<const LeaseCall*>& calls,
+               std::vector<std::string>& violations)
+      : history_(history), events_(events), calls_(calls), violations_(violations) {}
+
+  void check_calls() {
+    for (const LeaseCall* call : calls_) {
+      if (call->status && call->status->state != ClaimState::kFree) check_winner(*call, *call->status);
+    }
+    for (const LeaseCall* call : calls_) {
+      if (!call->status) continue;
+      if (!history_.may_lose_data) check_freshness(*call);
+      if (call->status->expires_at) check_takeover(*call, *call->status, *call->status->expires_at);
+      if (call->status->state == ClaimState::kFinished) check_result(*call, *call->status);
+      if (call->won && call->action != ClaimAction::kTake) check_update(*call, *call->status);
+      if (call->stale && history_.has_final_replay && !has_matching_event(*call, Timestamp::max()))
+        report_violation("unchanged since: no event explains", *call);
+    }
+    check_step_count();
+  }
+
+ private:
+  void report_violation(std::string_view problem, const LeaseCall& call) {
+    violations_.push_back(fmt::format("{} {}", problem, describe_call(call)));
+  }
+
+  const LeaseCall* find_call(const auto& predicate) const {
+    const auto call = std::ranges::find_if(calls_, [&](const LeaseCall* other) { return predicate(*other); });
+    return call == calls_.end() ? nullptr : *call;
+  }
+
+  bool has_matching_event(const LeaseCall& take, Timestamp end) const {
+    if (!take.unchanged_since || *take.unchanged_since >= end) return false;
+    return std::any_of(events_.lower_bound({*take.unchanged_since}), events_.lower_bound({end}),
+                       [&](const StoredEvent& event) {
+                         return event.story == take.story &&
+                                (take.kinds.empty() || std::ranges::count(take.kinds, event.content.kind) > 0);
+                       });
+  }
+
+  void check_winner(const LeaseCall& call, const ClaimStatus& status) {
+    if (history_.may_lose_data && !call.won) return;  // A stale take counts as valid once its range is lost.
+    const ClaimStatus& first = *winners_.emplace(status.generation, &status).first->second;
+    if (first.owner != status.owner || first.timestamp != status.timestamp)
+      return report_violation("one winner: another call has won the generation of", call);
+    if (history_.may_lose_data && !status.payload) return;
+    const LeaseCall* take = find_call([&](const LeaseCall& other) {
+      return may_have_succeeded(other, ClaimAction::kTake) && other.payload == status.payload;
+    });
+    if (take == nullptr || take->owner != status.owner ||
+        (call.action == ClaimAction::kTake && call.won && take != &call))
+      return report_violation("one winner: no winning call explains", call);
+    if (has_matching_event(*take, status.timestamp))
+      report_violation("unchanged since: a matching event precedes the winner of", call);
+  }
+
+  void check_takeover(const LeaseCall& call, const ClaimStatus& status, Timestamp expires_at) {
+    const auto successor = winners_.upper_bound(status.generation);
+    const LeaseCall* release = find_call([&](const LeaseCall& other) {
+      return may_have_succeeded(other, ClaimAction::kRelease) && other.generation == status.generation;
+    });
+    if (successor != winners_.end() && successor->second->timestamp < expires_at && release == nullptr)
+      report_violation("lease: a takeover precedes the expiry of", call);
+  }
+
+  void check_result(const LeaseCall& call, const ClaimStatus& status) {
+    if (finished_ == nullptr) finished_ = &status;
+    const LeaseCall* finish = find_call([&](const LeaseCall& other) {
+      return may_have_succeeded(other, ClaimAction::kFinish) && other.payload == status.result &&
+             other.generation == status.generation;
+    });
+    if (finish == nullptr || finished_->result != status.result ||
+        winners_.upper_bound(status.generation) != winners_.end())
+      report_violation("one result: another result or a later winner contradicts", call);
+  }
+
+  void check_update(const LeaseCall& call, const ClaimStatus& status) {
+    const ClaimState ended_state = call.action == ClaimAction::kFinish ? ClaimState::kFinished : ClaimState::kFree;
+    if (status.generation != call.generation || status.result != call.payload ||
+        status.state != (call.action == ClaimAction::kRenew ? ClaimState::kHeld : ended_state))
+      report_violation("lease: the caller did not hold the claim in", call);
+  }
+
+  void check_freshness(const LeaseCall& call) {
+    const std::optional<Progress> progress = get_progress(call);
+    const LeaseCall* earlier = find_call(
+        [&](const LeaseCall& other) { return other.return_time < call.call_time && get_progress(other) > progress; });
+    if (earlier != nullptr)
+      report_violation(fmt::format("lease: call {} saw a later state than", earlier->index), call);
+  }
+
+  void check_step_count() {
+    const auto may_have_stored = [](const LeaseCall* call) {
+      return call->stale || (call->action && may_have_succeeded(*call, *call->action));
+    };
+    const auto is_step = [&](const StoredEvent& event) { return is_claim_step(event, *calls_.front()); };
+    if (std::ranges::count_if(events_, is_step) > std::ranges::count_if(calls_, may_have_stored))
+      report_violation("refused means absent: there are more steps than calls for", *calls_.front());
+  }
+
+  const History& history_;
+  const std::set<StoredEvent>& events_;
+  const std::vector<const LeaseCall*>& calls_;
+  std::vector<std::string>& violations_;
+  std::map<uint64_t, const ClaimStatus*> winners_;  // By generation.
+  const ClaimStatus* finished_ = nullptr;
+};
+
+}  // namespace
+
+std::string describe_call(const LeaseCall& call) {
+  const std::string request =
+      fmt::format("call {} with story={} id={} action={} owner={} generation={}", call.index, call.story,
+                  call.operation_id, call.action ? static_cast<int>(*call.action) : -1, call.owner, call.generation);
+  if (!call.status) return fmt::format("{}, which failed with {}", request, call.error);
+  const ClaimStatus& status = *call.status;
+  return fmt::format("{}, which got won={} stale={} state={} owner={} generation={} timestamp={} expires_at={}",
+                     request, call.won, call.stale, static_cast<int>(status.state), status.owner, status.generation,
+                     status.timestamp, status.expires_at.value_or(Timestamp()));
+}
+
+bool is_claim_step(const StoredEvent& event, const LeaseCall& call) {
+  if (event.content.kind != "claim" || event.story != call.story) return false;
+  std::string prefix = client::format_step_id(call.operation_id, 1);
+  prefix.pop_back();
+  return event.operation_id == call.operation_id || event.operation_id.starts_with(prefix);
+}
+
+std::vector<std::string> check_leases(const History& history, const std::set<StoredEvent>& events) {
+  std::map<std::string, std::vector<const LeaseCall*>> calls_by_id;
+  for (const LeaseCall& call : history.leases) {
+    if (!history.accepted_loss_stories.contains(call.story)) calls_by_id[call.operation_id].push_back(&call);
+  }
+  std::vector<std::string> violations;
+  for (const auto& [id, calls] : calls_by_id) LeaseChecker(history, events, calls, violations).check_calls();
+  return violations;
+}
+
+}  // namespace storylog::simulation

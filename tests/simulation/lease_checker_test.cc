@@ -1,0 +1,71 @@
+#include "simulation/harness/lease_checker.h"
+
+#include <gmock/gmock.h>
+
+namespace storylog::simulation {
+namespace {
+
+// Starts from a valid history of a take, a takeover and a finish.
+struct LeaseCheckerTest : testing::Test {
+  LeaseCheckerTest() {
+    add_call(ClaimAction::kTake, 1);
+    add_call(ClaimAction::kTake, 2);
+    add_call(ClaimAction::kFinish, 2);
+  }
+
+  // The call overlaps all others.
+  LeaseCall& add_call(ClaimAction action, uint32_t generation) {
+    const bool is_finish = action == ClaimAction::kFinish;
+    const std::string text = std::to_string(generation);
+    const Timestamp timestamp = make_timestamp(int64_t{10} * generation);
+    const ClaimStatus status{.state = is_finish ? ClaimState::kFinished : ClaimState::kHeld,
+                             .generation = generation,
+                             .timestamp = timestamp,
+                             .expires_at = is_finish ? std::nullopt : std::optional(timestamp + Duration(10)),
+                             .payload = text,
+                             .result = is_finish ? std::optional(text) : std::nullopt};
+    return history.leases.emplace_back(
+        LeaseCall{.action = action, .generation = generation, .payload = text, .status = status, .won = true});
+  }
+
+  void expect_violation(const std::string& guarantee) const {
+    EXPECT_THAT(check_leases(history, events), testing::Contains(testing::StartsWith(guarantee)));
+  }
+
+  History history;
+  std::set<StoredEvent> events = {{.timestamp = make_timestamp(15), .content = {.kind = "probe"}}};
+};
+
+TEST_F(LeaseCheckerTest, AcceptsValidHistory) {
+  history.leases[1].unchanged_since = make_timestamp(16);
+  EXPECT_THAT(check_leases(history, events), testing::IsEmpty());
+}
+
+TEST_F(LeaseCheckerTest, DetectsEarlyTakeover) {
+  history.leases[0].status.value().expires_at = make_timestamp(21);
+  expect_violation("lease: a takeover");
+}
+
+TEST_F(LeaseCheckerTest, DetectsFinishOfReplacedOwner) {
+  add_call(ClaimAction::kFinish, 1);
+  expect_violation("one result");
+}
+
+TEST_F(LeaseCheckerTest, DetectsWinnerAfterFinish) {
+  add_call(ClaimAction::kTake, 3);
+  expect_violation("one result");
+}
+
+TEST_F(LeaseCheckerTest, DetectsOutdatedStatus) {
+  history.leases[2].return_time = make_timestamp(30);
+  history.leases.push_back({.call_time = make_timestamp(31), .status = history.leases[1].status});
+  expect_violation("lease: call");
+}
+
+TEST_F(LeaseCheckerTest, DetectsWinnerWithStaleView) {
+  history.leases[1].unchanged_since = make_timestamp(15);
+  expect_violation("unchanged since");
+}
+
+}  // namespace
+}  // namespace storylog::simulation
