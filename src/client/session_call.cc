@@ -71,7 +71,10 @@ class CoordinatorCall final : public SessionCall {
   std::vector<NodeEndpoint> list_nodes() override { return session_.get_coordinators(); }
   void send_attempt(const NodeEndpoint& node) override {
     ++pending_attempt_count_;
-    send_request(node, attempt_timeout_);
+    // The attempt ends before the call does, because its error says whether the connection could be opened.
+    constexpr Duration kDeadlineMargin = 200us;
+    const Duration remaining_time = std::max(session_.get_time_until(deadline_) - kDeadlineMargin, kDeadlineMargin);
+    send_request(node, std::min(attempt_timeout_, remaining_time));
   }
   // If all coordinators are slow, hedging at most doubles their load.
   bool admit_hedge() override { return pending_attempt_count_ < 2; }

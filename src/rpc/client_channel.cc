@@ -71,7 +71,8 @@ void ClientChannel::open_connection() {
   next_connection_time_ = runtime_.get_monotonic_time() + reconnect_interval_;
   reconnect_interval_ = std::min(2 * reconnect_interval_, kMaxReconnectInterval);
   connection_timer_->start(kConnectTimeout, [this] {
-    close_connection(make_error(ErrorCode::kUnavailable, "timed out after {}", kConnectTimeout));
+    close_connection(make_error(ErrorCode::kUnavailable, "timed out after {}{}", kConnectTimeout,
+                                connection_->describe_connect_delay()));
   });
   connection_ = runtime_.get_network().connect(address_);
   connection_->set_handlers({
@@ -184,7 +185,8 @@ void ClientChannel::expire_calls() {
       if (!silence_start_time_) silence_start_time_ = std::max(call.start_time, last_receive_time_);
       call.callback(make_error(ErrorCode::kOutcomeUnknown, "no reply from {} within {}", address_, call.timeout));
     } else {
-      call.callback(make_error(ErrorCode::kUnavailable, "cannot connect to {} within {}", address_, call.timeout));
+      call.callback(make_error(ErrorCode::kUnavailable, "cannot connect to {} within {}{}", address_, call.timeout,
+                               connection_ ? connection_->describe_connect_delay() : ""));
     }
     if (lifetime.expired()) return;
   }

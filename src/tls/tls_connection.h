@@ -30,6 +30,7 @@ class TlsConnection final : public Connection {
   size_t get_queued_bytes() const override;
   void set_reading_enabled(bool is_enabled) override;
   void raise_priority() override;
+  std::string describe_connect_delay() const override { return transport_ ? transport_->describe_connect_delay() : ""; }
   bool has_trusted_certificate() const override;
 
  private:

@@ -22,6 +22,7 @@ class HttpConnection {
   HttpConnection(Network& network, const Address& address);
 
   // Returns false once the connection has failed. It is true while connecting.
+  std::string describe_connect_delay() const { return connection_ ? connection_->describe_connect_delay() : ""; }
   bool is_open() const { return connection_ != nullptr; }
 
   // Requires is_open(). `token` is empty or an etcd authentication token. If `on_line` is given and the status is 200,

@@ -10,6 +10,7 @@
 #include "runtime/linux/linux_file_system.h"
 #include "runtime/linux/machine_cpu_time.h"
 #include "runtime/linux/tcp_network.h"
+#include "runtime/linux/thread_pool.h"
 
 namespace storylog {
 namespace {

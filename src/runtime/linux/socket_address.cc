@@ -38,13 +38,17 @@ Address join_address(const HostAndPort& parts) {
   return is_ipv6 ? fmt::format("[{}]:{}", parts.host, parts.port) : fmt::format("{}:{}", parts.host, parts.port);
 }
 
-Result<std::vector<SocketAddress>> resolve_address(const Address& address, Resolution resolution) {
+Result<std::vector<SocketAddress>> resolve_address(const Address& address, Resolution resolution,
+                                                   bool* is_temporary_failure) {
   const Result<HostAndPort> parts = split_address(address);
   if (!parts) return parts.error();
   const addrinfo hints{.ai_flags = AI_NUMERICSERV | (resolution == Resolution::kNumericOnly ? AI_NUMERICHOST : 0),
                        .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
-  const int status = ::getaddrinfo(parts->host.c_str(), std::to_string(parts->port).c_str(), &hints, &entries);
+  // RFC 6761 reserves these names for loopback, but glibc does not resolve them.
+  const char* host = parts->host.ends_with(".localhost") ? "localhost" : parts->host.c_str();
+  const int status = ::getaddrinfo(host, std::to_string(parts->port).c_str(), &hints, &entries);
+  if (is_temporary_failure != nullptr) *is_temporary_failure = status == EAI_AGAIN || status == EAI_SYSTEM;
   if (status != 0) {
     return make_error(ErrorCode::kUnavailable, "cannot resolve host '{}': {}", parts->host, ::gai_strerror(status));
   }
@@ -74,11 +78,19 @@ void enable_delayed_acks(const FileDescriptor& socket) { set_option(socket, IPPR
 Address get_local_address(const FileDescriptor& socket) {
   SocketAddress address;
   ::getsockname(socket.get(), address.get(), &address.size_bytes);
+  return join_address(split_address(address));
+}
+
+bool SocketAddress::operator==(const SocketAddress& other) const {
+  return size_bytes == other.size_bytes && std::memcmp(&storage, &other.storage, size_bytes) == 0;
+}
+
+HostAndPort split_address(SocketAddress address) {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
   ::getnameinfo(address.get(), address.size_bytes, host.data(), host.size(), port.data(), port.size(),
                 NI_NUMERICHOST | NI_NUMERICSERV);
-  return join_address({host.data(), static_cast<uint16_t>(std::stoi(port.data()))});
+  return {host.data(), static_cast<uint16_t>(std::stoi(port.data()))};
 }
 
 }  // namespace storylog::io

@@ -24,15 +24,20 @@ struct SocketAddress {
   socklen_t size_bytes = sizeof(sockaddr_storage);
 
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+  bool operator==(const SocketAddress& other) const;
 };
+
+// The host is numeric.
+HostAndPort split_address(SocketAddress address);
 
 enum class Resolution {
   kNumericOnly,  // Never blocks, and fails on a host name.
   kBlocking,
 };
 
-// Returns at least one address, in order of preference.
-Result<std::vector<SocketAddress>> resolve_address(const Address& address, Resolution resolution);
+// Returns at least one address, in order of preference. Sets `is_temporary_failure` if no name server has answered.
+Result<std::vector<SocketAddress>> resolve_address(const Address& address, Resolution resolution,
+                                                   bool* is_temporary_failure = nullptr);
 
 // Opens a non-blocking socket with TCP_NODELAY and keepalive, which accepted sockets inherit. Sets errno on failure.
 FileDescriptor open_tcp_socket(const SocketAddress& address);

@@ -20,12 +20,9 @@ void TcpConnection::adopt_socket(FileDescriptor socket) {
   loop_.watch_descriptor(socket_, EPOLLIN, event_handler_);
 }
 
-Callback<std::vector<SocketAddress>> TcpConnection::make_resolution_callback() {
-  return scope_.bind([this](Result<std::vector<SocketAddress>> addresses) {
-    if (!addresses) return report_closure(addresses.error().message);
-    untried_addresses_.assign(addresses->rbegin(), addresses->rend());
-    connect_to_next_address(0);
-  });
+void TcpConnection::connect_to_host(HostResolver resolver) {
+  connector_ = std::make_unique<TcpConnector>(loop_, std::move(resolver),
+                                              std::bind_front(&TcpConnection::finish_connecting, this));
 }
 
 void TcpConnection::set_handlers(Handlers handlers) {
@@ -39,34 +36,16 @@ void TcpConnection::write(std::string_view header, SharedBytes body) {
   if (state_ == State::kWritable) loop_.schedule_flush(flush_task_);
 }
 
-// `error_number` is the failure of the previous address.
-void TcpConnection::connect_to_next_address(int error_number) {
-  close_socket();
-  while (!untried_addresses_.empty()) {
-    SocketAddress address = untried_addresses_.back();
-    untried_addresses_.pop_back();
-    FileDescriptor socket = open_tcp_socket(address);
-    if (socket && (::connect(socket.get(), address.get(), address.size_bytes) == 0 || errno == EINPROGRESS)) {
-      socket_ = std::move(socket);
-      return loop_.watch_descriptor(socket_, EPOLLOUT, event_handler_);
-    }
-    error_number = errno;
-  }
-  report_closure(describe_errno(error_number));
-}
-
-void TcpConnection::finish_connecting() {
-  int error_number = 0;
-  socklen_t size_bytes = sizeof error_number;
-  ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size_bytes);
-  if (error_number != 0) return connect_to_next_address(error_number);
-  set_connected_state(State::kWritable);
+void TcpConnection::finish_connecting(Result<FileDescriptor> socket) {
+  connector_.reset();
+  if (!socket) return report_closure(socket.error().message);
+  adopt_socket(std::move(*socket));
+  if (!is_reading_enabled_) update_events();
   loop_.schedule_flush(flush_task_);
   if (const auto handlers = handlers_; handlers->on_connected) handlers->on_connected();
 }
 
 void TcpConnection::handle_events(uint32_t events) {
-  if (state_ == State::kConnecting) return finish_connecting();
   if ((events & EPOLLOUT) != 0) loop_.schedule_flush(flush_task_);
   if ((events & ~EPOLLOUT) != 0) receive_bytes();
 }

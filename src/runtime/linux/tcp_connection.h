@@ -2,12 +2,10 @@
 
 #include <memory>
 #include <span>
-#include <vector>
 
-#include "runtime/callback_scope.h"
 #include "runtime/linux/event_loop.h"
 #include "runtime/linux/send_queue.h"
-#include "runtime/linux/socket_address.h"
+#include "runtime/linux/tcp_connector.h"
 
 namespace storylog::io {
 
@@ -19,21 +17,20 @@ class TcpConnection final : public Connection {
 
   // Starts as an accepted connection.
   void adopt_socket(FileDescriptor socket);
-  // Returns the function that starts an outgoing connection, which tries each resolved address in order.
-  // The function does nothing once the connection is destroyed.
-  Callback<std::vector<SocketAddress>> make_resolution_callback();
+  // Starts as an outgoing connection.
+  void connect_to_host(HostResolver resolver);
 
   void set_handlers(Handlers handlers) override;
   void write(std::string_view header, SharedBytes body) override;
   size_t get_queued_bytes() const override { return send_queue_.get_size_bytes(); }
   void set_reading_enabled(bool is_enabled) override;
   void raise_priority() override;
+  std::string describe_connect_delay() const override { return connector_ ? connector_->describe_delay() : ""; }
 
  private:
   enum class State { kConnecting, kWritable, kSendBufferFull, kClosed };
 
-  void connect_to_next_address(int error_number);
-  void finish_connecting();
+  void finish_connecting(Result<FileDescriptor> socket);
   void handle_events(uint32_t events);
   void receive_bytes();
   void flush_queue();
@@ -55,8 +52,7 @@ class TcpConnection final : public Connection {
   SendQueue send_queue_;
   bool is_reading_enabled_ = true;
   bool has_priority_ = false;
-  std::vector<SocketAddress> untried_addresses_;
-  CallbackScope scope_;
+  std::unique_ptr<TcpConnector> connector_;
 };
 
 }  // namespace storylog::io

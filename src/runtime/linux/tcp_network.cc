@@ -11,7 +11,6 @@ namespace storylog::io {
 namespace {
 
 constexpr size_t kReceiveBufferBytes = 512 * kKiB;
-constexpr size_t kResolverThreadCount = 4;
 constexpr size_t kMaxAcceptsPerIteration = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
@@ -90,14 +89,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, Acc
 
 std::unique_ptr<Connection> TcpNetwork::connect(const Address& address) {
   auto connection = std::make_unique<TcpConnection>(loop_, receive_buffer_);
-  auto on_resolved = connection->make_resolution_callback();
-  if (auto addresses = resolve_address(address, Resolution::kNumericOnly)) {
-    loop_.post_task(std::bind_front(std::move(on_resolved), std::move(addresses)));
-    return connection;
-  }
-  if (!resolver_pool_) resolver_pool_.emplace(loop_, "resolver", kResolverThreadCount);
-  resolver_pool_->compute_result([address] { return resolve_address(address, Resolution::kBlocking); },
-                                 std::move(on_resolved));
+  connection->connect_to_host(resolvers_.try_emplace(address, address).first->second);
   return connection;
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
+#include <map>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "runtime/linux/event_loop.h"
-#include "runtime/linux/thread_pool.h"
+#include "runtime/linux/host_resolver.h"
 
 namespace storylog::io {
 
@@ -19,7 +19,7 @@ class TcpNetwork final : public Network {
  private:
   EventLoop& loop_;
   std::vector<char> receive_buffer_;
-  std::optional<ThreadPool> resolver_pool_;  // Started by the first host name.
+  std::map<Address, HostResolver> resolvers_;
 };
 
 }  // namespace storylog::io

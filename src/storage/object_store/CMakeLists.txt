@@ -1,1 +1,1 @@
-storylog_add_library(object_store storylog_runtime libssl.a libcrypto.a)
+storylog_add_library(object_store storylog_linux_runtime libssl.a libcrypto.a)

@@ -11,6 +11,7 @@
 #include "core/format.h"
 #include "core/logging.h"
 #include "core/units.h"
+#include "runtime/linux/host_resolver.h"
 #include "storage/object_store/curl_library.h"
 #include "tls/openssl.h"
 
@@ -18,6 +19,7 @@ namespace storylog::s3 {
 namespace {
 
 constexpr size_t kMaxIdleHandleCount = 16;
+constexpr Duration kMaxConnectDuration = 1s;  // While the host has further addresses.
 constexpr int64_t kTransferBufferBytes = 256 * kKiB;
 
 // A handle keeps its connection open between requests.
@@ -44,6 +46,11 @@ size_t append_to_body(char* data, size_t /*item_bytes*/, size_t size_bytes, void
   return size_bytes;
 }
 
+Address get_address(const Endpoint& endpoint) {
+  return endpoint.authority != endpoint.host ? endpoint.authority
+                                             : endpoint.host + (endpoint.uses_tls ? ":443" : ":80");
+}
+
 class CurlHttpClient final : public HttpClient {
  public:
   CurlHttpClient(const CurlLibrary& curl, Endpoint endpoint, std::string ca_file)
@@ -53,15 +60,57 @@ class CurlHttpClient final : public HttpClient {
 
   Result<HttpResponse> send_request(const HttpRequest& request, uint64_t max_response_bytes,
                                     Duration timeout) override {
-    CurlHandle handle = acquire_handle();
-    Result<HttpResponse> response = perform_transfer(handle.get(), request, max_response_bytes, timeout);
-    curl_.easy_reset(handle.get());
-    const std::lock_guard lock(mutex_);
-    if (idle_handles_.size() < kMaxIdleHandleCount) idle_handles_.push_back(std::move(handle));
-    return response;
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
+    const Result<std::vector<io::SocketAddress>> addresses = resolver_.wait_for_addresses(timeout);
+    if (!addresses) return addresses.error();
+    for (size_t index = 0;; ++index) {
+      const bool is_last = index + 1 == addresses->size();
+      const Duration remaining_time = std::max<Duration>(deadline - std::chrono::steady_clock::now(), 1ms);
+      CurlHandle handle = acquire_handle();
+      const CurlList resolution = set_host_address(handle.get(), (*addresses)[index]);
+      if (!is_last)
+        set_timeout(handle.get(), CURLOPT_CONNECTTIMEOUT_MS, std::min(remaining_time / 2, kMaxConnectDuration));
+      Result<HttpResponse> response = perform_transfer(handle.get(), request, max_response_bytes, remaining_time);
+      if (response) {
+        release_handle(std::move(handle));
+        return response;
+      }
+      handle_failure(handle.get(), *addresses, index);
+      const bool was_sent = get_number(handle.get(), CURLINFO_REQUEST_SIZE) > 0;
+      if (was_sent || is_last || std::chrono::steady_clock::now() >= deadline) return response;
+    }
   }
 
  private:
+  // libcurl's own resolver would wait for getaddrinfo even after the timeout. The result must outlive the transfer.
+  CurlList set_host_address(CURL* handle, const io::SocketAddress& address) const {
+    CurlList list(nullptr, curl_.slist_free_all);
+    if (resolver_.is_numeric()) return list;
+    const Address target = io::join_address(io::split_address(address));
+    list.reset(curl_.slist_append(
+        nullptr, fmt::format("{}:{}", get_address(endpoint_), target.substr(0, target.rfind(':'))).c_str()));
+    set_option(handle, CURLOPT_RESOLVE, list.get());
+    return list;
+  }
+
+  // Makes the next attempt open a connection to another address. A reused connection ignores `chosen_index`.
+  void handle_failure(CURL* handle, const std::vector<io::SocketAddress>& addresses, size_t chosen_index) {
+    const char* peer = nullptr;
+    curl_.easy_getinfo(handle, CURLINFO_PRIMARY_IP, &peer);
+    const auto address = std::ranges::find_if(addresses, [peer](const io::SocketAddress& candidate) {
+      return peer != nullptr && io::split_address(candidate).host == peer;
+    });
+    resolver_.mark_failed(address != addresses.end() ? *address : addresses[chosen_index]);
+    const std::lock_guard lock(mutex_);
+    idle_handles_.clear();
+  }
+
+  void release_handle(CurlHandle handle) {
+    curl_.easy_reset(handle.get());
+    const std::lock_guard lock(mutex_);
+    if (idle_handles_.size() < kMaxIdleHandleCount) idle_handles_.push_back(std::move(handle));
+  }
+
   CurlHandle acquire_handle() {
     const std::lock_guard lock(mutex_);
     if (idle_handles_.empty()) return {curl_.easy_init(), curl_.easy_cleanup};
@@ -76,11 +125,15 @@ class CurlHttpClient final : public HttpClient {
     STORYLOG_CHECK(code == CURLE_OK, "libcurl option={}: {}", static_cast<int>(option), curl_.easy_strerror(code));
   }
 
+  void set_timeout(CURL* handle, CURLoption option, Duration timeout) const {
+    set_option(handle, option, std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+  }
+
   void set_connection_options(CURL* handle, Duration timeout) const {
     set_option(handle, CURLOPT_PROXY, "");  // Otherwise variables such as https_proxy would apply.
     set_option(handle, CURLOPT_NOSIGNAL, int64_t{1});
     set_option(handle, CURLOPT_HTTP_VERSION, int64_t{CURL_HTTP_VERSION_1_1});
-    set_option(handle, CURLOPT_TIMEOUT_MS, std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+    set_timeout(handle, CURLOPT_TIMEOUT_MS, timeout);
     set_option(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
     set_option(handle, CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
     if (ca_file_.empty()) return;
@@ -143,6 +196,7 @@ class CurlHttpClient final : public HttpClient {
   const CurlLibrary curl_;
   const Endpoint endpoint_;
   const std::string ca_file_;
+  io::HostResolver resolver_{get_address(endpoint_)};
   std::mutex mutex_;
   std::vector<CurlHandle> idle_handles_;
 };
