@@ -43,11 +43,15 @@ void PrefixWatcher::resume_watch() {
 
 void PrefixWatcher::schedule_restart(const Error& error) {
   constexpr Duration kMinRestartDelay = 100ms;
+  constexpr Duration kBackoffDuration = 5s;
   STORYLOG_LOG(kDebug, "watching prefix={:?} again after {}", prefix_, error);
   if (error.code == ErrorCode::kExpired) revision_ = {};
   // The jitter keeps all nodes from listing at once after an outage of the store.
   const Duration jitter(runtime_.generate_random() % (2 * kMinRestartDelay).count());
-  restart_timer_->start(kMinRestartDelay + jitter, [this] { revision_ ? resume_watch() : list_keys(); });
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const bool is_first_failure = now >= std::exchange(backoff_end_time_, now + kBackoffDuration);
+  restart_timer_->start(revision_ && is_first_failure ? 0ms : kMinRestartDelay + jitter,
+                        [this] { revision_ ? resume_watch() : list_keys(); });
   watch_.reset();
 }
 

@@ -34,6 +34,7 @@ class PrefixWatcher {
   std::string prefix_;
   Handlers handlers_;
   Revision revision_;  // Every change through it has been reported. Zero while a listing is required.
+  MonotonicTime backoff_end_time_;
   std::unique_ptr<Timer> restart_timer_;
   std::unique_ptr<MetadataWatch> watch_;
   CallbackScope scope_;

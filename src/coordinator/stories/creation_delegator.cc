@@ -10,8 +10,8 @@ namespace {
 
 // Taking over from a creator that is only busy would add to its delay, so a probe tells it from one that is paused.
 constexpr Duration kDelegationTimeout = 2500ms;
-constexpr Duration kProbeDelay = 200ms;
-constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kProbeDelay = 30ms;
+constexpr Duration kProbeTimeout = 150ms;
 constexpr Duration kExclusionDuration = 3s;  // Until the polls of the ClusterMonitor have failed too.
 
 }  // namespace
@@ -20,9 +20,9 @@ constexpr Duration kExclusionDuration = 3s;  // Until the polls of the ClusterMo
 const NodeRecord& CreationDelegator::find_creator(std::string_view path) {
   const uint64_t seed = compute_hash64(get_chronicle_name(path));
   const NodeRecord* creator = &context_.node.self;
-  const bool is_silence_recent = context_.node.runtime.get_monotonic_time() - silence_time_ < kExclusionDuration;
+  const MonotonicTime now = context_.node.runtime.get_monotonic_time();
   for (const NodeStatus& coordinator : context_.cluster.get_coordinators()) {
-    if (is_silence_recent && coordinator.node.address == silent_creator_) continue;
+    if (now < creators_[coordinator.node.address].excluded_until) continue;
     if (coordinator.is_live && compute_hash64(coordinator.node.name, seed) < compute_hash64(creator->name, seed)) {
       creator = &coordinator.node;
     }
@@ -32,31 +32,34 @@ const NodeRecord& CreationDelegator::find_creator(std::string_view path) {
 
 void CreationDelegator::send_request(const DelegateCreationRequest& request, const Callback<void>& callback) {
   const Address address = find_creator(request.path).address;
-  const auto finish_once = [callback, is_finished = std::make_shared<bool>()] {
-    if (!std::exchange(*is_finished, true)) callback({});
-  };
-  const auto send_probe = [this, address](Callback<GetTimeReply> on_reply) {
-    context_.session.get_rpc_client().call(address, GetTimeRequest{}, kProbeTimeout, std::move(on_reply));
-  };
-  const std::shared_ptr<Timer> probe_timer = context_.node.runtime.create_timer();
-  probe_timer->start(kProbeDelay, scope_.bind([=, this] {
-    probes_.join_request(address, send_probe, [=, this](const Result<GetTimeReply>& reply) {
-      if (reply) return;
-      silent_creator_ = address;
-      silence_time_ = context_.node.runtime.get_monotonic_time();
-      finish_once();
-    });
-  }));
-  const auto on_reply = [=, this](const Result<DelegateCreationReply>& reply) {
-    probe_timer->cancel();
+  Creator& creator = creators_[address];
+  creator.pending_callbacks[++last_request_number_] = callback;
+  schedule_probe(address);
+  const auto on_reply = [this, &creator, number = last_request_number_](const Result<DelegateCreationReply>& reply) {
     if (reply) {
+      creator.reply_time = context_.node.runtime.get_monotonic_time();
       context_.stories.observe_story(reply->record, reply->revision);
     } else {
       STORYLOG_COVER("coordinator.delegation_failed");
     }
-    finish_once();
+    if (const auto pending = creator.pending_callbacks.extract(number)) pending.mapped()({});
   };
   context_.session.get_rpc_client().call(address, request, kDelegationTimeout, scope_.bind(on_reply));
+}
+
+void CreationDelegator::schedule_probe(const Address& address) {
+  Creator& creator = creators_[address];
+  if (creator.pending_callbacks.empty() || std::exchange(creator.is_probing, true)) return;
+  const auto on_reply = [this, &creator, address](const Result<GetTimeReply>& reply) {
+    creator.is_probing = false;
+    const MonotonicTime now = context_.node.runtime.get_monotonic_time();
+    if (reply || now - creator.reply_time < kProbeTimeout) return schedule_probe(address);
+    creator.excluded_until = now + kExclusionDuration;
+    for (const auto& [number, callback] : std::exchange(creator.pending_callbacks, {})) callback({});
+  };
+  context_.session.schedule_task(kProbeDelay, scope_.bind([this, address, on_reply] {
+    context_.session.get_rpc_client().call(address, GetTimeRequest{}, kProbeTimeout, scope_.bind(on_reply));
+  }));
 }
 
 void CreationDelegator::delegate_creation(const DelegateCreationRequest& request, Task on_finished) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "coordinator/coordinator_context.h"
@@ -23,14 +24,22 @@ class CreationDelegator {
   void delegate_creation(const DelegateCreationRequest& request, Task on_finished);
 
  private:
+  struct Creator {
+    std::map<uint64_t, Callback<void>> pending_callbacks;  // By request number.
+    bool is_probing = false;
+    MonotonicTime reply_time;
+    MonotonicTime excluded_until;
+  };
+
   const NodeRecord& find_creator(std::string_view path);
   void send_request(const DelegateCreationRequest& request, const Callback<void>& callback);
+  // Probes the creator at `address` for as long as it has pending requests.
+  void schedule_probe(const Address& address);
 
   CoordinatorContext& context_;
   RequestCoalescer<std::string, void> requests_;  // By path.
-  RequestCoalescer<Address, GetTimeReply> probes_;
-  Address silent_creator_;  // The last one whose probe failed.
-  MonotonicTime silence_time_;
+  std::map<Address, Creator> creators_;
+  uint64_t last_request_number_ = 0;
   CallbackScope scope_;
 };
 

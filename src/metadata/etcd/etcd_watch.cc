@@ -16,7 +16,7 @@ std::string describe_stream_end(const Result<HttpResponse>& remainder) {
 
 }  // namespace
 
-EtcdWatch::EtcdWatch(Runtime& runtime, Network& network, const GatewayClient& client, MessageCodec codec,
+EtcdWatch::EtcdWatch(Runtime& runtime, Network& network, GatewayClient& client, MessageCodec codec,
                      std::string_view prefix, Revision revision, Duration probe_interval,
                      Callback<std::vector<KeyChange>> callback)
     : client_(client),
@@ -27,7 +27,10 @@ EtcdWatch::EtcdWatch(Runtime& runtime, Network& network, const GatewayClient& cl
       callback_(std::move(callback)),
       stream_connection_(std::in_place, network, endpoint_),
       probe_connection_(std::in_place, network, endpoint_),
-      probe_timer_(runtime.create_timer()) {
+      probe_timer_(runtime.create_timer()),
+      observer_(std::make_shared<GatewayClient::MemberObserver>()) {
+  *observer_ = {endpoint_, prefix.empty(), [this] { end_watch("another member answered a probe first"); }};
+  client.add_observer(observer_);
   // etcd 3.4 silently omits deletions from a watch that starts exactly at the compacted revision. Starting one
   // revision early turns that case into a compaction error. Revision 0 would mean "from now on".
   const Revision first_revision = std::max(revision, Revision{1});
@@ -68,6 +71,7 @@ void EtcdWatch::end_watch(std::string_view reason, ErrorCode code) {
   stream_connection_.reset();
   probe_connection_.reset();
   probe_timer_->cancel();
+  observer_.reset();
   std::exchange(callback_, {})(error);
 }
 

@@ -11,9 +11,9 @@ namespace storylog::etcd {
 class EtcdWatch final : public MetadataWatch {
  public:
   // Uses the member that answered `client` last, and its token. `client` must outlive the watch.
-  EtcdWatch(Runtime& runtime, Network& network, const GatewayClient& client, MessageCodec codec,
-            std::string_view prefix, Revision revision, Duration probe_interval,
-            Callback<std::vector<KeyChange>> callback);
+  // A watch of all keys feeds a mirror, for which every metadata change waits, so it is an urgent MemberObserver.
+  EtcdWatch(Runtime& runtime, Network& network, GatewayClient& client, MessageCodec codec, std::string_view prefix,
+            Revision revision, Duration probe_interval, Callback<std::vector<KeyChange>> callback);
 
  private:
   void handle_line(std::string_view line);
@@ -30,6 +30,7 @@ class EtcdWatch final : public MetadataWatch {
   std::optional<HttpConnection> stream_connection_;
   std::optional<HttpConnection> probe_connection_;
   std::unique_ptr<Timer> probe_timer_;
+  std::shared_ptr<GatewayClient::MemberObserver> observer_;
 };
 
 }  // namespace storylog::etcd

@@ -26,6 +26,7 @@ constexpr Duration kAuthenticationRetryDelay = 1s;
 constexpr Duration kMaxTokenSilence = 10s;
 constexpr Duration kConnectionCheckInterval = 1s;
 constexpr Duration kMemberProbeInterval = 15s;
+constexpr Duration kUrgentProbeInterval = 50ms;
 constexpr Duration kFailureLogInterval = 10s;
 constexpr size_t kMaxActiveRequestCount = 64;
 constexpr size_t kMaxQueuedRequestCount = 32768;
@@ -52,6 +53,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   }
 
   bool admit_hedge() override {
+    if (is_urgent_probe && attempts.size() == 1) return true;
     if (client.recent_hedge_count_ == kMaxHedgeBurst) return false;
     ++client.recent_hedge_count_;
     return true;
@@ -75,6 +77,12 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     Result<json::object, GatewayError> reply =
         response ? parse_reply(response->status, response->body) : GatewayError{response.error()};
     if (reply) {
+      client.observe_term(*reply);
+      if (is_urgent_probe && member == first_member) return finish_request(std::move(*reply));
+      if (is_urgent_probe && attempts.front()) {
+        client.runtime_.post_task(
+            client.scope_.bind(std::bind_front(&GatewayClient::handle_silence, &client, first_member)));
+      }
       client.last_endpoint_ = member;
       client.last_success_time_ = client.runtime_.get_monotonic_time();
       call.report_success(member);
@@ -98,8 +106,10 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
   void handle_call_failure(const Error& error) override {
     if (client.runtime_.get_monotonic_time() - client.last_success_time_ >= kMaxTokenSilence) client.token_.clear();
-    finish_request(
-        make_error(error.code, "etcd request did not succeed within {}: {}", timeout, call.get_last_failure().message));
+    const std::string connect_delay =
+        !attempts.empty() && attempts.back() ? attempts.back()->describe_connect_delay() : "";
+    finish_request(make_error(error.code, "etcd request did not succeed within {}: {}{}", timeout,
+                              call.get_last_failure().message, connect_delay));
   }
 
   void finish_request(Result<json::object> result) {
@@ -118,6 +128,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   MonotonicTime deadline = client.runtime_.get_monotonic_time() + timeout;
   Address first_member;                                   // Empty to start with the preferred one.
   std::vector<std::unique_ptr<HttpConnection>> attempts;  // An attempt that has ended is null.
+  bool is_urgent_probe = false;
   RetriedCall call{client.runtime_, *this, &client.health_};
 };
 
@@ -165,6 +176,58 @@ void GatewayClient::probe_assigned_member() {
                     [](const Result<json::object>& /*reply*/) {})
       .first_member = members_.front().address;
   start_queued_requests();
+}
+
+void GatewayClient::add_observer(const std::shared_ptr<MemberObserver>& observer) {
+  std::erase_if(observers_, [](const auto& entry) { return entry.expired(); });
+  observers_.push_back(observer);
+  if (observer->is_urgent && members_.size() > 1 && !observer_timer_)
+    observer_timer_.emplace(runtime_, kUrgentProbeInterval, [this] { probe_used_members(); });
+}
+
+void GatewayClient::probe_used_members() {
+  std::set<Address> members = {health_.select_node(members_, runtime_.get_monotonic_time()).address};
+  bool is_urgent = false;
+  for (const auto& entry : observers_) {
+    if (const std::shared_ptr observer = entry.lock()) {
+      members.insert(observer->member);
+      is_urgent |= observer->is_urgent;
+    }
+  }
+  for (const Address& member : members) {
+    if (!is_urgent || !probed_members_.insert(member).second) continue;
+    // It bypasses the queue, because all active requests may be waiting for the silent member.
+    Request& request = active_requests_.emplace_front(
+        *this, kRangeOperation.target, MessageCodec(options_.key_prefix).encode_probe_request(),
+        [this, member](const Result<json::object>& /*reply*/) { probed_members_.erase(member); });
+    request.first_member = member;
+    request.is_urgent_probe = true;
+    request.start_call();
+  }
+}
+
+void GatewayClient::handle_silence(const Address& member) {
+  STORYLOG_LOG(kInfo, "etcd member {} has not answered within {}", member, kHedgeDelay);
+  restart_active_requests();
+  // A callback may add an observer, or destroy this client and all of its observers.
+  for (const auto& entry : std::vector(observers_)) {
+    if (const std::shared_ptr observer = entry.lock(); observer && observer->member == member) observer->on_silence();
+  }
+}
+
+// A request that a member has forwarded to the previous leader is never answered.
+void GatewayClient::observe_term(const json::object& reply) {
+  const uint64_t term = decode_raft_term(reply);
+  if (term > raft_term_ && std::exchange(raft_term_, term) != 0)
+    runtime_.post_task(scope_.bind([this] { restart_active_requests(); }));
+}
+
+void GatewayClient::restart_active_requests() {
+  for (Request& request : active_requests_) {
+    if (request.is_authentication()) continue;
+    request.attempts.clear();
+    request.start_call();
+  }
 }
 
 void GatewayClient::start_queued_requests() {

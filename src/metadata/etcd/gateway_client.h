@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "json/json.h"
@@ -21,6 +22,13 @@ namespace storylog::etcd {
 // disabled, at any time. Destruction is allowed inside a callback.
 class GatewayClient {
  public:
+  // Depends on one member outside a request.
+  struct MemberObserver {
+    Address member;
+    bool is_urgent = false;  // Makes the client probe each member in use many times a second.
+    Task on_silence;         // Runs if another member has answered such a probe first.
+  };
+
   // `network` already provides TLS. `options.key_prefix` ends with '/'.
   GatewayClient(Runtime& runtime, Network& network, EtcdOptions options);
   ~GatewayClient();
@@ -34,6 +42,7 @@ class GatewayClient {
   const std::string& get_token() const { return token_; }
   // Makes the member after the one that answered last the assigned one.
   void prefer_next_endpoint();
+  void add_observer(const std::shared_ptr<MemberObserver>& observer);
 
  private:
   struct Request;
@@ -47,6 +56,10 @@ class GatewayClient {
   std::unique_ptr<HttpConnection> acquire_connection(const Address& member);
   void prepare_idle_connections();
   void probe_assigned_member();
+  void probe_used_members();
+  void handle_silence(const Address& member);
+  void observe_term(const json::object& reply);
+  void restart_active_requests();
 
   Runtime& runtime_;
   Network& network_;
@@ -64,6 +77,10 @@ class GatewayClient {
   bool is_authenticating_ = false;
   MonotonicTime next_authentication_time_;
   std::string authentication_failure_;  // Empty if the last authentication succeeded.
+  std::vector<std::weak_ptr<MemberObserver>> observers_;
+  std::set<Address> probed_members_;  // Those with a pending urgent probe.
+  uint64_t raft_term_ = 0;
+  std::optional<PeriodicTimer> observer_timer_;
   PeriodicTimer connection_timer_;
   PeriodicTimer probe_timer_;
   CallbackScope scope_;

@@ -93,6 +93,12 @@ Result<json::object, GatewayError> parse_reply(unsigned http_status, std::string
   return describe_unexpected_response(http_status, body);
 }
 
+uint64_t decode_raft_term(const json::object& reply) try {
+  return get_revision(reply.at("header").as_object(), "raft_term").value;
+} catch (const std::exception&) {
+  return 0;
+}
+
 Result<std::string> decode_authentication_reply(const json::object& reply) try {
   const std::string_view token = reply.at("token").as_string();
   const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };

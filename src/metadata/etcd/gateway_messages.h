@@ -40,6 +40,8 @@ Error make_malformed_reply_error(const std::exception& exception);
 // sent its status before it fails, so a line with the field "error" is an error too.
 Result<json::object, GatewayError> parse_reply(unsigned http_status, std::string_view body);
 
+// Returns zero if the reply has no valid term.
+uint64_t decode_raft_term(const json::object& reply);
 Result<std::string> decode_authentication_reply(const json::object& reply);
 
 struct RangePage {

@@ -11,6 +11,7 @@ namespace {
 
 // Bounds the mirrors that keepers and mergers start when all of them are slow.
 constexpr size_t kMaxCandidateCountPerGroup = 3;
+constexpr Duration kHedgeDelay = 50ms;
 constexpr Duration kPeerTimeout = 750ms;
 constexpr Duration kMaxTimeout = 5s;
 
@@ -25,7 +26,8 @@ struct MirroredStore::Round {
   Callback<void> callback;  // Empty once it has run.
   int64_t candidate_offset = 0;
   std::set<DiskId> asked_mirrors;
-  size_t pending_count = 0;
+  std::set<DiskId> pending_mirrors;
+  std::unique_ptr<Timer> hedge_timer;
   std::vector<MachineId> copies;
   bool has_coordinator_copy = false;
   bool needs_two_machines = false;
@@ -76,7 +78,7 @@ class MirroredStore::Watch final : public MetadataWatch {
 };
 
 MirroredStore::MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store, NodeRecord self)
-    : store_(store), self_(std::move(self)), nodes_(runtime, store, kNodePrefix), client_(runtime) {
+    : runtime_(runtime), store_(store), self_(std::move(self)), nodes_(runtime, store, kNodePrefix), client_(runtime) {
   server.register_handler<ProtectRevisionRequest>(
       [this](const ProtectRevisionRequest& request, const Responder<EmptyReply>& responder) {
         if (is_protected(request.revision)) return responder.send_reply({});
@@ -135,7 +137,7 @@ void MirroredStore::request_copies(const std::shared_ptr<Round>& round) {
     if (!has_failed) expected_copies.push_back(get_machine_id(*node));
     round->needs_two_machines |= !is_same_machine(*node, self_);
     if (!round->asked_mirrors.insert(node->disk).second) continue;
-    ++round->pending_count;
+    round->pending_mirrors.insert(node->disk);
     round->request.incarnation = node->incarnation;
     // Only a timeout that leads to a further candidate needs to be short.
     client_.call(node->address, round->request, node == &self_ || has_failed ? kMaxTimeout : kPeerTimeout,
@@ -145,7 +147,7 @@ void MirroredStore::request_copies(const std::shared_ptr<Round>& round) {
 
 void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeRecord& node,
                                 const Result<EmptyReply>& reply) {
-  --round->pending_count;
+  round->pending_mirrors.erase(node.disk);
   if (reply) {
     failed_mirrors_.erase(node.disk);
     round->copies.push_back(get_machine_id(node));
@@ -161,12 +163,24 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
     return std::exchange(round->callback, nullptr)({});
   }
   if (!reply) request_copies(round);
-  if (round->pending_count > 0) return;
+  if (reply && node.disk == self_.disk && round->asked_mirrors.size() == 2) schedule_hedge(round);
+  if (!round->pending_mirrors.empty()) return;
   // All candidates are down, and removing them is itself a change that needs a mirror.
   if (!round->has_slow_mirror) candidate_offset_ = round->candidate_offset + int64_t{kMaxCandidateCountPerGroup};
   std::exchange(round->callback, nullptr)(
       make_error(ErrorCode::kUnavailable, "metadata revision={} is not saved by a coordinator and a second machine: {}",
                  round->request.revision, round->last_error));
+}
+
+// This node has its copy, so the only other mirror that was asked should follow soon.
+void MirroredStore::schedule_hedge(const std::shared_ptr<Round>& round) {
+  round->hedge_timer = runtime_.create_timer();
+  round->hedge_timer->start(kHedgeDelay, [this, weak_round = std::weak_ptr(round)] {
+    const std::shared_ptr<Round> late_round(weak_round);
+    if (!late_round->callback) return;
+    failed_mirrors_.insert(late_round->pending_mirrors.begin(), late_round->pending_mirrors.end());
+    request_copies(late_round);
+  });
 }
 
 template <typename T>

@@ -39,16 +39,18 @@ class MirroredStore final : public MetadataStore {
   std::vector<const NodeRecord*> list_mirror_candidates() const;
   void request_copies(const std::shared_ptr<Round>& round);
   void handle_copy(const std::shared_ptr<Round>& round, const NodeRecord& node, const Result<EmptyReply>& reply);
+  void schedule_hedge(const std::shared_ptr<Round>& round);
   template <typename T>
   void deliver_when_protected(Revision revision, Result<T> result, const Callback<T>& callback);
 
+  Runtime& runtime_;
   MetadataStore& store_;
   const NodeRecord self_;
   RecordCache<NodeRecord> nodes_;
   RpcClient client_;
   Revision protected_revision_;
   int64_t candidate_offset_ = 0;
-  std::set<DiskId> failed_mirrors_;  // Their last request failed, so a further candidate is asked too.
+  std::set<DiskId> failed_mirrors_;  // Their last request failed or is late, so a further candidate is asked too.
 };
 
 }  // namespace storylog
