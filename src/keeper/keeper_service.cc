@@ -158,7 +158,7 @@ KeeperLoad KeeperService::make_load_report() const {
                     .timer_delay = resource_monitor_.get_timer_delay(),
                     .wal_bytes = get_wal_bytes_(),
                     .index_bytes = compute_index_bytes(),
-                    .back_pressure_cause = back_pressure_cause_,
+                    .back_pressure_cause = resource_monitor_.get_exhaustion_cause(),
                     .clock_error = context_.node.clock.get_error_bound()};
   for (const auto& [partition, replica] : replicas_) {
     report.partitions.push_back(replica.make_load_report());
@@ -166,14 +166,15 @@ KeeperLoad KeeperService::make_load_report() const {
   return report;
 }
 
+bool KeeperService::is_cpu_saturated() const {
+  constexpr double kSaturatedUtilization = 0.8;
+  return resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
+}
+
 void KeeperService::update_back_pressure() {
-  std::string cause = resource_monitor_.find_back_pressure_cause(compute_index_bytes());
-  if (cause.empty() != back_pressure_cause_.empty()) {
-    STORYLOG_LOG(kWarning, "back-pressure {}{}", cause.empty() ? "ended" : "started: ", cause);
-  }
-  back_pressure_cause_ = std::move(cause);
-  if (back_pressure_cause_.empty()) return;
-  for (auto& [partition, replica] : replicas_) replica.report_back_pressure(back_pressure_cause_);
+  resource_monitor_.update_resource_level(compute_index_bytes());
+  if (!resource_monitor_.needs_back_pressure()) return;
+  for (auto& [partition, replica] : replicas_) replica.report_back_pressure(resource_monitor_.get_exhaustion_cause());
 }
 
 void KeeperService::run_maintenance() {

@@ -19,6 +19,8 @@ class KeeperService final : public StateMachineHost {
 
   StateMachine& create_state_machine(PartitionId partition, ReplicatedLog& log) override;
   void remove_state_machine(PartitionId partition) override;
+  ResourceLevel get_resource_level() const override { return resource_monitor_.get_resource_level(); }
+  bool is_cpu_saturated() const override;
 
  private:
   // `get_partition` maps a request to its PartitionId.
@@ -42,7 +44,6 @@ class KeeperService final : public StateMachineHost {
   ResourceMonitor resource_monitor_;
   std::map<PartitionId, PartitionReplica> replicas_;
   FollowService follow_service_{context_.node, [this](PartitionId partition) { return find_feed_index(partition); }};
-  std::string back_pressure_cause_;
   PeriodicTimer maintenance_timer_;
   CallbackScope scope_;
 };

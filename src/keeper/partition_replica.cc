@@ -197,6 +197,8 @@ void PartitionReplica::apply_back_pressure(const std::string& cause) {
 }
 
 void PartitionReplica::report_back_pressure(const std::string& cause) {
+  const auto members = std::span(get_route().keepers).first(get_route().member_count);
+  if (std::ranges::count(members, partition_.keeper.node.self.name, &NodeEndpoint::name) == 0) return;
   apply_back_pressure(cause);
   if (const NodeEndpoint* leader = find_remote_leader()) {
     partition_.keeper.session.get_rpc_client().notify(leader->address, BackPressureNotice{partition_.id, cause});

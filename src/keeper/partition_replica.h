@@ -55,7 +55,7 @@ class PartitionReplica final : public StateMachine {
 
   // Makes this replica, if it leads, reject new events for a short time.
   void apply_back_pressure(const std::string& cause);
-  // Calls apply_back_pressure here and on the leader.
+  // Calls apply_back_pressure here and on the leader, if this keeper is a member of the active epoch.
   void report_back_pressure(const std::string& cause);
   // Trims the log, and does a leader's periodic work. `interval` is the time since the previous call.
   void run_maintenance(Duration interval);

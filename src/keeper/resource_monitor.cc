@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/logging.h"
+
 namespace storylog::keeper {
 
 ResourceMonitor::ResourceMonitor(const NodeContext& node, const KeeperOptions& options)
@@ -32,14 +34,37 @@ void ResourceMonitor::refresh_disk_space() {
                           });
 }
 
-std::string ResourceMonitor::find_back_pressure_cause(size_t index_bytes) const {
+void ResourceMonitor::update_resource_level(size_t index_bytes) {
+  std::string cause = find_exhaustion_cause(index_bytes);
+  if (cause.empty() != exhaustion_cause_.empty())
+    STORYLOG_LOG(kWarning, "resource exhaustion {}{}", cause.empty() ? "ended" : "started: ", cause);
+  exhaustion_cause_ = std::move(cause);
+  if (!exhaustion_cause_.empty()) exhaustion_hold_down_.record_condition(sample_time_);
+  if (resource_level_ != ResourceLevel::kExhausted) exhaustion_start_time_ = sample_time_;
+  const bool is_low = index_bytes >= options_.index_bytes / 4 * 3 ||
+                      (disk_space_ && disk_space_->available_bytes / 5 * 4 < get_disk_reserve_bytes());
+  resource_level_ = is_low ? ResourceLevel::kLow : ResourceLevel::kNormal;
+  if (exhaustion_hold_down_.is_active(sample_time_)) resource_level_ = ResourceLevel::kExhausted;
+}
+
+bool ResourceMonitor::needs_back_pressure() const {
+  // The probe of a new epoch may wait for one failover_timeout. The reserves cover the events of this period.
+  constexpr Duration kExclusionTimeout = 500ms;
+  return !exhaustion_cause_.empty() && sample_time_ - exhaustion_start_time_ >= kExclusionTimeout;
+}
+
+// The default reserve would leave nothing of a very small disk.
+uint64_t ResourceMonitor::get_disk_reserve_bytes() const {
+  return std::min(options_.disk_reserve_bytes, disk_space_->capacity_bytes / 2);
+}
+
+std::string ResourceMonitor::find_exhaustion_cause(size_t index_bytes) const {
   if (index_bytes >= options_.index_bytes) {
     return fmt::format("{} has used {} bytes, the index's share of keeper.memory_bytes, for unpublished events",
                        node_.self.name, options_.index_bytes);
   }
   if (!disk_space_) return {};
-  // The default reserve would leave nothing of a very small disk.
-  const uint64_t reserve_bytes = std::min(options_.disk_reserve_bytes, disk_space_->capacity_bytes / 2);
+  const uint64_t reserve_bytes = get_disk_reserve_bytes();
   if (disk_space_->available_bytes >= reserve_bytes) return {};
   return fmt::format("the disk of {} is nearly full: {} bytes are free, and node.disk_reserve_bytes={}",
                      node_.self.name, disk_space_->available_bytes, reserve_bytes);

@@ -6,7 +6,9 @@
 
 #include "keeper/cpu_meter.h"
 #include "keeper/keeper_options.h"
+#include "replication/hold_down_timer.h"
 #include "role/node_context.h"
+#include "schema/resource_level.h"
 
 namespace storylog::keeper {
 
@@ -20,11 +22,20 @@ class ResourceMonitor {
 
   const CpuMeter& get_cpu_meter() const { return cpu_meter_; }
   Duration get_timer_delay() const { return timer_delay_; }
+
+  // Updates the three results below.
+  void update_resource_level(size_t index_bytes);
+  // Stays at kExhausted for a while after the cause has ended.
+  ResourceLevel get_resource_level() const { return resource_level_; }
   // Returns why the keeper cannot take more events, or an empty string.
-  std::string find_back_pressure_cause(size_t index_bytes) const;
+  const std::string& get_exhaustion_cause() const { return exhaustion_cause_; }
+  // Returns whether the partitions that have not excluded this keeper in time must refuse events.
+  bool needs_back_pressure() const;
 
  private:
   void refresh_disk_space();
+  uint64_t get_disk_reserve_bytes() const;
+  std::string find_exhaustion_cause(size_t index_bytes) const;
 
   const NodeContext& node_;
   const KeeperOptions& options_;
@@ -33,6 +44,10 @@ class ResourceMonitor {
   Duration timer_delay_{};
   std::optional<DiskSpace> disk_space_;
   bool is_reading_disk_space_ = false;
+  ResourceLevel resource_level_ = ResourceLevel::kNormal;
+  std::string exhaustion_cause_;
+  MonotonicTime exhaustion_start_time_;
+  HoldDownTimer exhaustion_hold_down_{2s};
   std::unique_ptr<WorkerPool> worker_;
 };
 

@@ -36,7 +36,8 @@ struct Merger::Components {
         .archive_error = archive_health.find_problem(),
         .has_archive = tiers.archive.is_configured(),
         .upload_copy_count = local_files.get_upload_copies().size(),
-        .lost_archive_ranges = archive_scrubber.list_lost_ranges()};
+        .lost_archive_ranges = archive_scrubber.list_lost_ranges(),
+        .write_delay = local_files.get_write_delay()};
     for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;
     return status;
   }

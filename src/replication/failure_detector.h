@@ -18,8 +18,13 @@ class FailureDetector {
         last_check_time_(state.context.get_monotonic_time()),
         silence_start_(last_check_time_ - state.context.options.failover_timeout) {}
 
-  // Returns whether the leader is suspected. Call it every kCheckInterval.
-  bool check_leader() {
+  // The probe waits this long for a silent leader, so it starts this long before `failover_timeout` has passed.
+  static Duration get_probe_duration(Duration failover_timeout) {
+    return std::min<Duration>(failover_timeout / 10, 20ms);
+  }
+
+  // Returns the time until the leader is suspected, which is not positive if it is. Call it every kCheckInterval.
+  Duration check_leader() {
     const ReplicationContext& context = state_.context;
     const Duration timeout = context.options.failover_timeout;
     const MonotonicTime now = context.get_monotonic_time();
@@ -29,7 +34,7 @@ class FailureDetector {
     const auto rank = static_cast<int64_t>(get_candidate_rank(state_.key.get_record(), state_.get_node_name()));
     // No story waits for a partition's first epoch, and a wrong first leader would stay for seconds.
     const Duration rank_delay = state_.key.get_record().epochs.empty() ? 2 * timeout : timeout / 4;
-    return now - silence_start_ >= timeout + rank * rank_delay;
+    return silence_start_ + timeout - get_probe_duration(timeout) + rank * rank_delay - now;
   }
 
   // The leader is not suspected during the next `delay`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/coverage.h"
 #include "core/logging.h"
 #include "replication/membership.h"
 
@@ -9,6 +10,8 @@ namespace storylog {
 namespace {
 
 constexpr LogIndex kMaxUncommittedEntries = 16;
+constexpr Duration kMinSlowDuration = 1s;
+constexpr Duration kMinReportedSlowDuration = 3s;
 
 }  // namespace
 
@@ -19,6 +22,7 @@ Leader::Leader(ReplicaState& state, EpochRecord epoch, const std::vector<LogEntr
       synced_index_(epoch_.base_index),
       clock_(carried_entries.empty() ? state.applied_clock : carried_entries.back().clock),
       pacer_(state.context.options.idle_interval),
+      latencies_(epoch_.members.size(), state.context.options.failover_timeout / 4, state.context.get_monotonic_time()),
       entry_timer_(state.context.node.runtime.create_timer()) {
   STORYLOG_CHECK(epoch_.members.size() >= 2 &&
                  epoch_.members.front().incarnation == state.context.node.self.incarnation);
@@ -34,7 +38,9 @@ void Leader::append_entry(const LogEntry& entry) {
   STORYLOG_CHECK(entry.index == log_end_ + 1 && entry.content.payload.size() <= kMaxEntryBytes,
                  "index={} log_end={} size_bytes={}", entry.index, log_end_, entry.content.payload.size());
   log_end_ = entry.index;
-  pacer_.record_entry(read_clocks());
+  const EntryPacer::Instant now = read_clocks();
+  pacer_.record_entry(now);
+  latencies_.record_entry(entry.index, now.monotonic_time);
   state_.store.add_entry(epoch_.number, entry);
   state_.context.wal.wait_for_sync(scope_.bind([this, index = entry.index] {
     STORYLOG_CHECK(index == synced_index_ + 1, "index={} synced_index={}", index, synced_index_);
@@ -55,6 +61,10 @@ LogIndex Leader::get_quorum_index() const {
 }
 
 void Leader::update_commit_index() {
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  latencies_.record_sync(0, synced_index_, now);
+  for (size_t index = 0; index < followers_.size(); ++index)
+    latencies_.record_sync(index + 1, followers_[index]->get_synced_index(), now);
   if (get_active_epoch(state_.key.get_record()).number != epoch_.number) return state_.schedule_update();
   STORYLOG_CHECK(get_quorum_index() >= epoch_.checkpoint_index && get_quorum_index() <= log_end_,
                  "quorum_index={} checkpoint_index={} log_end={}", get_quorum_index(), epoch_.checkpoint_index,
@@ -134,6 +144,54 @@ void Leader::add_entry_if_due() {
 
 bool Leader::has_failed_follower() const { return std::ranges::any_of(followers_, &FollowerStream::has_failed); }
 
+bool Leader::has_displaceable_follower() const {
+  return state_.context.resource_level == ResourceLevel::kNormal &&
+         std::ranges::any_of(followers_, [](const auto& follower) {
+           return follower->get_status().resource_level == ResourceLevel::kExhausted;
+         });
+}
+
+void Leader::compare_latencies() {
+  ReplicationContext& context = state_.context;
+  const MonotonicTime now = context.get_monotonic_time();
+  Duration peer_latency{};
+  for (const auto& follower : followers_)
+    peer_latency = std::max(peer_latency, follower->get_status().follower_latency);
+  // The load would move with the leadership, so only the balancer can relieve a saturated CPU.
+  latencies_.compare_latencies(context.is_cpu_saturated ? 0ns : peer_latency, now);
+  if (!is_persistently_slow()) return;
+  STORYLOG_COVER("replication.slow_leader");
+  if (!context.slow_leader_hold_down.is_active(now)) {
+    STORYLOG_LOG(kWarning, "this keeper gives up its leadership: its disk takes {}, its followers {}, and theirs {}",
+                 latencies_.get_min_latency(0), latencies_.get_follower_latency(), peer_latency);
+  }
+  context.slow_leader_hold_down.record_condition(now);
+}
+
+bool Leader::is_persistently_slow() const {
+  // If the previous leader was slow too, the cause is the partition's load.
+  const auto was_slow = [](const auto& follower) { return follower->get_status().declines_leadership; };
+  return std::max(latencies_.get_slow_duration(0), latencies_.get_slow_link_duration()) >= kMinSlowDuration &&
+         std::ranges::none_of(followers_, was_slow);
+}
+
+void Leader::report_slow_members(Problems& problems) const {
+  for (size_t index = 0; index < epoch_.members.size(); ++index) {
+    if (latencies_.get_slow_duration(index) < kMinReportedSlowDuration) continue;
+    const Duration latency = std::chrono::floor<std::chrono::milliseconds>(latencies_.get_min_latency(index));
+    const bool is_disk =
+        index == 0 || kSyncsPerCommit * followers_[index - 1]->get_status().peak_sync_duration >= latency;
+    problems.push_back(fmt::format("reports that the {} of {} is slow: it takes {} to sync an entry of partition {}",
+                                   is_disk ? "disk" : "link or CPU", epoch_.members[index].node.name, latency,
+                                   state_.partition));
+  }
+}
+
+bool Leader::is_degraded(const ReplicaStatus& status) const {
+  return is_persistently_slow() || (state_.context.resource_level == ResourceLevel::kExhausted &&
+                                    status.resource_level == ResourceLevel::kNormal);
+}
+
 bool Leader::must_step_down() const {
   const ReplicationContext& context = state_.context;
   return context.is_stopping || !is_home(state_.key.get_record(), state_.get_node_name()) ||
@@ -142,16 +200,26 @@ bool Leader::must_step_down() const {
 
 const EpochMember* Leader::select_successor() const {
   const PartitionRecord& record = state_.key.get_record();
-  for (const auto& follower : followers_) {
-    const EpochMember& member = follower->get_member();
-    const std::optional<Duration> ready_duration = follower->get_ready_duration();
+  const EpochMember* degraded_successor = nullptr;
+  for (size_t index = 1; index < epoch_.members.size(); ++index) {
+    const FollowerStream& follower = *followers_[index - 1];
+    const EpochMember& member = follower.get_member();
+    const std::optional<Duration> ready_duration = follower.get_ready_duration();
     if (!ready_duration || !is_home(record, member.node.name)) continue;
-    const bool is_preferred = member.node.name == record.homes.front().name && !follower->is_clock_ahead();
-    if (must_step_down() || follower->has_much_faster_disk() ||
-        (is_preferred && *ready_duration >= state_.context.options.leader_return_delay))
+    const bool is_required = must_step_down() || follower.has_much_faster_disk();
+    const ReplicaStatus& status = follower.get_status();
+    if (status.declines_leadership || status.resource_level == ResourceLevel::kExhausted ||
+        latencies_.get_slow_duration(index) > 0ns) {
+      if (is_required) degraded_successor = &member;
+      continue;
+    }
+    const bool is_preferred = member.node.name == record.homes.front().name && !follower.is_clock_ahead();
+    const Duration healthy_duration = std::min(*ready_duration, latencies_.get_normal_duration(index));
+    if (is_required || is_degraded(status) ||
+        (is_preferred && healthy_duration >= state_.context.options.leader_return_delay))
       return &member;
   }
-  return nullptr;
+  return degraded_successor;
 }
 
 }  // namespace storylog

@@ -5,6 +5,7 @@
 
 #include "replication/entry_pacer.h"
 #include "replication/follower_stream.h"
+#include "replication/member_latencies.h"
 
 namespace storylog {
 
@@ -34,7 +35,15 @@ class Leader {
   void flush_entry();
   void request_frequent_closes();
 
+  // Updates get_latencies(). Call it several times a second.
+  void compare_latencies();
+  const MemberLatencies& get_latencies() const { return latencies_; }
+  // Adds a problem for each member that has been slow for seconds.
+  void report_slow_members(Problems& problems) const;
+
   bool has_failed_follower() const;
+  // Returns whether an exhausted follower should leave, provided that another keeper can be the second member.
+  bool has_displaceable_follower() const;
   // Returns the follower that should take over now, or null.
   const EpochMember* select_successor() const;
 
@@ -46,6 +55,9 @@ class Leader {
   void schedule_entry();
   void add_entry_if_due();
   bool must_step_down() const;
+  bool is_persistently_slow() const;
+  // Returns whether this keeper is degraded in a way in which the follower with `status` is not.
+  bool is_degraded(const ReplicaStatus& status) const;
 
   ReplicaState& state_;
   const EpochRecord epoch_;
@@ -55,6 +67,7 @@ class Leader {
   Timestamp clock_;
   std::vector<std::unique_ptr<FollowerStream>> followers_;
   EntryPacer pacer_;
+  MemberLatencies latencies_;
   bool is_check_posted_ = false;
   MonotonicTime timer_deadline_;
   std::unique_ptr<Timer> entry_timer_;

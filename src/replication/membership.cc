@@ -86,7 +86,7 @@ std::vector<EpochMember> select_members(const PartitionRecord& record, const Can
     if (members.size() == kMaxMemberCount || std::ranges::any_of(machines, is_shared)) continue;
     // Another process with this keeper's name may answer at its former address.
     if (keeper.member.node.name == leader.member.node.name) continue;
-    if (!is_home(record, keeper.member.node.name) && members.size() > 1) continue;
+    if ((keeper.is_fallback || !is_home(record, keeper.member.node.name)) && members.size() > 1) continue;
     members.push_back(keeper.member);
     machines.push_back(keeper.machine);
   }

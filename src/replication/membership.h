@@ -34,10 +34,12 @@ std::vector<NodeEndpoint> list_entry_holders(const PartitionRecord& record);
 struct Candidate {
   EpochMember member;
   MachineId machine;
+  bool is_fallback = false;  // It joins only a leader that would otherwise be alone.
 };
 
 // Returns the members of a new epoch: `leader`, the available homes up to three members in all, and one other
-// keeper if that leaves the leader alone. `available` is in order of preference, and may include the leader.
+// keeper if that leaves the leader alone. `available` is in order of preference, fallbacks last, and may include the
+// leader.
 //
 // Invariant: no two members share a machine. So the two fsyncs of a commit are on two machines, and the loss or
 // rollback of a machine's disks touches one member per epoch, which the fence tolerates. A member is one process start,

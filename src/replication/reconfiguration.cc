@@ -5,13 +5,12 @@
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "metadata/machine.h"
+#include "replication/failure_detector.h"
 #include "replication/membership.h"
 
 namespace storylog {
 namespace {
 
-// How long a failover waits for silent keepers once the others suffice.
-constexpr Duration kProbeGracePeriod = 10ms;
 constexpr Duration kStepTimeout = 2s;
 // A candidate that is further behind catches up first, so that it does not keep the partition fenced meanwhile.
 constexpr LogIndex kMaxCandidateLag = 256;
@@ -30,10 +29,21 @@ bool confirms_leader(const ProbeReply& reply, const ReplicaState& state) {
          context.get_monotonic_time() - *state.last_commit_time < context.options.failover_timeout + disk_delay;
 }
 
+// An exhausted member stops the partition's appends. If the leader is short of resources too, the cause is the
+// partition's backlog, and a change of members would only spread it.
+bool should_exclude(const NodeEndpoint& node, const ReplicaStatus& status, const ReplicaState& state) {
+  return status.resource_level == ResourceLevel::kExhausted &&
+         (state.context.resource_level == ResourceLevel::kNormal ||
+          (!state.key.get_record().epochs.empty() &&
+           find_member(get_active_epoch(state.key.get_record()), node.name) == nullptr));
+}
+
+// Returns how long an attempt waits for silent keepers once the others suffice.
 // A busy leader needs longer to answer, and a failover on slow disks takes far longer than this anyway.
 Duration get_probe_grace_period(const ReplicationContext& context) {
   const Duration timeout = context.options.failover_timeout;
-  return kProbeGracePeriod + (context.get_expected_disk_delay() > timeout ? timeout / 4 : 0ms);
+  return FailureDetector::get_probe_duration(timeout) +
+         (context.get_expected_disk_delay() > timeout ? timeout / 4 : 0ms);
 }
 
 }  // namespace
@@ -49,7 +59,10 @@ Reconfiguration::Reconfiguration(ReplicaState& state, CatchUp& catch_up, const S
       probe_(state, keepers_),
       quorum_(initial_version_.record),
       step_start_time_(state.context.get_monotonic_time()),
-      epoch_{.number = {initial_version_.record.last_claimed_epoch.value + 1}, .has_wal_progress = true} {}
+      epoch_{.number = {initial_version_.record.last_claimed_epoch.value + 1}, .has_wal_progress = true},
+      grace_timer_(state.context.node.runtime.create_timer()) {
+  grace_timer_->start(get_probe_grace_period(state.context), state.schedule_update);
+}
 
 void Reconfiguration::enter_step(Step step) {
   STORYLOG_CHECK(step > step_, "step {} follows step {}", static_cast<int>(step), static_cast<int>(step_));
@@ -104,12 +117,22 @@ void Reconfiguration::evaluate_probe() {
   FenceQuorum expected_quorum(initial_version_.record);
   // If the snapshot that this keeper needs is lost, it stays behind any peer that has an outdated log.
   const bool can_catch_up = !is_loss_accepted(initial_version_.record) || catch_up_.check_recoverable();
+  // The partition is fenced during the later steps, each of which would be as slow as the probe.
+  const bool is_slow_again = cause_ == ReconfigurationCause::kHandover &&
+                             context.slow_leader_hold_down.was_recently_active(context.get_monotonic_time()) &&
+                             context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context);
   std::vector<Candidate> available;
   for (const auto& [node, reply] : probe_.get_peers()) {
+    if (!reply && is_slow_again && find_member(get_active_epoch(initial_version_.record), node.name) != nullptr)
+      return abandon_attempt("this keeper's link may still be slow");
     if (!reply) continue;
     const ReplicaStatus& status = reply->status;
-    if (cause_ == ReconfigurationCause::kLeaderSuspected && confirms_leader(*reply, state_))
+    if (cause_ == ReconfigurationCause::kLeaderSuspected && confirms_leader(*reply, state_)) {
+      // The probe starts before failover_timeout has passed.
+      if (!reply->has_leader && context.get_monotonic_time() - step_start_time_ < 2 * get_probe_grace_period(context))
+        return;
       return abandon_attempt("a peer has a leader");
+    }
     // A spare keeps the entries that it copied for an abandoned epoch, although no recorded epoch names it.
     const bool can_extend_salvage =
         is_loss_accepted(initial_version_.record) && status.durable_index >= state_.store.find_first_missing();
@@ -123,9 +146,11 @@ void Reconfiguration::evaluate_probe() {
     const Duration clock_offset = std::chrono::abs(status.cluster_time - context.node.clock.get_time());
     const Duration probe_duration = context.get_monotonic_time() - step_start_time_;
     if (context.is_available(status) && clock_offset <= context.node.clock.get_max_offset() + probe_duration) {
-      available.push_back({{node, status.incarnation, status.disk}, reply->machine});
+      available.push_back(
+          {{node, status.incarnation, status.disk}, reply->machine, should_exclude(node, status, state_)});
     }
   }
+  std::ranges::stable_sort(available, {}, &Candidate::is_fallback);
   const NodeRecord& self = context.node.self;
   const Candidate leader{{{self.name, self.address}, self.incarnation, self.disk}, get_machine_id(self)};
   epoch_.members = select_members(initial_version_.record, leader, available);
@@ -138,7 +163,7 @@ void Reconfiguration::evaluate_probe() {
   if (!can_proceed) return abandon_attempt("too few keepers are reachable");
   // Its claim gives a former home a role, so it would otherwise fence every epoch and activate none.
   if (!has_eligible_members(initial_version_.record, epoch_)) return abandon_attempt("this keeper is not eligible");
-  if (cause_ == ReconfigurationCause::kHomesDiffer &&
+  if (cause_ == ReconfigurationCause::kMembersDiffer &&
       have_same_incarnations(epoch_.members, get_active_epoch(initial_version_.record).members)) {
     if (!is_home(initial_version_.record, self.name)) hand_over_to_home(available);
     return abandon_attempt("the members would not change");
@@ -152,7 +177,7 @@ void Reconfiguration::hand_over_to_home(const std::vector<Candidate>& available)
     return is_home(initial_version_.record, member.node.name);
   };
   const auto home = std::ranges::find_if(available, is_home_member, &Candidate::member);
-  if (home == available.end() || std::ranges::any_of(epoch_.members, is_home_member)) return;
+  if (home == available.end() || home->is_fallback || std::ranges::any_of(epoch_.members, is_home_member)) return;
   state_.context.control_rpc.notify(home->member.node.address, HandoverRequest{initial_version_});
 }
 

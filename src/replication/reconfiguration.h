@@ -18,7 +18,7 @@ enum class ReconfigurationCause {
   kHandover,         // The leader asked this keeper to take over.
   kFollowerFailed,   // This keeper leads, and removes the follower or admits it anew.
   kLossAccepted,     // This keeper leads a log with an entry that is damaged on every keeper.
-  kHomesDiffer,      // This keeper leads, and proceeds only if the members would change.
+  kMembersDiffer,    // This keeper leads, and proceeds only if the members would change.
 };
 
 // One attempt to start a new epoch that this keeper leads: probe, claim, fence, carry over, record, activate.
@@ -88,6 +88,7 @@ class Reconfiguration {
   std::optional<LogSalvage> salvage_;
   std::unique_ptr<Leader> leader_;
   std::optional<Error> error_;
+  std::unique_ptr<Timer> grace_timer_;
   CallbackScope scope_;
 };
 

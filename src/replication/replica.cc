@@ -82,6 +82,11 @@ void Replica::finish_reconfiguration() {
 }
 
 void Replica::stop_leading() {
+  ReplicationContext& context = state_.context;
+  // A link can be fast enough for a follower, but so slow for a leader that a failover precedes its handover.
+  const bool is_replaced = !reconfiguration_ || !reconfiguration_->has_claim();
+  if (is_replaced && leader_->get_latencies().get_follower_latency() > context.options.failover_timeout / 2)
+    context.slow_leader_hold_down.record_condition(context.get_monotonic_time());
   if (std::exchange(leader_, nullptr)->is_serving()) state_machine_.stop_leading();
 }
 
@@ -118,7 +123,11 @@ void Replica::apply_entries(const std::vector<LogEntry>& entries) {
 void Replica::handle_tick() {
   const MonotonicTime now = state_.context.get_monotonic_time();
   state_.key.refresh_version();
-  const bool is_leader_suspected = failure_detector_.check_leader();
+  const Duration suspicion_delay = failure_detector_.check_leader();
+  const bool is_leader_suspected = suspicion_delay <= 0ns;
+  if (!is_leader_suspected && suspicion_delay < FailureDetector::kCheckInterval)
+    suspicion_timer_->start(suspicion_delay, [this] { handle_tick(); });
+  if (leader_) leader_->compare_latencies();
   if (now >= next_maintenance_time_) {
     next_maintenance_time_ = now + kMaintenanceInterval;
     run_maintenance();
@@ -141,7 +150,7 @@ void Replica::run_maintenance() {
     failure_detector_.cancel_postponement();
   }
   // A replica that is not caught up starts no reconfiguration, so only this probe tells a spare that it was replaced.
-  if (has_role() && (is_caught_up() || failure_detector_.has_recent_commit())) {
+  if (needs_log() && (is_caught_up() || failure_detector_.has_recent_commit())) {
     removal_probe_.reset();
   } else if (!removal_probe_ || removal_probe_->is_finished()) {
     removal_probe_ = std::make_unique<PeerProbe>(state_, state_.key.get_record().homes);
@@ -156,8 +165,8 @@ void Replica::check_leadership() {
     start_reconfiguration(ReconfigurationCause::kLossAccepted);
   } else if (leader_->has_failed_follower()) {
     start_reconfiguration(ReconfigurationCause::kFollowerFailed);
-  } else if (!has_home_members(state_.key.get_record())) {
-    start_reconfiguration(ReconfigurationCause::kHomesDiffer);
+  } else if (!has_home_members(state_.key.get_record()) || leader_->has_displaceable_follower()) {
+    start_reconfiguration(ReconfigurationCause::kMembersDiffer);
   } else {
     return;
   }
@@ -177,20 +186,32 @@ bool Replica::must_salvage() const {
   return is_loss_accepted(state_.key.get_record()) && !catch_up_.check_recoverable();
 }
 
-bool Replica::has_role() const {
+bool Replica::is_member_or_proposed() const {
   const PartitionRecord& record = state_.key.get_record();
-  const bool is_proposed_member = follower_.get_epoch() && follower_.get_epoch() >= record.last_claimed_epoch;
-  return is_proposed_member || is_home(record, state_.get_node_name()) ||
+  return (follower_.get_epoch() && follower_.get_epoch() >= record.last_claimed_epoch) ||
          find_member(get_active_epoch(record), state_.get_node_name()) != nullptr ||
          record.claimant == state_.context.node.self.incarnation;
 }
 
+bool Replica::has_role() const {
+  return is_member_or_proposed() || is_home(state_.key.get_record(), state_.get_node_name());
+}
+
+// An excluded home receives no trims, so only the removal of its replica frees its memory and disk space.
+// A record from a peer may precede an epoch that has this keeper's previous incarnation as a member.
+bool Replica::needs_log() const {
+  const bool may_be_excluded = state_.context.resource_level == ResourceLevel::kExhausted &&
+                               state_.key.is_confirmed() && !state_.key.get_record().epochs.empty();
+  return may_be_excluded ? is_member_or_proposed() : has_role();
+}
+
 bool Replica::is_obsolete() const {
-  if (!removal_probe_ || reconfiguration_ || has_role()) return false;
+  if (!removal_probe_ || reconfiguration_ || needs_log()) return false;
   const LogIndex needed_index = get_active_epoch(state_.key.get_record()).checkpoint_index;
   std::vector<MachineId> holder_machines;
   for (const auto& [node, reply] : removal_probe_->get_peers()) {
-    if (reply && reply->status.durable_index >= needed_index) holder_machines.push_back(reply->machine);
+    if (reply && node.name != state_.get_node_name() && reply->status.durable_index >= needed_index)
+      holder_machines.push_back(reply->machine);
   }
   return has_two_machines(holder_machines);
 }

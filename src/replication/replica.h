@@ -17,10 +17,12 @@ class Replica final : public ReplicatedLog {
   Replica(ReplicationContext& context, PartitionId partition, StateMachineHost& host);
 
   ReplicaState& get_state() { return state_; }
+  // Returns null unless this keeper leads.
+  const Leader* find_leader() const { return leader_.get(); }
 
   // Call it every FailureDetector::kCheckInterval.
   void handle_tick();
-  // Returns whether this keeper has no role in the partition and two members hold all entries that it may have.
+  // Returns whether this keeper does not need the replica and two members hold all entries that it may have.
   bool is_obsolete() const;
 
   void handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,
@@ -63,6 +65,8 @@ class Replica final : public ReplicatedLog {
   bool is_caught_up() const;
   bool must_salvage() const;
   bool has_role() const;
+  bool is_member_or_proposed() const;
+  bool needs_log() const;
 
   ReplicaState state_;
   Follower follower_;
@@ -79,6 +83,7 @@ class Replica final : public ReplicatedLog {
   MonotonicTime next_maintenance_time_;
   MonotonicTime next_planned_change_time_;
   MonotonicTime next_close_request_time_;
+  std::unique_ptr<Timer> suspicion_timer_ = state_.context.node.runtime.create_timer();
   CallbackScope scope_;
   StateMachine& state_machine_;
 };

@@ -25,7 +25,10 @@ ReplicaStatus ReplicationContext::get_node_status() const {
           .is_stopping = is_stopping,
           .sync_delay = wal.get_sync_delay(),
           .cluster_time = node.clock.get_time(),
-          .peak_sync_duration = wal.get_peak_sync_duration()};
+          .peak_sync_duration = wal.get_peak_sync_duration(),
+          .resource_level = resource_level,
+          .declines_leadership = slow_leader_hold_down.is_active(get_monotonic_time()),
+          .follower_latency = follower_latency};
 }
 
 PartitionKey::PartitionKey(const NodeContext& node, PartitionId partition, Task on_change)

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replication/entry_store.h"
+#include "replication/hold_down_timer.h"
 #include "replication/replication_options.h"
 #include "role/node_context.h"
 #include "rpc/rpc_client.h"
@@ -41,6 +42,11 @@ struct ReplicationContext {
   RpcClient fetch_rpc;
   MonotonicTime next_catch_up_time;
   bool is_stopping = false;
+  HoldDownTimer slow_leader_hold_down{std::min(options.leader_return_delay, HoldDownTimer::kMaxDuration)};
+  // These are refreshed every FailureDetector::kCheckInterval.
+  ResourceLevel resource_level = ResourceLevel::kNormal;
+  bool is_cpu_saturated = false;
+  Duration follower_latency{};
 };
 
 // Keeps the newest known value of a partition's metadata key.
@@ -52,6 +58,9 @@ class PartitionKey {
   // The revision is zero until a value is known.
   const PartitionVersion& get_version() const { return version_; }
   const PartitionRecord& get_record() const { return version_.record; }
+
+  // Returns whether the key has been read from the store since it was last invalidated, and at least once.
+  bool is_confirmed() const { return !is_stale_ && !is_refreshing_; }
 
   // Ignores a value that is not newer.
   void adopt_version(const PartitionVersion& version);

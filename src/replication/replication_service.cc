@@ -67,6 +67,7 @@ class ReplicationService::Implementation {
     if (!tick_timer_) return;
     if (context_.is_stopping) problems.emplace_back("is stopping");
     for (auto& [partition, replica] : replicas_) {
+      if (const Leader* leader = replica.find_leader()) leader->report_slow_members(problems);
       ReplicaState& state = replica.get_state();
       const EpochRecord& epoch = get_active_epoch(state.key.get_record());
       if (find_member(epoch, state.get_node_name()) == nullptr) continue;
@@ -145,7 +146,21 @@ class ReplicationService::Implementation {
     return replica;
   }
 
+  void refresh_node_status() {
+    const ResourceLevel previous_level = std::exchange(context_.resource_level, host_.get_resource_level());
+    if (previous_level == ResourceLevel::kExhausted && context_.resource_level != previous_level) {
+      for (const auto& [key, assignment] : assignments_->get_entries()) get_replica(assignment.record.id);
+    }
+    context_.is_cpu_saturated = host_.is_cpu_saturated();
+    context_.follower_latency = {};
+    for (const auto& [partition, replica] : replicas_) {
+      if (const Leader* leader = replica.find_leader())
+        context_.follower_latency = std::max(context_.follower_latency, leader->get_latencies().get_follower_latency());
+    }
+  }
+
   void handle_tick() {
+    refresh_node_status();
     for (auto iterator = replicas_.begin(); iterator != replicas_.end();) {
       auto& [partition, replica] = *iterator;
       if (!replica.is_obsolete()) {

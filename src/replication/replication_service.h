@@ -6,6 +6,7 @@
 #include "replication/replicated_log.h"
 #include "replication/replication_options.h"
 #include "role/node_context.h"
+#include "schema/resource_level.h"
 
 namespace storylog {
 
@@ -18,6 +19,10 @@ class StateMachineHost {
   virtual StateMachine& create_state_machine(PartitionId partition, ReplicatedLog& log) = 0;
   // The keeper no longer holds the partition.
   virtual void remove_state_machine(PartitionId partition) = 0;
+
+  virtual ResourceLevel get_resource_level() const { return ResourceLevel::kNormal; }
+  // Returns whether the keeper's CPU load explains a high latency.
+  virtual bool is_cpu_saturated() const { return false; }
 };
 
 // Runs all replicas of one keeper: recovers the WAL, follows the keeper's assignments, replicates and fails over.

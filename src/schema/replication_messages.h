@@ -7,6 +7,7 @@
 
 #include "core/fields.h"
 #include "rpc/message.h"
+#include "schema/resource_level.h"
 #include "schema/topology.h"
 
 namespace storylog {
@@ -39,9 +40,13 @@ struct ReplicaStatus {
   LogIndex durable_index = 0;  // The replica has applied and synced every untrimmed entry through this index.
   Timestamp cluster_time;
   Duration peak_sync_duration{};  // Of the keeper's recently finished fsyncs.
+  ResourceLevel resource_level = ResourceLevel::kNormal;
+  bool declines_leadership = false;  // The keeper was recently slow as a leader.
+  Duration follower_latency{};       // The highest in the partitions that the keeper leads, or zero.
 
   STORYLOG_FIELDS((1, incarnation), (2, disk), (3, revision), (4, is_stopping), (5, sync_delay), (6, durable_index),
-                  (7, cluster_time), (8, peak_sync_duration))
+                  (7, cluster_time), (8, peak_sync_duration), (9, resource_level), (10, declines_leadership),
+                  (11, follower_latency))
 };
 
 // Sends entries to a member. The reply means that the member has synced the epoch's log through the last of them.

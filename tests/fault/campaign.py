@@ -53,6 +53,7 @@ class RandomFaults:
         """`selected_names` limits the choice to the methods with those names, unless it is empty."""
         weights = {
             self.overlap_faults: 10,
+            self.degrade_node: 3,
             self.damage_disk: 3,
             self.damage_log_end: 2,
             self.fail_machine: 4 if self.cluster.machines else 0,
@@ -79,6 +80,7 @@ class RandomFaults:
         faults = [self.cluster.keep_killed, self.cluster.keep_paused]
         if name in self.storage_nodes:
             faults += [self.cluster.keep_fsync_stalled, self.cluster.keep_powered_off]
+            faults += [self.cluster.keep_disk_full, self.cluster.keep_disk_slow]
         return faults
 
     def overlap_faults(self):
@@ -109,12 +111,28 @@ class RandomFaults:
             [
                 (self.network.keep_isolated, source),
                 (self.network.keep_replies_dropped, source),
+                (self.network.keep_link_slow, source),
                 (self.network.keep_requests_dropped, (source, destination)),
             ]
         )
         print_step(keep_fault.__name__, argument)
         with keep_fault(argument):
             time.sleep(self.generator.uniform(0.1, 4))
+
+    def degrade_node(self):
+        """Lasts until the cluster has adapted. Another node may then fail, so that the degraded one is needed."""
+        name, other_name = self.generator.sample(self.storage_nodes, 2)
+        faults = [self.cluster.keep_disk_full, self.cluster.keep_disk_slow, self.cluster.keep_fsync_stalled]
+        faults += [self.network.keep_link_slow] if self.network and name in self.keepers else []
+        keep_fault = self.generator.choice(faults)
+        print_step(keep_fault.__name__, name)
+        with keep_fault(name):
+            time.sleep(self.generator.uniform(2, 8))
+            if self.generator.random() < 0.5:
+                keep_other_fault = self.generator.choice(self.list_faults(other_name))
+                print_step(keep_other_fault.__name__, other_name)
+                with keep_other_fault(other_name):
+                    self.sleep_randomly()
 
     def fail_id_owner(self):
         """Makes the leader of a story's first shard fail, during or after a split or join."""

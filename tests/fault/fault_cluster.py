@@ -101,6 +101,9 @@ class FaultCluster(LocalCluster):
     def wait_until_healthy(self):
         self.wait_for_record(lambda status: status["healthy"], "status")
 
+    def wait_for_problem(self, text):
+        self.wait_for_record(lambda status: any(text in problem for problem in status["problems"]), "status")
+
     def list_members(self, story):
         """Waits until the story's first shard has three keepers, and returns them, the leader first."""
         description = self.wait_for_record(has_three_members, "story", "describe", story)
@@ -133,14 +136,24 @@ class FaultCluster(LocalCluster):
             list(executor.map(self.restart_node, names))
 
     @contextlib.contextmanager
-    def keep_fsync_stalled(self, *names):
-        """Yields a function that returns whether any of the nodes has blocked in fsync."""
-        paths = [self.fault_directory / str(self.get_node(name)["pid"]) for name in names]
+    def keep_disk_fault(self, suffix, names):
+        """See fsync_stall.cc for the suffixes."""
+        paths = [self.fault_directory / f"{self.get_node(name)['pid']}{suffix}" for name in names]
         with contextlib.ExitStack() as stack:
             for path in paths:
                 path.touch()
                 stack.callback(path.unlink)
             yield lambda: any(path.stat().st_size for path in paths)
+
+    def keep_fsync_stalled(self, *names):
+        """Yields a function that returns whether any of the nodes has blocked in fsync."""
+        return self.keep_disk_fault("", names)
+
+    def keep_disk_slow(self, *names):
+        return self.keep_disk_fault(".slow", names)
+
+    def keep_disk_full(self, *names):
+        return self.keep_disk_fault(".full", names)
 
     @contextlib.contextmanager
     def keep_powered_off(self, *names):

@@ -1,4 +1,4 @@
-"""Drops packets between the nodes of a cluster that runs in a private network namespace."""
+"""Drops or delays packets between the nodes of a cluster that runs in a private network namespace."""
 
 import contextlib
 import ctypes
@@ -67,6 +67,20 @@ class PrivateNetwork:
     def keep_replies_dropped(self, name):
         """Drops the data that a node sends on accepted connections. It still receives requests."""
         return self.keep_packets_dropped([f"tcp sport {get_port(self.cluster, name)} tcp flags psh"])
+
+    @contextlib.contextmanager
+    def keep_link_slow(self, keeper, rate="2mbit"):
+        """Limits the bandwidth of everything that a keeper sends."""
+        chain = f"type filter hook output priority 0\nmeta skgid {self.cluster.group_ids[keeper]} meta priority set 1:1"
+        table = f"table inet shaping {{\nchain output {{\n{chain}\n}}\n}}\n"
+        shaping = f"qdisc add dev lo root handle 1: htb\nclass add dev lo classid 1:1 htb rate {rate} quantum 65536\n"
+        subprocess.run(["tc", "-batch", "-"], input=shaping, text=True, check=True)
+        subprocess.run(["nft", "--file", "-"], input=table, text=True, check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete table inet shaping"], check=True)
+            subprocess.run(["tc", "qdisc", "delete", "dev", "lo", "root"], check=True)
 
     @contextlib.contextmanager
     def keep_packets_dropped(self, matches):

@@ -81,7 +81,8 @@ uint64_t SimulatedDisk::get_used_bytes() const {
 }
 
 DiskSpace SimulatedDisk::get_space() const {
-  return {faults_.capacity_bytes, faults_.capacity_bytes - std::min(faults_.capacity_bytes, get_used_bytes())};
+  const uint64_t unused_bytes = faults_.capacity_bytes - std::min(faults_.capacity_bytes, get_used_bytes());
+  return {faults_.capacity_bytes, std::min(unused_bytes, faults_.max_available_bytes)};
 }
 
 uint64_t SimulatedDisk::get_max_size_bytes(const SimulatedInode& file) const {

@@ -55,7 +55,8 @@ struct DiskFaults {
   std::optional<std::string> hung_pool_name;  // Likewise for the pools with this name.
   double error_probability = 0;               // Of each file operation.
   uint64_t capacity_bytes = 1024 * kGiB;
-  double sync_error_probability = 0;  // In addition, of each sync of a file.
+  double sync_error_probability = 0;          // In addition, of each sync of a file.
+  uint64_t max_available_bytes = UINT64_MAX;  // Other programs use the remainder of the capacity.
 };
 
 // One machine's storage. Paths are absolute and normalized; "/" always exists.

@@ -96,6 +96,16 @@ void SimulatedNetwork::set_powered(const std::string& machine, bool is_powered) 
   }
 }
 
+Duration SimulatedNetwork::enqueue_packet(const std::string& source, const std::string& target, size_t size_bytes) {
+  if (links_.empty() || source == target) return {};
+  Link& link = links_[source];
+  const Timestamp now = scheduler_.get_time();
+  link.idle_time = std::max(link.idle_time, now);
+  if (const uint64_t rate = link.faults.sent_bytes_per_second)
+    link.idle_time += Duration(size_bytes * std::nano::den / rate);
+  return link.idle_time - now + link.faults.delay + links_[target].faults.delay;
+}
+
 Duration SimulatedNetwork::draw_latency() {
   SeededRandom& random = scheduler_.get_random();
   const Duration latency = random.draw_duration(faults_.latency);

@@ -23,6 +23,12 @@ struct NetworkFaults {
   double duplication_probability = 0;
 };
 
+// A slow link between one machine and all others. It does not affect the metadata store.
+struct LinkFaults {
+  Duration delay{};                    // Each way.
+  uint64_t sent_bytes_per_second = 0;  // Zero is unlimited. All connections share one queue.
+};
+
 // The network between all machines. An address is "MACHINE_NAME:PORT"; listen ignores the host that it is given.
 // Bytes that cannot pass a cut are retransmitted until it heals.
 class SimulatedNetwork {
@@ -30,6 +36,8 @@ class SimulatedNetwork {
   explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   NetworkFaults& get_faults() { return faults_; }
+
+  void set_link_faults(const std::string& machine, LinkFaults faults) { links_[machine] = {faults}; }
 
   // Blocks one direction. Arguments are machine names, or SimulatedMetadata::kMachineName.
   void cut_link(const std::string& source, const std::string& target) { cut_links_.emplace(source, target); }
@@ -65,6 +73,14 @@ class SimulatedNetwork {
 
   std::vector<std::shared_ptr<SimulatedStream>> list_streams(const std::string& machine);
 
+  // Returns the time that LinkFaults add to a packet.
+  Duration enqueue_packet(const std::string& source, const std::string& target, size_t size_bytes);
+
+  struct Link {
+    LinkFaults faults;
+    Timestamp idle_time;  // When the send queue is empty.
+  };
+
   struct Binding {
     const SimulatedLoop* loop = nullptr;
     Network::AcceptHandler on_accept;
@@ -72,6 +88,7 @@ class SimulatedNetwork {
 
   Scheduler& scheduler_;
   NetworkFaults faults_;
+  std::map<std::string, Link> links_;
   std::set<std::pair<std::string, std::string>> cut_links_;
   std::set<std::string> isolated_machines_;
   std::set<std::string> unpowered_machines_;

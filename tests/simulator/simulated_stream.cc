@@ -103,7 +103,9 @@ void SimulatedStream::close_socket(Socket& socket, bool notify_peer) {
 
 void SimulatedStream::send_packet(Socket& target, PacketType type, std::string bytes) {
   target.incoming_bytes += bytes.size();
-  target.incoming_packets.push_back({type, scheduler_.get_time() + network_.draw_latency(), std::move(bytes)});
+  const Duration latency =
+      network_.draw_latency() + network_.enqueue_packet(get_peer(target).machine, target.machine, bytes.size());
+  target.incoming_packets.push_back({type, scheduler_.get_time() + latency, std::move(bytes)});
   schedule_delivery(target);
 }
 

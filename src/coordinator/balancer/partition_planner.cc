@@ -82,8 +82,9 @@ class PartitionPlanner {
       if (status.node.role != NodeRole::kKeeper) continue;
       KeeperUsage& keeper = keepers_[name];
       keeper = {&node, compute_hash64(status.node.zone), get_machine_id(status.node)};
-      keeper.is_evicted = keeper.is_decommissioned() || (!status.is_live && status.absent_for >= replace_after);
-      if (node.is_available_keeper()) available_keepers_.push_back(&keeper);
+      keeper.is_evicted = keeper.is_decommissioned() || (!status.is_live && status.absent_for >= replace_after) ||
+                          (node.is_excluded() && node.excluded_for >= replace_after && !view.partitions.empty());
+      if (node.is_available_keeper() && !keeper.is_evicted) available_keepers_.push_back(&keeper);
     }
     for (const auto& [id, partition] : view.partitions) {
       count_usage(partition, 1);

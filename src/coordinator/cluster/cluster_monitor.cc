@@ -23,6 +23,7 @@ bool apply_reply(NodeView& node, Result<KeeperLoad> load) {
 
 // The last status is kept, so that a merger can be removed after it was drained and stopped.
 bool apply_reply(NodeView& node, const Result<MergerStatus>& status) {
+  node.merger_status.write_delay = {};
   if (status) node.merger_status = *status;
   return status.has_value();
 }
@@ -87,10 +88,12 @@ void ClusterMonitor::apply_partition_record(const PartitionRecord* previous, con
 
 void ClusterMonitor::poll_nodes(Duration keeper_interval) {
   const MonotonicTime now = runtime_.get_monotonic_time();
-  update_load_averages(view_, now - std::exchange(last_poll_time_, now));
+  const Duration elapsed_time = now - std::exchange(last_poll_time_, now);
+  update_load_averages(view_, elapsed_time);
   for (auto& [name, node] : view_.nodes) {
     PollState& poll = polls_.at(name);
     node.status.absent_for = now - poll.first_failure_time.value_or(now);
+    node.excluded_for = node.is_excluded() ? node.excluded_for + std::min(elapsed_time, kPollInterval) : 0s;
     const Duration interval = node.status.node.role == NodeRole::kKeeper ? keeper_interval : kPollInterval;
     if (!poll.is_pending && (!node.status.is_live || now - poll.send_time >= interval)) poll_node(node, poll);
   }
@@ -102,7 +105,7 @@ void ClusterMonitor::send_poll(NodeView& node, PollState& poll) {
   poll.is_pending = true;
   poll.send_time = runtime_.get_monotonic_time();
   const auto on_reply = [this, &node, &poll](Result<typename Request::Reply> reply) {
-    finish_poll(node, poll, apply_reply(node, std::move(reply)));
+    finish_poll(node, poll, apply_reply(node, std::move(reply)) && !view_.has_stalled_disk(node));
   };
   session_.get_rpc_client().call(node.status.node.address, Request{}, kPollTimeout, poll.scope.bind(on_reply));
 }
@@ -114,15 +117,16 @@ void ClusterMonitor::poll_node(NodeView& node, PollState& poll) {
   send_poll<GetTimeRequest>(node, poll);
 }
 
-void ClusterMonitor::finish_poll(NodeView& node, PollState& poll, bool has_answered) {
-  if (node.status.is_live != has_answered) {
-    STORYLOG_LOG(kInfo, "node={} is {}", node.status.node.name, has_answered ? "live" : "not answering");
+void ClusterMonitor::finish_poll(NodeView& node, PollState& poll, bool is_live) {
+  if (node.status.is_live != is_live) {
+    const char* failure = view_.has_stalled_disk(node) ? "stalled by its disk" : "not answering";
+    STORYLOG_LOG(kInfo, "node={} is {}", node.status.node.name, is_live ? "live" : failure);
     discard_derived_state();
   }
   poll.is_pending = false;
   poll.has_result = true;
-  node.status.is_live = has_answered;
-  if (has_answered) {
+  node.status.is_live = is_live;
+  if (is_live) {
     poll.first_failure_time.reset();
     node.status.absent_for = {};
   } else if (!poll.first_failure_time) {

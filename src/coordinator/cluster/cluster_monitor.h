@@ -14,7 +14,7 @@
 namespace storylog {
 
 // Keeps a ClusterView, and the routes of `session`, up to date: watches the node and partition records, and polls
-// every registered node. A node is live if it answered its last poll.
+// every registered node. A node is live if it answered its last poll, unless it is a merger with a stalled disk.
 class ClusterMonitor {
  public:
   ClusterMonitor(const NodeContext& node, Session& session);
@@ -49,7 +49,7 @@ class ClusterMonitor {
   void poll_node(NodeView& node, PollState& poll);
   template <typename Request>
   void send_poll(NodeView& node, PollState& poll);
-  void finish_poll(NodeView& node, PollState& poll, bool has_answered);
+  void finish_poll(NodeView& node, PollState& poll, bool is_live);
   const std::vector<NodeStatus>& list_nodes(NodeRole role);
   void discard_derived_state();
 

@@ -26,11 +26,17 @@ void check_node(const NodeView& node, ClusterStatus& status) {
   ++role_status.registered_count;
   if (node.status.is_live) {
     ++role_status.live_count;
+  } else if (node.merger_status.write_delay > 0s) {
+    status.problems.push_back(
+        fmt::format("node {} is excluded: a write to its disk has been pending for {}", record.name,
+                    Duration(std::chrono::floor<std::chrono::seconds>(node.merger_status.write_delay))));
   } else {
     status.problems.push_back(fmt::format("node {} does not answer at {}", record.name, record.address));
   }
   if (!node.load.back_pressure_cause.empty()) {
-    status.problems.push_back(fmt::format("node {} refuses appends: {}", record.name, node.load.back_pressure_cause));
+    status.problems.push_back(fmt::format("node {} {}: {}", record.name,
+                                          node.is_excluded() ? "is excluded" : "refuses appends",
+                                          node.load.back_pressure_cause));
   }
 }
 

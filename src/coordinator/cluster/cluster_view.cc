@@ -14,6 +14,17 @@ bool ClusterView::is_live(std::string_view name) const {
   return node != nullptr && node->status.is_live;
 }
 
+bool ClusterView::has_stalled_disk(const NodeView& node) const {
+  constexpr Duration kMaxWriteDelay = 3s;
+  constexpr int kSlownessFactor = 4;
+  const Duration delay = node.merger_status.write_delay;
+  return delay > kMaxWriteDelay && std::ranges::any_of(nodes, [&](const auto& entry) {
+           const NodeView& peer = entry.second;
+           return peer.status.node.role == NodeRole::kMerger && peer.status.is_live &&
+                  kSlownessFactor * peer.merger_status.write_delay < delay;
+         });
+}
+
 bool ClusterView::has_live_leader(const PartitionRecord& partition) const {
   if (partition.epochs.empty()) return false;
   const EpochMember& leader = partition.epochs.back().members.front();

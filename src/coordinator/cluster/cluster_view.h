@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -32,7 +33,12 @@ struct NodeView {
   LoadAverages averages;
   Duration remaining_slow_time{};
   MergerStatus merger_status;
+  Duration excluded_for{};  // For how long is_excluded has held.
 
+  // Returns whether the node is a keeper that lacks disk space or memory, and all partitions run without it.
+  bool is_excluded() const {
+    return !load.back_pressure_cause.empty() && std::ranges::none_of(load.partitions, &PartitionLoad::is_caught_up);
+  }
   // Returns whether the node is a keeper that would be much slower than the others at the same load.
   bool is_slow() const { return remaining_slow_time > 0s; }
   // Returns whether the node is a keeper that may get more partitions.
@@ -50,6 +56,8 @@ struct ClusterView {
 
   const NodeView* find_node(std::string_view name) const;
   bool is_live(std::string_view name) const;
+  // Returns whether the node is a merger whose disk has stalled while that of a live one has not.
+  bool has_stalled_disk(const NodeView& node) const;
 
   // Returns whether the leader of the partition's active epoch is live, and has not restarted.
   bool has_live_leader(const PartitionRecord& partition) const;

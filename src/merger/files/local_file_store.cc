@@ -57,6 +57,10 @@ bool LocalFileStore::is_low_on_space() const {
   return available_bytes_ / kLowSpaceReserveMultiple < context_.options.disk_reserve_bytes;
 }
 
+Duration LocalFileStore::get_write_delay() const {
+  return write_start_times_.empty() ? 0ns : context_.get_monotonic_time() - *write_start_times_.begin();
+}
+
 void LocalFileStore::read_ranges(SegmentFileId file, std::vector<ByteRange> ranges,
                                  const Callback<std::string>& callback) {
   UploadCopy* copy = find_upload_copy(file);
@@ -206,9 +210,14 @@ void LocalFileStore::write_part(const WriteFilePartRequest& request, const Share
     if (!written && request.is_upload_copy) upload_directory_.remove_parts(request.file);
     return written;
   };
+  const auto finish_write = [this, callback, start_time = write_start_times_.insert(context_.get_monotonic_time())](
+                                const Result<void>& result) {
+    write_start_times_.erase(start_time);
+    callback(result);
+  };
   write_pool_->compute_result(write_bytes, [=, this](const Result<void>& written) {
-    if (written && request.is_last) return commit_file(request, callback);
-    callback(written);
+    if (written && request.is_last) return commit_file(request, finish_write);
+    finish_write(written);
   });
 }
 

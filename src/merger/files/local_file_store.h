@@ -53,6 +53,8 @@ class LocalFileStore {
   void mark_degraded(SegmentFileId file, std::string_view cause);
 
   bool is_low_on_space() const;
+  // Returns the age of the oldest unfinished call of write_part, or zero.
+  Duration get_write_delay() const;
 
   void write_part(const WriteFilePartRequest& request, const SharedBytes& attachment, const Callback<void>& callback);
 
@@ -95,6 +97,7 @@ class LocalFileStore {
   std::set<SegmentFileId> unreadable_files_;                // An I/O error prevents loading their tables.
   std::map<SegmentFileId, MonotonicTime> last_part_times_;  // Of the files that are being received.
   std::multiset<MonotonicTime> read_start_times_;           // Of the unfinished calls of read_ranges.
+  std::multiset<MonotonicTime> write_start_times_;          // Likewise for write_part.
   uint64_t available_bytes_ = UINT64_MAX;
   bool is_polling_disk_ = false;
   PeriodicTimer poll_timer_;

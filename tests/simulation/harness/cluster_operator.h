@@ -23,6 +23,7 @@ class ClusterOperator {
   // Runs the simulation until the cluster reports no problem. From then on, earlier damage to a disk no
   // longer counts against the fault model.
   Result<void> wait_for_repair(Duration timeout, Duration archive_grace = {});
+  std::vector<std::string> fetch_problems();
   bool are_active_mergers_on_one_machine() const;
 
   void reopen_partition(PartitionId partition);
@@ -46,7 +47,6 @@ class ClusterOperator {
  private:
   void remove_node(Host& host, NodeChange change);
   void cancel_other_drains(const Host& removed_host);
-  std::vector<std::string> fetch_problems();
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;

@@ -30,6 +30,8 @@ FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, Sim
     add_kind(1, {"delay_messages", &FaultInjector::delay_messages});
     add_kind(1, {"lose_and_repeat_messages", &FaultInjector::lose_and_repeat_messages});
     add_kind(4, {"degrade_disk", &FaultInjector::degrade_disk});
+    add_kind(2, {"degrade_link", &FaultInjector::degrade_link});
+    add_kind(2, {"fill_disk", &FaultInjector::fill_disk});
     add_kind(4, {"damage_disk", &FaultInjector::damage_disk});
     add_kind(3, {"damage_log_ends", &FaultInjector::damage_log_ends});
     add_kind(1, {"step_wall_clock", &FaultInjector::step_wall_clock});
@@ -152,6 +154,11 @@ void FaultInjector::stall_connections(Host& host, Duration duration) {
   schedule_healing(duration, [] {});
 }
 
+void FaultInjector::degrade_link(Host& host, Duration duration) {
+  network_.set_link_faults(host.get_name(), {.delay = random_.draw_duration({10ms, 150ms})});
+  schedule_healing(duration + 1s, [this, &host] { network_.set_link_faults(host.get_name(), {}); });
+}
+
 void FaultInjector::delay_messages(Host& /*host*/, Duration duration) {
   network_.get_faults().delay_probability = random_.draw_choice({0.005, 0.1});
   schedule_healing(duration, [this] { network_.get_faults() = {.latency = scenario_.network_latency}; });
@@ -167,6 +174,7 @@ void FaultInjector::degrade_disk(Host& host, Duration duration) {
   SimulatedDisk& disk = host.machine.get_disk();
   const DiskFaults faults = random_.draw_choice<DiskFaults>({
       {.job_latency = {1ms, 100ms}},
+      {.job_latency = {60ms, 90ms}},
       {.is_hung = true},
       {.error_probability = 0.02},
       {.sync_error_probability = 0.2},
@@ -178,6 +186,13 @@ void FaultInjector::degrade_disk(Host& host, Duration duration) {
   if (faults.error_probability + faults.sync_error_probability > 0 || disk.get_space().available_bytes <= kKiB)
     host.may_terminate = true;
   schedule_healing(duration, [&disk, &host] { disk.get_faults() = host.healthy_disk; });
+}
+
+// Leaves less than node.disk_reserve_bytes, but enough for every write.
+void FaultInjector::fill_disk(Host& host, Duration duration) {
+  DiskFaults& faults = host.machine.get_disk().get_faults();
+  faults.max_available_bytes = 400 * kMiB;
+  schedule_healing(duration, [&faults] { faults.max_available_bytes = UINT64_MAX; });
 }
 
 bool FaultInjector::may_damage_disk(const Host& host) const {

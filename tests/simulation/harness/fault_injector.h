@@ -40,10 +40,12 @@ class FaultInjector {
   void cut_random_links(Host& host, Duration duration);
   void reset_connections(Host& host, Duration duration);
   void stall_connections(Host& host, Duration duration);
+  void degrade_link(Host& host, Duration duration);
   void delay_messages(Host& host, Duration duration);
   void lose_and_repeat_messages(Host& host, Duration duration);
 
   void degrade_disk(Host& host, Duration duration);
+  void fill_disk(Host& host, Duration duration);
   bool may_damage_disk(const Host& host) const;
   void damage_disk(Host& host, Duration duration);
   void damage_log_ends(Host& host, Duration duration);

@@ -108,7 +108,7 @@ TEST_F(KeeperTrimTest, RejectsACreationThatOutlivedAShortTombstoneRetention) {
 TEST_F(KeeperTrimTest, RefusesNewEventsButAnswersRetriesAtTheIndexLimit) {
   const std::vector<TestEvent> events = make_events("a", 1000);
   const auto outcomes = append_events(events);
-  simulator_.run_for(200ms);
+  simulator_.run_for(700ms);
   const Result<AppendReply> reply = try_append({{"b"}});
   ASSERT_THAT(reply, IsRejected(RejectionReason::kOverloaded));
   EXPECT_THAT(reply->rejection->message, HasSubstr("keeper.memory_bytes"));

@@ -1,0 +1,231 @@
+// Degrades nodes of a cluster with default keeper settings, and measures the effect on its clients in simulated time.
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "client/write/story_writer.h"
+#include "metadata/keys.h"
+#include "runtime/periodic_timer.h"
+#include "simulation/freeze_meter.h"
+#include "simulation/harness/cluster_operator.h"
+
+namespace storylog::simulation {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Duration kMaxFreeze = 300ms;
+constexpr Duration kNormalLatency = 30ms;
+
+struct AppendStatistics {
+  Duration max_latency{};
+  size_t acknowledged_count = 0;
+  std::vector<std::string> errors;
+};
+
+class DegradedNodeTest : public testing::Test {
+ protected:
+  explicit DegradedNodeTest(size_t keeper_count = 6)
+      : scenario_{.keeper_count = keeper_count,
+                  .coordinator_count = 2,
+                  .merger_count = 2,
+                  .has_archive = true,
+                  .node_options = {.data_directory = "/data", .merger = {.archive_after = 2s, .archive_grace = 5s}}} {
+    simulator_.run_for(10s);
+    for (size_t index = 0; index < 2 * keeper_count; ++index)
+      writers_.emplace_back(session_, make_path(index), StoryWriterOptions());
+    simulator_.run_for(1s);
+    for (size_t index = 0; index < writers_.size(); ++index)
+      meters_.emplace_back(simulator_, session_, make_path(index));
+    simulator_.run_for(1s);
+    initial_epoch_count_ = count_new_epochs();
+  }
+
+  static std::string make_path(size_t index) { return fmt::format("c/{}", index); }
+
+  void append_events() {
+    for (StoryWriter& writer : writers_) {
+      writer.append_event({.payload = payload_}, [this, start = simulator_.get_time()](const AppendResult& result) {
+        statistics_.max_latency = std::max(statistics_.max_latency, simulator_.get_time() - start);
+        statistics_.acknowledged_count += result ? 1 : 0;
+        if (!result) statistics_.errors.push_back(result.error().message);
+      });
+    }
+  }
+
+  AppendStatistics measure_appends(Duration duration) {
+    statistics_ = {};
+    simulator_.run_for(duration);
+    return statistics_;
+  }
+
+  void expect_appends_within(Duration max_latency, Duration duration) {
+    const AppendStatistics statistics = measure_appends(duration);
+    EXPECT_EQ(statistics.errors.size(), 0) << statistics.errors.front();
+    EXPECT_GT(statistics.acknowledged_count, 0);
+    EXPECT_LE(statistics.max_latency / 1ms, max_latency / 1ms);
+  }
+
+  // Requires that the cluster adapts within seconds, then stays as it is, and names the cause.
+  void expect_routing_around(const std::string& problem, Duration max_initial_latency = kMaxFreeze) {
+    expect_appends_within(max_initial_latency, 4s);
+    const uint64_t epoch_count = count_new_epochs();
+    expect_appends_within(kNormalLatency, 15s);
+    EXPECT_EQ(count_new_epochs(), epoch_count);
+    EXPECT_LE(get_longest_freeze() / 1ms, kMaxFreeze / 1ms);
+    EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr(problem)));
+  }
+
+  void expect_recovery() {
+    expect_appends_within(kMaxFreeze, 15s);
+    EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
+    for (const PartitionRecord& partition : list_partitions())
+      EXPECT_EQ(partition.epochs.back().members.front().node.name, partition.homes.front().name);
+  }
+
+  Duration get_longest_freeze() const {
+    return std::ranges::max_element(meters_, {}, &FreezeMeter::get_longest_freeze)->get_longest_freeze();
+  }
+
+  std::vector<PartitionRecord> list_partitions() {
+    std::vector<PartitionRecord> partitions;
+    for (const KeyValue& entry : simulator_.get_metadata().list_keys(std::string(kPartitionPrefix)).entries)
+      partitions.push_back(*deserialize_versioned<PartitionRecord>(entry.value));
+    return partitions;
+  }
+
+  bool is_leader(const std::string& name) {
+    return std::ranges::any_of(list_partitions(), [&](const PartitionRecord& partition) {
+      return partition.epochs.back().members.front().node.name == name;
+    });
+  }
+
+  uint64_t count_new_epochs() {
+    uint64_t epoch_count = 0;
+    for (const PartitionRecord& partition : list_partitions()) epoch_count += partition.last_claimed_epoch.value;
+    return epoch_count - initial_epoch_count_;
+  }
+
+  DiskFaults& get_disk_faults(const std::string& name) {
+    return cluster_.get_host(name).machine.get_disk().get_faults();
+  }
+
+  Simulator simulator_{1};
+  Scenario scenario_;
+  WorkloadState workload_;
+  SimulatedCluster cluster_{simulator_, scenario_, workload_};
+  ClusterOperator operator_{simulator_, cluster_};
+  Session session_{simulator_.start_process("client"), cluster_.get_coordinators()};
+  std::string payload_ = std::string(200, 'x');
+  AppendStatistics statistics_;
+  std::list<StoryWriter> writers_;
+  std::list<FreezeMeter> meters_;
+  PeriodicTimer append_timer_{session_.get_runtime(), 25ms, [this] { append_events(); }};
+  uint64_t initial_epoch_count_ = 0;
+};
+
+// The parameter is the keeper count.
+struct DegradedKeeperTest : testing::WithParamInterface<size_t>, DegradedNodeTest {
+  DegradedKeeperTest() : DegradedNodeTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(KeeperCounts, DegradedKeeperTest, testing::Values(3, 6));
+
+TEST_P(DegradedKeeperTest, RoutesAroundFullDisk) {
+  get_disk_faults("keeper-0").max_available_bytes = 400 * kMiB;
+  expect_routing_around("keeper-0 is excluded: the disk of keeper-0 is nearly full");
+  get_disk_faults("keeper-0") = {};
+  expect_recovery();
+}
+
+TEST_P(DegradedKeeperTest, RoutesAroundSlowDisk) {
+  get_disk_faults("keeper-0").job_latency = {60ms, 90ms};
+  expect_routing_around("the disk of keeper-0 is slow");
+  EXPECT_FALSE(is_leader("keeper-0"));
+  get_disk_faults("keeper-0") = {};
+  expect_recovery();
+}
+
+TEST_P(DegradedKeeperTest, RoutesAroundLinkWithHighDelay) {
+  simulator_.get_network().set_link_faults("keeper-0", {.delay = 60ms});
+  expect_routing_around("the link or CPU of keeper-0 is slow", 1s);
+  simulator_.get_network().set_link_faults("keeper-0", {});
+  expect_recovery();
+}
+
+TEST_P(DegradedKeeperTest, RetriesLeaderWithLowBandwidthAtGrowingIntervals) {
+  payload_.resize(1000);
+  for (char& byte : payload_) byte = static_cast<char>(simulator_.get_random().draw_integer(0, 255));
+  // That suffices for a follower's acknowledgements.
+  simulator_.get_network().set_link_faults("keeper-0", {.sent_bytes_per_second = 120'000});
+  int leading_second_count = 0;
+  for (int second = 0; second < 60; ++second) {
+    expect_appends_within(3s, 1s);
+    leading_second_count += is_leader("keeper-0") ? 1 : 0;
+  }
+  EXPECT_LE(leading_second_count, 8);  // Two seconds each, after 0, 5, 10 and 20 s without a partition.
+  EXPECT_LE(get_longest_freeze() / 1ms, kMaxFreeze / 1ms);
+}
+
+TEST_P(DegradedKeeperTest, RoutesAroundExhaustedMemory) {
+  scenario_.node_options.keeper.index_bytes = 20'000;
+  cluster_.get_host("keeper-0").process->kill();
+  expect_appends_within(kMaxFreeze, 60s);
+  EXPECT_LE(get_longest_freeze() / 1ms, kMaxFreeze / 1ms);
+  const uint64_t epoch_count = count_new_epochs();
+  expect_appends_within(kMaxFreeze, 50s);
+  EXPECT_LE(count_new_epochs(), epoch_count + 6);  // It joins and leaves its three partitions once.
+}
+
+TEST_F(DegradedNodeTest, ReplacesHomeWhoseDiskStaysFull) {
+  get_disk_faults("keeper-0").max_available_bytes = 400 * kMiB;
+  expect_appends_within(kMaxFreeze, scenario_.node_options.coordinator.replace_after + 10s);
+  for (const PartitionRecord& partition : list_partitions()) EXPECT_EQ(partition.epochs.back().members.size(), 3);
+}
+
+TEST_F(DegradedNodeTest, RefusesAppendsWithoutFailoversWhenAllDisksFill) {
+  for (const uint64_t available_bytes : {600 * kMiB, 400 * kMiB}) {
+    for (size_t index = 0; index < scenario_.keeper_count; ++index) {
+      get_disk_faults(fmt::format("keeper-{}", index)).max_available_bytes = available_bytes;
+      simulator_.run_for(500ms);
+    }
+  }
+  EXPECT_THAT(measure_appends(15s).errors, Contains(HasSubstr("is nearly full")));
+  EXPECT_EQ(count_new_epochs(), 0);
+}
+
+TEST_F(DegradedNodeTest, KeepsLeadersWhileAllKeepersAreSlow) {
+  for (int index = 0; index < 6; ++index) {
+    const std::string name = fmt::format("keeper-{}", index);
+    get_disk_faults(name).job_latency = {5ms, 10ms * (index + 1)};
+    simulator_.get_network().set_link_faults(name, {.delay = 5ms * (index + 1)});
+  }
+  expect_appends_within(1s, 30s);
+  EXPECT_EQ(count_new_epochs(), 0);
+}
+
+TEST_F(DegradedNodeTest, KeepsLeaderThatIsSlowBecauseOfItsLoad) {
+  cluster_.get_host("keeper-0").process->set_utilization(0.95);
+  simulator_.get_network().set_link_faults("keeper-0", {.delay = 40ms});
+  expect_appends_within(2s, 10s);
+  EXPECT_EQ(count_new_epochs(), 0);
+}
+
+TEST_F(DegradedNodeTest, ArchivesWhileWritesOfOneMergerHang) {
+  get_disk_faults("merger-0").hung_pool_name = "segment-write";
+  const Timestamp target = simulator_.get_time() + 5s;
+  expect_appends_within(kNormalLatency, 30s);
+  EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr("merger-0 is excluded: a write to its disk")));
+  std::optional<Result<ClusterStatus>> status;
+  session_.call_coordinator(GetClusterStatusRequest{}, 5s, [&](const Result<ClusterStatus>& reply) { status = reply; });
+  ASSERT_TRUE(simulator_.run_until([&] { return status.has_value(); }) && *status);
+  ASSERT_EQ((*status)->stories.size(), writers_.size());
+  for (const StoryProgress& story : (*status)->stories) EXPECT_GE(story.archived_through, target) << story.path;
+  get_disk_faults("merger-0") = {};
+  EXPECT_TRUE(operator_.wait_for_repair(60s));
+}
+
+}  // namespace
+}  // namespace storylog::simulation
