@@ -4,3 +4,7 @@ foreach(name catalog_benchmark segment_benchmark write_segments)
                                         storylog_object_store storylog_recovery)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench_bin)
 endforeach()
+
+add_executable(query_benchmark query_benchmark.cc)
+target_link_libraries(query_benchmark PRIVATE storylog_threaded_client)
+set_target_properties(query_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench_bin)

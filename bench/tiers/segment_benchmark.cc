@@ -60,7 +60,10 @@ void report_query(std::string_view name, const EncodedSegment& segment, const Sh
   };
   const double microseconds = measure_microseconds([&] {
     read_bytes = segment.index_size_bytes;
-    for (const BlockRead& read : plan_block_reads(segment.index, query)) {
+    std::vector<BlockRead> reads = plan_block_reads(segment.index, query);
+    if (should_read_run_table(segment.index, query, reads))
+      reads = *plan_run_reads(segment.index, query, *read_range(segment.index.run_table));
+    for (const BlockRead& read : reads) {
       *decode_block_read(read, *read_byte_ranges(read.ranges, read_range), query);
     }
   });

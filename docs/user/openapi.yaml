@@ -44,8 +44,12 @@ paths:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run_id"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/latest"
+        - $ref: "#/components/parameters/operation_id"
         - $ref: "#/components/parameters/tier"
         - $ref: "#/components/parameters/skip_expired"
+        - $ref: "#/components/parameters/skip_lost"
         - $ref: "#/components/parameters/timeout"
       responses: &replay_responses
         "200":
@@ -69,6 +73,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run_id"
         - $ref: "#/components/parameters/skip_expired"
+        - $ref: "#/components/parameters/skip_lost"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/last_event_id"
       responses: &follow_responses
@@ -304,6 +309,22 @@ components:
     run_id: {name: run_id, in: query, schema: *strings}
     tier: {name: tier, in: query, description: Reads only this tier., schema: {enum: [keeper, merged, archive]}}
     skip_expired: {name: skip_expired, in: query, schema: {type: boolean, default: false}}
+    skip_lost:
+      name: skip_lost
+      in: query
+      description: Returns the surviving events of lost ranges, and lists the ranges, instead of DATA_LOSS.
+      schema: {type: boolean, default: false}
+    last:
+      name: last
+      in: query
+      description: Only the last this many events. last, latest and operation_id exclude each other.
+      schema: {type: integer, minimum: 1, maximum: 1000000}
+    latest:
+      name: latest
+      in: query
+      description: Only the last event of each story, run id and kind.
+      schema: {type: boolean, default: false}
+    operation_id: {name: operation_id, in: query, description: Only the events with these ids., schema: *strings}
     timeout:
       name: timeout
       in: query
@@ -366,6 +387,12 @@ components:
         closes_at: {oneOf: [*timestamp, {type: "null"}]}
         overdue_keepers: *strings
         skipped_stories: *strings
+        lost_ranges: &lost_ranges
+          type: array
+          items:
+            type: object
+            required: [story, start, end]
+            properties: {story: {type: string}, start: *timestamp, end: *timestamp}
     ClaimStatus:
       type: object
       required: [operation_id, state, owner, generation, timestamp, expires_at, run_id, complete]
@@ -401,3 +428,4 @@ components:
         operation_id: {type: string}
         timestamp: *timestamp
         line: {type: integer}
+        lost_ranges: *lost_ranges

@@ -26,7 +26,7 @@ void ArchiveScan::add_story(const ArchivedStory& story, Timestamp start, const E
                             Timestamp complete_through) {
   if (start >= end_) return;
   const StoryIndex index = ++story_count_;
-  const SegmentQuery query{{start}, end_, filter};
+  const SegmentQuery query{{start}, end_, filter, selector_.get_selection()};
   remove_if_exhausted(
       sources_.try_emplace(index, store_, tracker_, usage_, index, story, query, complete_through).first->second);
 }

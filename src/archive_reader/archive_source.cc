@@ -64,19 +64,66 @@ Result<ArchiveSource::Steps> ArchiveSource::open_extent(Step& step) const {
       manifest = decode_bytes();
     }
     if (!manifest) return manifest.error();
-    return list_extent_steps(manifest->extents, extent.start, extent.end);
+    if (can_use_run_table(step)) apply_run_table(step, manifest->run_table);
+    Steps steps = list_extent_steps(manifest->extents, extent.start, extent.end);
+    for (Step& part : steps) part.targets = step.targets;
+    std::erase_if(steps, [](const Step& part) {
+      return part.status && part.targets && std::ranges::none_of(part.targets->runs.spans, [&](const RunSpan& span) {
+               return span.start < part.extent.end && part.extent.start < span.end;
+             });
+    });
+    return steps;
   }
   if (!bytes) return bytes.error();
   const Result<SegmentIndex> index = decode_segment_index(*bytes, story_, extent);
   if (!index) return index.error();
+  if (const ByteRange table = index->run_table; table.size_bytes > 0 && can_use_run_table(step)) {
+    bytes = read_archived_ranges(store_, extent.file, {{extent.bytes.offset + table.offset, table.size_bytes}},
+                                 step.rewritten_file);
+    if (bytes) apply_run_table(step, *bytes);
+  }
   Steps steps;
   Timestamp start = step.start;
-  for (BlockRead& blocks : plan_block_reads(*index, query_)) {
+  for (BlockRead& blocks : plan_block_reads(*index, {query_.start, query_.end, query_.filter, {}, step.targets})) {
     const Timestamp blocks_start = std::exchange(start, blocks.end);
     for (ByteRange& blocks_range : blocks.ranges) blocks_range.offset += extent.bytes.offset;
-    if (!blocks.ranges.empty()) steps.push_back({blocks_start, extent, std::move(blocks), step.rewritten_file});
+    if (blocks.ranges.empty()) continue;
+    steps.push_back({blocks_start, extent, std::move(blocks), step.rewritten_file});
+    steps.back().targets = step.targets;
   }
   return steps;
+}
+
+bool ArchiveSource::can_use_run_table(const Step& step) const {
+  if (query_.selection.mode != SelectionMode::kLatest) return !query_.filter.run_ids.empty();
+  return !step.targets && step.extent.end <= std::min(query_.end, complete_through_);
+}
+
+void ArchiveSource::apply_run_table(Step& step, std::string_view run_table) const {
+  Result<RunTable> runs = decode_run_table(run_table, query_.filter);
+  if (!runs) return;
+  const bool selects_latest = query_.selection.mode == SelectionMode::kLatest;
+  step.targets = std::make_shared<ReadTargets>(selects_latest ? make_latest_targets(std::move(*runs))
+                                                              : ReadTargets{.runs = std::move(*runs)});
+}
+
+void ArchiveSource::skip_to_last_events() {
+  auto first_counted = steps_.end();
+  for (uint64_t event_count = 0; event_count < query_.selection.last_count && first_counted != steps_.begin();) {
+    const auto step = std::prev(first_counted);
+    if (step->status && step->blocks) {
+      if (const Result<RecordBuffer> records = read_blocks(*step))
+        event_count += *count_event_records(records->view_records());
+    } else if (Result<Steps> parts = step->status ? open_extent(*step) : step->status.error()) {
+      steps_.splice(steps_.erase(step), *parts);
+      continue;
+    }
+    first_counted = step;
+  }
+  for (auto step = steps_.begin(); step != first_counted;) {
+    const bool may_report_loss = !step->status || (step->extent.level > 0 && !step->extent.excludes_loss);
+    step = may_report_loss ? std::next(step) : steps_.erase(step);
+  }
 }
 
 void ArchiveSource::open_first_extents(size_t step_count) {
@@ -98,10 +145,13 @@ void ArchiveSource::open_first_extents(size_t step_count) {
 Result<RecordBuffer> ArchiveSource::read_blocks(Step& step) const {
   const BlockRead& blocks = step.blocks.value();
   const Result<std::string> bytes = read_archived_ranges(store_, step.extent.file, blocks.ranges, step.rewritten_file);
-  return bytes ? decode_to_buffer(blocks, *bytes, query_) : bytes.error();
+  SegmentQuery query = query_;
+  query.targets = step.targets;
+  return bytes ? decode_to_buffer(blocks, *bytes, query) : bytes.error();
 }
 
 void ArchiveSource::fetch_pages(size_t max_bytes, size_t thread_count) {
+  if (!std::exchange(has_fetched_, true) && query_.selection.mode == SelectionMode::kLast) skip_to_last_events();
   open_first_extents(thread_count);
   std::vector<std::future<Result<RecordBuffer>>> reads;
   size_t size_bytes = 0;

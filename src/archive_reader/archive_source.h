@@ -42,13 +42,19 @@ class ArchiveSource : public PageBuffer {
     std::optional<BlockRead> blocks;
     RewrittenFilePointer rewritten_file;
     Result<void> status;
-    bool has_surviving_events = false;  // The extent is a lost range whose segment has not been tried yet.
+    bool has_surviving_events = false;           // The extent is a lost range whose segment has not been tried yet.
+    std::shared_ptr<const ReadTargets> targets;  // From the run table of the extent or of a manifest above it.
   };
   using Steps = std::list<Step>;
 
   // `extents` must cover the query's part of [start, end).
   Steps list_extent_steps(std::span<const Extent> extents, Timestamp start, Timestamp end) const;
   Result<Steps> open_extent(Step& step) const;
+  // Sets the step's targets from its extent's `run_table`, if that helps the query.
+  void apply_run_table(Step& step, std::string_view run_table) const;
+  bool can_use_run_table(const Step& step) const;
+  // Removes the steps before the last events that the query selects, except those that may report a loss.
+  void skip_to_last_events();
   void open_first_extents(size_t step_count);
   Result<RecordBuffer> read_blocks(Step& step) const;
   Error describe_error(const Step& step, const Error& cause) const;
@@ -58,6 +64,7 @@ class ArchiveSource : public PageBuffer {
   const Timestamp complete_through_;
   SegmentQuery query_;  // Its start is the fetch position.
   Steps steps_;
+  bool has_fetched_ = false;
   std::vector<Result<RecordBuffer>> fetched_pages_;  // Of the first steps.
 };
 

@@ -110,9 +110,9 @@ RouteResult follow_events(Call& call) {
 }  // namespace
 
 std::vector<Route> list_read_routes() {
-  const std::vector<std::string_view> replay_parameters = {"start",   "end",  "wait",         "kind",
-                                                           "run_id",  "tier", "skip_expired", "skip_lost",
-                                                           "timeout", "last", "latest",       "operation_id"};
+  const std::vector<std::string_view> replay_parameters = {"start",  "end",          "wait",      "kind",
+                                                           "run_id", "last",         "latest",    "operation_id",
+                                                           "tier",   "skip_expired", "skip_lost", "timeout"};
   const std::vector<std::string_view> follow_parameters = {"start",        "cursor",    "kind",   "run_id",
                                                            "skip_expired", "skip_lost", "timeout"};
   return {

@@ -4,6 +4,7 @@
 #include "merger/files/file_replicator.h"
 #include "merger/files/segment_fetcher.h"
 #include "merger/files/upload_waiter.h"
+#include "merger/read/run_table_loader.h"
 
 namespace storylog {
 
@@ -16,6 +17,7 @@ struct Tiers : MergerContext {
   FileReplicator replicator{*this, directory, local_files, archive};
   UploadWaiter upload_waiter{*this, directory};
   SegmentFetcher fetcher{*this, directory, local_files, archive};
+  RunTableLoader run_tables{runtime, fetcher};
   Catalog catalog{runtime, metadata};
   SegmentLocator locator{catalog, std::bind_front(&SegmentFetcher::fetch_manifest, &fetcher)};
 };

@@ -60,6 +60,33 @@ TEST_F(HistoryCheckerTest, DetectsEventMissingFromCompleteRange) {
   expect_violation("final");
 }
 
+TEST_F(HistoryCheckerTest, RequiresExactlyTheSelectedEvents) {
+  const std::vector<ReadEvent> events = history.reads[0].events;
+  for (const EventSelection& selection :
+       {EventSelection{SelectionMode::kLast, 1}, EventSelection{SelectionMode::kLatest},
+        EventSelection{SelectionMode::kOperationIds, 0, {"2"}}}) {
+    ReadCall& read = history.reads[0];
+    read.selection = selection;
+    read.verdict = Verdict{.complete = true, .end = read.complete_through, .complete_through = read.complete_through};
+    read.events = {events[1]};
+    EXPECT_THAT(check_history(history), testing::IsEmpty());
+    for (const std::vector<ReadEvent>& wrong_events : {events, {events[0]}, {}}) {
+      read.events = wrong_events;
+      EXPECT_THAT(check_history(history), testing::Not(testing::IsEmpty()));
+    }
+  }
+}
+
+TEST_F(HistoryCheckerTest, AcceptsAnOmissionOnlyInAListedLostRange) {
+  history.may_lose_data = true;
+  history.reads[0].skips_lost = true;
+  history.reads[0].events.pop_back();
+  history.reads[0].lost_ranges = {{"c/s", make_timestamp(1), make_timestamp(2)}};
+  expect_violation("final");
+  history.reads[0].lost_ranges[0].end = make_timestamp(3);
+  EXPECT_THAT(check_history(history), testing::IsEmpty());
+}
+
 TEST_F(HistoryCheckerTest, DetectsStoredRefusal) {
   history.appends[0].error = Error{ErrorCode::kOverloaded};
   expect_violation("refused means absent");

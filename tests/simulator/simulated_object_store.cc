@@ -36,6 +36,8 @@ size_t SimulatedObjectStore::count_valid_forms(std::string_view key) const {
 }
 
 Result<std::string> SimulatedObjectStore::read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) {
+  ++read_count_;
+  read_bytes_ += size_bytes;
   if (Result<void> sent = transmit_message(); !sent) return sent.error();
   const auto object = objects_.find(key);
   if (object == objects_.end()) return make_error(ErrorCode::kNotFound, "object key={} does not exist", key);

@@ -30,6 +30,8 @@ class SimulatedObjectStore final : public ObjectStore {
   // Each object that was put since write_back vanishes, is truncated, gets a hole of zeros, or survives.
   void cut_power();
   size_t get_listing_count() const { return listing_count_; }
+  size_t get_read_count() const { return read_count_; }
+  uint64_t get_read_bytes() const { return read_bytes_; }
   // Content by key, for inspection and for injecting damage.
   std::map<std::string, std::string>& get_objects() { return objects_; }
 
@@ -41,6 +43,8 @@ class SimulatedObjectStore final : public ObjectStore {
   double error_probability_ = 0;
   bool is_full_ = false;
   size_t listing_count_ = 0;
+  size_t read_count_ = 0;
+  uint64_t read_bytes_ = 0;
   std::set<std::string> unsynced_keys_;
   std::map<std::string, std::string> objects_;
   std::map<std::string, std::set<uint64_t>> original_hashes_;  // Unaffected by injected damage.

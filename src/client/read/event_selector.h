@@ -20,6 +20,7 @@ class EventSelector {
   EventSelector(EventSelection selection, size_t page_bytes)
       : selection_(std::move(selection)), page_bytes_(page_bytes) {}
 
+  const EventSelection& get_selection() const { return selection_; }
   // Requires that take_batch has nothing to return. Fails if the selected events exceed the memory limit.
   Result<void> add_batch(EventBatch batch);
   // Returns nothing if it needs another batch. The last events are known only once the verdict has been added.

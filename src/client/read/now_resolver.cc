@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxRequestCount = 1024;
 constexpr Duration kFirstAttemptTimeout = 1s;
 constexpr Duration kLayoutTimeout = 250ms;
+constexpr Duration kCloseTimeout = 1s;
 
 }  // namespace
 
@@ -58,6 +59,7 @@ void NowResolver::send_requests() {
 void NowResolver::handle_reply(const ShardQuery& query, const ResolveNowReply& reply) {
   if (!reply.rejection) {
     now_ = std::max(now_, reply.now);
+    barriers_.try_emplace(query.shard.partition, query.shard.id, reply.now);
     barrier_indexes_.try_emplace(query.shard.partition, reply.index);
   } else if (const std::optional<ShardEnd>& shard_end = reply.rejection->shard_end) {
     STORYLOG_COVER("read.now_on_ended_shard");
@@ -135,6 +137,14 @@ void NowResolver::advance_listing() {
   registries_.clear();
   listing_context_.reset();
   send_requests();
+}
+
+void NowResolver::request_closes() const {
+  for (const auto& [partition, barrier] : barriers_) {
+    if (barrier.second < now_)
+      session_.call_leader(partition, ResolveNowRequest{partition, barrier.first}, kCloseTimeout,
+                           [](const Result<ResolveNowReply>&) {});
+  }
 }
 
 void NowResolver::finish_resolution(Result<Timestamp> result) {

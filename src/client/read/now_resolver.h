@@ -18,6 +18,8 @@ class NowResolver {
               Duration timeout, Callback<Timestamp> callback);
 
   const BarrierIndexes& get_barrier_indexes() const { return barrier_indexes_; }
+  // Makes the partitions whose entries preceded the result commit another at once, instead of at their next tick.
+  void request_closes() const;
 
  private:
   struct ShardQuery {
@@ -44,6 +46,7 @@ class NowResolver {
   Callback<Timestamp> callback_;
   Timestamp now_;
   BarrierIndexes barrier_indexes_;
+  std::map<PartitionId, std::pair<ShardId, Timestamp>> barriers_;  // The shard that was asked, and its answer.
   std::vector<ShardQuery> queued_queries_;
   std::set<StoryId> named_stories_;  // As opposed to the members of a chronicle.
   std::set<ShardId> visited_shards_;

@@ -8,6 +8,8 @@
 namespace storylog {
 namespace {
 
+constexpr Duration kLossListingTimeout = 1s;
+
 template <typename Options>
 ReadSpecification specify_read(std::vector<std::string> sources, Options& options) {
   return {.sources = std::move(sources),
@@ -96,6 +98,34 @@ class RangeReader::Implementation {
         return plan_read();
       }
     }
+    const bool is_replay = specification_.wait && !specification_.pinned_story;
+    if (is_replay && !error.lost_ranges.empty() && !specification_.parameters.skips_lost)
+      return list_lost_ranges(error);
+    fail_read(error);
+  }
+
+  // The scan has stopped at the first lost range. A read that selects no event finds the others that are recorded.
+  void list_lost_ranges(const Error& error) {
+    if (!loss_reader_) {
+      ReadSpecification specification = specification_;
+      specification.wait = 0ns;
+      specification.selection = EventSelection{SelectionMode::kOperationIds};
+      specification.parameters.skips_lost = specification.parameters.skips_expired = true;
+      specification.parameters.timeout = std::min(specification.parameters.timeout, kLossListingTimeout);
+      loss_reader_ = std::make_unique<Implementation>(session_, std::move(specification));
+    }
+    loss_reader_->read_batch([this, error](const Result<EventBatch>& batch) {
+      if (!batch) return fail_read(error);
+      if (!batch->verdict) return list_lost_ranges(error);
+      LostRangeList ranges;
+      for (const auto* source : {&error.lost_ranges, &batch->verdict->lost_ranges}) {
+        for (const LostRange& range : *source) ranges.add_range(range);
+      }
+      fail_read({error.code, error.message, ranges.list_ranges()});
+    });
+  }
+
+  void fail_read(const Error& error) {
     final_error_ = error;
     std::exchange(callback_, nullptr)(error);
   }
@@ -106,6 +136,7 @@ class RangeReader::Implementation {
   std::unique_ptr<ReadPlanner> planner_;
   std::unique_ptr<RangeScan> scan_;
   std::unique_ptr<EventSelector> selector_;  // It may still have batches after the scan has ended.
+  std::unique_ptr<Implementation> loss_reader_;
   bool can_restart_ = true;
   std::optional<Error> final_error_;
   CallbackScope scope_;

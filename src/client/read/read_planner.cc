@@ -189,6 +189,8 @@ void ReadPlanner::resolve_now() {
         if (!now) return finish_planning(now.error());
         session_.raise_min_timestamp(*now);
         plan_.parameters.barrier_indexes = now_resolver_->get_barrier_indexes();
+        if (plan_.parameters.selection.mode != SelectionMode::kAll && specification_.wait > 0ns)
+          now_resolver_->request_closes();
         now_ = *now;
         finish_if_resolved();
       });

@@ -29,7 +29,9 @@ ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Obse
       is_caught_up_(handoff_time != Timestamp()),
       open_duration_(story.layout.story.get_open_duration()) {
   buffer_.set_floor(handoff_time);
-  if (context.is_follow()) call_.prefer_leader();
+  const SelectionMode mode = story.selection.mode;
+  if (context.is_follow() || mode == SelectionMode::kLast || mode == SelectionMode::kOperationIds)
+    call_.prefer_leader();
 }
 
 ShardSource::~ShardSource() { end_subscription(); }

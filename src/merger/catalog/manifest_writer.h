@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "merger/tiers.h"
@@ -20,10 +21,13 @@ class ManifestWriter {
   using ManifestsByStory = std::map<StoryId, std::vector<Manifest>>;
 
   void write_manifests();
+  void store_manifests(const ManifestsByStory& manifests, SegmentFileDraft draft);
+  void release_stories(const ManifestsByStory& manifests);
   void publish_manifests(const ManifestsByStory& manifests, const SegmentFileTable& table);
 
   Tiers& tiers_;
   ManifestsByStory due_manifests_;
+  std::set<StoryId> busy_stories_;  // Their manifests are being written, or wait to be published.
   bool is_writing_ = false;
   PeriodicTimer timer_;
 };

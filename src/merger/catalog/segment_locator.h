@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "merger/catalog/catalog.h"
+#include "runtime/request_coalescer.h"
 
 namespace storylog {
 
@@ -16,6 +17,7 @@ struct SegmentListing {
   // last to continue. Empty if the timestamp is not below record->merged_through, and the record is then current.
   // Segments may be joined between two listings, so the first can overlap segments that were listed before.
   std::vector<Extent> segments;
+  std::optional<Extent> joined_copy;  // Manifest::joined_copy, if `segments` are from one that has it.
 };
 
 Result<Manifest> decode_manifest(StoryId story, const std::string& bytes);
@@ -24,23 +26,30 @@ Result<Manifest> decode_manifest(StoryId story, const std::string& bytes);
 class SegmentLocator {
  public:
   using ManifestReader = std::function<void(StoryId, const Extent&, Callback<Manifest>)>;
+  using ManifestPointer = std::shared_ptr<const Manifest>;
 
   SegmentLocator(Catalog& catalog, ManifestReader read_manifest);
 
   // Yields kExpired below the record's expired_through. A segment may move after it was listed, so a failure to
-  // read it proves a loss only if a later kCurrent listing names the same file.
-  void list_segments(StoryId story, Timestamp timestamp, Freshness freshness, const Callback<SegmentListing>& callback);
+  // read it proves a loss only if a later kCurrent listing names the same file. Some of the next manifests below
+  // `prefetch_end` are loaded in the background.
+  void list_segments(StoryId story, Timestamp timestamp, Freshness freshness, const Callback<SegmentListing>& callback,
+                     Timestamp prefetch_end = {});
+  // `callback` may be empty. It runs at once if the manifest is cached.
+  void load_manifest(StoryId story, const Extent& extent, const Callback<ManifestPointer>& callback);
 
  private:
-  using ManifestPointer = std::shared_ptr<const Manifest>;
+  using Key = std::pair<SegmentFileId, uint64_t>;  // The file and the offset.
   struct Lookup;
 
-  void search_extents(const Lookup& lookup, std::span<const Extent> extents);
-  void search_manifest(const Lookup& lookup, const Extent& extent);
+  void search_extents(const Lookup& lookup, std::span<const Extent> extents,
+                      const std::optional<Extent>& joined_copy = std::nullopt);
+  void fetch_manifest(StoryId story, const Extent& extent, const Callback<ManifestPointer>& callback);
 
   Catalog& catalog_;
   ManifestReader read_manifest_;
-  LruCache<std::pair<SegmentFileId, uint64_t>, ManifestPointer> manifests_;  // By file and offset.
+  LruCache<Key, ManifestPointer> manifests_;
+  RequestCoalescer<Key, ManifestPointer> loads_;
 };
 
 }  // namespace storylog

@@ -6,6 +6,7 @@
 #include "core/units.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_reader.h"
+#include "storage/segment/segment_writer.h"
 
 namespace storylog {
 namespace {
@@ -34,6 +35,20 @@ Result<FileSummary> read_summary_record(ObjectStore& store, const ArchiveObject&
     return make_error(ErrorCode::kDataLoss, "archive object {} lacks id sections", object.key);
   }
   return summary;
+}
+
+Result<std::string> rebuild_joined_copy(ObjectStore& store, std::string_view sealed_manifest) {
+  const Result<Manifest> manifest = unseal_record<Manifest>(sealed_manifest);
+  if (!manifest) return manifest.error();
+  std::vector<EncodedSegment> segments;
+  for (const Extent& extent : manifest->extents) {
+    RewrittenFilePointer rewritten;
+    Result<std::string> bytes = read_archived_ranges(store, extent.file, {extent.bytes}, rewritten);
+    Result<EncodedSegment> segment = bytes ? verify_segment(std::move(*bytes), manifest->story, extent) : bytes.error();
+    if (!segment) return segment.error();
+    segments.push_back(std::move(*segment));
+  }
+  return concatenate_segments(segments).bytes;
 }
 
 }  // namespace
@@ -98,16 +113,28 @@ Result<std::string> read_summarized_manifest(ObjectStore& store, const Extent& e
 Result<void> restore_manifest_object(ObjectStore& store, SegmentFileId file) {
   const Result<FileSummary> summary = read_file_summary(store, file);
   if (!summary) return summary.error();
-  SegmentFileDraft draft{.table = {.file = file, .entries = summary->entries}};
+  if (summary->manifests.empty())
+    return make_error(ErrorCode::kDataLoss, "archive object {} has no manifest", make_summary_key(file));
+  SegmentFileDraft draft{.table = {.file = file}};
+  const auto add_entry = [&](const SegmentFileEntry& entry, std::string_view bytes) {
+    draft.table.entries.push_back(entry);
+    draft.content.resize(entry.extent.bytes.offset);
+    draft.content.append(bytes);
+  };
   // The summary of a rewritten object lacks the expired manifests, whose bytes nothing reads.
   std::string_view manifests = summary->manifests;
-  for (const SegmentFileEntry& entry : summary->entries) {
-    const ByteRange& bytes = entry.extent.bytes;
-    if (entry.extent.level == 0 || bytes.size_bytes > manifests.size())
+  for (auto entry = summary->entries.begin(); entry != summary->entries.end(); ++entry) {
+    if (entry->extent.level == 0) continue;
+    if (entry->extent.bytes.size_bytes > manifests.size())
       return make_error(ErrorCode::kDataLoss, "archive object {} lacks a manifest", make_summary_key(file));
-    draft.content.resize(bytes.offset);
-    draft.content.append(manifests.substr(0, bytes.size_bytes));
-    manifests.remove_prefix(bytes.size_bytes);
+    const std::string_view manifest = manifests.substr(0, entry->extent.bytes.size_bytes);
+    manifests.remove_prefix(manifest.size());
+    if (entry != summary->entries.begin() && entry[-1].extent.level == 0) {
+      // Without the copy, readers use its originals.
+      const Result<std::string> copy = rebuild_joined_copy(store, manifest);
+      if (copy && copy->size() == entry[-1].extent.bytes.size_bytes) add_entry(entry[-1], *copy);
+    }
+    add_entry(*entry, manifest);
   }
   draft.finish_content();
   return store.put_object(make_archive_key(file), draft.content + encode_file_trailer(draft.table));

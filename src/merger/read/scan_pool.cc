@@ -20,11 +20,22 @@ ScanPool::ScanPool(Tiers& tiers)
     : tiers_(tiers), segments_(tiers.fetcher), eviction_timer_(tiers.runtime, 1s, [this] { evict_idle_scans(); }) {}
 
 void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback) {
+  if (!ScanPlanner::needs_plan(request)) return queue_call(std::move(request), nullptr, std::move(callback));
+  if (const auto idle = find_idle_scan(request); idle != idle_scans_.end())
+    return queue_call(std::move(request), idle->scan->get_plan(), std::move(callback));
+  // Planning occupies no slot of a call, because an id holder may need one to answer it.
+  planner_.plan_scan(request, [this, request, callback = std::move(callback)](const Result<ScanPlanPointer>& plan) {
+    plan ? queue_call(request, *plan, callback) : callback(plan.error());
+  });
+}
+
+void ScanPool::queue_call(ReadTierRequest request, ScanPlanPointer plan, Callback<TierPage> callback) {
   if (queued_calls_.size() >= kMaxQueuedCallCount) {
     return post_result(tiers_.runtime, std::move(callback),
                        make_error(ErrorCode::kOverloaded, "{} tier reads are queued", queued_calls_.size()));
   }
-  queued_calls_.push_back({std::move(request), std::move(callback), tiers_.runtime.get_monotonic_time()});
+  queued_calls_.push_back(
+      {std::move(request), std::move(callback), tiers_.runtime.get_monotonic_time(), std::move(plan)});
   // A page that has been read ahead needs no I/O, so it does not wait for the calls that do.
   const auto idle = find_idle_scan(queued_calls_.back().request);
   if (idle != idle_scans_.end() && idle->scan->has_page()) start_call(std::prev(queued_calls_.end()));
@@ -49,7 +60,7 @@ void ScanPool::start_calls() {
 
 void ScanPool::start_call(CallIterator call) {
   running_calls_.splice(running_calls_.end(), queued_calls_, call);
-  call->scan = acquire_scan(call->request);
+  call->scan = acquire_scan(call->request, call->plan);
   attempt_call(call);
 }
 
@@ -57,9 +68,10 @@ std::list<ScanPool::IdleScan>::iterator ScanPool::find_idle_scan(const ReadTierR
   return std::ranges::find_if(idle_scans_, [&](const IdleScan& entry) { return entry.scan->can_serve(request); });
 }
 
-std::unique_ptr<TierScan> ScanPool::acquire_scan(const ReadTierRequest& request) {
+std::unique_ptr<TierScan> ScanPool::acquire_scan(const ReadTierRequest& request, const ScanPlanPointer& plan) {
   const auto idle = find_idle_scan(request);
-  if (idle == idle_scans_.end()) return std::make_unique<TierScan>(tiers_, segments_, request, Freshness::kCached);
+  if (idle == idle_scans_.end())
+    return std::make_unique<TierScan>(tiers_, segments_, request, plan, Freshness::kCached);
   std::unique_ptr<TierScan> scan = std::move(idle->scan);
   idle_scans_.erase(idle);
   return scan;
@@ -79,12 +91,12 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
     if (call->attempt_count < kMaxAttemptCount) {
       STORYLOG_COVER("merger.read_restarted");
       call->failed_file = call->scan->get_failed_file();
-      call->scan = std::make_unique<TierScan>(tiers_, segments_, call->request, Freshness::kCurrent);
+      call->scan = std::make_unique<TierScan>(tiers_, segments_, call->request, call->plan, Freshness::kCurrent);
       return attempt_call(call);
     }
     page = Error{ErrorCode::kUnavailable, page.error().message};
   }
-  if (page && page->next_position.timestamp < call->request.end && !page->slices) {
+  if (page && page->next_position.timestamp < call->scan->get_end() && !page->slices) {
     idle_scans_.push_front({std::move(call->scan), tiers_.runtime.get_monotonic_time()});
     evict_idle_scans();
   }

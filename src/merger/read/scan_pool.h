@@ -21,6 +21,7 @@ class ScanPool {
     ReadTierRequest request;
     Callback<TierPage> callback;
     MonotonicTime queued_at;
+    ScanPlanPointer plan;
     std::unique_ptr<TierScan> scan;
     std::optional<SegmentFileId> failed_file;  // Of the previous attempt.
     bool has_seen_data_loss = false;
@@ -32,17 +33,19 @@ class ScanPool {
     MonotonicTime used_at;
   };
 
+  void queue_call(ReadTierRequest request, ScanPlanPointer plan, Callback<TierPage> callback);
   void reject_overdue_calls();
   void start_calls();
   void start_call(CallIterator call);
   std::list<IdleScan>::iterator find_idle_scan(const ReadTierRequest& request);
-  std::unique_ptr<TierScan> acquire_scan(const ReadTierRequest& request);
+  std::unique_ptr<TierScan> acquire_scan(const ReadTierRequest& request, const ScanPlanPointer& plan);
   void attempt_call(CallIterator call);
   void handle_page(CallIterator call, Result<TierPage> page);
   void evict_idle_scans();
 
   Tiers& tiers_;
   SegmentCache segments_;
+  ScanPlanner planner_{tiers_, segments_};
   std::list<Call> queued_calls_;
   std::list<Call> running_calls_;
   std::list<IdleScan> idle_scans_;  // The most recently used is first.

@@ -1,5 +1,6 @@
 #include "merger/read/tier_scan.h"
 
+#include "core/coverage.h"
 #include "core/serialization.h"
 #include "runtime/post_result.h"
 
@@ -42,12 +43,23 @@ std::optional<ReadContent> read_without_io(const BlockRead& read, const CachedSe
 
 }  // namespace
 
-TierScan::TierScan(Tiers& tiers, SegmentCache& cache, ReadTierRequest request, Freshness freshness)
+TierScan::TierScan(Tiers& tiers, SegmentCache& cache, ReadTierRequest request, ScanPlanPointer plan,
+                   Freshness freshness)
     : tiers_(tiers),
       cache_(cache),
       request_(std::move(request)),
+      plan_(std::move(plan)),
+      end_(plan_ ? plan_->end : request_.end),
       freshness_(freshness),
-      located_through_(request_.position.timestamp) {}
+      located_through_(request_.position.timestamp) {
+  if (!plan_) return;
+  record_ = plan_->record;
+  missing_ids_ = plan_->id_times;
+  // The reader needs all pages of these selections before it can return any event.
+  const SelectionMode mode = request_.selection.mode;
+  window_size_ = mode == SelectionMode::kLast || mode == SelectionMode::kLatest ? kMaxWindowSize : 2;
+  skip_unplanned_times();
+}
 
 void TierScan::read_page(size_t max_bytes, Callback<TierPage> callback) {
   max_page_bytes_ = max_bytes;
@@ -86,7 +98,7 @@ void TierScan::advance_pipeline() {
   }
   start_reads();
 
-  if (is_locating_ || !located_segments_.empty() || located_through_ >= request_.end) return;
+  if (is_locating_ || !located_segments_.empty() || located_through_ >= end_) return;
   // Looking past the known watermark costs a metadata read, so it is done only for a page that is waiting.
   const bool is_page_waiting = callback_ && segments_.empty() && reads_.empty();
   if (is_page_waiting || (window_size_ > 1 && located_through_ < record_->merged_through)) locate_segments();
@@ -97,7 +109,7 @@ void TierScan::locate_segments() {
   const auto on_listing = [this](const Result<SegmentListing>& listing) {
     is_locating_ = false;
     if (!listing) {
-      located_through_ = request_.end;
+      located_through_ = end_;
       segments_.push_back(std::make_shared<PendingSegment>(PendingSegment{.plan = listing.error()}));
       return advance_pipeline();
     }
@@ -106,16 +118,45 @@ void TierScan::locate_segments() {
       if (callback_ && segments_.empty() && reads_.empty()) finish_call(take_page());
       return;
     }
-    // The first segment may have been joined with ones from an earlier listing, whose events must not be repeated.
-    const QueryPointer query = std::make_shared<SegmentQuery>(
-        SegmentQuery{std::max(request_.position, {located_through_}), request_.end, request_.filter});
-    for (const Extent& extent : listing->segments) {
-      if (extent.start < request_.end) located_segments_.push_back({extent, query});
-    }
-    located_through_ = listing->segments.back().end;
+    add_located_segments(*listing);
     advance_pipeline();
   };
-  tiers_.locator.list_segments(request_.story, located_through_, freshness_, scope_.bind(on_listing));
+  const SelectionMode mode = request_.selection.mode;
+  const bool reads_many_manifests =
+      window_size_ == kMaxWindowSize && (mode == SelectionMode::kAll || mode == SelectionMode::kLatest);
+  tiers_.locator.list_segments(request_.story, located_through_, freshness_, scope_.bind(on_listing),
+                               reads_many_manifests ? get_last_needed_end() : Timestamp());
+}
+
+void TierScan::add_located_segments(const SegmentListing& listing) {
+  // The first segment may have been joined with ones from an earlier listing, whose events must not be repeated.
+  const QueryPointer query = std::make_shared<SegmentQuery>(
+      SegmentQuery{std::max(request_.position, {located_through_}), end_, request_.filter, request_.selection,
+                   plan_ ? std::shared_ptr<const ReadTargets>(plan_, &plan_->targets) : nullptr});
+  // A scan that is repeated after an error reads the originals.
+  const bool uses_copy =
+      listing.joined_copy && freshness_ == Freshness::kCached && listing.segments.front().end < get_last_needed_end();
+  if (uses_copy) STORYLOG_COVER("merger.joined_copy_read");
+  for (const Extent& extent : uses_copy ? std::vector{listing.joined_copy.value()} : listing.segments) {
+    if (located_through_ >= std::min(extent.end, end_)) continue;
+    located_segments_.push_back({extent, query});
+    located_through_ = extent.end;
+    skip_unplanned_times();
+  }
+}
+
+void TierScan::skip_unplanned_times() {
+  const Timestamp next_time = plan_ ? std::min(plan_->times.find_next_time(located_through_), end_) : located_through_;
+  if (next_time <= located_through_) return;
+  located_segments_.push_back(
+      {{.start = located_through_, .end = next_time, .empty_through = next_time}, std::make_shared<SegmentQuery>()});
+  located_through_ = next_time;
+}
+
+bool TierScan::may_need_range(Timestamp start, Timestamp end) const {
+  if (!plan_ || request_.selection.mode != SelectionMode::kOperationIds) return true;
+  return std::ranges::any_of(missing_ids_,
+                             [&](const auto& id) { return id.second.start < end && start < id.second.end; });
 }
 
 void TierScan::load_index(const std::shared_ptr<PendingSegment>& segment) {
@@ -124,7 +165,7 @@ void TierScan::load_index(const std::shared_ptr<PendingSegment>& segment) {
     segment->plan = make_lost_range_error({extent.start, extent.end});
     return;
   }
-  if (const Timestamp end = std::min(extent.end, request_.end); end <= extent.empty_through || !extent.file) {
+  if (const Timestamp end = std::min(extent.end, end_); end <= extent.empty_through || !extent.file) {
     segment->plan = std::vector{BlockRead{end}};
     return;
   }
@@ -134,17 +175,40 @@ void TierScan::load_index(const std::shared_ptr<PendingSegment>& segment) {
                                extent.is_archived() ? "archive" : "merged");
     return;
   }
-  const auto plan_reads = [segment](const Result<SegmentCache::SegmentPointer>& cached) {
-    if (cached) segment->cached = *cached;
-    segment->plan =
-        cached ? Result<std::vector<BlockRead>>(plan_block_reads((*cached)->index, *segment->query)) : cached.error();
-  };
-  if (const SegmentCache::SegmentPointer cached = cache_.find_segment(extent)) return plan_reads(cached);
+  if (!may_need_range(extent.start, extent.end)) {
+    segment->plan = std::vector{BlockRead{std::min(extent.end, end_)}};
+    return;
+  }
+  if (const SegmentCache::SegmentPointer cached = cache_.find_segment(extent)) return plan_reads(segment, cached);
   cache_.load_segment(request_.story, extent,
-                      scope_.bind([this, plan_reads](const Result<SegmentCache::SegmentPointer>& cached) {
-                        plan_reads(cached);
+                      scope_.bind([this, segment](const Result<SegmentCache::SegmentPointer>& cached) {
+                        plan_reads(segment, cached);
                         advance_pipeline();
                       }));
+}
+
+void TierScan::plan_reads(const std::shared_ptr<PendingSegment>& segment,
+                          const Result<SegmentCache::SegmentPointer>& cached) {
+  if (!cached) {
+    segment->plan = cached.error();
+    return;
+  }
+  segment->cached = *cached;
+  std::vector<BlockRead> reads = plan_block_reads((*cached)->index, *segment->query);
+  if (!should_read_run_table((*cached)->index, *segment->query, reads)) {
+    segment->plan = std::move(reads);
+    return;
+  }
+  STORYLOG_COVER("merger.run_table_filtered");
+  const auto plan_with_table = [cached = *cached, query = segment->query](const std::string& table) {
+    return plan_run_reads(cached->index, *query, table);
+  };
+  const auto on_planned = [this, segment, reads = std::move(reads)](const Result<std::vector<BlockRead>>& run_reads) {
+    segment->plan = run_reads ? *run_reads : reads;
+    advance_pipeline();
+  };
+  tiers_.fetcher.fetch_ranges<std::vector<BlockRead>>(segment->extent, {(*cached)->index.run_table}, plan_with_table,
+                                                      scope_.bind(on_planned));
 }
 
 void TierScan::queue_planned_reads() {
@@ -171,13 +235,21 @@ void TierScan::start_reads() {
     const std::shared_ptr<PendingRead>& read = reads_[index];
     size_bytes += read->blocks.record_bytes;
     if (read->content || std::exchange(read->is_started, true)) continue;
+    const auto on_fetched = [this, read](Result<ReadContent> content) {
+      if (content && !missing_ids_.empty()) {
+        for (const EventView event : EventRecords(content->records.view_records()))
+          missing_ids_.erase(std::string(event.operation_id));
+      }
+      read->content = std::move(content);
+      advance_pipeline();
+    };
+    if (!may_need_range(read->blocks.start, read->blocks.end)) {
+      tiers_.runtime.post_task(scope_.bind([on_fetched] { on_fetched(ReadContent()); }));
+      continue;
+    }
     const bool keeps_blocks = request_.requests_blocks;
     auto decode = [blocks = read->blocks, query = read->query, keeps_blocks](std::string bytes) {
       return make_content(blocks, std::move(bytes), *query, keeps_blocks);
-    };
-    const auto on_fetched = [this, read](Result<ReadContent> content) {
-      read->content = std::move(content);
-      advance_pipeline();
     };
     tiers_.fetcher.fetch_ranges<ReadContent>(read->extent, read->blocks.ranges, std::move(decode),
                                              scope_.bind(on_fetched),
@@ -246,16 +318,16 @@ std::optional<SliceList> TierScan::split_remainder() {
   }
   for (const auto& segment : segments_) {
     if (segment->plan && !*segment->plan) return std::nullopt;
-    slices.add_segment(segment->extent, request_.end);
+    slices.add_segment(segment->extent, end_);
   }
-  for (const PendingSegment& segment : located_segments_) slices.add_segment(segment.extent, request_.end);
+  for (const PendingSegment& segment : located_segments_) slices.add_segment(segment.extent, end_);
   if (!slices.is_worth_splitting()) return std::nullopt;
 
   scope_.cancel_callbacks();
   reads_.clear();
   segments_.clear();
   located_segments_.clear();
-  located_through_ = request_.end;
+  located_through_ = end_;
   return slices;
 }
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "merger/read/segment_cache.h"
+#include "merger/read/scan_planner.h"
 #include "merger/read/slice_list.h"
 #include "merger/tiers.h"
 #include "schema/merger_messages.h"
@@ -34,7 +34,8 @@ class TierScan {
  public:
   static constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
 
-  TierScan(Tiers& tiers, SegmentCache& cache, ReadTierRequest request, Freshness freshness);
+  // `plan` may be null.
+  TierScan(Tiers& tiers, SegmentCache& cache, ReadTierRequest request, ScanPlanPointer plan, Freshness freshness);
 
   // A page makes no progress only if the position is not published. One call may be pending, and an error ends the
   // scan. Requires position < end.
@@ -45,6 +46,9 @@ class TierScan {
   // Returns whether read_page would finish without I/O.
   bool has_page() const { return !reads_.empty() && reads_.front()->content; }
   size_t get_buffered_bytes() const;
+  const ScanPlanPointer& get_plan() const { return plan_; }
+  // Returns where the scan stops, which may be before the request's end.
+  Timestamp get_end() const { return end_; }
   // After an error, returns the segment file that could not be read, if that was the cause.
   SegmentFileId get_failed_file() const { return reads_.front()->extent.file; }
 
@@ -64,10 +68,17 @@ class TierScan {
     bool is_started = false;
   };
 
+  Timestamp get_last_needed_end() const { return plan_ ? plan_->times.find_previous_end(end_) : end_; }
   size_t get_usable_window_size() const;
   void advance_pipeline();
   void locate_segments();
+  void add_located_segments(const SegmentListing& listing);
+  // Advances to the next time that the plan needs.
+  void skip_unplanned_times();
   void load_index(const std::shared_ptr<PendingSegment>& segment);
+  void plan_reads(const std::shared_ptr<PendingSegment>& segment, const Result<SegmentCache::SegmentPointer>& cached);
+  // Returns false if every id of a lookup that may lie in [start, end) has been found.
+  bool may_need_range(Timestamp start, Timestamp end) const;
   void queue_planned_reads();
   void start_reads();
   void deliver_page();
@@ -80,7 +91,10 @@ class TierScan {
   Tiers& tiers_;
   SegmentCache& cache_;
   ReadTierRequest request_;  // Its position follows the pages.
+  const ScanPlanPointer plan_;
+  const Timestamp end_;
   const Freshness freshness_;
+  IdTimes missing_ids_;
   CatalogRecordPointer record_;
   Timestamp located_through_;
   bool is_locating_ = false;

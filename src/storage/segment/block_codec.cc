@@ -1,13 +1,11 @@
 #include "storage/segment/block_codec.h"
 
-#include <protozero/buffer_string.hpp>
-#include <protozero/varint.hpp>
-
 #include <algorithm>
 #include <stdexcept>
 
 #include "core/operation_id.h"
 #include "core/zstd_frame.h"
+#include "storage/segment/columns.h"
 #include "storage/segment/header_prefetch.h"
 #include "storage/segment/sealed_record.h"
 
@@ -31,20 +29,6 @@ struct HeaderColumns {
   STORYLOG_FIELDS((1, timestamps), (2, payload_sizes), (3, kinds), (4, run_ids), (5, id_forms), (6, text_ids),
                   (7, id_times), (8, id_writers), (9, id_counters))
 };
-
-void append_varint(std::string& column, uint64_t value) { protozero::add_varint_to_buffer(&column, value); }
-
-// Unsigned arithmetic wraps, so every pair of values has a representable difference.
-void append_difference(std::string& column, uint64_t value, uint64_t base) {
-  append_varint(column, protozero::encode_zigzag64(static_cast<int64_t>(value - base)));
-}
-
-void append_text(std::string& column, std::string_view text, std::string_view previous_text) {
-  const size_t prefix_size = std::ranges::mismatch(text, previous_text).in1 - text.begin();
-  append_varint(column, prefix_size);
-  append_varint(column, text.size() - prefix_size);
-  column.append(text.substr(prefix_size));
-}
 
 class HeaderEncoder {
  public:
@@ -77,26 +61,6 @@ class HeaderEncoder {
   HeaderColumns columns_;
   EventView previous_;
   GeneratedId previous_id_;
-};
-
-// Throws if the column ends early.
-class ColumnReader {
- public:
-  explicit ColumnReader(std::string_view column) : cursor_(column.begin()), end_(column.end()) {}
-
-  uint64_t read_varint() { return protozero::decode_varint(&cursor_, end_); }
-  uint64_t read_difference(uint64_t base) { return base + protozero::decode_zigzag64(read_varint()); }
-  Timestamp read_timestamp(Timestamp base) {
-    return make_timestamp(static_cast<int64_t>(read_difference(get_nanoseconds(base))));
-  }
-  std::string_view read_bytes(uint64_t size_bytes) {
-    if (size_bytes > static_cast<uint64_t>(end_ - cursor_)) throw std::out_of_range("a column ends early");
-    return {std::exchange(cursor_, cursor_ + size_bytes), size_bytes};
-  }
-
- private:
-  const char* cursor_;
-  const char* end_;
 };
 
 // Assigns payloads from the start of `buffer`, and writes text from its end. Throws if the columns are malformed.
@@ -217,12 +181,14 @@ SegmentBlock append_block(std::string& segment, std::span<const EventView* const
 }
 
 Result<void> decode_block(const SegmentBlock& block, std::string_view bytes, const EventFilter& filter,
-                          std::span<char> buffer, std::vector<EventView>& events) {
+                          std::span<char> buffer, std::vector<EventView>& events, const HeaderSelector& select_events) {
   if (auto valid = verify_checksum("block", bytes, block.checksum); !valid) return valid;
   const std::string_view header_frame = bytes.substr(0, block.header_size_bytes);
   const size_t previous_event_count = events.size();
   const Result<size_t> expected_size = decode_headers(header_frame, block.event_count, filter, buffer, events);
   if (!expected_size) return expected_size.error();
+  if (select_events)
+    events.resize(previous_event_count + select_events(std::span(events).subspan(previous_event_count)));
   if (events.size() == previous_event_count) return {};
 
   const Result<size_t> size = decompress_zstd_frame(bytes.substr(header_frame.size()), buffer.first(*expected_size));

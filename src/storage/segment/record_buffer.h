@@ -22,6 +22,7 @@ class RecordBuffer {
   }
 
   size_t get_size_bytes() const { return records_.size() - offset_; }
+  std::string_view view_records() const { return records_.view().substr(offset_); }
 
   // Both require a remaining record.
   EventView get_first_event() const { return decode_event_record(records_.data() + offset_); }

@@ -25,7 +25,10 @@ void SegmentFileDraft::add_manifest(const Manifest& manifest) {
                       .end = manifest.extents.back().end,
                       .empty_through = manifest.extents.front().start,
                       .bytes = {content.size(), sealed_manifest.size()},
-                      .level = static_cast<uint8_t>(std::ranges::max(manifest.extents, {}, &Extent::level).level + 1)};
+                      .level = static_cast<uint8_t>(std::ranges::max(manifest.extents, {}, &Extent::level).level + 1),
+                      .excludes_loss = std::ranges::all_of(manifest.extents, [](const Extent& part) {
+                        return part.level > 0 ? part.excludes_loss : !part.is_lost;
+                      })};
   table.entries.push_back({manifest.story, extent});
   content.append(sealed_manifest);
 }

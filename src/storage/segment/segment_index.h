@@ -1,5 +1,6 @@
-// A segment holds the events of one story's range [start, end): blocks, id sections, then a sealed SegmentIndex.
-// Offsets are relative to the segment, so it can be copied between files. See docs/internals/formats/segment.md.
+// A segment holds the events of one story's range [start, end): blocks, id sections, a run table, then a sealed
+// SegmentIndex. Offsets are relative to the segment, so it can be copied between files. See
+// docs/internals/formats/segment.md.
 #pragma once
 
 #include <cstdint>
@@ -39,8 +40,10 @@ struct SegmentIndex {
   std::vector<RowGroup> row_groups;
   // In time order. A concatenation keeps the section of each original segment. Empty sections are omitted.
   std::vector<IdSection> id_sections;
+  ByteRange run_table;  // May be empty, and is then derived from the blocks when it is needed.
 
-  STORYLOG_FIELDS((1, story), (2, start), (3, end), (4, empty_through), (5, row_groups), (6, id_sections))
+  STORYLOG_FIELDS((1, story), (2, start), (3, end), (4, empty_through), (5, row_groups), (6, id_sections),
+                  (7, run_table))
 };
 
 struct EncodedSegment {

@@ -6,6 +6,7 @@
 #include "core/units.h"
 #include "storage/segment/block_codec.h"
 #include "storage/segment/sealed_record.h"
+#include "storage/segment/segment_file.h"
 
 namespace storylog {
 namespace {
@@ -13,11 +14,53 @@ namespace {
 // A read takes no further row group once it has reached either limit.
 constexpr size_t kReadRecordBytes = kMiB;
 constexpr size_t kReadRangeCount = 8;
+// Saving less than this is not worth another request.
+constexpr size_t kRequestCostBytes = 16 * kKiB;
 
 bool may_match(const ValueBounds& bounds, const std::vector<std::string>& values) {
   return values.empty() || std::ranges::any_of(values, [&](const std::string& value) {
            return bounds.min <= value && value <= bounds.max;
          });
+}
+
+std::vector<RunSpan> list_overlapping_spans(std::span<const RunSpan> spans, Timestamp start, Timestamp end) {
+  std::vector<RunSpan> overlapping;
+  std::ranges::copy_if(spans, std::back_inserter(overlapping),
+                       [&](const RunSpan& span) { return span.start < end && start < span.end; });
+  return overlapping;
+}
+
+bool may_hold_any_span(const SegmentBlock& block, std::span<const RunSpan> spans) {
+  return std::ranges::any_of(spans, [&](const RunSpan& span) {
+    return block.run_ids.min <= span.run_id && span.run_id <= block.run_ids.max && block.kinds.min <= span.kind &&
+           span.kind <= block.kinds.max;
+  });
+}
+
+bool have_same_key(const EventView& left, const EventView& right) {
+  return left.run_id == right.run_id && left.kind == right.kind;
+}
+
+bool is_target(const ReadTargets& targets, const EventView& event) {
+  if (targets.times.overlaps_range(event.timestamp, event.timestamp + 1ns)) return true;
+  const std::pair key(event.kind, event.run_id);
+  const auto span = std::ranges::lower_bound(targets.runs.spans, key, {}, &RunSpan::get_key);
+  return span != targets.runs.spans.end() && span->get_key() == key && span->start <= event.timestamp;
+}
+
+// A HeaderSelector. `events` is sorted by kind, run id and story order.
+size_t select_block_events(const SegmentQuery& query, std::span<EventView> events) {
+  size_t count = 0;
+  for (size_t index = 0; index < events.size(); ++index) {
+    const EventView& event = events[index];
+    if (query.selection.mode == SelectionMode::kLatest) {
+      const bool has_successor = index + 1 < events.size() && events[index + 1].timestamp < query.end &&
+                                 have_same_key(event, events[index + 1]);
+      if (has_successor || (query.targets && !is_target(*query.targets, event))) continue;
+    }
+    if (query.selection.admits_id(event.operation_id)) events[count++] = event;
+  }
+  return count;
 }
 
 void add_block(BlockRead& read, const SegmentBlock& block) {
@@ -32,15 +75,21 @@ void add_block(BlockRead& read, const SegmentBlock& block) {
 std::string encode_in_story_order(const std::vector<EventView>& events, const SegmentQuery& query) {
   std::vector<std::pair<Timestamp, const EventView*>> order;
   order.reserve(events.size());
-  size_t size_bytes = 0;
   for (const EventView& event : events) {
     if (is_before(event, query.start) || event.timestamp >= query.end) continue;
     order.emplace_back(event.timestamp, &event);
-    size_bytes += event.get_record_size();
   }
-  std::sort(order.begin(), order.end(), [](const auto& left, const auto& right) {
+  const auto is_earlier = [](const auto& left, const auto& right) {
     return left.first != right.first ? left.first < right.first : is_before(*left.second, *right.second);
-  });
+  };
+  if (query.selection.mode == SelectionMode::kLast && order.size() > query.selection.last_count) {
+    const auto first_selected = order.end() - static_cast<std::ptrdiff_t>(query.selection.last_count);
+    std::nth_element(order.begin(), first_selected, order.end(), is_earlier);
+    order.erase(order.begin(), first_selected);
+  }
+  size_t size_bytes = 0;
+  for (const auto& entry : order) size_bytes += entry.second->get_record_size();
+  std::sort(order.begin(), order.end(), is_earlier);
   std::string records;
   records.reserve(size_bytes);
   for (const auto& entry : order) append_event_record(records, *entry.second);
@@ -48,6 +97,11 @@ std::string encode_in_story_order(const std::vector<EventView>& events, const Se
 }
 
 }  // namespace
+
+ReadTargets make_latest_targets(RunTable runs) {
+  for (RunSpan& span : runs.spans) span.start = span.end - kRunTimeUnit;
+  return {.runs = std::move(runs)};
+}
 
 std::string_view get_section(std::string_view bytes, ByteRange range) {
   return bytes.substr(std::min(range.offset, bytes.size()), range.size_bytes);
@@ -80,18 +134,29 @@ Result<EncodedSegment> verify_segment(std::string bytes, StoryId story, const Ex
     const Result<void> valid = verify_checksum("id section", get_section(bytes, section.bytes), section.checksum);
     if (!valid) return valid.error();
   }
+  if (index->run_table.size_bytes > 0) {
+    if (const auto content = unseal_bytes(get_section(bytes, index->run_table)); !content) return content.error();
+  }
   return EncodedSegment{std::move(bytes), extent.index_size_bytes, std::move(*index)};
 }
 
 std::vector<BlockRead> plan_block_reads(const SegmentIndex& index, const SegmentQuery& query) {
   std::vector<BlockRead> reads(1);
+  std::vector<RunSpan> segment_spans;
+  if (query.targets) segment_spans = list_overlapping_spans(query.targets->runs.spans, index.start, index.end);
+  Timestamp next_start = index.start;
   for (const RowGroup& row_group : index.row_groups) {
+    const Timestamp start = std::exchange(next_start, row_group.end);
     if (row_group.end <= query.start.timestamp) continue;
     if (reads.back().record_bytes >= kReadRecordBytes || reads.back().ranges.size() >= kReadRangeCount) {
       reads.emplace_back();
     }
+    const bool needs_any_run = !query.targets || query.targets->times.overlaps_range(start, row_group.end);
+    const std::vector<RunSpan> spans = list_overlapping_spans(segment_spans, start, row_group.end);
+    if (reads.back().blocks.empty()) reads.back().start = start;
     for (const SegmentBlock& block : row_group.blocks) {
-      if (may_match(block.kinds, query.filter.kinds) && may_match(block.run_ids, query.filter.run_ids)) {
+      if (may_match(block.kinds, query.filter.kinds) && may_match(block.run_ids, query.filter.run_ids) &&
+          (needs_any_run || may_hold_any_span(block, spans))) {
         add_block(reads.back(), block);
       }
     }
@@ -100,6 +165,25 @@ std::vector<BlockRead> plan_block_reads(const SegmentIndex& index, const Segment
   }
   reads.back().end = std::min(index.end, query.end);
   return reads;
+}
+
+bool should_read_run_table(const SegmentIndex& index, const SegmentQuery& query, std::span<const BlockRead> reads) {
+  const SelectionMode mode = query.selection.mode;
+  if (query.filter.run_ids.empty() || (mode != SelectionMode::kAll && mode != SelectionMode::kLast)) return false;
+  uint64_t size_bytes = 0;
+  for (const BlockRead& read : reads) {
+    for (const ByteRange& range : read.ranges) size_bytes += range.size_bytes;
+  }
+  return index.run_table.size_bytes > 0 && size_bytes > 2 * index.run_table.size_bytes + kRequestCostBytes;
+}
+
+Result<std::vector<BlockRead>> plan_run_reads(const SegmentIndex& index, const SegmentQuery& query,
+                                              std::string_view run_table) {
+  Result<RunTable> runs = decode_run_table(run_table, query.filter);
+  if (!runs) return runs.error();
+  return plan_block_reads(
+      index,
+      {query.start, query.end, query.filter, {}, std::make_shared<ReadTargets>(ReadTargets{.runs = std::move(*runs)})});
 }
 
 Result<void> verify_block_read(const BlockRead& read, std::string_view bytes) {
@@ -116,15 +200,69 @@ Result<std::string> decode_block_read(const BlockRead& read, std::string_view by
   const auto buffer = std::make_unique_for_overwrite<char[]>(read.record_bytes);  // NOLINT(*-avoid-c-arrays)
   std::span<char> free_space(buffer.get(), read.record_bytes);
   std::vector<EventView> events;
+  HeaderSelector select_events;
+  if (query.selection.mode != SelectionMode::kAll)
+    select_events = std::bind_front(select_block_events, std::cref(query));
   for (const SegmentBlock& block : read.blocks) {
     const std::string_view block_bytes = bytes.substr(0, block.bytes.size_bytes);
     const Result<void> decoded =
-        decode_block(block, block_bytes, query.filter, free_space.first(block.record_bytes), events);
+        decode_block(block, block_bytes, query.filter, free_space.first(block.record_bytes), events, select_events);
     if (!decoded) return decoded.error();
     bytes.remove_prefix(block_bytes.size());
     free_space = free_space.subspan(block.record_bytes);
   }
   return encode_in_story_order(events, query);
+}
+
+Result<std::string> derive_run_table(const BlockRead& read, std::string_view bytes, Timestamp end) {
+  const auto buffer = std::make_unique_for_overwrite<char[]>(read.record_bytes);  // NOLINT(*-avoid-c-arrays)
+  std::span<char> free_space(buffer.get(), read.record_bytes);
+  RunTable table;
+  RunTable row_group_table;
+  std::vector<RunSpan>& spans = row_group_table.spans;
+  const HeaderSelector add_events = [&](std::span<EventView> events) {
+    for (const EventView& event : events) {
+      if (event.timestamp >= end) continue;
+      const RunSpan span{event.kind, event.run_id, event.timestamp, event.timestamp + 1ns};
+      if (!spans.empty() && spans.back().get_key() == span.get_key()) {
+        spans.back().end = span.end;
+        continue;
+      }
+      // The keys ascend until the next row group starts.
+      if (!spans.empty() && span.get_key() < spans.back().get_key())
+        table.merge_table(std::exchange(row_group_table, {}));
+      spans.push_back(span);
+    }
+    return size_t{0};
+  };
+  std::vector<EventView> events;
+  for (const SegmentBlock& block : read.blocks) {
+    const std::string_view block_bytes = bytes.substr(0, block.bytes.size_bytes);
+    const Result<void> decoded =
+        decode_block(block, block_bytes, {}, free_space.first(block.record_bytes), events, add_events);
+    if (!decoded) return decoded.error();
+    bytes.remove_prefix(block_bytes.size());
+    free_space = free_space.subspan(block.record_bytes);
+  }
+  table.merge_table(row_group_table);
+  return encode_run_table(table);
+}
+
+Result<std::string> read_run_table(std::span<const EncodedSegment> segments) {
+  std::vector<std::string> tables;
+  for (const EncodedSegment& segment : segments) {
+    const auto read_range = [&](ByteRange range) { return std::string(get_section(segment.bytes, range)); };
+    if (segment.index.run_table.size_bytes > 0) {
+      tables.push_back(read_range(segment.index.run_table));
+      continue;
+    }
+    for (const BlockRead& read : plan_block_reads(segment.index, {})) {
+      Result<std::string> table = derive_run_table(read, *read_byte_ranges(read.ranges, read_range), Timestamp::max());
+      if (!table) return table;
+      tables.push_back(std::move(*table));
+    }
+  }
+  return merge_run_tables(tables);
 }
 
 }  // namespace storylog

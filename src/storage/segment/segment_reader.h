@@ -1,20 +1,37 @@
 // Plans and decodes reads of a segment. Performs no I/O. Damaged input is kDataLoss.
 #pragma once
 
+#include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "core/story_position.h"
+#include "core/time_set.h"
+#include "schema/event_selection.h"
+#include "storage/segment/run_table.h"
 #include "storage/segment/segment_index.h"
 
 namespace storylog {
 
-// Selects the events in [start, end) that match `filter`.
+// Where the events that a query needs can be.
+struct ReadTargets {
+  TimeSet times;  // For any kind and run id.
+  RunTable runs;
+};
+
+// Returns the targets that contain the last event of each of `runs`.
+ReadTargets make_latest_targets(RunTable runs);
+
+// Selects the events in [start, end) that match `filter`. Of those, it omits some that are outside `selection` or
+// `targets`.
 struct SegmentQuery {
   StoryPosition start;
   Timestamp end = Timestamp::max();
   EventFilter filter;
+  EventSelection selection;
+  std::shared_ptr<const ReadTargets> targets;  // Null if the events can be anywhere.
 };
 
 // The blocks that may hold a query's events, from the previous read's end up to `end`.
@@ -23,6 +40,7 @@ struct BlockRead {
   std::vector<SegmentBlock> blocks;
   std::vector<ByteRange> ranges;  // Of the blocks, with adjacent ones joined.
   size_t record_bytes = 0;        // Bounds the size of the decoded events.
+  Timestamp start;                // No event of the blocks is earlier.
 };
 
 // A range beyond the end yields fewer bytes, which then fail their checksum.
@@ -40,11 +58,21 @@ Result<EncodedSegment> verify_segment(std::string bytes, StoryId story, const Ex
 
 // Returns at least one read, each of a few MiB of events at most. The last ends at min(index.end, query.end).
 std::vector<BlockRead> plan_block_reads(const SegmentIndex& index, const SegmentQuery& query);
+// Returns whether plan_run_reads can save enough of `reads` to pay for fetching the segment's run table.
+bool should_read_run_table(const SegmentIndex& index, const SegmentQuery& query, std::span<const BlockRead> reads);
+// Like plan_block_reads, without the blocks in which the segment's `run_table` rules out the filter's runs.
+Result<std::vector<BlockRead>> plan_run_reads(const SegmentIndex& index, const SegmentQuery& query,
+                                              std::string_view run_table);
 
 // Verifies the checksums of the blocks. `bytes` is the concatenation of read.ranges.
 Result<void> verify_block_read(const BlockRead& read, std::string_view bytes);
 
 // Returns the selected events as event records in story order. `bytes` is the concatenation of read.ranges.
 Result<std::string> decode_block_read(const BlockRead& read, std::string_view bytes, const SegmentQuery& query);
+
+// Returns the encoded run table of the read's events below `end`. It decompresses no payloads.
+Result<std::string> derive_run_table(const BlockRead& read, std::string_view bytes, Timestamp end);
+// Returns the encoded run table of whole segments.
+Result<std::string> read_run_table(std::span<const EncodedSegment> segments);
 
 }  // namespace storylog

@@ -11,6 +11,7 @@
 #include "storage/segment/block_codec.h"
 #include "storage/segment/header_prefetch.h"
 #include "storage/segment/sealed_record.h"
+#include "storage/segment/segment_reader.h"
 
 namespace storylog {
 namespace {
@@ -19,6 +20,8 @@ namespace {
 constexpr size_t kRowGroupBytes = 4 * kMiB;
 constexpr size_t kBlockBytes = 128 * kKiB;
 constexpr size_t kMinBlockBytes = 16 * kKiB;  // Kinds with less than this in a row group share blocks.
+// A smaller segment is always fetched whole, so a stored run table would save no request.
+constexpr size_t kMinBytesForRunTable = 8 * kKiB;
 
 using EventPointers = std::span<const EventView* const>;
 
@@ -50,8 +53,8 @@ size_t count_block_events(EventPointers events) {
   return count;
 }
 
-// Stable. Sorting the groups instead of the events compares few strings.
-std::vector<const EventView*> sort_by_kind_and_run_id(std::span<const EventView> events) {
+// Stable. Sorting the groups instead of the events compares few strings. Adds each group to `runs`.
+std::vector<const EventView*> sort_by_kind_and_run_id(std::span<const EventView> events, RunTable& runs) {
   using GroupKey = std::pair<std::string_view, std::string_view>;
   const auto hash_key = [](const GroupKey& key) { return compute_hash64(key.first, compute_hash64(key.second)); };
   boost::unordered_flat_map<GroupKey, size_t, decltype(hash_key)> group_indexes;
@@ -72,11 +75,20 @@ std::vector<const EventView*> sort_by_kind_and_run_id(std::span<const EventView>
   std::vector<const EventView*> sorted_events(events.size());
   for (size_t index = 0; index < events.size(); ++index)
     sorted_events[next_indexes[event_groups[index]]++] = &events[index];
+  runs.spans.reserve(groups.size());
+  start_index = 0;
+  for (const auto& [key, group] : groups) {
+    const Timestamp start = sorted_events[std::exchange(start_index, next_indexes[group])]->timestamp;
+    runs.spans.push_back({key.first, key.second, start, sorted_events[start_index - 1]->timestamp + 1ns});
+  }
   return sorted_events;
 }
 
-std::vector<SegmentBlock> append_row_group(std::string& segment, std::span<const EventView> events) {
-  const std::vector<const EventView*> sorted_events = sort_by_kind_and_run_id(events);
+std::vector<SegmentBlock> append_row_group(std::string& segment, std::span<const EventView> events,
+                                           RunTable& segment_runs) {
+  RunTable runs;
+  const std::vector<const EventView*> sorted_events = sort_by_kind_and_run_id(events, runs);
+  segment_runs.merge_table(runs);
   std::vector<SegmentBlock> blocks;
   for (EventPointers remaining = sorted_events; !remaining.empty();) {
     blocks.push_back(append_block(segment, remaining.first(count_block_events(remaining))));
@@ -103,6 +115,10 @@ ByteRange copy_section(std::string& target, std::string_view source, ByteRange r
   return append_section(target, source.substr(range.offset, range.size_bytes));
 }
 
+void append_run_table(EncodedSegment& segment, const Result<std::string>& table) {
+  if (table && table->size() <= kMaxRunTableBytes) segment.index.run_table = append_section(segment.bytes, *table);
+}
+
 void append_index(EncodedSegment& segment) {
   segment.index_size_bytes = append_section(segment.bytes, seal_record(segment.index)).size_bytes;
 }
@@ -115,11 +131,12 @@ EncodedSegment encode_segment(StoryId story, Timestamp start, Timestamp end, std
   for (size_t index = 1; index < events.size(); ++index) STORYLOG_CHECK(is_before(events[index - 1], events[index]));
 
   EncodedSegment segment{.index = {story, start, end, events.empty() ? end : events.front().timestamp}};
+  RunTable runs;
   while (!events.empty()) {
     const std::span<const EventView> row_group_events = events.first(count_row_group_events(events));
     events = events.subspan(row_group_events.size());
     segment.index.row_groups.push_back(
-        {events.empty() ? end : events.front().timestamp, append_row_group(segment.bytes, row_group_events)});
+        {events.empty() ? end : events.front().timestamp, append_row_group(segment.bytes, row_group_events, runs)});
     if (segment.index.row_groups.size() == 1)
       segment.bytes.reserve(estimate_segment_size(segment.bytes.size(), events) + id_section.size());
   }
@@ -127,6 +144,7 @@ EncodedSegment encode_segment(StoryId story, Timestamp start, Timestamp end, std
     segment.index.id_sections.push_back(
         {start, end, append_section(segment.bytes, id_section), compute_hash64(id_section)});
   }
+  if (segment.bytes.size() >= kMinBytesForRunTable) append_run_table(segment, encode_run_table(runs));
   append_index(segment);
   return segment;
 }
@@ -154,6 +172,7 @@ EncodedSegment concatenate_segments(std::span<const EncodedSegment> segments) {
       result.index.id_sections.push_back(section);
     }
   }
+  if (result.bytes.size() >= kMinBytesForRunTable) append_run_table(result, read_run_table(segments));
   append_index(result);
   return result;
 }

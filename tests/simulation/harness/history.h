@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/hash.h"
+#include "schema/event_selection.h"
 #include "storylog/claim.h"
 
 namespace storylog::simulation {
@@ -95,10 +96,13 @@ struct ReadCall {
   std::optional<Timestamp> end;  // Absent for a follow, and for a replay that ends now.
   bool has_tier = false;
   bool skips_expired = false;
+  bool skips_lost = false;
+  EventSelection selection;
   Timestamp call_time;
   Timestamp return_time;  // Of the last batch or error; in cluster time, if that is ahead.
   std::vector<ReadEvent> events;
   Timestamp complete_through;
+  std::vector<LostRange> lost_ranges;  // Of all batches.
   std::optional<Verdict> verdict;
   std::optional<Error> error;
 };

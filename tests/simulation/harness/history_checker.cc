@@ -49,7 +49,27 @@ bool is_selected(const ReadCall& read, const StoredEvent& event) {
   };
   return event.timestamp >= read.start && event.timestamp < read.end.value_or(Timestamp::max()) &&
          matches(read.filter.kinds, event.content.kind) && matches(read.filter.run_ids, event.content.run_id) &&
-         includes_story(read, event.story);
+         includes_story(read, event.story) && read.selection.admits_id(event.operation_id);
+}
+
+auto get_run_key(const StoredEvent& event) { return std::tie(event.story, event.content.run_id, event.content.kind); }
+
+bool has_lost_range(const ReadCall& read, const StoredEvent& event, Timestamp max_start) {
+  return std::ranges::any_of(read.lost_ranges, [&](const LostRange& range) {
+    return is_in_source(event.story, range.story) && range.start <= max_start && event.timestamp < range.end;
+  });
+}
+
+// Returns whether `last` or `latest` rightly omits `event`, because the read has returned later events instead.
+bool is_superseded(const ReadCall& read, const StoredEvent& event) {
+  if (read.selection.mode == SelectionMode::kLast && !read.events.empty() && event < read.events.front().event)
+    return read.events.size() == read.selection.last_count || !read.verdict;
+  if (read.selection.mode != SelectionMode::kLatest) return false;
+  // A run table may know of a later event that is lost.
+  return !read.verdict || has_lost_range(read, event, Timestamp::max()) ||
+         std::ranges::any_of(read.events, [&](const ReadEvent& returned) {
+           return returned.event > event && get_run_key(returned.event) == get_run_key(event);
+         });
 }
 
 class HistoryChecker {
@@ -69,6 +89,8 @@ class HistoryChecker {
     for (const ReadCall& read : history_.reads) {
       check_returned_events(read);
       check_omitted_events(read);
+      check_selection(read);
+      check_lost_ranges(read);
       if (read.verdict) check_verdict(read, *read.verdict);
       if (read.error) check_read_error(read, *read.error);
     }
@@ -326,7 +348,8 @@ class HistoryChecker {
       if (!is_selected(read, *event)) continue;
       if (has_later_event && next_returned->event == *event) {
         ++next_returned;
-      } else if (may_skip_event(read, *event) || may_precede_default_start(read, *event)) {
+      } else if (may_skip_event(read, *event) || may_precede_default_start(read, *event) ||
+                 has_lost_range(read, *event, event->timestamp) || is_superseded(read, *event)) {
         continue;
       } else if (event->timestamp < read.complete_through || (has_later_event && !next_returned->is_provisional)) {
         return report_violation("final: {} is missing from {}", describe_event(*event), describe_read(read));
@@ -337,9 +360,28 @@ class HistoryChecker {
     }
   }
 
+  void check_selection(const ReadCall& read) {
+    if (read.selection.mode == SelectionMode::kLast && read.events.size() > read.selection.last_count)
+      report_violation("selection: more than last={} events in {}", read.selection.last_count, describe_read(read));
+    if (read.selection.mode != SelectionMode::kLatest) return;
+    std::set<decltype(get_run_key({}))> keys;
+    for (const ReadEvent& returned : read.events) {
+      if (!keys.insert(get_run_key(returned.event)).second)
+        return report_violation("selection: {} repeats a run and kind in {}", describe_event(returned.event),
+                                describe_read(read));
+    }
+  }
+
+  void check_lost_ranges(const ReadCall& read) {
+    if (!read.lost_ranges.empty() && !(read.skips_lost && history_.may_lose_data))
+      report_violation("error: story={} has a lost range in {}", read.lost_ranges.front().story, describe_read(read));
+  }
+
   void check_verdict(const ReadCall& read, const Verdict& verdict) {
-    if (verdict.complete != (verdict.complete_through == verdict.end) || verdict.complete_through > verdict.end ||
-        verdict.complete == verdict.closes_at.has_value() || verdict.end != read.end.value_or(verdict.end)) {
+    const bool is_closed = verdict.complete_through == verdict.end;
+    if (verdict.complete != (is_closed && read.lost_ranges.empty()) ||
+        verdict.lost_ranges.empty() != read.lost_ranges.empty() || verdict.complete_through > verdict.end ||
+        is_closed == verdict.closes_at.has_value() || verdict.end != read.end.value_or(verdict.end)) {
       report_violation("verdict: complete={} end={} is inconsistent in {}", verdict.complete, verdict.end,
                        describe_read(read));
     }

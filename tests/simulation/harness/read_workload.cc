@@ -73,6 +73,7 @@ Options ReadWorkload::draw_common_options() {
   if (!options.start && client_.state.history.appends.size() > kLongHistoryAppendCount)
     options.page_bytes = std::max<uint32_t>(options.page_bytes, 10'000);
   options.skip_expired = random_.draw_bool(0.3);
+  options.skip_lost = random_.draw_bool(0.3);
   options.timeout = random_.draw_choice<Duration>({1s, 10s});
   return options;
 }
@@ -84,7 +85,27 @@ ReplayOptions ReadWorkload::draw_replay_options() {
     options.end = std::get<Timestamp>(*options.start) + random_.draw_duration({0ms, 1s});
     if (random_.draw_bool(0.3)) options.tier = random_.draw_choice({Tier::kKeeper, Tier::kMerged, Tier::kArchive});
   }
+  if (random_.draw_bool(0.12)) {
+    options.last = random_.draw_choice({1, 3, 20, 200});
+  } else if (random_.draw_bool(0.14)) {
+    options.latest = true;
+  } else if (random_.draw_bool(0.16)) {
+    options.operation_ids = draw_operation_ids();
+  }
+  const bool has_selection = options.last || options.latest || options.operation_ids;
+  if (has_selection && random_.draw_bool()) options.start.reset();
   return options;
+}
+
+std::vector<std::string> ReadWorkload::draw_operation_ids() {
+  std::vector<std::string> operation_ids = {"absent"};
+  const std::deque<AppendCall>& appends = client_.state.history.appends;
+  for (int count = random_.draw_choice({1, 4, 30}); count > 0 && !appends.empty(); --count) {
+    const size_t max_age = random_.draw_choice({appends.size(), std::min<size_t>(appends.size(), 100)});
+    const AppendCall& call = appends[appends.size() - random_.draw_integer(1, max_age)];
+    if (!call.operation_id.empty()) operation_ids.push_back(call.operation_id);
+  }
+  return operation_ids;
 }
 
 }  // namespace storylog::simulation

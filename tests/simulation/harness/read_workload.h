@@ -24,6 +24,7 @@ class ReadWorkload {
   template <typename Options>
   Options draw_common_options();
   ReplayOptions draw_replay_options();
+  std::vector<std::string> draw_operation_ids();
 
   ClientContext& client_;
   SeededRandom& random_;

@@ -1,5 +1,6 @@
 #include "simulation/harness/recorded_read.h"
 
+#include "client/read/event_selector.h"
 #include "core/coverage.h"
 #include "core/logging.h"
 
@@ -23,6 +24,8 @@ RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>
     : RecordedRead(client, sources, options.start, options.filter) {
   if (const auto* end = std::get_if<Timestamp>(&options.end)) call_.end = *end;
   call_.skips_expired = options.skip_expired;
+  call_.skips_lost = options.skip_lost;
+  call_.selection = *make_selection(options);
   call_.has_tier = options.tier.has_value();
   reader_ = std::make_unique<RangeReader>(client.session, sources, options);
   request_batch();
@@ -32,6 +35,7 @@ RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>
                            double resume_probability)
     : RecordedRead(client, sources, options.start, options.filter) {
   call_.skips_expired = options.skip_expired;
+  call_.skips_lost = options.skip_lost;
   is_follow_ = true;
   resume_probability_ = resume_probability;
   follow_options_ = options;
@@ -49,6 +53,8 @@ void RecordedRead::handle_batch(const EventBatch& batch) {
   STORYLOG_LOG(kDebug, "the read called at {} got event_count={} complete_through={} has_verdict={}", call_.call_time,
                batch.events.size(), batch.complete_through, batch.verdict.has_value());
   SeededRandom& random = client_.random;
+  if (!batch.lost_ranges.empty()) STORYLOG_COVER("workload.lost_range_skipped");
+  call_.lost_ranges.insert(call_.lost_ranges.end(), batch.lost_ranges.begin(), batch.lost_ranges.end());
   for (const Event& event : batch.events) {
     record_event(event);
     if (random.draw_bool(resume_probability_)) {

@@ -1,0 +1,143 @@
+#include "merger/read/extent_survey.h"
+
+#include <map>
+
+#include "runtime/concurrent_loop.h"
+#include "storage/segment/run_table.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kRoundExtentCount = 32;
+
+// Visits the extents in rounds, earliest first. A manifest whose run table does not suffice is replaced by its extents.
+class Surveyor : public std::enable_shared_from_this<Surveyor> {
+ public:
+  Surveyor(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
+           MonotonicTime deadline, Callback<ExtentSurvey> callback)
+      : tiers_(tiers),
+        request_(request),
+        freshness_(freshness),
+        deadline_(deadline),
+        callback_(std::move(callback)),
+        survey_{.end = std::min(request.end, record.merged_through), .run_table = encode_run_table({})} {
+    add_extents(record.extents);
+  }
+
+  void start_round() {
+    const bool is_over_budget =
+        tiers_.get_monotonic_time() >= deadline_ || survey_.run_table.size() > kMaxRunTableBytes;
+    if (pending_extents_.empty() || (is_over_budget && pending_extents_.begin()->first > request_.position.timestamp))
+      return finish_survey();
+    std::vector<Extent> extents;
+    while (!pending_extents_.empty() && extents.size() < kRoundExtentCount) {
+      extents.push_back(pending_extents_.extract(pending_extents_.begin()).mapped());
+    }
+    const auto self = shared_from_this();
+    run_operations(
+        tiers_.runtime, extents.size(), extents.size(),
+        [self, extents](size_t index, const Callback<void>& on_done) { self->visit_extent(extents[index], on_done); },
+        [self](const Result<void>& visited) { visited ? self->finish_round() : self->callback_(visited.error()); });
+  }
+
+ private:
+  bool selects_latest() const { return request_.selection.mode == SelectionMode::kLatest; }
+  // Otherwise the scan itself reads the tables of the segments that it reaches.
+  bool needs_segment_table(const Extent& extent) const {
+    return selects_latest() || (request_.selection.mode == SelectionMode::kLast && !request_.filter.run_ids.empty() &&
+                                extent.end <= survey_.end);
+  }
+  bool uses_run_tables() const {
+    return selects_latest() ||
+           (!is_empty_filter(request_.filter) && request_.selection.mode != SelectionMode::kOperationIds);
+  }
+
+  void add_extents(std::span<const Extent> extents) {
+    for (const Extent& extent : extents) {
+      const Timestamp start = std::max(extent.start, request_.position.timestamp);
+      if (start >= std::min(extent.end, survey_.end)) continue;
+      if (extent.is_lost) survey_.reported_times.add_range(start, start + 1ns);
+      if (request_.tier && (request_.tier == Tier::kArchive) != extent.is_archived()) {
+        survey_.reported_times.add_range(start, extent.end);
+      } else if (needs_segment_table(extent) || (extent.level > 0 && (uses_run_tables() || !extent.excludes_loss))) {
+        pending_extents_.emplace(extent.start, extent);
+      } else {
+        survey_.unlisted_times.add_range(start, extent.end);
+      }
+    }
+  }
+
+  void visit_extent(const Extent& extent, const Callback<void>& on_done) {
+    const auto self = shared_from_this();
+    if (extent.level > 0) {
+      return tiers_.locator.load_manifest(
+          request_.story, extent, [=](const Result<SegmentLocator::ManifestPointer>& manifest) {
+            if (manifest) self->add_manifest(extent, **manifest);
+            on_done(manifest ? Result<void>() : self->handle_failure(extent, manifest.error()));
+          });
+    }
+    tiers_.run_tables.load_table(request_.story, extent, survey_.end, [=](const Result<std::string>& table) {
+      if (table) self->add_table(extent, *table);
+      on_done(table ? Result<void>() : self->handle_failure(extent, table.error()));
+    });
+  }
+
+  // A manifest with a run table has no lost extent.
+  void add_manifest(const Extent& extent, const Manifest& manifest) {
+    if (manifest.run_table.empty() || (selects_latest() && extent.end > survey_.end)) {
+      if (selects_latest() || (request_.selection.mode != SelectionMode::kAll && !extent.excludes_loss))
+        return add_extents(manifest.extents);
+    } else if (uses_run_tables()) {
+      return add_table(extent, manifest.run_table);
+    }
+    survey_.unlisted_times.add_range(extent.start, extent.end);
+  }
+
+  void add_table(const Extent& extent, const std::string& table) { loaded_tables_.emplace(extent.start, table); }
+
+  Result<void> handle_failure(const Extent& extent, const Error& error) {
+    if (error.code != ErrorCode::kDataLoss || freshness_ == Freshness::kCached) return error;
+    survey_.unlisted_times.add_range(extent.start, extent.end);
+    if (extent.level > 0) survey_.reported_times.add_range(extent.start, extent.end);
+    return {};
+  }
+
+  void finish_round() {
+    // The survey may end at the first pending extent, and a later table would then hide the latest events before it.
+    std::vector<std::string> tables;
+    while (!loaded_tables_.empty() &&
+           (pending_extents_.empty() || loaded_tables_.begin()->first < pending_extents_.begin()->first))
+      tables.push_back(std::move(loaded_tables_.extract(loaded_tables_.begin()).mapped()));
+    if (tables.empty()) return tiers_.runtime.post_task([self = shared_from_this()] { self->start_round(); });
+    tables.push_back(std::move(survey_.run_table));
+    tiers_.run_tables.merge_tables(std::move(tables), request_.filter,
+                                   [self = shared_from_this()](Result<std::string> table) {
+                                     if (!table) return self->callback_(table.error());
+                                     self->survey_.run_table = std::move(*table);
+                                     self->start_round();
+                                   });
+  }
+
+  void finish_survey() {
+    if (!pending_extents_.empty()) survey_.end = pending_extents_.begin()->first;
+    post_result(tiers_.runtime, std::move(callback_), std::move(survey_));
+  }
+
+  Tiers& tiers_;
+  const ReadTierRequest request_;
+  const Freshness freshness_;
+  const MonotonicTime deadline_;
+  Callback<ExtentSurvey> callback_;
+  ExtentSurvey survey_;
+  std::map<Timestamp, Extent> pending_extents_;     // By start.
+  std::map<Timestamp, std::string> loaded_tables_;  // Not merged yet.
+};
+
+}  // namespace
+
+void survey_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
+                    MonotonicTime deadline, Callback<ExtentSurvey> callback) {
+  std::make_shared<Surveyor>(tiers, request, record, freshness, deadline, std::move(callback))->start_round();
+}
+
+}  // namespace storylog

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "core/time_set.h"
+#include "merger/tiers.h"
+#include "schema/merger_messages.h"
+
+namespace storylog {
+
+// What the catalog and the run tables say about the range from a request's position up to `end`.
+struct ExtentSurvey {
+  Timestamp end;
+  // If the request has a filter or selects the latest events, each matching event is in one of these two.
+  std::string run_table;
+  TimeSet unlisted_times;
+  // A scan must visit these, because it reports them: lost ranges, and events outside the request's tier.
+  TimeSet reported_times;
+};
+
+// Surveys the request's range, or a prefix that is not empty if that takes until `deadline` or has very many runs.
+// Requires that `record` has the request's position. With Freshness::kCurrent, unreadable extents are unlisted times.
+void survey_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
+                    MonotonicTime deadline, Callback<ExtentSurvey> callback);
+
+}  // namespace storylog

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "merger/tiers.h"
+#include "schema/merger_messages.h"
+
+namespace storylog {
+
+// For each operation id that may have an event, a range that contains it.
+using IdTimes = std::map<std::string, TimeRange, std::less<>>;
+
+// Asks the holders of the story's id index for the request's ids, from its position up to the published `end`.
+void find_id_times(Tiers& tiers, const ReadTierRequest& request, uint8_t id_slice_bits, Timestamp end,
+                   const Callback<IdTimes>& callback);
+
+}  // namespace storylog

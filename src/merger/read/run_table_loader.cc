@@ -1,0 +1,107 @@
+#include "merger/read/run_table_loader.h"
+
+#include "core/coverage.h"
+#include "runtime/concurrent_loop.h"
+#include "storage/segment/sealed_record.h"
+#include "storage/segment/segment_reader.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kCapacityBytes = 64 * kMiB;
+constexpr size_t kEntryOverheadBytes = 200;
+constexpr size_t kMaxRunningLoadCount = 32;
+constexpr size_t kDerivationConcurrency = 2;
+constexpr size_t kMergeThreadCount = 2;
+// This much is fetched together with the index, which is often the table or the whole segment.
+constexpr uint64_t kReadAheadBytes = 16 * kKiB;
+
+struct SegmentTail {
+  SegmentIndex index;
+  std::string run_table;  // Empty if it needs another read.
+};
+
+Result<std::string> verify_run_table(std::string bytes) {
+  const Result<std::string> content = unseal_bytes(bytes);
+  if (!content) return content.error();
+  return bytes;
+}
+
+Result<SegmentTail> decode_tail(StoryId story, const Extent& extent, std::string bytes) {
+  Result<SegmentIndex> index = decode_segment_index(bytes, story, extent);
+  if (!index) return index.error();
+  const uint64_t offset = extent.bytes.size_bytes - bytes.size();
+  const ByteRange range = index->run_table;
+  Result<std::string> table = std::string();
+  if (range.size_bytes > 0 && range.offset >= offset) {
+    table = verify_run_table(std::string(get_section(bytes, {range.offset - offset, range.size_bytes})));
+  } else if (offset == 0) {
+    table = read_run_table(std::array{EncodedSegment{std::move(bytes), extent.index_size_bytes, *index}});
+  }
+  if (!table) return table.error();
+  return SegmentTail{std::move(*index), std::move(*table)};
+}
+
+}  // namespace
+
+RunTableLoader::RunTableLoader(Runtime& runtime, SegmentFetcher& fetcher)
+    : runtime_(runtime),
+      fetcher_(fetcher),
+      tables_(kCapacityBytes),
+      loads_(kMaxRunningLoadCount),
+      merge_pool_(runtime.create_worker_pool("run-table", kMergeThreadCount)) {}
+
+void RunTableLoader::load_table(StoryId story, const Extent& extent, Timestamp end, Callback<std::string> callback) {
+  end = std::min(end, extent.end);
+  if (!extent.file || end <= extent.empty_through)
+    return post_result(runtime_, std::move(callback), encode_run_table({}));
+  const Key key(extent.file, extent.bytes.offset, end);
+  if (const std::string* table = tables_.find(key)) return post_result(runtime_, std::move(callback), *table);
+  const auto send_request = [=, this](const Callback<std::string>& on_loaded) {
+    fetch_table(story, extent, end, [this, key, on_loaded](const Result<std::string>& table) {
+      if (table) tables_.insert(key, *table, table->size() + kEntryOverheadBytes);
+      on_loaded(table);
+    });
+  };
+  loads_.join_request(key, send_request, std::move(callback));
+}
+
+void RunTableLoader::fetch_table(StoryId story, const Extent& extent, Timestamp end,
+                                 const Callback<std::string>& callback) {
+  const auto on_fetched = [=, this](const Result<SegmentTail>& tail) {
+    if (!tail) return callback(tail.error());
+    if (end == extent.end && !tail->run_table.empty()) return callback(tail->run_table);
+    if (end < extent.end || tail->index.run_table.size_bytes == 0)
+      return derive_table(extent, tail->index, end, callback);
+    fetcher_.fetch_ranges<std::string>(extent, {tail->index.run_table}, verify_run_table, callback);
+  };
+  const uint64_t size_bytes = std::min(extent.bytes.size_bytes, extent.index_size_bytes + kReadAheadBytes);
+  fetcher_.fetch_ranges<SegmentTail>(extent, {{extent.bytes.size_bytes - size_bytes, size_bytes}},
+                                     std::bind_front(decode_tail, story, extent), on_fetched);
+}
+
+void RunTableLoader::derive_table(const Extent& extent, const SegmentIndex& index, Timestamp end,
+                                  const Callback<std::string>& callback) {
+  STORYLOG_COVER("merger.run_table_derived");
+  const auto reads = std::make_shared<const std::vector<BlockRead>>(plan_block_reads(index, {.end = end}));
+  const auto tables = std::make_shared<std::vector<std::string>>();
+  const auto derive_part = [=, this](size_t read_index, const Callback<void>& on_done) {
+    const auto decode = [=](const std::string& bytes) { return derive_run_table((*reads)[read_index], bytes, end); };
+    fetcher_.fetch_ranges<std::string>(extent, (*reads)[read_index].ranges, decode, [=](Result<std::string> table) {
+      if (!table) return on_done(table.error());
+      tables->push_back(std::move(*table));
+      on_done({});
+    });
+  };
+  run_operations(runtime_, reads->size(), kDerivationConcurrency, derive_part, [=, this](const Result<void>& derived) {
+    derived ? merge_tables(std::move(*tables), {}, callback) : callback(derived.error());
+  });
+}
+
+void RunTableLoader::merge_tables(std::vector<std::string> tables, const EventFilter& filter,
+                                  Callback<std::string> callback) {
+  merge_pool_->compute_result([tables = std::move(tables), filter] { return merge_run_tables(tables, filter); },
+                              std::move(callback));
+}
+
+}  // namespace storylog

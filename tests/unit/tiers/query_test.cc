@@ -1,0 +1,218 @@
+// Filters and selections give the same answer from every tier, and read little more than they return.
+#include <gmock/gmock.h>
+
+#include "client/read/range_reader.h"
+#include "merger/files/archive_objects.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+struct StoredHeader {
+  std::string operation_id;
+  std::string kind;
+  std::string run_id;
+};
+
+struct ReplayOutcome {
+  std::vector<std::string> operation_ids;
+  Result<Verdict> verdict = Verdict();
+  size_t read_count = 0;
+  uint64_t read_bytes = 0;
+};
+
+class Query : public TierCluster {
+ protected:
+  Query() {
+    options_.archive_after = 500ms;
+    options_.collect_interval = 1h;
+  }
+
+  // Each round has its own runs, and the run "long". Every third id is generated.
+  void append_round(size_t event_count, size_t payload_bytes) {
+    const size_t expected_count = events_.size() + event_count;
+    for (size_t index = events_.size(); index < expected_count; ++index) {
+      const StoredHeader header{fmt::format("id-{}", index), index % 7 == 0 ? "result" : "step",
+                                index % 5 == 0 ? "long" : fmt::format("run-{}-{}", index % 5, round_count_)};
+      std::string payload;
+      while (payload.size() < payload_bytes)
+        payload += fmt::format("{:016x}", session_->get_runtime().generate_random());
+      NewEvent event{payload, header.kind, header.run_id};
+      if (index % 3 != 0) event.operation_id = header.operation_id;
+      writer_->append_event(event, [this, header](const AppendResult& result) {
+        events_[result->timestamp] = {result->operation_id, header.kind, header.run_id};
+      });
+    }
+    ASSERT_TRUE(simulator_.run_until([&] { return events_.size() == expected_count; }));
+    end_ = events_.rbegin()->first + 1ns;
+    ++round_count_;
+  }
+
+  void archive_rounds(size_t round_count, size_t event_count, size_t payload_bytes) {
+    for (size_t round = 0; round < round_count; ++round) {
+      append_round(event_count, payload_bytes);
+      simulator_.run_for(3s);
+    }
+    simulator_.run_for(30s);
+  }
+
+  ReplayOutcome run_replay(const ReplayOptions& options) {
+    const SimulatedObjectStore& store = simulator_.get_object_store();
+    ReplayOutcome outcome{.read_count = store.get_read_count(), .read_bytes = store.get_read_bytes()};
+    RangeReader reader(*session_, std::vector<std::string>{kStoryPath}, options);
+    Result<EventBatch> batch = EventBatch();
+    while (batch && !batch->verdict) {
+      batch = wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
+      if (!batch) break;
+      for (const Event& event : batch->events) outcome.operation_ids.emplace_back(event.operation_id);
+    }
+    outcome.verdict = batch ? Result<Verdict>(batch->verdict.value()) : batch.error();
+    outcome.read_count = store.get_read_count() - outcome.read_count;
+    outcome.read_bytes = store.get_read_bytes() - outcome.read_bytes;
+    return outcome;
+  }
+
+  std::vector<std::string> list_expected_ids(const ReplayOptions& options) const {
+    const Timestamp start = std::get<Timestamp>(options.start.value_or(Timestamp()));
+    const Timestamp* end = std::get_if<Timestamp>(&options.end);
+    std::vector<std::string> operation_ids;
+    std::set<std::pair<std::string, std::string>> keys;
+    for (auto event = events_.rbegin(); event != events_.rend() && operation_ids.size() != options.last; ++event) {
+      const auto& [operation_id, kind, run_id] = event->second;
+      if (event->first < start || (end != nullptr && event->first >= *end) ||
+          !matches_filter(options.filter, kind, run_id))
+        continue;
+      if (options.latest && !keys.emplace(kind, run_id).second) continue;
+      if (!options.operation_ids || std::ranges::count(*options.operation_ids, operation_id) > 0)
+        operation_ids.push_back(operation_id);
+    }
+    std::ranges::reverse(operation_ids);
+    return operation_ids;
+  }
+
+  const std::pair<const Timestamp, StoredHeader>& draw_event() {
+    return *std::next(events_.begin(),
+                      static_cast<int64_t>(session_->get_runtime().generate_random() % events_.size()));
+  }
+
+  void expect_exact_selections() {
+    for (int index = 0; index < 16; ++index) {
+      ReplayOptions options{.page_bytes = index % 3 == 0 ? 20'000U : 1U << 20};
+      if (index % 4 == 1) options.filter.kinds = {"result"};
+      if (index % 4 == 2) options.filter.run_ids = {draw_event().second.run_id};
+      if (index >= 4) {
+        const auto [start, end] = std::minmax({draw_event().first, draw_event().first});
+        options.start = start;
+        options.end = end;
+      }
+      std::vector<ReplayOptions> variants(5, options);
+      variants[1].last = 1;
+      variants[2].last = 150;
+      variants[3].latest = true;
+      std::vector<std::string>& operation_ids = variants[4].operation_ids.emplace(1, "absent");
+      while (operation_ids.size() < 12) operation_ids.push_back(draw_event().second.operation_id);
+      for (const ReplayOptions& variant : variants) {
+        const ReplayOutcome outcome = run_replay(variant);
+        ASSERT_TRUE(outcome.verdict) << outcome.verdict.error().message;
+        EXPECT_TRUE(outcome.verdict->complete);
+        ASSERT_EQ(outcome.operation_ids, list_expected_ids(variant)) << index << " " << &variant - variants.data();
+      }
+    }
+  }
+
+  void restart_mergers() {
+    for (Host* merger : list_mergers()) merger->process->kill();
+    simulator_.run_for(5s);
+  }
+
+  std::map<Timestamp, StoredHeader> events_;
+  size_t round_count_ = 0;
+};
+
+TEST_F(Query, SelectsExactlyOnKeepers) {
+  options_.merge_after = 1h;
+  start_cluster();
+  for (int round = 0; round < 5; ++round) append_round(100, 100);
+  expect_exact_selections();
+}
+
+TEST_F(Query, SelectsExactlyInSegmentsWithSeveralRowGroups) {
+  start_cluster();
+  archive_rounds(2, 600, 16 * kKiB);
+  append_round(20, 100);
+  expect_exact_selections();
+}
+
+TEST_F(Query, SelectsExactlyAcrossManifests) {
+  start_cluster();
+  archive_rounds(20, 20, 100);
+  archive_rounds(20, 200, kKiB);
+  ASSERT_GT(get_catalog_record().extents.at(1).level, 0);
+  append_round(20, 100);
+  expect_exact_selections();
+}
+
+TEST_F(Query, ReadsLittleOfALongStory) {
+  start_cluster();
+  archive_rounds(50, 400, kKiB);
+  const uint64_t story_bytes = run_replay({}).read_bytes;
+  const std::vector<std::pair<ReplayOptions, double>> max_fractions = {
+      {{.filter = {.run_ids = {"run-2-20"}}}, 0.03},
+      {{.filter = {.run_ids = {"run-2-absent"}}}, 0.005},
+      {{.last = 10}, 0.03},
+      {{.filter = {.run_ids = {"run-2-20"}}, .last = 10}, 0.03},
+      {{.filter = {.run_ids = {"long"}}, .latest = true}, 0.03},
+      {{.operation_ids = std::vector<std::string>{"id-1000", "absent"}}, 0.03}};
+  for (const auto& [options, max_fraction] : max_fractions) {
+    restart_mergers();
+    const ReplayOutcome outcome = run_replay(options);
+    EXPECT_EQ(outcome.operation_ids, list_expected_ids(options));
+    EXPECT_LT(static_cast<double>(outcome.read_bytes) / static_cast<double>(story_bytes), max_fraction);
+  }
+}
+
+TEST_F(Query, ReadsALowRateStoryWithFewerRequestsThanItHasSegments) {
+  constexpr size_t kSegmentCount = 130;
+  start_cluster();
+  archive_rounds(kSegmentCount, 40, kKiB);
+  restart_mergers();
+  const ReplayOutcome outcome = run_replay({});
+  EXPECT_EQ(outcome.operation_ids, list_expected_ids({}));
+  EXPECT_LT(outcome.read_count, kSegmentCount / 2);
+}
+
+TEST_F(Query, ReadsTheOriginalsOfALostJoinedCopy) {
+  start_cluster();
+  archive_rounds(20, 20, 100);
+  const Extent manifest = get_catalog_record().extents.at(0);
+  ASSERT_EQ(manifest.level, 1);
+  simulator_.get_object_store().get_objects().erase(make_archive_key(manifest.file));
+  restart_mergers();
+  expect_exact_selections();
+}
+
+TEST_F(Query, SkipLostListsALostObjectAndReturnsTheOtherEvents) {
+  start_cluster();
+  archive_rounds(3, 20, 100);
+  const Extent lost = get_catalog_record().extents.at(1);
+  simulator_.get_object_store().get_objects().erase(make_archive_key(lost.file));
+  restart_mergers();
+  ASSERT_GT(std::erase_if(events_,
+                          [&](const auto& event) {
+                            return TimeRange{lost.start, lost.end}.contains(event.first);
+                          }),
+            0);
+  const auto has_lost_range = testing::ElementsAre(testing::FieldsAre(kStoryPath, lost.start, lost.end));
+  for (ReplayOptions options : {ReplayOptions{}, ReplayOptions{.last = 30}, ReplayOptions{.latest = true}}) {
+    EXPECT_THAT(run_replay(options).verdict.error().lost_ranges, has_lost_range);
+    options.skip_lost = true;
+    const ReplayOutcome outcome = run_replay(options);
+    EXPECT_EQ(outcome.operation_ids, list_expected_ids(options));
+    EXPECT_THAT(outcome.verdict->lost_ranges, has_lost_range);
+    EXPECT_FALSE(outcome.verdict->complete);
+    EXPECT_EQ(outcome.verdict->complete_through, outcome.verdict->end);
+  }
+}
+
+}  // namespace
+}  // namespace storylog::simulation
