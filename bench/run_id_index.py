@@ -21,7 +21,8 @@ from typing import Any
 from run_local import BINARY, BUSIEST_STORY, CHRONICLE, SETUP_SECONDS, run_storylog, start_cluster
 
 ARCHIVE_SECONDS = 75  # Until an event is archived.
-PHASE_SECONDS = 30
+PHASE_SECONDS = 15
+PHASE_FIGURES = ("ack_p99_us", "time_to_final_p99_us", "error_count")
 FILL_OPTIONS = ("--shape=bulk", "--saturate", "--stories=1", "--readers=1", "--payload-bytes=128", "--warmup=0s")
 
 
@@ -97,14 +98,17 @@ class PhasedLoad:
             options.append(f"--phase={second}:{name}")
             second += seconds
         options += [f"--duration={second}s", "--writers=200", "--readers=20", "--threads=2"]
-        self.process = subprocess.Popen([BINARY, "bench", "--json", *options])
+        self.process = subprocess.Popen([BINARY, "bench", "--json", *options], stdout=subprocess.PIPE)
 
     def wait_for_phase(self, name: str) -> None:
         time.sleep(max(0, self.start_times[name] - time.time()))
 
     def wait_for_end(self) -> None:
-        if self.process.wait() != 0:
-            raise AssertionError("storylog bench failed")
+        output = self.process.communicate()[0]
+        if self.process.returncode != 0:
+            raise AssertionError(f"storylog bench failed: {output.decode()}")
+        for summary in map(json.loads, output.splitlines()):
+            print_figures(summary.get("phase", "all"), **{figure: summary[figure] for figure in PHASE_FIGURES})
 
 
 def measure_outages(arguments: argparse.Namespace, pids: dict[str, int]) -> None:
@@ -146,7 +150,7 @@ def measure_resend(arguments: argparse.Namespace, _pids: dict[str, int]) -> None
     for file in files:
         file.write_text("".join(make_lines(50 * 60, payload_bytes=1000)))
     timestamps = run_writers("originals", files, story_count=100)
-    load = PhasedLoad(arguments.rate, {"before": PHASE_SECONDS, "resend": 10, "between": 20, "after": PHASE_SECONDS})
+    load = PhasedLoad(arguments.rate, {"before": PHASE_SECONDS, "resend": 10, "after": PHASE_SECONDS})
     load.wait_for_phase("resend")
     resent_timestamps = run_writers("resend", files, story_count=100)
     load.wait_for_end()

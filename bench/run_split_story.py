@@ -10,6 +10,7 @@ SHARED_OPTIONS = "--stories=1 --readers=1 --reader-threads=1 --idle-stories=0 --
 # The options and shard counts of each load. The balancer splits the story of the ramp.
 LOADS = {
     "bulk": ("--shape=bulk --saturate --warmup=1s --duration=2s", (1, 6, 64)),
+    "deep-bulk": ("--shape=bulk --saturate --pipeline-depth=8192 --warmup=1s --duration=2s", (64,)),
     "fleet": ("--writers=6000 --rate=120000 --duration=4s", (6, 64)),
     "one-writer": ("--writers=1 --rate=50000 --warmup=1s --duration=2s", (6,)),
     "ramp": ("--writers=1 --rate=100 --hot-rate=200000 --hot-followers=1 --warmup=1s --duration=7s", (1,)),

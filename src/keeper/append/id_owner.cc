@@ -13,6 +13,7 @@ constexpr size_t kMaxWaitingCallCount = 8192;
 // with this many ids for each that needs a lookup therefore waits a short time for the lookups.
 constexpr size_t kMinIdsPerAwaitedLookup = 64;
 constexpr Duration kMaxDeferralDelay = 20ms;
+constexpr Duration kEntryLinger = 1ms;
 
 Result<void> validate_request(const RegisterIdsRequest& request) {
   const uint64_t id_count = request.id_counts.empty()
@@ -147,6 +148,13 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
   }
   const EntryTiming timing = call.request.waits_for_tick ? EntryTiming::kSharedTick : EntryTiming::kImmediate;
   proposer_.reply_after_commit(call.responder, std::move(reply), timing);
+  // An owner that is not busy waits only for the other shards' requests, which were sent at the same time.
+  if (call.request.waits_for_tick && partition_.keeper.tick_selector.get_tick() == kShortTick &&
+      !entry_timer_->is_pending()) {
+    entry_timer_->start(kEntryLinger, [this, index = partition_.log.get_next_index()] {
+      if (partition_.log.get_next_index() == index) proposer_.request_entry();
+    });
+  }
 }
 
 void IdOwner::handle_shard_end() {

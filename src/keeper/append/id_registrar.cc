@@ -32,8 +32,8 @@ struct SendSchedule {
 
 SendSchedule select_send_schedule(Duration tick, uint32_t shard_count, Duration owner_latency) {
   constexpr uint32_t kMaxShardCountForAllSlots = 8;
-  if (tick < kLongTick && shard_count <= kMaxShardCountForAllSlots) return {kShortTick / 2, 1250us};
-  if (tick < kLongTick || owner_latency < kSlowOwnerLatency) return {kLongTick / 2, 2500us};
+  if (tick < kLongTick) return {shard_count <= kMaxShardCountForAllSlots ? kShortTick / 2 : kShortTick, 3500us};
+  if (owner_latency < kSlowOwnerLatency) return {kLongTick / 2, 2500us};
   return {kLongTick, 6ms};
 }
 
