@@ -92,6 +92,30 @@ def test_block_that_is_zeroed_below_the_page_cache_is_restored_within_the_grace_
             assert file.read() == content
 
 
+def test_lease_continues_after_its_early_steps_are_lost(start_cluster):
+    cluster = start_cluster(settings=SHORT_GRACE)
+    holder = (STORY, "launch", "--owner=first", "--generation=1")
+    cluster.run_client_command("claim", STORY, "launch", "--owner=first", "--lease=1h")
+    for _ in range(20):
+        cluster.run_client_command("claims", "renew", *holder)
+    archive_event(cluster, "lost")
+    wait_until_confirmed(cluster)
+    lost_objects = list_objects(cluster)
+    for _ in range(2):
+        cluster.run_client_command("claims", "renew", *holder)
+    cluster.stop_nodes()
+    for path in lost_objects:
+        path.unlink()
+    cluster.start_nodes()
+    wait_until(lambda: f"{STORY} [" in get_problems(cluster))
+
+    statuses = cluster.run_client_command("claims", "list", STORY, "launch", "other").records
+    assert [(status["state"], status["complete"]) for status in statuses] == [("held", True), ("free", False)]
+    loser = cluster.run_client_command("claim", STORY, "launch", "--owner=second", expected_status=4).record
+    assert loser["owner"] == "first"
+    assert cluster.run_client_command("claims", "finish", *holder).record["state"] == "finished"
+
+
 def test_lost_object_is_named_and_costs_only_its_range(start_cluster):
     cluster = start_cluster(settings=SHORT_GRACE)
     archive_event(cluster, "registered", story="lab/other")

@@ -52,6 +52,7 @@ def check_claims(cluster, record):
         arguments = ("claim", claim["story"], claim["operation_id"], "--owner=late")
         result = cluster.run_client_command(*arguments, expected_status=None).record
         assert (result["won"], result["owner"], result["timestamp"]) == (False, claim["owner"], claim["timestamp"])
+        assert (result["state"], result["generation"], result["expires_at"]) == ("held", 1, None)
 
 
 def check_metadata(cluster, record):

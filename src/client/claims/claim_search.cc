@@ -53,11 +53,17 @@ void ClaimSearch::start_search() {
   start_lookup();
 }
 
+bool ClaimSearch::has_unprobed_gap(const Entry& entry) const {
+  if (entry.view.newest && entry.view.newest->timestamp >= gap_end_) return false;
+  return gap_end_ > entry.probed_gap_end + kMaxExpiryAdvance;
+}
+
 bool ClaimSearch::is_resolved(const Entry& entry) const {
   if (!request_.claim_ids) return true;
   const auto is_probed = [&](StepNumber number) { return std::ranges::binary_search(entry.probed_numbers, number); };
   const std::optional<ClaimStep>& newest = entry.view.newest;
-  if (!newest) return is_probed(0) && expired_through_ <= entry.probed_expiry + kMaxExpiryAdvance;
+  if (has_unprobed_gap(entry)) return false;
+  if (!newest) return is_probed(0);
   return is_probed(newest->compute_next_number()) && is_probed(newest->take_number);
 }
 
@@ -70,10 +76,11 @@ std::vector<StepNumber> ClaimSearch::choose_numbers(Entry& entry) {
     add_following_numbers({}, numbers);
     const ClaimView* cached = session_.get_read_state().claims.find_view(request_.story_path, entry.view.claim_id);
     if (cached != nullptr) add_following_numbers(cached->newest.value(), numbers);
-  } else {
+  }
+  if (!entry.probed_numbers.empty() && has_unprobed_gap(entry)) {
     for (StepNumber number = 1; number <= kLastConsecutiveStep; ++number) numbers.push_back(number);
-    add_step_numbers_around(expired_through_, end_.value(), kNarrowMultipleCount, numbers);
-    entry.probed_expiry = expired_through_;
+    add_step_numbers_around(gap_end_, end_.value(), kNarrowMultipleCount, numbers);
+    entry.probed_gap_end = gap_end_;
   }
   std::ranges::sort(numbers);
   numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
@@ -153,8 +160,8 @@ void ClaimSearch::handle_verdict(const Verdict& verdict) {
   session_.resolve_story({.path = request_.story_path}, request_.timeout,
                          scope_.bind([this](const Result<StoryLayout>& layout) {
                            if (!layout) return handle_read_error(layout.error());
-                           if (layout->expired_through > layout->story.created_at)
-                             expired_through_ = layout->expired_through;
+                           if (layout->expired_through > layout->story.created_at) gap_end_ = layout->expired_through;
+                           gap_end_ = std::max(gap_end_, lost_through_);
                            start_lookup();
                          }));
 }

@@ -37,11 +37,12 @@ class ClaimSearch {
   struct Entry {
     ClaimView view;
     std::vector<StepNumber> probed_numbers;  // Sorted.
-    Timestamp probed_expiry;                 // The story's expiry around which a claim without a step was looked up.
+    Timestamp probed_gap_end;
   };
 
   Result<void> validate_request() const;
   void start_search();
+  bool has_unprobed_gap(const Entry& entry) const;
   bool is_resolved(const Entry& entry) const;
   std::vector<StepNumber> choose_numbers(Entry& entry);
   void add_following_numbers(const ClaimStep& step, std::vector<StepNumber>& numbers) const;
@@ -63,7 +64,7 @@ class ClaimSearch {
   MonotonicTime deadline_;
   std::map<std::string, Entry> entries_;
   std::optional<Timestamp> end_;  // Fixed by the first read, so that a busy owner cannot prolong the search.
-  Timestamp expired_through_;     // The epoch unless events of the story have expired.
+  Timestamp gap_end_;             // Of the story's last expired or lost range, after which a claim may continue.
   Timestamp lost_through_;
   std::unique_ptr<RangeReader> reader_;
   std::vector<ClaimView*> unchecked_views_;

@@ -57,3 +57,13 @@ def test_write_only_token_learns_no_stored_content(secure_cluster, chronicle):
     conflict = secure_cluster.run_command(token, "append", path, "text", "--operation-id=launch", expected_status=None)
     assert conflict.record["error"] == "OPERATION_ID_CONFLICT"
     assert "secret-owner" not in str([errors, conflict])
+
+
+def test_updating_a_claim_needs_both_rights_and_listing_needs_read(secure_cluster, chronicle):
+    path = f"{chronicle}/story"
+    secure_cluster.run_admin_command("claim", path, "launch", "--owner=agent", "--lease=1h")
+    reader, writer = (secure_cluster.create_token(f"--{right}={chronicle}")["token"] for right in ("read", "write"))
+    finish = ("claims", "finish", path, "launch", "--owner=agent", "--generation=1")
+    for token, command in [(reader, finish), (writer, finish), (writer, ("claims", "list", path, "launch"))]:
+        assert secure_cluster.run_command(token, *command, expected_status=1).record["error"] == "PERMISSION_DENIED"
+    assert secure_cluster.run_command(reader, "claims", "list", path, "launch").record["state"] == "held"
