@@ -83,7 +83,7 @@ std::vector<StepNumber> ClaimSearch::choose_numbers(Entry& entry) {
     entry.probed_gap_end = gap_end_;
   }
   std::ranges::sort(numbers);
-  numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
+  numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
   std::erase_if(numbers, [&](StepNumber number) { return std::ranges::binary_search(entry.probed_numbers, number); });
   entry.probed_numbers.insert(entry.probed_numbers.end(), numbers.begin(), numbers.end());
   std::ranges::sort(entry.probed_numbers);
