@@ -16,13 +16,17 @@ paths:
       - $ref: "#/components/parameters/story"
     post:
       operationId: appendEvents
-      summary: Append one event, or JSON Lines of events
+      summary: Append one event, or an array or JSON Lines of events, optionally compressed with gzip
       parameters:
         - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true
         content:
-          application/json: {schema: {$ref: "#/components/schemas/NewEvent"}}
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/NewEvent"
+                - {type: array, items: {$ref: "#/components/schemas/NewEvent"}}
           application/x-ndjson: {schema: {$ref: "#/components/schemas/NewEvent"}}
       responses:
         "200":

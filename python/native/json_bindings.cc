@@ -1,7 +1,9 @@
 #include "json_bindings.h"
 
 #include "conversion.h"
+#include "core/names.h"
 #include "json/json_forms.h"
+#include "json/json_normalizer.h"
 
 namespace storylog::python {
 namespace {
@@ -45,6 +47,8 @@ std::string format_verdict_json(const py::object& verdict) {
 }  // namespace
 
 void bind_json_forms(py::module_& module) {
+  module.def("is_valid_utf8", is_valid_utf8);
+  module.def("normalize_json", [](std::string_view text) { return py::bytes(normalize_json(text)); });
   module.def("format_event_json", format_event_json);
   module.def("format_verdict_json", format_verdict_json);
 }

@@ -29,6 +29,7 @@ from .errors import (
     UnavailableError,
 )
 from .results import Acknowledgement, Event, FailedEvent, LostRange, ProgressMark, ReplayResult, Verdict
+from .logging_handler import LoggingHandler
 
 __all__ = [
     "Acknowledgement",
@@ -46,6 +47,7 @@ __all__ = [
     "FollowOptions",
     "InvalidArgumentError",
     "LeaseLostError",
+    "LoggingHandler",
     "LostRange",
     "NotFoundError",
     "OperationIdConflictError",

@@ -1,12 +1,12 @@
 """Converts the arguments of public calls to the forms that the C++ client takes."""
 
-import json
 import operator
 from collections.abc import Iterable
-from datetime import UTC, datetime, timedelta
-from typing import Any, SupportsIndex, TypeAlias
+from datetime import datetime, timedelta, timezone
+from typing import SupportsIndex, TypeAlias
 
 from . import _native
+from ._payloads import encode_payload
 from .errors import InvalidArgumentError
 
 Time: TypeAlias = int | str | datetime
@@ -20,29 +20,7 @@ DEFAULT_WRITER_TIMEOUT_SECONDS = 120.0
 DEFAULT_MAX_BUFFERED_BYTES = 32 << 20
 
 _MAX_DURATION_SECONDS = 100 * 365 * 86400
-_UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-
-
-def _convert_label(label: object) -> str:
-    if hasattr(label, "isoformat"):
-        label = label.isoformat()
-    return str(label) if isinstance(label, str) else encode_json(label)
-
-
-def _convert_container(value: Any) -> object:
-    """Convert a labelled container, such as a pandas Series, to a dict, and a scalar or array to numbers and lists."""
-    if hasattr(value, "items"):
-        pairs = [(_convert_label(label), member) for label, member in value.items()]
-        members = dict(pairs)
-        return members if len(members) == len(pairs) else pairs  # A dict would drop the values of a repeated label.
-    if field_names := getattr(getattr(value, "dtype", None), "names", None):  # A structured array or one of its rows.
-        return list(value) if value.ndim else {name: value[name] for name in field_names}
-    if hasattr(value, "tolist"):
-        return value.tolist()
-    raise TypeError(f"payload contains a value of type {type(value).__name__}, which has no JSON form")
-
-
-encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"), default=_convert_container).encode
+_UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 
 
 def convert_time(parameter: str, time: Time) -> str:
@@ -81,13 +59,5 @@ def convert_event(
     payload: object, kind: str | None, run_id: str | None, operation_id: str | None, timestamp: Time | None
 ) -> EventFields:
     if not isinstance(payload, bytes):
-        payload = _encode_payload(payload)
+        payload = encode_payload(payload)
     return payload, kind, run_id, operation_id, None if timestamp is None else convert_time("timestamp", timestamp)
-
-
-def _encode_payload(payload: object) -> bytes:
-    if isinstance(payload, str):
-        return payload.encode()
-    if isinstance(payload, bytearray | memoryview):
-        return bytes(payload)
-    return encode_json(payload).encode()

@@ -45,6 +45,7 @@ class Connection:
             os.fsencode(credentials.token_file or ""),
             bool(flush_on_signal),
         )
+        self.reconnect = functools.partial(Connection, endpoint, timeout, credentials, flush_on_signal)
         if flush_on_signal:
             _wrap_signal_function()
         _connections.add(self)

@@ -4,13 +4,13 @@ import asyncio
 import itertools
 import os
 from collections.abc import Callable
-from typing import Any, TypeVarTuple
+from typing import Any, Concatenate, ParamSpec
 
 from . import _native
 from ._connection import Connection
 from .errors import UnavailableError
 
-_Arguments = TypeVarTuple("_Arguments")
+_Parameters = ParamSpec("_Parameters")
 
 
 class Dispatcher:
@@ -25,13 +25,16 @@ class Dispatcher:
         self._futures: dict[int, asyncio.Future[Any]] = {}
 
     def start_operation(
-        self, start: Callable[[_native.CompletionQueue, int, *_Arguments], None], *arguments: *_Arguments
+        self,
+        start: Callable[Concatenate[_native.CompletionQueue, int, _Parameters], None],
+        *arguments: _Parameters.args,
+        **keywords: _Parameters.kwargs,
     ) -> asyncio.Future[Any]:
         """Cancelling the returned future discards the result, but does not stop the operation."""
         if os.getpid() != self._process_id or asyncio.get_running_loop() is not self._loop:
             raise UnavailableError("the client belongs to another process or event loop; call connect in this one")
         token = next(self._tokens)
-        start(self._queue, token, *arguments)
+        start(self._queue, token, *arguments, **keywords)
         # The loop refers to this object only while operations are pending, so an unused client can be collected.
         if not self._futures:
             self._loop.add_reader(self._queue.fileno(), self._deliver_results)

@@ -4,7 +4,7 @@ import dataclasses
 from typing import Any
 
 from . import aio
-from ._arguments import encode_json
+from ._payloads import encode_json
 from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors
 from ._native import format_timestamp
 from .claims import ClaimStatus

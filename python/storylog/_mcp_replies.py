@@ -6,7 +6,7 @@ from typing import Any
 
 from mcp.server.fastmcp.exceptions import ToolError
 
-from ._arguments import encode_json
+from ._payloads import encode_json
 from ._native import format_timestamp
 from .errors import DataLossError, StorylogError
 from .results import LostRange

@@ -1,16 +1,21 @@
 """The parts of reading that the blocking and the asyncio client share."""
 
+from __future__ import annotations
+
 import bisect
 import operator
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Iterable
-from typing import Any, Generic, Literal, Self, TypedDict, TypeVar, Unpack, overload
+from typing import TYPE_CHECKING, Any, Generic, Literal, TypedDict, TypeVar, overload
 
 from . import _native
 from ._arguments import DEFAULT_TIMEOUT_SECONDS, Duration, Time, convert_duration, convert_text_list, convert_time
 from .errors import InvalidArgumentError
 from .results import Event, EventBatch, LostRange, ProgressMark, ReplayResult, Verdict
+
+if TYPE_CHECKING:
+    from typing_extensions import Self, Unpack
 
 _EventStream = TypeVar("_EventStream")
 _ProgressStream = TypeVar("_ProgressStream")

@@ -3,9 +3,11 @@
 A client belongs to the event loop that connected it. Cancelling an append or a claim does not withdraw it.
 """
 
+from __future__ import annotations
+
 import asyncio
 from collections.abc import Awaitable, Generator, Iterable
-from typing import Any, Generic, Self, TypeVar, Unpack
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from . import _arguments, _native, admin
 from ._arguments import (
@@ -30,6 +32,9 @@ from .errors import merge_failed_events
 from .results import Acknowledgement, Event, EventBatch, ProgressMark, ReplayResult
 
 __all__ = ["Admin", "AppendFuture", "Claim", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
+if TYPE_CHECKING:
+    from typing_extensions import Self, Unpack
+
 
 _Item = TypeVar("_Item")
 # asyncio.run turns Ctrl-C into a cancellation.

@@ -1,7 +1,9 @@
 """The blocking client. Its calls release the GIL while they wait, and Ctrl-C interrupts them."""
 
+from __future__ import annotations
+
 from collections.abc import Iterable
-from typing import Any, Generic, Self, TypeVar, Unpack
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from . import _native
 from ._arguments import (
@@ -25,6 +27,9 @@ from .admin import Admin
 from .claims import StoryClaims
 from .errors import merge_failed_events
 from .results import Acknowledgement, Event, ProgressMark, ReplayResult
+
+if TYPE_CHECKING:
+    from typing_extensions import Self, Unpack
 
 _Item = TypeVar("_Item")
 

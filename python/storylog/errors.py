@@ -3,7 +3,9 @@
 For an append, every error except OutcomeUnknownError guarantees that the call added no event and never will.
 """
 
+import builtins
 import contextlib
+import sys
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, ClassVar
 
@@ -101,7 +103,7 @@ ERROR_CLASSES = {error_class.code: error_class for error_class in StorylogError.
 
 
 def _list_failed_events(exception: BaseException | None) -> list["FailedEvent"]:
-    if isinstance(exception, BaseExceptionGroup):
+    if sys.version_info >= (3, 11) and isinstance(exception, builtins.BaseExceptionGroup):
         return [event for member in exception.exceptions for event in _list_failed_events(member)]
     return list(exception.failed_events) if isinstance(exception, StorylogError) else []
 

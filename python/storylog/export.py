@@ -1,5 +1,7 @@
 """Exports a range to Arrow or Parquet, with its verdict. Needs pyarrow and tqdm."""
 
+from __future__ import annotations
+
 import contextlib
 import fcntl
 import json
@@ -11,9 +13,10 @@ import uuid
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, TypeAlias, Unpack
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 import pyarrow
+import pyarrow.compute
 import pyarrow.parquet
 from tqdm.auto import tqdm
 
@@ -25,6 +28,9 @@ from ._reading import ReplayOptions, start_scan
 from .client import Client, EventSource
 from .errors import InvalidArgumentError
 from .results import Verdict
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 __all__ = [
     "SCHEMA",
@@ -47,15 +53,18 @@ SCHEMA = pyarrow.schema(
         pyarrow.field("operation_id", pyarrow.string(), nullable=False),
         pyarrow.field("kind", pyarrow.string()),
         pyarrow.field("run_id", pyarrow.string()),
-        pyarrow.field("payload", pyarrow.binary(), nullable=False),
+        # JSON functions need text. A payload that is not UTF-8 is in `payload_binary` instead.
+        pyarrow.field("payload", pyarrow.string()),
         pyarrow.field("provisional", pyarrow.bool_(), nullable=False),
         # DuckDB, Spark and others cut the column `timestamp` to microseconds.
         pyarrow.field("timestamp_ns", pyarrow.int64(), nullable=False),
+        pyarrow.field("payload_binary", pyarrow.binary()),
     ]
 )
 VERDICT_KEY = b"storylog.verdict"
 """The metadata key of the verdict. Its value is the JSON object that `storylog replay` prints last."""
 _SOURCE_KEY = b"storylog.source"
+_PAYLOAD_INDEX = SCHEMA.get_field_index("payload")
 
 
 class ExportOptions(ReplayOptions, total=False):
@@ -112,10 +121,15 @@ def write_backup(client: Client, source: str, directory: str | os.PathLike[str],
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         start_ns = 0
         # A file's name is the start of its range.
-        if last_path := max(directory.glob("[0-9]" * 19 + ".parquet"), default=None):
+        if paths := sorted(directory.glob("[0-9]" * 19 + ".parquet")):
+            last_path = paths[-1]
             metadata = pyarrow.parquet.read_metadata(last_path).metadata or {}
             if metadata.get(_SOURCE_KEY) != source.encode():
                 raise InvalidArgumentError(f"{last_path} is not a backup of source={source!r}")
+            # The last file is converted last, so an interrupted conversion continues in the next call.
+            if _has_binary_payloads(last_path):
+                for old_path in filter(_has_binary_payloads, paths):
+                    _convert_backup_file(old_path)
             complete_through = json.loads(metadata[VERDICT_KEY])["complete_through"]
             start_ns = max(int(last_path.stem), _native.resolve_time(complete_through, 0))
         path = directory / f"{start_ns:019}.parquet"
@@ -128,6 +142,19 @@ def write_backup(client: Client, source: str, directory: str | os.PathLike[str],
     return verdict
 
 
+def _has_binary_payloads(path: Path) -> bool:
+    return "payload_binary" not in pyarrow.parquet.read_schema(path).names
+
+
+def _convert_backup_file(path: Path) -> None:
+    """Rewrite a file of version 0.2.0 with SCHEMA, so that its directory remains one table."""
+    with pyarrow.parquet.ParquetFile(path) as old_file, _open_parquet_writer(path) as writer:
+        for index in range(old_file.num_row_groups):
+            for batch in old_file.read_row_group(index).to_batches():
+                writer.write_batch(_make_batch(batch.columns))
+        writer.add_key_value_metadata({key: old_file.metadata.metadata[key] for key in (_SOURCE_KEY, VERDICT_KEY)})
+
+
 def _write_parquet(
     source: Source,
     path: Path,
@@ -136,6 +163,14 @@ def _write_parquet(
     options: ExportOptions,
     metadata: dict[bytes, bytes],
 ) -> Verdict:
+    with _open_parquet_writer(path) as writer:
+        verdict = _copy_batches(source, start, end, writer.write_batch, **options)
+        writer.add_key_value_metadata(metadata | _make_metadata(verdict))
+    return verdict
+
+
+@contextlib.contextmanager
+def _open_parquet_writer(path: Path) -> Iterator[pyarrow.parquet.ParquetWriter]:
     with (
         _replace_on_success(path) as sink,
         pyarrow.parquet.ParquetWriter(
@@ -147,9 +182,7 @@ def _write_parquet(
             store_schema=False,  # Readers would prefer the stored schema, which cannot have the verdict.
         ) as writer,
     ):
-        verdict = _copy_batches(source, start, end, writer.write_batch, **options)
-        writer.add_key_value_metadata(metadata | _make_metadata(verdict))
-    return verdict
+        yield writer
 
 
 def write_arrow(
@@ -246,7 +279,7 @@ def _copy_batches(
         ThreadPoolExecutor(1) as executor,
     ):
         while not isinstance(item := next(items), Verdict):
-            batch = pyarrow.RecordBatch.from_arrays(item, schema=SCHEMA)
+            batch = _make_batch(item)
             if not include_provisional:
                 batch = batch.slice(0, batch.column("provisional").false_count)  # Provisional rows come last.
             if batch.num_rows > 0:
@@ -257,6 +290,19 @@ def _copy_batches(
     return item
 
 
+def _make_batch(columns: list[Any]) -> pyarrow.RecordBatch:
+    """Make a batch from the columns before `payload_binary`, of which `payload` has every payload as bytes."""
+    payloads = columns[_PAYLOAD_INDEX]
+    try:
+        text, binary = payloads.cast(pyarrow.string()), pyarrow.nulls(len(payloads), pyarrow.binary())
+    except pyarrow.ArrowInvalid:
+        is_text = pyarrow.array(map(_native.is_valid_utf8, payloads.to_pylist()), pyarrow.bool_())
+        text = pyarrow.compute.if_else(is_text, payloads, None).cast(pyarrow.string())
+        binary = pyarrow.compute.if_else(is_text, None, payloads)
+    arrays = [*columns[:_PAYLOAD_INDEX], text, *columns[_PAYLOAD_INDEX + 1 :], binary]
+    return pyarrow.RecordBatch.from_arrays(arrays, schema=SCHEMA)
+
+
 def _read_columns(reader: _native.Reader) -> Generator[list[Any] | Verdict, None, None]:
     """Yield the columns of each batch, and then the verdict."""
     verdict = None
@@ -264,9 +310,10 @@ def _read_columns(reader: _native.Reader) -> Generator[list[Any] | Verdict, None
         while verdict is None:
             row_count, columns, verdict = _native.read_columns(reader)
             arrays = []
-            for field, column in zip(SCHEMA, [*columns, columns[0]], strict=True):
+            for field, column in zip(SCHEMA, [*columns, columns[0]], strict=False):
                 buffers = [None if content is None else pyarrow.py_buffer(content) for content in column]
-                arrays.append(pyarrow.Array.from_buffers(field.type, row_count, buffers))
+                column_type = pyarrow.binary() if field.name == "payload" else field.type
+                arrays.append(pyarrow.Array.from_buffers(column_type, row_count, buffers))
             yield arrays
         yield verdict
     finally:

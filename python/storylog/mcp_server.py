@@ -12,10 +12,10 @@ from mcp.types import Tool, ToolAnnotations
 from pydantic import Field
 
 from . import aio
-from ._arguments import encode_json
 from ._mcp_claims import ClaimTools
 from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors, encode_lost_ranges
 from ._native import format_event_json, format_timestamp, format_verdict_json, resolve_time
+from ._payloads import encode_json
 from ._reading import ReplayOptions
 from .errors import InvalidArgumentError, StorylogError
 from .results import Event

@@ -2,11 +2,11 @@
 
 # native/conversion.cc constructs these classes and depends on the order of their fields.
 
-import json
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from . import _native
+from ._payloads import decode_json
 from .errors import StorylogError
 
 
@@ -55,7 +55,7 @@ class Event(NamedTuple):
 
     def json(self) -> Any:
         """Return the payload, parsed as JSON."""
-        return json.loads(self.payload)
+        return decode_json(self.payload)
 
 
 class LostRange(NamedTuple):

@@ -1,5 +1,5 @@
 storylog_add_subdirectories(protocol)
-storylog_add_library(http storylog_http_protocol storylog_threaded_client)
+storylog_add_library(http storylog_http_protocol storylog_threaded_client libz.a)
 
 foreach(extension css html js)
   file(READ dashboard/status.${extension} status_${extension})

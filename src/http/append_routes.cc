@@ -1,7 +1,10 @@
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "http/append_response.h"
+#include "http/gzip_decoder.h"
 #include "http/routes.h"
 #include "json/event_decoder.h"
-#include "json/line_splitter.h"
+#include "json/event_splitter.h"
 #include "json/text_transcoder.h"
 
 namespace storylog::http {
@@ -21,12 +24,13 @@ constexpr Duration kStreamingDelay = 1s;
 
 class AppendHandler final : public RequestHandler {
  public:
-  AppendHandler(Call& call, std::shared_ptr<StoryWriter> writer, Duration timeout)
+  AppendHandler(Call& call, std::shared_ptr<StoryWriter> writer, Duration timeout, bool is_gzip)
       : call_(call), runtime_(call.get_session().get_runtime()), writer_(std::move(writer)), timeout_(timeout) {
     const std::optional<uint64_t> size_bytes = call.request.body_size_bytes;
     const std::string_view content_type = call.request.find_header("content-type").value_or("");
     const bool is_json = content_type.substr(0, content_type.find(';')) == "application/json";
     may_be_single_event_ = size_bytes ? *size_bytes <= kMaxEventJsonBytes : is_json;
+    if (is_gzip) gzip_.emplace();
     if (size_bytes) return;
     streaming_timer_ = runtime_.create_timer();
     streaming_timer_->start(kStreamingDelay, [this] {
@@ -36,15 +40,13 @@ class AppendHandler final : public RequestHandler {
   }
 
   void handle_body(std::string_view bytes) override {
-    if (input_.append(transcoder_.convert_bytes(bytes)).size() > kMaxEventJsonBytes) may_be_single_event_ = false;
+    gzip_ ? gzip_->add_bytes(bytes) : add_input(bytes);
     schedule_step();
   }
 
   void finish_body() override {
-    is_body_finished_ = true;
+    if (state_ == State::kReceiving) state_ = State::kReceived;
     streaming_timer_.reset();
-    if (std::exchange(may_be_single_event_, false)) try_submit_single_event();
-    input_ += '\n';
     schedule_step();
   }
 
@@ -54,8 +56,21 @@ class AppendHandler final : public RequestHandler {
   }
 
  private:
+  enum class State { kReceiving, kReceived, kSubmitted };
+
   static bool is_json_object(std::string_view text) {
-    return ObjectScanner().scan_object(text, [](const JsonMember&) { return Result<void>(); }).has_value();
+    return ObjectScanner("payload").scan_object(text, [](const JsonMember&) { return Result<void>(); }).has_value();
+  }
+
+  void add_input(std::string_view bytes) {
+    if (input_.append(transcoder_.convert_bytes(bytes)).size() > kMaxEventJsonBytes) may_be_single_event_ = false;
+  }
+
+  bool has_compressed_input() const { return gzip_ && gzip_->has_pending_bytes(); }
+
+  void reject_remaining_input(const Error& error) {
+    submit_event(std::nullopt, error);
+    state_ = State::kSubmitted;
   }
 
   void try_submit_single_event() {
@@ -95,10 +110,26 @@ class AppendHandler final : public RequestHandler {
            call_.response.get_queued_bytes() <= kMaxUnreadResultBytes && !results_.has_too_many_errors();
   }
 
+  // Processes at most kStepBytes, and schedules another step if that can continue.
   void submit_input() {
-    if (may_be_single_event_ || input_.empty() || !has_capacity()) return;
+    if (state_ == State::kSubmitted || !has_capacity()) return;
+    if (has_compressed_input() && (may_be_single_event_ || input_.empty())) {
+      const Result<std::string> bytes = gzip_->decode_bytes(kStepBytes);
+      if (!bytes) return reject_remaining_input(bytes.error());
+      add_input(*bytes);
+      return schedule_step();
+    }
+    const bool is_input_complete = state_ == State::kReceived && !has_compressed_input();
+    if (is_input_complete && gzip_ && !gzip_->is_complete()) {
+      return reject_remaining_input({ErrorCode::kInvalidArgument, "the gzip body is truncated"});
+    }
+    if (is_input_complete && std::exchange(may_be_single_event_, false)) try_submit_single_event();
+    if (may_be_single_event_) return;
     splitter_.add_bytes(std::string_view(input_).substr(0, kStepBytes));
-    if (!input_.erase(0, kStepBytes).empty()) schedule_step();
+    if (!input_.erase(0, kStepBytes).empty() || has_compressed_input()) return schedule_step();
+    if (!is_input_complete) return;
+    splitter_.finish_input();
+    state_ = State::kSubmitted;
   }
 
   void run_step() {
@@ -106,28 +137,29 @@ class AppendHandler final : public RequestHandler {
     results_.write_ready_results();
     submit_input();
     results_.write_ready_results();
-    const bool is_input_finished = (is_body_finished_ && input_.empty()) || results_.has_too_many_errors();
+    const bool is_input_finished = state_ == State::kSubmitted || results_.has_too_many_errors();
     if (is_input_finished && results_.get_pending_count() == 0) return results_.finish_response();
     if (call_.response.get_queued_bytes() > kMaxUnreadResultBytes) {
       call_.response.wait_for_drain(kMaxUnreadResultBytes, [this] { schedule_step(); });
     }
-    call_.connection.set_body_paused(!may_be_single_event_ && !input_.empty());
+    call_.connection.set_body_paused(has_compressed_input() || (!may_be_single_event_ && !input_.empty()));
   }
 
   Call& call_;
   Runtime& runtime_;
   std::shared_ptr<StoryWriter> writer_;
   Duration timeout_;
+  State state_ = State::kReceiving;
+  std::optional<GzipDecoder> gzip_;
   TextTranscoder transcoder_;
   std::string input_;                 // Received and not yet split into lines.
   bool may_be_single_event_ = false;  // One event may span several lines, so only the whole body decides.
   EventDecoder decoder_{call_.source};
-  LineSplitter splitter_{kMaxEventJsonBytes, std::bind_front(&AppendHandler::submit_line, this)};
+  EventSplitter splitter_{kMaxEventJsonBytes, std::bind_front(&AppendHandler::submit_line, this)};
   AppendResponse results_{call_.response};
   std::unique_ptr<Timer> streaming_timer_;
   size_t pending_bytes_ = 0;
   bool has_appended_ = false;
-  bool is_body_finished_ = false;
   bool is_step_scheduled_ = false;
 };
 
@@ -135,15 +167,17 @@ RouteResult append_events(Call& call) {
   Duration timeout = kDefaultTimeout;
   call.query.read_value("timeout", timeout);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
-  if (const auto encoding = call.request.find_header("content-encoding"); encoding && *encoding != "identity") {
-    return make_error(ErrorCode::kInvalidArgument, "Content-Encoding {:?} is not supported", *encoding);
+  const std::string_view encoding = call.request.find_header("content-encoding").value_or("identity");
+  const bool is_gzip = boost::iequals(encoding, "gzip") || boost::iequals(encoding, "x-gzip");
+  if (!is_gzip && !boost::iequals(encoding, "identity")) {
+    return make_error(ErrorCode::kInvalidArgument, "Content-Encoding {:?} is not supported; use gzip", encoding);
   }
   std::shared_ptr<StoryWriter> writer = call.client->get_writer(call.source);
   if (writer->get_pending_bytes() > kMaxWriterPendingBytes) {
     return make_error(ErrorCode::kOverloaded, "{} bytes wait to be appended to {:?}", writer->get_pending_bytes(),
                       call.source);
   }
-  return std::make_unique<AppendHandler>(call, std::move(writer), timeout);
+  return std::make_unique<AppendHandler>(call, std::move(writer), timeout, is_gzip);
 }
 
 }  // namespace

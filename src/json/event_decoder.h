@@ -16,8 +16,8 @@ constexpr size_t kMaxEventJsonBytes = 6 * kMaxPayloadBytes + 64 * kKiB;
 
 // Decodes the JSON objects that describe events to append. It reuses its buffers, so it rarely allocates.
 //
-// A payload that is not a string keeps its exact source text. Unknown and repeated fields are errors, and so is a
-// "story" field that differs from `story_path`. The client checks the size limits.
+// A payload that is not a string keeps its source text, apart from normalize_json. Unknown and repeated fields are
+// errors, and so is a "story" field that differs from `story_path`. The client checks the size limits.
 class EventDecoder {
  public:
   explicit EventDecoder(std::string story_path) : story_path_(std::move(story_path)) {}
@@ -39,7 +39,7 @@ class EventDecoder {
   Result<std::string_view> decode_payload();
 
   std::string story_path_;
-  ObjectScanner scanner_;
+  ObjectScanner scanner_{"payload"};
   std::array<Field, kFieldCount> fields_;
   std::string binary_payload_;
 };

@@ -7,6 +7,7 @@
 
 #include "core/format.h"
 #include "core/names.h"
+#include "json/json_normalizer.h"
 #include "json/json_string.h"
 
 namespace storylog {
@@ -57,7 +58,8 @@ struct ObjectScanner::ValueParser {
   boost::json::basic_parser<StringCollector> parser{boost::json::parse_options{.max_depth = kMaxNestingDepth}};
 };
 
-ObjectScanner::ObjectScanner() : value_parser_(std::make_unique<ValueParser>()) {}
+ObjectScanner::ObjectScanner(std::string lenient_name)
+    : value_parser_(std::make_unique<ValueParser>()), lenient_name_(std::move(lenient_name)) {}
 
 ObjectScanner::~ObjectScanner() = default;
 
@@ -81,10 +83,22 @@ Result<void> ObjectScanner::scan_member(const MemberHandler& on_member) {
   if (!name) return name.error();
   member_name_ = *name;
   if (!consume_token(':')) return make_syntax_error("expected ':'");
-  const bool is_string = remaining_.starts_with('"');
+  const std::string_view source = remaining_;
   const Result<std::string_view> value = scan_value();
-  if (!value) return value.error();
-  return on_member({member_name_, *value, is_string});
+  if (value) return on_member({member_name_, *value, source.starts_with('"')});
+  if (member_name_ != lenient_name_) return value.error();
+  const std::optional<JsonMember> member = scan_normalized_value(source);
+  return member ? on_member(*member) : value.error();
+}
+
+std::optional<JsonMember> ObjectScanner::scan_normalized_value(std::string_view source) {
+  const bool is_string = source.starts_with('"');
+  remaining_ = normalized_value_ = normalize_json(source);
+  const Result<std::string_view> value = scan_value();
+  if (!value || !remaining_.empty()) return std::nullopt;
+  remaining_ = source;
+  skip_whitespace();
+  return JsonMember{member_name_, is_string ? *value : normalized_value_, is_string};
 }
 
 Result<std::string_view> ObjectScanner::scan_value() {
@@ -120,10 +134,6 @@ void ObjectScanner::skip_whitespace() {
 }
 
 Error ObjectScanner::make_syntax_error(std::string_view cause) const {
-  // Python's json module writes them by default.
-  if (remaining_.starts_with("NaN") || remaining_.starts_with("Infinity")) {
-    cause = "JSON has no NaN or Infinity; write null or a string";
-  }
   if (!is_valid_utf8(text_) || text_.find('\0') != std::string_view::npos) cause = "the input is not UTF-8 text";
   return make_error(ErrorCode::kInvalidArgument, "invalid JSON at column {}: {}", text_.size() - remaining_.size() + 1,
                     cause);

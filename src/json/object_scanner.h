@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -21,7 +22,8 @@ class ObjectScanner {
  public:
   using MemberHandler = std::function<Result<void>(const JsonMember&)>;
 
-  ObjectScanner();
+  // The value of the member `lenient_name` may need normalize_json, and is reported in its normalized form.
+  explicit ObjectScanner(std::string lenient_name = {});
   ~ObjectScanner();
 
   // Stops at the first error of `on_member`. A syntax error is kInvalidArgument and names its column.
@@ -32,11 +34,14 @@ class ObjectScanner {
 
   Result<void> scan_member(const MemberHandler& on_member);
   Result<std::string_view> scan_value();
+  std::optional<JsonMember> scan_normalized_value(std::string_view source);
   bool consume_token(char token);
   void skip_whitespace();
   Error make_syntax_error(std::string_view cause) const;
 
   std::unique_ptr<ValueParser> value_parser_;
+  std::string lenient_name_;
+  std::string normalized_value_;
   std::string_view text_;
   std::string_view remaining_;
   std::string member_name_;

@@ -191,10 +191,10 @@ def test_exports_to_parquet(archive, tmp_path):
     assert table.schema == export.SCHEMA
     assert table["timestamp"].cast(pyarrow.int64()) == table["timestamp_ns"]
     for row, event in zip(table.drop_columns("timestamp").to_pylist(), archive.events, strict=True):
-        payload = event["payload"].encode() if "payload" in event else base64.b64decode(event["payload_base64"])
+        binary = None if "payload" in event else base64.b64decode(event["payload_base64"])
         assert storylog.format_timestamp(row.pop("timestamp_ns")) == event["timestamp"]
         expected_row = {name: event[name] for name in ("story", "operation_id", "kind", "run_id")}
-        assert row == expected_row | {"payload": payload, "provisional": False}
+        assert row == expected_row | {"payload": event.get("payload"), "payload_binary": binary, "provisional": False}
     assert export.read_table(source, kinds="absent").num_rows == 0
     with pytest.raises(storylog.ExpiredError):
         export.read_table(export.ArchiveSource("removals", settings=archive.settings, program=STORYLOG_BINARY))

@@ -12,7 +12,7 @@
 #include "cli/deferred_interrupt.h"
 #include "core/format.h"
 #include "json/event_decoder.h"
-#include "json/line_splitter.h"
+#include "json/event_splitter.h"
 #include "json/text_transcoder.h"
 #include "runtime/linux/file_descriptor.h"
 
@@ -28,7 +28,7 @@ Error make_read_error(const std::string& file_path) {
                     std::system_category().message(errno));
 }
 
-Result<void> read_lines(const std::string& file_path, LineSplitter& splitter) {
+Result<void> read_lines(const std::string& file_path, EventSplitter& splitter) {
   const FileDescriptor file(file_path == "-" ? ::dup(STDIN_FILENO) : ::open(file_path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return make_read_error(file_path);
   std::string buffer(kReadBufferBytes, '\0');
@@ -55,7 +55,7 @@ Result<void> read_lines(const std::string& file_path, LineSplitter& splitter) {
 
 Result<void> submit_lines(const FileAppend& request, const Writer& writer, AppendResultQueue& results) {
   EventDecoder decoder(request.story_path);
-  LineSplitter splitter(kMaxEventJsonBytes, [&](uint64_t line_number, const Result<std::string_view>& line) {
+  EventSplitter splitter(kMaxEventJsonBytes, [&](uint64_t line_number, const Result<std::string_view>& line) {
     AppendCallback store_result = results.reserve_result(line_number);
     Result<NewEvent> event = line ? decoder.decode_event(*line) : line.error();
     if (!event) return store_result(AppendError{event.error()});

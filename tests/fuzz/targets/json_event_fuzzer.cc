@@ -1,8 +1,8 @@
 // JSON Lines of events to append. The first byte is the size of each read.
 #include "fuzz/targets/fuzz_target.h"
 #include "json/event_decoder.h"
+#include "json/event_splitter.h"
 #include "json/json_forms.h"
-#include "json/line_splitter.h"
 
 namespace storylog::fuzz {
 namespace {
@@ -12,7 +12,7 @@ constexpr size_t kMaxLineBytes = 2000;
 
 std::vector<std::string> split_lines(std::string_view stream, size_t read_size_bytes) {
   std::vector<std::string> lines;
-  LineSplitter splitter(kMaxLineBytes, [&](uint64_t /*line_number*/, const Result<std::string_view>& line) {
+  EventSplitter splitter(kMaxLineBytes, [&](uint64_t /*line_number*/, const Result<std::string_view>& line) {
     lines.emplace_back(line ? *line : line.error().message);
   });
   for (size_t offset = 0; offset < stream.size(); offset += read_size_bytes) {

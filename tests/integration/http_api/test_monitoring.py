@@ -129,6 +129,9 @@ def test_alerts_and_documentation_name_existing_metrics(stuck_cluster):
 
     (group,) = yaml.safe_load((REPOSITORY_ROOT / "deploy/prometheus/alerts.yml").read_text())["groups"]
     assert {name for rule in group["rules"] for name in name_pattern.findall(rule["expr"])} <= exported_names
+    panels = json.loads((REPOSITORY_ROOT / "deploy/grafana/dashboard.json").read_text())["panels"]
+    queries = " ".join(target["expr"] for panel in panels for target in panel["targets"])
+    assert {name.removesuffix("_bucket") for name in name_pattern.findall(queries)} <= exported_names
     assert set(name_pattern.findall((REPOSITORY_ROOT / "docs/operator/monitoring.md").read_text())) == exported_names
 
 

@@ -30,6 +30,11 @@ def export_arrow(source, path, **options):
     return reader.read_all(), reader.get_batch_with_custom_metadata(reader.num_record_batches - 1).custom_metadata
 
 
+def make_event(payload, payload_binary, **fields):
+    assert (payload is None) != (payload_binary is None)
+    return storylog.Event(payload=payload_binary or payload.encode(), **fields)
+
+
 @pytest.fixture(params=[export_table, export_parquet, export_arrow])
 def export_events(request, tmp_path):
     """A function that exports a source and reads the events and the verdict back."""
@@ -40,7 +45,7 @@ def export_events(request, tmp_path):
         table.validate(full=True)
         assert table["timestamp_ns"] == table["timestamp"].cast(pyarrow.int64())
         table = table.set_column(0, "timestamp", table["timestamp_ns"]).drop_columns("timestamp_ns")
-        return [storylog.Event(**row) for row in table.to_pylist()], json.loads(metadata[export.VERDICT_KEY])
+        return [make_event(**row) for row in table.to_pylist()], json.loads(metadata[export.VERDICT_KEY])
 
     return export_events
 
@@ -110,6 +115,32 @@ def test_backup_has_each_event_once_and_outlasts_a_deletion(client, chronicle_na
     assert table["timestamp_ns"].to_pylist() == expected_timestamps
     with pytest.raises(storylog.InvalidArgumentError, match="not a backup of"):
         export.write_backup(client, kept.path, tmp_path)
+
+
+def test_duckdb_queries_json_payloads(story, tmp_path):
+    duckdb = pytest.importorskip("duckdb")
+    for payload in ({"score": 0.5}, {"score": float("inf")}, b"\xff"):
+        story.append(payload)
+    export.write_parquet(story, tmp_path / "events.parquet")
+    scores = duckdb.sql(f"SELECT (payload->>'score')::DOUBLE FROM '{tmp_path}/events.parquet'").fetchall()
+    assert scores == [(0.5,), (float("inf"),), (None,)]
+
+
+def test_backup_converts_the_files_of_version_0_2(client, story, tmp_path):
+    payloads = [b"text", b"\xff"]
+    for payload in payloads:
+        story.append(payload)
+    export.write_backup(client, story.path, tmp_path)
+    (path,) = tmp_path.glob("*.parquet")
+    table = pyarrow.parquet.read_table(path)
+    old_field = pyarrow.field("payload", pyarrow.binary(), nullable=False)
+    pyarrow.parquet.write_table(table.drop_columns("payload_binary").set_column(5, old_field, [payloads]), path)
+
+    story.append("new")
+    export.write_backup(client, story.path, tmp_path)
+
+    assert pyarrow.parquet.read_table(path).equals(table, check_metadata=True)
+    assert pyarrow.parquet.read_table(tmp_path)["payload"].to_pylist() == ["text", None, "new"]
 
 
 @pytest.mark.parametrize("function_name", ["write_parquet", "write_arrow"])

@@ -15,6 +15,11 @@ numpy = pytest.importorskip("numpy")
         (numpy.array([(1, 0.5)], dtype=[("step", "i4"), ("loss", "f4")]), [{"step": 1, "loss": 0.5}]),
         (pandas.Series([1, 2, 3], index=["loss", "step", "loss"]), [["loss", 1], ["step", 2], ["loss", 3]]),
         (pandas.concat([pandas.DataFrame({"loss": [0.5]})] * 2), {"loss": [["0", 0.5], ["0", 0.5]]}),
+        (
+            {numpy.int64(3): numpy.float32("inf"), numpy.True_: numpy.dtype("f4")},
+            {"3": float("inf"), "true": "float32"},
+        ),
+        ([pandas.NA, pandas.Timedelta("2s"), numpy.longdouble(0.5)], [None, 2, "0.5"]),
         (numpy.array([[1, 2]]), [[1, 2]]),
     ],
 )

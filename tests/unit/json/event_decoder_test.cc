@@ -30,6 +30,23 @@ TEST(EventDecoderTest, KeepsTheSourceTextOfOtherPayloads) {
   }
 }
 
+TEST(EventDecoderTest, NormalizesNonFiniteNumbersAndUnpairedSurrogatesInPayloads) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"NaN", "\"NaN\"\t"},
+      {R"({"a": [Infinity, -Infinity], "NaN": "\"NaN]"})",
+       "{\"a\": [\"Infinity\"\t, \"-Infinity\"\t], \"NaN\": \"\\\"NaN]\"}"},
+      {R"("\ude00a\ud83d\ude00\uD83D")", "\uFFFDa\U0001F600\uFFFD"},
+      {R"(["\\ud83d", "\ud83d"])", R"(["\\ud83d", "\ufffd"])"},
+  };
+  EventDecoder decoder("c/s");
+  for (const auto& [payload, expected_payload] : cases) {
+    const Result<NewEvent> event = decoder.decode_event(R"({"payload": )" + payload + R"( ,"kind":"k"})");
+    ASSERT_TRUE(event) << payload << event.error().message;
+    EXPECT_EQ(event->payload, expected_payload);
+    EXPECT_EQ(event->kind, "k");
+  }
+}
+
 TEST(EventDecoderTest, NamesTheCauseOfEachError) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {R"({"payload":1,"runid":"r"})", R"(unknown field "runid")"},
@@ -40,8 +57,10 @@ TEST(EventDecoderTest, NamesTheCauseOfEachError) {
       {R"({"payload_base64":"*"})", "not valid base64"},
       {R"({"payload":1,"story":"c/other"})", "c/s"},
       {R"({"payload":1,"timestamp":"yesterday"})", "yesterday"},
-      {R"({"payload":NaN})", "column 12: JSON has no NaN"},
-      {R"({"payload":[-Infinity]})", "NaN or Infinity"},
+      {R"({"payload":NaNs})", "invalid JSON"},
+      {R"({"payload":[NaN,]})", "invalid JSON"},
+      {R"({"payload":NaN,"operation_id":NaN})", "column 31"},
+      {R"({"payload":"\ud83d","operation_id":"\ud83d"})", "invalid JSON"},
       {R"({"payload":01})", "invalid JSON"},
       {R"({"payload":1,})", "field name"},
       {R"({"payload":1}{"payload":2})", "nothing after"},

@@ -1,0 +1,136 @@
+"""Converts Python values to payloads and back. Equal values give equal bytes in every process, so retries match."""
+
+import argparse
+import base64
+import dataclasses
+import decimal
+import enum
+import fractions
+import functools
+import ipaddress
+import json
+import os
+import re
+import types
+import uuid
+from collections.abc import Collection, Iterable, Set
+from datetime import timedelta
+from typing import Any
+
+from . import _native
+
+_TEXT_TYPES = (uuid.UUID, decimal.Decimal, fractions.Fraction, ipaddress.IPv4Address, ipaddress.IPv6Address)
+# Base classes of libraries that this package does not import.
+_TEXT_TYPE_NAMES = {("numpy", "dtype"), ("numpy", "longdouble"), ("torch", "device"), ("torch", "dtype")}
+# The form that src/json/json_normalizer.h specifies.
+_NON_FINITE_NUMBER = re.compile(rb'(?<!\\)"(NaN|-?Infinity)"\t(?!\s*:)')
+
+
+def encode_payload(payload: object) -> bytes:
+    if isinstance(payload, str):
+        return _encode_text(payload)
+    if isinstance(payload, bytearray | memoryview):
+        return bytes(payload)
+    text = _encode_text(encode_json(payload))
+    return _native.normalize_json(text) if b"NaN" in text or b"Infinity" in text else text
+
+
+def decode_json(payload: bytes) -> Any:
+    return json.loads(_NON_FINITE_NUMBER.sub(rb"\1", payload) if b"\t" in payload else payload)
+
+
+def encode_json(value: object) -> str:
+    try:
+        return _ENCODER.encode(value)
+    except TypeError:  # The encoder has no hook for keys.
+        pass
+    return _ENCODER.encode(_convert_recursively(value))
+
+
+def _encode_text(text: str) -> bytes:
+    try:
+        return text.encode()
+    except UnicodeEncodeError:
+        return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace").encode()
+
+
+def _convert_recursively(value: object) -> object:
+    if value is None or isinstance(value, str | int | float):
+        return value
+    if isinstance(value, list | tuple):
+        return [_convert_recursively(element) for element in value]
+    if isinstance(value, dict) and all(isinstance(key, str) for key in value):
+        return {key: _convert_recursively(member) for key, member in value.items()}
+    return _convert_recursively(_convert_value(value))
+
+
+def _convert_key(key: object) -> str:
+    key = _convert_recursively(key)
+    return key if isinstance(key, str) else encode_json(key)
+
+
+def _get_attributes(value: object, fields: Iterable[Any]) -> dict[str, object]:
+    return {field.name: getattr(value, field.name) for field in fields}
+
+
+def _convert_value(value: Any) -> object:
+    """Convert one level of a value that the json module does not know."""
+    if isinstance(value, type | types.FunctionType | types.BuiltinFunctionType):
+        return f"{value.__module__}.{value.__qualname__}"
+    if isinstance(value, enum.Enum):
+        return value.value
+    if dataclasses.is_dataclass(value):
+        return _get_attributes(value, dataclasses.fields(value))
+    if hasattr(type(value), "__attrs_attrs__"):
+        return _get_attributes(value, value.__attrs_attrs__)
+    if hasattr(type(value), "model_dump"):  # Pydantic.
+        return value.model_dump()
+    if isinstance(value, argparse.Namespace | types.SimpleNamespace):
+        return vars(value)
+    if hasattr(value, "items"):
+        pairs = [(_convert_key(key), member) for key, member in value.items()]
+        members = dict(pairs)
+        return members if len(members) == len(pairs) else pairs  # A dict would drop the values of a repeated key.
+    if field_names := getattr(getattr(value, "dtype", None), "names", None):  # A structured array or one of its rows.
+        return list(value) if value.ndim else {name: value[name] for name in field_names}
+    if _is_text_type(value.__class__):
+        return str(value)
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    return _convert_standard_value(value)
+
+
+@functools.lru_cache(maxsize=256)
+def _is_text_type(value_type: type) -> bool:
+    return any(
+        base in _TEXT_TYPES or (base.__module__, base.__name__) in _TEXT_TYPE_NAMES for base in value_type.__mro__
+    )
+
+
+def _convert_standard_value(value: object) -> object:
+    if isinstance(value, timedelta):
+        return value.total_seconds()
+    if hasattr(value, "isoformat"):
+        return value.isoformat()
+    if isinstance(value, os.PathLike):
+        return os.fsdecode(value)
+    if isinstance(value, bytes | bytearray):
+        return {"base64": base64.b64encode(value).decode()}
+    if isinstance(value, complex):
+        return {"real": value.real, "imag": value.imag}
+    if isinstance(value, BaseException):
+        return f"{type(value).__name__}: {value}"
+    if isinstance(value, Set):
+        return sorted(value, key=_get_sort_key)  # The order of iteration differs between processes.
+    if isinstance(value, Collection):
+        return list(value)
+    if type(value).__name__ == "NAType":  # pandas.NA
+        return None
+    raise TypeError(f"payload contains a value of type {type(value).__name__}, which has no JSON form")
+
+
+def _get_sort_key(element: object) -> tuple[float, str]:
+    return element if isinstance(element, int | float) and element == element else 0, encode_json(element)
+
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"), default=_convert_value)

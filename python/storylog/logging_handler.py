@@ -1,0 +1,101 @@
+"""Appends the records of the standard logging module to a story."""
+
+import logging
+import os
+import sys
+import threading
+from datetime import datetime, timezone
+from typing import Any
+
+from . import aio
+from ._payloads import encode_json, encode_payload
+from .client import Story, Writer
+from .errors import StorylogError
+
+_STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+
+
+class LoggingHandler(logging.Handler):
+    """Stores each record as a JSON event with `time`, `level`, `logger`, `message` and the members of `extra`.
+
+    The message is the formatter's output, which by default includes any traceback. `writer_options` are those of
+    `Story.writer`. A failure is printed to standard error, and is never raised. A forked child connects anew.
+    """
+
+    def __init__(
+        self,
+        story: Story | aio.Story,
+        run_id: str | None = None,
+        *,
+        kind: str = "log",
+        level: int | str = logging.NOTSET,
+        **writer_options: Any,
+    ) -> None:
+        connection = story._connection if isinstance(story, Story) else story._dispatcher.connection
+        self._story = Story(connection, story.path)
+        self._writer_options = writer_options
+        self._writer = self._story.writer(**writer_options)
+        self._process_id = os.getpid()
+        self._run_id = run_id
+        self._kind = kind
+        super().__init__(level)
+
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            payload = encode_payload(self._make_payload(record))
+            if not self._try_append(payload):
+                self._try_append(payload)
+        except Exception:
+            self.handleError(record)
+
+    def flush(self) -> None:
+        """Wait until the records are durable."""
+        # At exit the client flushes, with a timeout that respects Ctrl-C.
+        if self._process_id != os.getpid() or not threading.main_thread().is_alive():
+            return
+        try:
+            self._writer.flush()
+        except StorylogError as error:
+            _print_failure(error)
+
+    def _try_append(self, payload: bytes) -> bool:
+        """Return False if the writer reported the failures of earlier records, and so did not take `payload`."""
+        try:
+            self._get_writer().append(payload, kind=self._kind, run_id=self._run_id)
+        except StorylogError as error:
+            if not error.failed_events:
+                raise
+            _print_failure(error)
+            return error.failed_events[-1].payload == payload
+        return True
+
+    def _get_writer(self) -> Writer:
+        if self._process_id != os.getpid():
+            self._story = Story(self._story._connection.reconnect(), self._story.path)
+            self._writer = self._story.writer(**self._writer_options)
+            self._process_id = os.getpid()
+        return self._writer
+
+    def _make_payload(self, record: logging.LogRecord) -> dict[str, object]:
+        payload: dict[str, object] = {
+            "time": datetime.fromtimestamp(record.created, timezone.utc).isoformat(),
+            "level": record.levelname,
+            "logger": record.name,
+            "message": self.format(record),
+        }
+        for name, value in vars(record).items():
+            if name not in _STANDARD_ATTRIBUTES:
+                payload[f"extra_{name}" if name in payload else name] = _make_encodable(value)
+        return payload
+
+
+def _make_encodable(value: object) -> object:
+    try:
+        encode_json(value)
+    except (TypeError, ValueError, RecursionError):
+        return repr(value)
+    return value
+
+
+def _print_failure(error: StorylogError) -> None:
+    print(f"storylog: {len(error.failed_events)} log records failed: {error.code}: {error}", file=sys.stderr)

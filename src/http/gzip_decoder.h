@@ -1,0 +1,35 @@
+#pragma once
+
+#include <zlib.h>
+
+#include <string>
+#include <string_view>
+
+#include "storylog/result.h"
+
+namespace storylog::http {
+
+// Decompresses a stream of one or more gzip members. The caller bounds the output of each step.
+class GzipDecoder {
+ public:
+  GzipDecoder();
+  GzipDecoder(const GzipDecoder&) = delete;
+  GzipDecoder& operator=(const GzipDecoder&) = delete;
+  ~GzipDecoder();
+
+  void add_bytes(std::string_view bytes) { input_ += bytes; }
+  // Returns whether decode_bytes can make progress without more input.
+  bool has_pending_bytes() const { return !input_.empty() || has_pending_output_; }
+  // Returns whether the input that was decoded so far ends with a member whose checksum is correct.
+  bool is_complete() const { return is_complete_; }
+  // Requires has_pending_bytes(). Corrupt input is kInvalidArgument.
+  Result<std::string> decode_bytes(size_t max_output_bytes);
+
+ private:
+  z_stream stream_{};
+  std::string input_;
+  bool has_pending_output_ = false;
+  bool is_complete_ = false;
+};
+
+}  // namespace storylog::http

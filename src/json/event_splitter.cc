@@ -1,0 +1,83 @@
+#include "json/event_splitter.h"
+
+#include <utility>
+
+#include "core/format.h"
+
+namespace storylog {
+namespace {
+
+constexpr std::string_view kWhitespace = " \t\r\n";
+constexpr std::string_view kWhitespaceAndByteOrderMark = " \t\r\n\xEF\xBB\xBF";
+constexpr size_t kMaxDetectionBytes = 1024;
+
+}  // namespace
+
+void EventSplitter::add_bytes(std::string_view bytes) {
+  for (; state_ == State::kDetecting && !bytes.empty(); bytes.remove_prefix(1)) detect_format(bytes.front());
+  if (state_ == State::kLines) return lines_.add_bytes(bytes);
+  for (const char byte : bytes) add_array_byte(byte);
+}
+
+void EventSplitter::finish_input() {
+  if (state_ == State::kDetecting) select_format(State::kLines);
+  if (state_ == State::kLines) return lines_.finish_input();
+  if (state_ == State::kAfterArray || state_ == State::kFailed) return;
+  finish_element();
+  on_event_(element_count_ + 1, Error{ErrorCode::kInvalidArgument, "the input ends before the ']' of its array"});
+}
+
+void EventSplitter::detect_format(char byte) {
+  text_ += byte;
+  if (text_.size() > kMaxDetectionBytes) return select_format(State::kLines);
+  const size_t start = text_.find_first_not_of(kWhitespaceAndByteOrderMark);
+  if (start == std::string::npos) return;
+  if (text_[start] != '[') return select_format(State::kLines);
+  if (text_.find_first_not_of(kWhitespace, start + 1) == std::string::npos) return;
+  if (byte != '{' && byte != ']') return select_format(State::kLines);
+  text_ = byte;
+  select_format(State::kArray);
+}
+
+void EventSplitter::select_format(State state) {
+  state_ = state;
+  const std::string prefix = std::exchange(text_, {});
+  state == State::kLines ? lines_.add_bytes(prefix) : add_array_byte(prefix.front());
+}
+
+void EventSplitter::add_array_byte(char byte) {
+  if (state_ == State::kString) {
+    if (byte == '"') state_ = State::kArray;
+    if (byte == '\\') state_ = State::kEscape;
+  } else if (state_ == State::kEscape) {
+    state_ = State::kString;
+  } else if (state_ != State::kArray) {
+    if (state_ == State::kFailed || kWhitespace.find(byte) != std::string_view::npos) return;
+    state_ = State::kFailed;
+    return on_event_(element_count_ + 1,
+                     Error{ErrorCode::kInvalidArgument, "text follows the ']' of the array, and was not appended"});
+  } else if (nesting_depth_ == 0 && (byte == ',' || byte == ']')) {
+    if (byte == ']') state_ = State::kAfterArray;
+    return finish_element();
+  } else if (byte == '"') {
+    state_ = State::kString;
+  } else if (byte == '{' || byte == '[') {
+    ++nesting_depth_;
+  } else if (nesting_depth_ > 0 && (byte == '}' || byte == ']')) {
+    --nesting_depth_;
+  }
+  if (++element_size_bytes_ <= max_event_bytes_) text_ += byte;
+}
+
+void EventSplitter::finish_element() {
+  if (element_size_bytes_ > max_event_bytes_) {
+    on_event_(++element_count_, make_error(ErrorCode::kInvalidArgument, "the element has {} bytes; the limit is {}",
+                                           element_size_bytes_, max_event_bytes_));
+  } else if (text_.find_first_not_of(kWhitespace) != std::string::npos) {
+    on_event_(++element_count_, std::string_view(text_));
+  }
+  text_.clear();
+  element_size_bytes_ = 0;
+}
+
+}  // namespace storylog

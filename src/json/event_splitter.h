@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "json/line_splitter.h"
+
+namespace storylog {
+
+// Splits a stream into the JSON texts of its events, in bounded memory. The stream is a JSON array if it starts with
+// "[{" or "[]", apart from whitespace, and is JSON Lines otherwise. The line number of an array's element is its
+// position, starting at 1. An array that is not closed, or is followed by more text, ends with an error.
+class EventSplitter {
+ public:
+  EventSplitter(size_t max_event_bytes, const LineSplitter::LineHandler& on_event)
+      : max_event_bytes_(max_event_bytes), on_event_(on_event), lines_(max_event_bytes, on_event) {}
+
+  void add_bytes(std::string_view bytes);
+  void finish_input();
+
+ private:
+  enum class State { kDetecting, kLines, kArray, kString, kEscape, kAfterArray, kFailed };
+
+  void detect_format(char byte);
+  void select_format(State state);
+  void add_array_byte(char byte);
+  void finish_element();
+
+  size_t max_event_bytes_;
+  LineSplitter::LineHandler on_event_;
+  LineSplitter lines_;
+  State state_ = State::kDetecting;
+  std::string text_;                 // The start of the stream while kDetecting, and then the current element.
+  uint64_t element_size_bytes_ = 0;  // Includes the bytes beyond the limit, which are not buffered.
+  uint64_t element_count_ = 0;
+  uint64_t nesting_depth_ = 0;  // Within the current element.
+};
+
+}  // namespace storylog

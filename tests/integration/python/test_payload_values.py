@@ -1,0 +1,71 @@
+import argparse
+import collections
+import dataclasses
+import decimal
+import enum
+import json
+import math
+import uuid
+from datetime import date, datetime, timedelta
+from pathlib import Path
+
+import pytest
+
+import storylog
+from support.http_client import HttpClient, make_story_url
+
+
+class Phase(enum.Enum):
+    TRAIN = "train"
+
+
+@dataclasses.dataclass
+class Configuration:
+    checkpoint: Path
+    weights: dict
+
+
+@pytest.mark.parametrize(
+    ("payload", "expected_value"),
+    [
+        (Configuration(Path("/a/b"), {Phase.TRAIN: 0.5}), {"checkpoint": "/a/b", "weights": {"train": 0.5}}),
+        ([datetime(2027, 1, 8, 9), date(2027, 1, 8), timedelta(minutes=1)], ["2027-01-08T09:00:00", "2027-01-08", 60]),
+        ({Path("a"): 1, (1, 2): 2, 3: 3, None: 4}, {"a": 1, "[1,2]": 2, "3": 3, "null": 4}),
+        ({Path("a"): 1, "a": 2}, [["a", 1], ["a", 2]]),
+        ([{10, 9}, frozenset("cab"), collections.deque([2, 1]), range(2)], [[9, 10], ["a", "b", "c"], [2, 1], [0, 1]]),
+        (argparse.Namespace(items=3, activation=math.tanh), {"items": 3, "activation": "math.tanh"}),
+        ([uuid.UUID(int=0), decimal.Decimal("0.10")], ["00000000-0000-0000-0000-000000000000", "0.10"]),
+        ([b"\xff", 1 + 2j, ValueError("x")], [{"base64": "/w=="}, {"real": 1, "imag": 2}, "ValueError: x"]),
+        ({"text": "\ud83d\ude00 cut \ud83d"}, {"text": "\U0001f600 cut \ufffd"}),
+    ],
+)
+def test_common_values_are_stored_as_json(story, payload, expected_value):
+    story.append(payload)
+    assert story.replay().events[0].json() == expected_value
+
+
+def test_value_without_a_stable_form_is_refused(story):
+    with pytest.raises(TypeError, match="type object"):
+        story.append({"model": object()})
+    with pytest.raises((UnicodeError, storylog.InvalidArgumentError)):
+        story.append("", operation_id="\ud83d")
+
+
+def test_every_interface_stores_the_same_strict_json_for_non_finite_numbers(shared_cluster, story, chronicle_name):
+    payload = [math.nan, math.inf, -math.inf, "NaN"]
+    line = json.dumps({"payload": payload}, separators=(",", ":"))
+    story.append(payload)
+    HttpClient(shared_cluster).send_request(make_story_url(chronicle_name), line.encode())
+    shared_cluster.append_events(story.path, [{"payload": payload}])
+
+    events = story.replay().events
+    assert events[0].payload == events[1].payload
+    assert [repr(event.json()) for event in events] == [repr(payload)] * 3
+    for event in events:
+        assert json.loads(event.payload, parse_constant=pytest.fail) == ["NaN", "Infinity", "-Infinity", "NaN"]
+
+
+def test_text_that_is_cut_inside_a_surrogate_pair_is_stored(shared_cluster, story):
+    story.append("cut \ud83d")
+    shared_cluster.append_events(story.path, [{"payload": "cut \ud83d"}])
+    assert [event.payload.decode() for event in story.replay().events] == ["cut \ufffd"] * 2
