@@ -11,7 +11,8 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 # g++ 12 reports false positives for -Wrestrict and -Wmaybe-uninitialized in std::string and std::variant.
-add_compile_options(-g1 -Wall -Wextra -Werror -Wno-missing-field-initializers
+# Warnings are errors only in a developer's build, because other compilers report other false positives.
+add_compile_options(-g1 -Wall -Wextra $<$<BOOL:${STORYLOG_BUILD_TESTS}>:-Werror> -Wno-missing-field-initializers
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
 
 find_package(Threads REQUIRED)

@@ -2,8 +2,10 @@ BUILD_DIRECTORY := build/release
 # Development tools that Debian 12 lacks. `make`, `make demo` and `make test` do not need them or micromamba.
 TOOLS_DIRECTORY := $(CURDIR)/build/tools
 TOOL_PACKAGES := python=3.11 ruff=0.16 mypy=2.3 minio-server
-TOOL_PACKAGES += mcp=1 pandas pyarrow tqdm pytest pytest-timeout types-setuptools types-tqdm
+TOOL_PACKAGES += mcp=1 pandas pyarrow python-duckdb tqdm pytest pytest-timeout types-setuptools types-tqdm
 PEER_TOOLS_DIRECTORY := $(CURDIR)/build/peer-tools
+# `make package` builds a wheel for each of these.
+PACKAGE_INTERPRETERS := $(patsubst %,build/interpreters/3.%/bin/python,10 11 12 13 14)
 # Debian's interpreter, which finds the modules that apt installs.
 PYTHON := /usr/bin/python3
 # One job per core, and at most one per GiB of available memory.
@@ -41,7 +43,7 @@ demo test-python: export PYTHONPATH := $(CURDIR)/$(BUILD_DIRECTORY)/python
 
 .NOTPARALLEL:
 .PHONY: build demo test test-cpp test-simulation fault-tools test-python test-sanitizers build-address build-thread fuzz soak
-.PHONY: package test-extras lint format tools peer-tools configure clean
+.PHONY: package build-portable test-extras lint format tools peer-tools configure clean
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python
@@ -49,12 +51,16 @@ build: configure
 demo: build
 	$(PYTHON) examples/demo.py $(BUILD_DIRECTORY)/bin/storylog
 
-package: build
-	ninja -C $(BUILD_DIRECTORY) storylog_client_archive
-	scripts/build-packages $(BUILD_DIRECTORY) dist
+package: build-portable
+	scripts/build-packages build/portable dist
 
-# Without micromamba, the tests that need MinIO or other versions of etcd are skipped.
-test: $(if $(shell command -v micromamba),tools) test-cpp test-python
+build-portable: configure build/toolchain $(PACKAGE_INTERPRETERS)
+	cmake $(CMAKE_OPTIONS) -B build/portable --toolchain cmake/portable-toolchain.cmake -DCMAKE_BUILD_TYPE=Release \
+	  -DSTORYLOG_BUILD_TESTS=OFF -DSTORYLOG_PYTHON_INTERPRETERS="$$(printf '$(CURDIR)/%s;' $(PACKAGE_INTERPRETERS))"
+	ninja -C build/portable -j$(JOBS) storylog storylog_client_archive storylog_python
+
+# Without micromamba, the tests that need MinIO, other versions of etcd or the packages are skipped.
+test: $(if $(shell command -v micromamba),tools build-portable) test-cpp test-python
 
 test-cpp: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS)
@@ -70,8 +76,8 @@ fault-tools: build
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog_record storylog_check fsync_stall
 
 test-python: fault-tools
-	ninja -C $(BUILD_DIRECTORY) append_and_replay storylog_client_archive storylog-peer-bench
-	@scripts/install-packages bindfs chromium curl
+	ninja -C $(BUILD_DIRECTORY) append_and_replay storylog-peer-bench
+	@scripts/install-packages bindfs chromium curl lintian
 	$(PYTEST)
 
 # The Python package's optional dependencies are not in Debian 12.
@@ -102,7 +108,7 @@ fuzz: build-address
 	rm -rf build/fuzz/quick
 	scripts/run-fuzzers $(JOBS) build/fuzz/quick -seed=1 -runs=30000
 
-soak: tools fault-tools build-address build-thread
+soak: tools build-portable fault-tools build-address build-thread
 	$(PYTHON) -m pytest -m soak tests/packaging
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) simulation_runner
 	$(BUILD_DIRECTORY)/test_bin/simulation_runner --seed $(SEED) --count $(SIMULATION_COUNT) --jobs $(JOBS)
@@ -132,6 +138,15 @@ tools: build/tools/bin/ruff build/etcd/conda-forge/bin/etcd build/etcd/debian-13
 build/tools/bin/ruff:
 	@command -v micromamba >/dev/null || { echo "Install micromamba first: it provides ruff, mypy and MinIO." >&2; exit 1; }
 	$(CREATE_ENVIRONMENT) "$(TOOLS_DIRECTORY)" $(TOOL_PACKAGES)
+
+# The compiler of the packages, with the oldest glibc that they support. It must not put its own path into them.
+build/toolchain:
+	$(CREATE_ENVIRONMENT) "$(CURDIR)/$@" gxx_impl_$(CONDA_PLATFORM)=12 sysroot_$(CONDA_PLATFORM)=2.28
+	sed -i 's/%{!static:-rpath [^}]*}//' $@/lib/gcc/*/*/specs
+build/toolchain: CONDA_PLATFORM = linux-$(subst x86_,,$(shell uname --machine))
+
+build/interpreters/%/bin/python:
+	$(CREATE_ENVIRONMENT) "$(CURDIR)/build/interpreters/$*" python=$* pybind11=3 pip setuptools wheel
 
 # Tests run against each etcd under build/etcd, and the installed one. This one has no TLS 1.3.
 build/etcd/conda-forge/bin/etcd:

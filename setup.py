@@ -19,7 +19,8 @@ class CMakeBuild(build_ext):
         subprocess.run(["strip", "-o", output_path, module_path], check=True)
 
     def run_cmake(self) -> Path:
-        options = ["-DCMAKE_BUILD_TYPE=Release", "-DSTORYLOG_BUILD_TESTS=OFF", f"-DPython_EXECUTABLE={sys.executable}"]
+        options = ["-DCMAKE_BUILD_TYPE=Release", "-DSTORYLOG_BUILD_TESTS=OFF"]
+        options.append(f"-DSTORYLOG_PYTHON_INTERPRETERS={sys.executable}")
         subprocess.run(["cmake", "-S", ".", "-B", self.build_temp, "-G", "Ninja", *options], check=True)
         subprocess.run(["cmake", "--build", self.build_temp, "--target", "storylog_python"], check=True)
         return Path(self.build_temp)
@@ -27,6 +28,7 @@ class CMakeBuild(build_ext):
 
 setup(
     version=re.findall(r"project\(storylog VERSION (\S+)", Path("CMakeLists.txt").read_text())[0],
+    license_files=[str(path) for path in Path("licenses").glob("*")],
     ext_modules=[Extension("storylog._native", sources=[])],
     cmdclass={"build_ext": CMakeBuild},
 )

@@ -7,7 +7,7 @@ add_executable(storylog_client_archive EXCLUDE_FROM_ALL
   $<TARGET_OBJECTS:storylog_threaded_client> $<TARGET_OBJECTS:storylog_client> $<TARGET_OBJECTS:storylog_core>)
 target_link_libraries(storylog_client_archive PRIVATE storylog_threaded_client)
 target_link_options(storylog_client_archive PRIVATE -r LINKER:-d)
-set_target_properties(storylog_client_archive PROPERTIES
+set_target_properties(storylog_client_archive PROPERTIES IS_PARTIAL_LINK ON
   OUTPUT_NAME storylog.o LINKER_LANGUAGE CXX RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 set(client_archive ${PROJECT_BINARY_DIR}/lib/libstorylog.a)
 add_custom_command(TARGET storylog_client_archive POST_BUILD VERBATIM BYPRODUCTS ${client_archive}

@@ -10,5 +10,5 @@ if(NOT TARGET storylog::client)
     IMPORTED_LOCATION "${storylog_prefix}/lib/libstorylog.a"
     INTERFACE_INCLUDE_DIRECTORIES "${storylog_prefix}/include"
     INTERFACE_COMPILE_FEATURES cxx_std_20
-    INTERFACE_LINK_LIBRARIES Threads::Threads)
+    INTERFACE_LINK_LIBRARIES "Threads::Threads;${CMAKE_DL_LIBS}")
 endif()

@@ -28,8 +28,8 @@ from .errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from .results import Acknowledgement, Event, FailedEvent, LostRange, ProgressMark, ReplayResult, Verdict
 from .logging_handler import LoggingHandler
+from .results import Acknowledgement, Event, FailedEvent, LostRange, ProgressMark, ReplayResult, Verdict
 
 __all__ = [
     "Acknowledgement",

@@ -4,9 +4,9 @@ import dataclasses
 from typing import Any
 
 from . import aio
-from ._payloads import encode_json
 from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors
 from ._native import format_timestamp
+from ._payloads import encode_json
 from .claims import ClaimStatus
 
 

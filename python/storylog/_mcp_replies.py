@@ -6,8 +6,8 @@ from typing import Any
 
 from mcp.server.fastmcp.exceptions import ToolError
 
-from ._payloads import encode_json
 from ._native import format_timestamp
+from ._payloads import encode_json
 from .errors import DataLossError, StorylogError
 from .results import LostRange
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <filesystem>
 
 #include <algorithm>
 #include <csignal>
@@ -65,7 +66,11 @@ Result<pid_t> spawn_process(std::vector<std::string>& command, const std::string
   ::posix_spawn_file_actions_adddup2(&actions, log.get(), STDOUT_FILENO);
   ::posix_spawn_file_actions_adddup2(&actions, log.get(), STDERR_FILENO);
   ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  // posix_spawn_file_actions_addclosefrom_np needs glibc 2.34.
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    if (descriptor > STDERR_FILENO) ::posix_spawn_file_actions_addclose(&actions, descriptor);
+  }
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);

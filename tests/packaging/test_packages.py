@@ -1,6 +1,7 @@
 """Installs each package outside the checkout, and runs the steering loop with it."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from support.cli import REPOSITORY_ROOT
 from support.secure_cluster import SecureCluster
 
 EXAMPLES_DIRECTORY = REPOSITORY_ROOT / "examples"
+PYTHON_VERSIONS = ["3.10", "3.11", "3.12", "3.13", "3.14"]
 
 
 def run_command(*command, **variables):
@@ -27,39 +29,60 @@ def check_cpp_consumer(directory, cluster, cmake_option):
     assert run_command(directory / "build/append_and_replay", cluster.endpoint).endswith('{"step":3}\ncomplete\n')
 
 
-def check_python_installation(directory, cluster, requirement):
-    pip_options = ["--no-index", "--no-build-isolation", "--no-cache-dir", f"--target={directory}"]
-    run_command(sys.executable, "-m", "pip", "install", *pip_options, requirement)
+def install_in_virtual_environment(directory, version, *pip_arguments):
+    """Returns the interpreter of a new environment."""
+    run_command(REPOSITORY_ROOT / f"build/interpreters/{version}/bin/python", "-m", "venv", directory)
+    run_command(directory / "bin/pip", "install", "--no-cache-dir", *pip_arguments)
+    return directory / "bin/python"
+
+
+def check_steering_loop(interpreter, cluster):
     agent = EXAMPLES_DIRECTORY / "steering_agent.py"
-    output = run_command(sys.executable, agent, f"--endpoint={cluster.endpoint}", PYTHONPATH=str(directory))
+    output = run_command(interpreter, agent, f"--endpoint={cluster.endpoint}")
     assert output.count("launching") == 12
 
 
 def check_shared_libraries(path):
     lines = run_command("objdump", "--private-headers", path).splitlines()
     libraries = {line.split()[1] for line in lines if "NEEDED" in line and "ld-linux" not in line}
-    assert libraries - {"libm.so.6", "libgcc_s.so.1"} == {"libc.so.6"}
+    assert libraries - {"libdl.so.2", "libm.so.6", "libpthread.so.0", "libgcc_s.so.1"} == {"libc.so.6"}
+    assert max(map(int, re.findall(r"GLIBC_2\.(\d+)", " ".join(lines)))) <= 28
+    assert not any("RPATH" in line or "RUNPATH" in line for line in lines)
 
 
-def test_wheel_is_self_contained(find_package, cluster, tmp_path):
-    check_python_installation(tmp_path, cluster, find_package(".whl"))
-    check_shared_libraries(next(tmp_path.glob("storylog/*.so")))
-    assert all((tmp_path / name).exists() for name in ["storylog/py.typed", "storylog/_native.pyi", "bin/storylog-mcp"])
+@pytest.mark.parametrize("version", PYTHON_VERSIONS)
+def test_wheel_is_self_contained(find_package, cluster, tmp_path, version):
+    wheel = find_package(f"cp{version.replace('.', '')}-manylinux_2_28_*.whl")
+    interpreter = install_in_virtual_environment(tmp_path, version, "--no-index", wheel)
+    check_steering_loop(interpreter, cluster)
+    run_command(interpreter, REPOSITORY_ROOT / "tests/packaging/append_before_exit.py", cluster.endpoint)
+    *events, _ = cluster.run_client_command("replay", "wheel/exit").records
+    assert sorted(event["kind"] for event in events) == ["asyncio", "atexit", "fork", "forkserver", "log", "spawn"]
+    package_directory = tmp_path / f"lib/python{version}/site-packages/storylog"
+    check_shared_libraries(next(package_directory.glob("*.so")))
+    for pattern in ["py.typed", "_native.pyi", "../storylog-*/**/libssl.txt"]:
+        assert list(package_directory.glob(pattern))
+    assert (tmp_path / "bin/storylog-mcp").exists()
 
 
 def test_tarball_is_relocatable(find_package, cluster, tmp_path):
     prefix = tmp_path / "any prefix"
     prefix.mkdir()
     run_command("tar", "--extract", "--strip-components=1", "--file", find_package(".tar.gz"), "-C", prefix)
-    shutil.unpack_archive(find_package(".whl"), tmp_path / "python", "zip")
+    shutil.unpack_archive(find_package(f"cp3{sys.version_info.minor}-*.whl"), tmp_path / "python", "zip")
 
     demo = prefix / "share/doc/storylog/examples/demo.py"
     assert "ok: " in run_command(sys.executable, demo, prefix / "bin/storylog", PYTHONPATH=str(tmp_path / "python"))
     check_shared_libraries(prefix / "bin/storylog")
+    assert (prefix / "share/doc/storylog/licenses/libssl.txt").exists()
     check_cpp_consumer(tmp_path / "consumer", cluster, f"-DCMAKE_PREFIX_PATH={prefix}")
     for header in prefix.glob("include/storylog/*"):
         includes = [line.split()[1] for line in header.read_text().splitlines() if line.startswith("#include")]
         assert all(name.startswith('"storylog/') or "." not in name for name in includes)
+
+
+def test_debian_package_passes_lintian(find_package):
+    assert run_command("lintian", "--allow-root", "--fail-on=none", find_package(".deb")) == ""
 
 
 @pytest.mark.skipif(subprocess.call(["unshare", "--mount", "true"]) != 0, reason="a mount namespace needs root")
@@ -82,8 +105,9 @@ def test_debian_package_runs_a_node_as_its_service_user(find_package, start_clus
 
 @pytest.mark.soak
 @pytest.mark.timeout(3600)
-def test_pip_builds_from_a_git_url(cluster, tmp_path):
-    check_python_installation(tmp_path, cluster, f"git+{REPOSITORY_ROOT.as_uri()}")
+@pytest.mark.parametrize("version", PYTHON_VERSIONS)
+def test_pip_builds_from_a_git_url(cluster, tmp_path, version):
+    check_steering_loop(install_in_virtual_environment(tmp_path, version, f"git+{REPOSITORY_ROOT.as_uri()}"), cluster)
 
 
 @pytest.mark.soak

@@ -16,8 +16,9 @@ namespace storylog {
 namespace {
 
 std::mt19937_64 create_random_engine() {
-  std::random_device device("getentropy");
-  std::seed_seq seed{device(), device(), device(), device(), device(), device()};
+  std::array<uint32_t, 6> words{};
+  STORYLOG_CHECK(::getentropy(words.data(), sizeof(words)) == 0);
+  std::seed_seq seed(words.begin(), words.end());
   return std::mt19937_64(seed);
 }
 
