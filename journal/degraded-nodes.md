@@ -11,7 +11,7 @@ A dead keeper cost one failover, but milder faults cost more. The figures are fr
 | Tiny index memory, simulated | 6,852 failed appends in 110 s | None; freeze 134 ms |
 | 100 ms per fsync, real processes | No effect at this rate, and no problem in the status | It stops leading, and the status names its disk |
 | 60 ms of link delay each way, simulated | Appends took up to 400 ms for as long as it lasted | 4 ms after a handover; freeze 170 ms |
-| 10 Mbit/s, real processes | Appends took up to 2.8 s, and it led again every 5 s | 0.9 s; freeze 263 ms |
+| 10 Mbit/s, real processes | Appends took up to 2.8 s; freeze 274 ms | In three runs up to 0.3, 0.8 and 1.5 s; freezes of 250, 326 and 238 ms |
 | A merger's writes hang | Archiving stopped | As with a dead merger |
 
 ## The rule
@@ -33,8 +33,10 @@ A wrong guess: that a leader would always notice its slow link before its follow
 failover often comes first, so that starts the hold-down too. A return over a link that was still congested froze a story for
 306 ms, and is now abandoned if its probe is slow.
 
+With all nodes and a saturating load on four cores, no epoch started, although appends took up to 3 s.
+
 Mergers still read from a follower with a slow link, and can saturate it. It then leaves and rejoins its epochs about every
-ten seconds, at no measurable cost to appends.
+ten seconds.
 
 ## The time of a failover
 
@@ -43,7 +45,7 @@ The suspicion waited for a 20 ms tick, and so did the end of the probe's 10 ms g
 
 ## The loss of a coordinator with an etcd member
 
-First appends took 3.0 s, and now 320 ms. If the member led etcd, they take 590 to 660 ms, including an election of about 500 ms.
+First appends took 3.0 s, and now 226 and 320 ms. If the member led etcd, they take 590 to 660 ms, including an election of about 500 ms.
 
 | Cause | Delay | Change |
 |---|---|---|
@@ -54,7 +56,7 @@ First appends took 3.0 s, and now 320 ms. If the member led etcd, they take 590 
 
 ## 5,000 new stories in a second
 
-The p99 of a first append is 1.3 to 1.9 s on the busy machine, as before, against a target of 200 ms. The creator uses 0.9 CPU-seconds,
+The p99 of a first append is 1.0 to 1.9 s on the busy machine, as before, against a target of 200 ms. The creator uses 0.9 CPU-seconds,
 but the three etcd members 6 to 8. The writes are well batched, in about 230 proposals. A story causes 18 watch events, which
 etcd's gateway converts to JSON: three for each of four mirrors, and two for each coordinator's cache. Sharing one watch per
 process would save a third of them. The target probably needs etcd's gRPC interface.

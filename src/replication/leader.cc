@@ -171,7 +171,10 @@ void Leader::compare_latencies() {
 bool Leader::is_persistently_slow() const {
   // If the previous leader was slow too, the cause is the partition's load.
   const auto was_slow = [](const auto& follower) { return follower->get_status().declines_leadership; };
-  return std::max(latencies_.get_slow_duration(0), latencies_.get_slow_link_duration()) >= kMinSlowDuration &&
+  Duration link_duration = latencies_.get_slow_link_duration();
+  // The link was slow for one latency before that could be measured, and a full queue makes this latency seconds long.
+  if (link_duration > 0ns) link_duration += latencies_.get_follower_latency();
+  return std::max(latencies_.get_slow_duration(0), link_duration) >= kMinSlowDuration &&
          std::ranges::none_of(followers_, was_slow);
 }
 

@@ -110,29 +110,38 @@ void Reconfiguration::advance_steps() {
   }
 }
 
+// The partition is fenced during the later steps, each of which would be as slow as the probe.
+bool Reconfiguration::may_still_be_slow() const {
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  const auto is_silent_member = [this](const PeerProbe::Peer& peer) {
+    return !peer.reply && find_member(get_active_epoch(initial_version_.record), peer.node.name) != nullptr;
+  };
+  return cause_ == ReconfigurationCause::kHandover && state_.context.slow_leader_hold_down.was_recently_active(now) &&
+         now - step_start_time_ >= get_probe_grace_period(state_.context) &&
+         std::ranges::any_of(probe_.get_peers(), is_silent_member);
+}
+
+// The probe starts before failover_timeout has passed, so a leader that answers but does not commit is judged again.
+void Reconfiguration::handle_confirmed_leader(const ProbeReply& reply) {
+  const Duration probe_duration = state_.context.get_monotonic_time() - step_start_time_;
+  if (reply.has_leader || probe_duration >= 2 * get_probe_grace_period(state_.context))
+    abandon_attempt("a peer has a leader");
+}
+
 void Reconfiguration::evaluate_probe() {
   if (state_.key.get_version().revision != initial_version_.revision)
     return abandon_attempt("the partition record changed");
+  if (may_still_be_slow()) return abandon_attempt("this keeper's link may still be slow");
   const ReplicationContext& context = state_.context;
   FenceQuorum expected_quorum(initial_version_.record);
   // If the snapshot that this keeper needs is lost, it stays behind any peer that has an outdated log.
   const bool can_catch_up = !is_loss_accepted(initial_version_.record) || catch_up_.check_recoverable();
-  // The partition is fenced during the later steps, each of which would be as slow as the probe.
-  const bool is_slow_again = cause_ == ReconfigurationCause::kHandover &&
-                             context.slow_leader_hold_down.was_recently_active(context.get_monotonic_time()) &&
-                             context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context);
   std::vector<Candidate> available;
   for (const auto& [node, reply] : probe_.get_peers()) {
-    if (!reply && is_slow_again && find_member(get_active_epoch(initial_version_.record), node.name) != nullptr)
-      return abandon_attempt("this keeper's link may still be slow");
     if (!reply) continue;
     const ReplicaStatus& status = reply->status;
-    if (cause_ == ReconfigurationCause::kLeaderSuspected && confirms_leader(*reply, state_)) {
-      // The probe starts before failover_timeout has passed.
-      if (!reply->has_leader && context.get_monotonic_time() - step_start_time_ < 2 * get_probe_grace_period(context))
-        return;
-      return abandon_attempt("a peer has a leader");
-    }
+    if (cause_ == ReconfigurationCause::kLeaderSuspected && confirms_leader(*reply, state_))
+      return handle_confirmed_leader(*reply);
     // A spare keeps the entries that it copied for an abandoned epoch, although no recorded epoch names it.
     const bool can_extend_salvage =
         is_loss_accepted(initial_version_.record) && status.durable_index >= state_.store.find_first_missing();

@@ -57,6 +57,8 @@ class Reconfiguration {
   void abandon_attempt(std::string reason) { fail_attempt({ErrorCode::kUnavailable, std::move(reason)}); }
   bool holds_last_claim() const;
 
+  bool may_still_be_slow() const;
+  void handle_confirmed_leader(const ProbeReply& reply);
   void evaluate_probe();
   void hand_over_to_home(const std::vector<Candidate>& available);
   void claim_epoch();

@@ -26,7 +26,9 @@ def drop_received_packets(pid, server_port):
     command = ["ss", "--no-header", "--tcp", "--numeric", "--processes", f"dport = :{server_port}"]
     lines = subprocess.check_output(command, text=True).splitlines()
     ports = ",".join(line.split()[3].rpartition(":")[2] for line in lines if f"pid={pid}," in line)
-    subprocess.run(["nft", f"add rule inet faults output tcp dport {{ {ports} }} drop"], check=True)
+    subprocess.run(
+        ["nft", f"add rule inet faults output tcp sport {server_port} tcp dport {{ {ports} }} drop"], check=True
+    )
 
 
 def is_successful(cluster, *arguments):
