@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "core/units.h"
+#include "runtime/linux/background_thread.h"
 
 namespace storylog::cli {
 
@@ -30,12 +31,34 @@ class HugePageAllocator final : public SysAllocator {
   size_t heap_bytes_ = 0;
 };
 
+[[noreturn]] void release_free_memory() {
+  constexpr size_t kRetainedBytes = 256 * kMiB;
+  constexpr size_t kStepBytes = 4 * kMiB;  // Each step blocks the other threads' large allocations.
+  constexpr int kSampleCount = 5;
+  while (true) {
+    size_t unused_bytes = SIZE_MAX;
+    for (int count = 0; count < kSampleCount; ++count) {
+      std::this_thread::sleep_for(2s);
+      size_t free_bytes = 0;
+      MallocExtension::instance()->GetNumericProperty("tcmalloc.pageheap_free_bytes", &free_bytes);
+      unused_bytes = std::min(unused_bytes, free_bytes);
+    }
+    for (; unused_bytes > kRetainedBytes; unused_bytes -= kStepBytes) {
+      MallocExtension::instance()->ReleaseToSystem(kStepBytes);
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
 }  // namespace
 
 // The allocator is never destroyed, because memory is allocated until the process ends.
 void install_huge_page_allocator() { MallocExtension::instance()->SetSystemAllocator(new HugePageAllocator); }
+
+void start_releasing_free_memory() { io::start_background_thread(release_free_memory).detach(); }
 #else
 void install_huge_page_allocator() {}
+void start_releasing_free_memory() {}
 #endif
 
 }  // namespace storylog::cli

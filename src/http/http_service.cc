@@ -3,19 +3,25 @@
 #include <list>
 
 #include "http/browser_guard.h"
+#include "http/read_thread.h"
 #include "http/router.h"
 #include "http/routes.h"
 
 namespace storylog {
 namespace {
 
-// Beyond the limit, this many connections get an error response. Any further one is closed at once.
+// Beyond the limit, this many connections may only monitor the node. Any further one is closed at once.
 constexpr size_t kMaxRefusedConnectionCount = 64;
 
-std::vector<http::Route> list_routes(RpcClient& node_client, const HttpService::NodeAccess& node) {
+bool is_monitoring_request(const http::Request& request) {
+  return request.target == "/healthz" || request.target == "/readyz" || request.target == "/metrics";
+}
+
+std::vector<http::Route> list_routes(RpcClient& node_client, http::ReadThread& read_thread,
+                                     const HttpService::NodeAccess& node) {
   std::vector<http::Route> routes = http::list_monitoring_routes(node_client, node.address, node.role);
   if (node.role != NodeRole::kCoordinator) return routes;
-  for (const auto& group : {http::list_append_routes(), http::list_claim_routes(), http::list_read_routes(),
+  for (const auto& group : {http::list_append_routes(), http::list_claim_routes(), http::list_read_routes(read_thread),
                             http::list_admin_routes(), http::list_dashboard_routes()}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
@@ -31,7 +37,8 @@ class HttpService::Implementation {
         uses_tls_(!node.ca_file.empty()),
         runtime_(node.add_tls),
         sessions_(runtime_, node.address, node.ca_file),
-        router_(sessions_, list_routes(node_client_, node)) {}
+        read_thread_(runtime_, node.address, node.ca_file),
+        router_(sessions_, list_routes(node_client_, read_thread_, node)) {}
 
   ~Implementation() { runtime_.stop(); }
 
@@ -46,7 +53,17 @@ class HttpService::Implementation {
   }
 
  private:
+  void close_oldest_idle_connection() {
+    // The request of one of the newest connections may be on its way.
+    const size_t new_connection_count = std::min(kMaxRefusedConnectionCount, (connections_.size() + 1) / 2);
+    auto position = connections_.begin();
+    for (size_t count = new_connection_count; count < connections_.size(); ++count, ++position) {
+      if (position->value().is_idle()) return void(connections_.erase(position));
+    }
+  }
+
   void accept_connection(std::unique_ptr<Connection> connection) {
+    if (connections_.size() >= options_.max_connection_count) close_oldest_idle_connection();
     if (connections_.size() >= options_.max_connection_count + kMaxRefusedConnectionCount) return;
     const auto position = connections_.emplace(connections_.end());
     position->emplace(runtime_, std::move(connection), options_.idle_timeout,
@@ -60,8 +77,9 @@ class HttpService::Implementation {
     // With TLS, a rebound host name matches no certificate, and its pages have no token.
     Result<void> admitted = uses_tls_ ? Result<void>() : check_host(request, options_.allowed_hosts);
     if (connection_count > options_.max_connection_count) {
-      admitted =
-          make_error(ErrorCode::kOverloaded, "http.max_connections={} is reached", options_.max_connection_count);
+      if (!is_monitoring_request(request))
+        admitted =
+            make_error(ErrorCode::kOverloaded, "http.max_connections={} is reached", options_.max_connection_count);
       connection.get_response().disable_keep_alive();
     }
     http::RouteResult handler = admitted ? router_.route_request(request, connection) : admitted.error();
@@ -75,6 +93,7 @@ class HttpService::Implementation {
   LinuxRuntime runtime_;
   RpcClient node_client_{runtime_};
   http::SessionPool sessions_;
+  http::ReadThread read_thread_;
   http::Router router_;
   std::list<std::optional<http::ServerConnection>> connections_;
   std::unique_ptr<Listener> listener_;

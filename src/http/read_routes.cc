@@ -1,12 +1,12 @@
-#include "client/read/range_reader.h"
+#include "http/read_thread.h"
 #include "http/routes.h"
 #include "json/json_forms.h"
 
 namespace storylog::http {
 namespace {
 
-// The next batch is read only once the client has received all but this much.
-constexpr size_t kMaxQueuedBytes = 2 * kMiB;
+// The next batch is read only once the client has received all but this much of the previous ones.
+constexpr size_t kMaxQueuedBytes = 64 * kKiB;
 
 struct JsonLinesFormat {
   static constexpr std::string_view kContentType = kJsonLinesType;
@@ -43,24 +43,41 @@ template <typename Format>
 class ReadHandler final : public RequestHandler {
  public:
   template <typename Options>
-  ReadHandler(Call& call, Options options)
-      : response_(call.response), reader_(call.get_session(), std::vector{call.source}, std::move(options)) {}
-
-  void finish_body() override { read_batch(); }
-
- private:
-  void read_batch() {
-    reader_.read_batch(
-        [this](const Result<EventBatch>& batch) { batch ? send_batch(*batch) : send_error(batch.error()); });
+  ReadHandler(ReadThread& thread, Call& call, Options options)
+      : response_(call.response),
+        thread_(thread),
+        definition_{call.client->get_token(),
+                    [source = call.source, options = std::move(options)](Session& session) {
+                      return std::make_unique<RangeReader>(session, std::vector{source}, options);
+                    },
+                    format_batch} {}
+  ReadHandler(const ReadHandler&) = delete;
+  ReadHandler& operator=(const ReadHandler&) = delete;
+  ~ReadHandler() override {
+    if (read_id_ != 0) thread_.end_read(read_id_);
   }
 
-  void send_batch(const EventBatch& batch) {
-    if (!response_.has_started()) response_.start_stream(Status::kOk, Format::kContentType);
+  void finish_body() override {
+    read_id_ = thread_.start_read(std::move(definition_), [this](Result<ReadThread::Chunk> chunk) {
+      chunk ? send_chunk(std::move(*chunk)) : send_error(chunk.error());
+    });
+  }
+
+ private:
+  static std::string format_batch(const EventBatch& batch) {
     std::string output;
     for (const Event& event : batch.events) Format::append_event(output, event);
-    response_.write_chunk(std::move(output += Format::format_batch_end(batch)));
-    if (batch.verdict) return response_.finish_stream();
-    response_.wait_for_drain(kMaxQueuedBytes, [this] { read_batch(); });
+    output += Format::format_batch_end(batch);
+    return output;
+  }
+
+  void send_chunk(ReadThread::Chunk chunk) {
+    if (!response_.has_started()) response_.start_stream(Status::kOk, Format::kContentType);
+    const bool is_drained = response_.get_queued_bytes() <= kMaxQueuedBytes;
+    response_.write_chunk(std::move(chunk.text));
+    if (chunk.is_last) return response_.finish_stream();
+    if (is_drained) return thread_.request_chunk(read_id_);
+    response_.wait_for_drain(kMaxQueuedBytes, [this] { thread_.request_chunk(read_id_); });
   }
 
   void send_error(const Error& error) {
@@ -70,7 +87,9 @@ class ReadHandler final : public RequestHandler {
   }
 
   ResponseWriter& response_;
-  RangeReader reader_;
+  ReadThread& thread_;
+  ReadThread::ReadDefinition definition_;
+  uint64_t read_id_ = 0;
 };
 
 template <typename Options>
@@ -83,7 +102,7 @@ Options read_common_options(Query& query) {
   return options;
 }
 
-RouteResult replay_events(Call& call) {
+RouteResult replay_events(ReadThread& thread, Call& call) {
   auto options = read_common_options<ReplayOptions>(call.query);
   call.query.read_value("end", options.end);
   call.query.read_value("wait", options.wait);
@@ -92,10 +111,10 @@ RouteResult replay_events(Call& call) {
   call.query.read_value("latest", options.latest);
   if (auto ids = call.query.list_values("operation_id"); !ids.empty()) options.operation_ids = std::move(ids);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
-  return std::make_unique<ReadHandler<JsonLinesFormat>>(call, std::move(options));
+  return std::make_unique<ReadHandler<JsonLinesFormat>>(thread, call, std::move(options));
 }
 
-RouteResult follow_events(Call& call) {
+RouteResult follow_events(ReadThread& thread, Call& call) {
   auto options = read_common_options<FollowOptions>(call.query);
   call.query.read_value("cursor", options.cursor);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
@@ -104,22 +123,24 @@ RouteResult follow_events(Call& call) {
     options.cursor = last_id;
     options.start.reset();
   }
-  return std::make_unique<ReadHandler<EventStreamFormat>>(call, std::move(options));
+  return std::make_unique<ReadHandler<EventStreamFormat>>(thread, call, std::move(options));
 }
 
 }  // namespace
 
-std::vector<Route> list_read_routes() {
+std::vector<Route> list_read_routes(ReadThread& read_thread) {
+  const auto handle_replay = std::bind_front(replay_events, std::ref(read_thread));
+  const auto handle_follow = std::bind_front(follow_events, std::ref(read_thread));
   const std::vector<std::string_view> replay_parameters = {"start",  "end",          "wait",      "kind",
                                                            "run_id", "last",         "latest",    "operation_id",
                                                            "tier",   "skip_expired", "skip_lost", "timeout"};
   const std::vector<std::string_view> follow_parameters = {"start",        "cursor",    "kind",   "run_id",
                                                            "skip_expired", "skip_lost", "timeout"};
   return {
-      {"GET", "/v1/chronicles/{chronicle}/stories/{story}/events", replay_parameters, replay_events},
-      {"GET", "/v1/chronicles/{chronicle}/stories/{story}/follow", follow_parameters, follow_events},
-      {"GET", "/v1/chronicles/{chronicle}/events", replay_parameters, replay_events},
-      {"GET", "/v1/chronicles/{chronicle}/follow", follow_parameters, follow_events},
+      {"GET", "/v1/chronicles/{chronicle}/stories/{story}/events", replay_parameters, handle_replay},
+      {"GET", "/v1/chronicles/{chronicle}/stories/{story}/follow", follow_parameters, handle_follow},
+      {"GET", "/v1/chronicles/{chronicle}/events", replay_parameters, handle_replay},
+      {"GET", "/v1/chronicles/{chronicle}/follow", follow_parameters, handle_follow},
   };
 }
 

@@ -7,13 +7,15 @@
 
 namespace storylog::http {
 
+class ReadThread;
+
 // Served by every node. `node_client` has the node's own rights, and must outlive the routes.
 std::vector<Route> list_monitoring_routes(RpcClient& node_client, const Address& node_address, NodeRole role);
 
 // Served by coordinators.
 std::vector<Route> list_append_routes();
 std::vector<Route> list_claim_routes();
-std::vector<Route> list_read_routes();
+std::vector<Route> list_read_routes(ReadThread& read_thread);
 std::vector<Route> list_admin_routes();
 std::vector<Route> list_dashboard_routes();
 

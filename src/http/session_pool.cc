@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "client/read/shared_read_state.h"
 #include "client/threaded/credentials.h"
 #include "tls/token_secret.h"
 
@@ -50,10 +51,14 @@ Result<std::string> parse_bearer_token(const Request& request) {
 
 }  // namespace
 
-TokenSession::TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address)
-    : token_runtime_(decorator ? std::make_unique<TokenRuntime>(runtime, decorator) : nullptr),
+TokenSession::TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address,
+                           std::string token)
+    : token_(std::move(token)),
+      token_runtime_(decorator ? std::make_unique<TokenRuntime>(runtime, decorator) : nullptr),
       session_(token_runtime_ ? *token_runtime_ : runtime, {node_address}),
-      writers_(kCachedWriterCount, kIsInUse) {}
+      writers_(kCachedWriterCount, kIsInUse) {
+  session_.get_read_state().budget = &get_process_read_budget();
+}
 
 std::shared_ptr<StoryWriter> TokenSession::get_writer(const std::string& story_path) {
   if (const auto* cached = writers_.find(story_path)) return *cached;
@@ -71,12 +76,16 @@ SessionPool::SessionPool(LinuxRuntime& runtime, Address node_address, std::strin
 Result<std::shared_ptr<TokenSession>> SessionPool::get_session(const Request& request) {
   const Result<std::string> token = ca_file_.empty() ? std::string() : parse_bearer_token(request);
   if (!token) return token.error();
-  if (const auto* cached = sessions_.find(*token)) return *cached;
+  return get_session(*token);
+}
+
+Result<std::shared_ptr<TokenSession>> SessionPool::get_session(const std::string& token) {
+  if (const auto* cached = sessions_.find(token)) return *cached;
   const Result<NetworkDecorator> decorator =
-      ca_file_.empty() ? NetworkDecorator() : load_credentials({.ca_file = ca_file_, .token = *token});
+      ca_file_.empty() ? NetworkDecorator() : load_credentials({.ca_file = ca_file_, .token = token});
   if (!decorator) return decorator.error();
-  auto session = std::make_shared<TokenSession>(runtime_, *decorator, node_address_);
-  sessions_.insert(*token, session);
+  auto session = std::make_shared<TokenSession>(runtime_, *decorator, node_address_, token);
+  sessions_.insert(token, session);
   return session;
 }
 

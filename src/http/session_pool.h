@@ -15,13 +15,16 @@ namespace storylog::http {
 class TokenSession {
  public:
   // `decorator` adds TLS and the token to the connections. It is empty in a cluster without TLS.
-  TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address);
+  TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address,
+               std::string token);
 
+  const std::string& get_token() const { return token_; }
   Session& get_session() { return session_; }
   // Concurrent requests share a story's writer, and therefore its batches. The result must not outlive this object.
   std::shared_ptr<StoryWriter> get_writer(const std::string& story_path);
 
  private:
+  std::string token_;
   std::unique_ptr<Runtime> token_runtime_;  // Null without TLS.
   Session session_;
   LruCache<std::string, std::shared_ptr<StoryWriter>> writers_;
@@ -34,6 +37,8 @@ class SessionPool {
 
   // Checks only the form of the Bearer token. The operations of a session with an unknown token fail.
   Result<std::shared_ptr<TokenSession>> get_session(const Request& request);
+  // `token` is a result of get_token.
+  Result<std::shared_ptr<TokenSession>> get_session(const std::string& token);
 
  private:
   LinuxRuntime& runtime_;

@@ -170,6 +170,22 @@ void PartitionReplica::handle_request(ReadShardRequest request, Responder<ReadSh
   reader_.read_shard(std::move(request), std::move(responder));
 }
 
+void PartitionReplica::handle_request(ResolveNowRequest request, Responder<ResolveNowReply> responder) {
+  const auto find_record = [this](ShardId shard) {
+    if (leadership_) return leadership_->proposer.find_shard(shard);
+    const StoredShard* stored_shard = partition_.state.find_shard(shard);
+    return stored_shard == nullptr ? nullptr : &stored_shard->record;
+  };
+  const auto is_permitted = [&](ShardId shard) {
+    const ShardRecord* record = find_record(shard);
+    return record == nullptr || responder.require_right(Right::kRead, record->story.path);
+  };
+  if (!is_permitted(request.shard) || !std::ranges::all_of(request.other_shards, is_permitted)) return;
+  // The leader cannot check the client's rights.
+  if (find_record(request.shard) != nullptr && try_forward_request(request, responder)) return;
+  handle_request<ResolveNowRequest>(request, std::move(responder));
+}
+
 void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {
   route_watchers_.watch_route(request, std::move(responder));
 }

@@ -33,6 +33,7 @@ class PartitionReplica final : public StateMachine {
   void handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder);
   void handle_request(ResolveIdsRequest request, const Responder<ResolveIdsReply>& responder);
   void handle_request(ReadShardRequest request, Responder<ReadShardReply> responder);
+  void handle_request(ResolveNowRequest request, Responder<ResolveNowReply> responder);
   void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
   void handle_request(const HandOffShardRequest& request, Responder<ControlReply> responder);
 
@@ -41,7 +42,7 @@ class PartitionReplica final : public StateMachine {
   void handle_request(const Request& request, Responder<typename Request::Reply> responder) {
     if (send_data_loss(responder)) return;
     if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
-    if constexpr (std::is_same_v<Request, ResolveNowRequest> || std::is_same_v<Request, DescribeShardRequest>) {
+    if constexpr (std::is_same_v<Request, DescribeShardRequest>) {
       const ShardRecord* record = leadership_->proposer.find_shard(request.shard);
       if (record != nullptr && !responder.require_right(Right::kRead, record->story.path)) return;
     }

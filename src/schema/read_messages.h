@@ -87,9 +87,10 @@ struct ResolveNowReply {
   std::optional<Rejection> rejection;
   Timestamp now;  // Above every keeper stamp that the shard had acknowledged when the request was sent.
   Timestamp cluster_time;
-  LogIndex index = 0;  // Of the entry that committed.
+  LogIndex index = 0;                      // Of the entry that committed.
+  std::vector<ShardId> unresolved_shards;  // Those of `other_shards` that need a request of their own.
 
-  STORYLOG_FIELDS((1, rejection), (2, now), (3, cluster_time), (4, index))
+  STORYLOG_FIELDS((1, rejection), (2, now), (3, cluster_time), (4, index), (5, unresolved_shards))
 };
 
 // The leader replies after an entry that it created after receiving the request has committed.
@@ -99,8 +100,10 @@ struct ResolveNowRequest {
 
   PartitionId partition;
   ShardId shard;
+  std::vector<ShardId> other_shards;  // A reply without a rejection is for them too.
+  bool allows_forwarding = false;
 
-  STORYLOG_FIELDS((1, partition), (2, shard))
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, other_shards), (4, allows_forwarding))
 };
 
 }  // namespace storylog

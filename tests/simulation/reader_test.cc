@@ -8,6 +8,9 @@
 namespace storylog::simulation {
 namespace {
 
+using testing::ElementsAre;
+using testing::HasSubstr;
+
 constexpr const char* kStory = "chronicle/story";
 
 // Reads until the verdict or an error.
@@ -44,11 +47,35 @@ struct ReaderTest : testing::Test {
     return call_coordinator(ResolveStoryRequest{kStory}).layout.routes.at(0).keepers.at(0).name;
   }
 
+  void append_event(const std::string& path, const std::string& payload) {
+    std::optional<AppendResult> result;
+    StoryWriter story_writer(session, path, {});
+    story_writer.append_event({.payload = payload}, [&](AppendResult appended) { result = std::move(appended); });
+    simulator.run_until([&] { return result.has_value(); });
+    ASSERT_TRUE(result.value());
+  }
+
+  // Returns the payloads of a complete replay by `reader_session`.
+  Result<std::vector<std::string>> replay_payloads(const std::string& source, const ReplayOptions& options = {}) {
+    CollectedRead read(reader_session, source, options);
+    simulator.run_until([&] { return read.result.has_value(); });
+    if (!read.result.value()) return read.result->error();
+    EXPECT_TRUE((*read.result)->complete);
+    return std::move(read.payloads);
+  }
+
+  void cut_reader_links(NodeRole role) {
+    for (const Host& host : cluster.get_hosts()) {
+      if (host.role == role) simulator.get_network().cut_link("reader", host.get_name());
+    }
+  }
+
   Simulator simulator;
   Scenario scenario{.keeper_count = 3, .coordinator_count = 1, .node_options = {.data_directory = "/data"}};
   WorkloadState workload;
   SimulatedCluster cluster{simulator, scenario, workload};
   Session session{simulator.start_process("client"), cluster.get_coordinators()};
+  Session reader_session{simulator.start_process("reader"), cluster.get_coordinators()};
   StoryWriter writer{session, kStory, {}};
 };
 
@@ -79,6 +106,57 @@ TEST_F(ReaderTest, ManyFilteredFollowsGetEachEventOnceThroughAPauseAndASplit) {
   append_for_one_second();
   simulator.run_for(1s);
   for (const CollectedRead& read : reads) EXPECT_TRUE(read.payloads == expected_payloads);
+}
+
+TEST_F(ReaderTest, ReplayUpToNowNeedsNoLinkToTheLeader) {
+  append_event(kStory, "first");
+  simulator.get_network().cut_link("reader", get_leader_name());
+  Timestamp start_time = simulator.get_time();
+  EXPECT_THAT(*replay_payloads(kStory), ElementsAre("first"));
+  EXPECT_LT(simulator.get_time() - start_time, 600ms);
+
+  append_event(kStory, "second");
+  start_time = simulator.get_time();
+  EXPECT_THAT(*replay_payloads(kStory), ElementsAre("first", "second"));
+  EXPECT_LT(simulator.get_time() - start_time, 50ms);
+
+  cut_reader_links(NodeRole::kKeeper);
+  EXPECT_THAT(replay_payloads(kStory).error().message,
+              testing::ContainsRegex("(no reply from|cannot connect to) keeper-"));
+}
+
+TEST_F(ReaderTest, RecentRangeOfAKnownChronicleNeedsOnlyTheKeepers) {
+  append_event("chronicle/a", "old");
+  append_event("chronicle/b", "old");
+  simulator.run_for(60s);
+  EXPECT_THAT(*replay_payloads("chronicle"), ElementsAre("old", "old"));
+  for (const NodeRole role : {NodeRole::kMerger, NodeRole::kCoordinator}) {
+    cut_reader_links(role);
+    simulator.run_for(1s);
+    const Timestamp start = simulator.get_time() - 100ms;
+    append_event("chronicle/b", "first");
+    append_event("chronicle/a", "second");
+    EXPECT_THAT(*replay_payloads("chronicle", {.start = start}), ElementsAre("first", "second"));
+    EXPECT_LT(simulator.get_time() - start, 800ms);
+  }
+  append_event("chronicle/a", "third");
+  EXPECT_THAT(*replay_payloads("chronicle", {.start = Now{-100ms}}), ElementsAre("third"));
+
+  append_event("chronicle/new", "unknown");
+  EXPECT_THAT(replay_payloads("chronicle", {.start = Now{-100ms}}).error().message, HasSubstr("coordinator"));
+}
+
+TEST_F(ReaderTest, FirstReadOfARecentRangeOfAChronicleNeedsNoMerger) {
+  append_event("chronicle/a", "old");
+  simulator.run_for(60s);
+  cut_reader_links(NodeRole::kMerger);
+  const Timestamp start = simulator.get_time() - 100ms;
+  for (const Host& host : cluster.get_hosts()) {
+    if (host.role == NodeRole::kMerger) host.process->pause();
+  }
+  append_event("chronicle/a", "new");
+  EXPECT_THAT(*replay_payloads("chronicle", {.start = start}), ElementsAre("new"));
+  EXPECT_LT(simulator.get_time() - start, 3s);
 }
 
 }  // namespace

@@ -55,6 +55,7 @@ ExitStatus run_server_command(const ServerArguments& arguments, Output& output) 
   const Result<ServerOptions> options = resolve_options(arguments);
   if (!options) return output.report_usage_error(options.error().message);
   install_huge_page_allocator();
+  if (options->node.role == NodeRole::kCoordinator) start_releasing_free_memory();
   const Result<void> result = run_server(*options);
   if (result) return ExitStatus::kSuccess;
   const Error& error = result.error();

@@ -30,6 +30,19 @@ class HedgedCall : public RetriedCall {
     report_success(node_name);
   }
 
+  // Returns whether the call ended with `error` only because `mergers` are busy with the session's other requests.
+  bool is_queued_at_mergers(const Error& error, const std::vector<NodeEndpoint>& mergers, Duration timeout) const {
+    return error.code == ErrorCode::kUnavailable && get_last_failure().code == ErrorCode::kOverloaded &&
+           has_merger_sent_page(mergers, timeout);
+  }
+
+  bool has_merger_sent_page(const std::vector<NodeEndpoint>& mergers, Duration max_age) const {
+    const MonotonicTime start_time = session_.get_runtime().get_monotonic_time() - max_age;
+    return std::ranges::any_of(mergers, [&](const NodeEndpoint& merger) {
+      return session_.get_node_health().has_sent_page_since(merger.name, start_time);
+    });
+  }
+
   // Starts with the leader instead of a random member. It learns of each commit one log entry before the followers.
   void prefer_leader() { set_member_offset(0); }
   void prefer_next_member() { set_member_offset(member_offset_ + 1); }

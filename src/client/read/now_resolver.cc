@@ -9,6 +9,9 @@ namespace {
 
 // The requests and replies are small, and each waits for a commit.
 constexpr size_t kMaxRequestCount = 1024;
+constexpr size_t kMaxBatchedShardCount = 1024;
+// One shard can fail a whole request.
+constexpr int kMaxBatchCount = 2;
 constexpr Duration kFirstAttemptTimeout = 1s;
 constexpr Duration kLayoutTimeout = 250ms;
 constexpr Duration kCloseTimeout = 1s;
@@ -20,7 +23,8 @@ NowResolver::NowResolver(Session& session, const std::vector<StoryLayout>& stori
     : session_(session),
       unlisted_registries_(std::move(registries)),
       timeout_(timeout),
-      deadline_(session.get_runtime().get_monotonic_time() + timeout),
+      start_time_(session.get_runtime().get_monotonic_time()),
+      deadline_(start_time_ + timeout),
       callback_(std::move(callback)) {
   for (const StoryLayout& layout : stories) {
     named_stories_.insert(layout.story.id);
@@ -43,17 +47,40 @@ void NowResolver::add_shards(const StoryDescriptor& story, const std::vector<Sha
 }
 
 void NowResolver::send_requests() {
+  std::map<PartitionId, std::vector<ShardQuery>> batches;
   for (; !queued_queries_.empty() && request_count_ < kMaxRequestCount; queued_queries_.pop_back()) {
-    const ShardQuery& query = queued_queries_.back();
-    ++request_count_;
-    session_.call_leader(query.shard.partition, ResolveNowRequest{query.shard.partition, query.shard.id}, query.timeout,
-                         scope_.bind([this, query](const Result<ResolveNowReply>& reply) {
-                           reply ? handle_reply(query, *reply) : handle_failure(query, reply.error());
-                         }));
+    ShardQuery& query = queued_queries_.back();
+    if (query.batch_count++ >= kMaxBatchCount) {
+      send_request({std::move(query)});
+      continue;
+    }
+    std::vector<ShardQuery>& batch = batches[query.shard.partition];
+    batch.push_back(std::move(query));
+    if (batch.size() == kMaxBatchedShardCount) send_request(std::exchange(batch, {}));
+  }
+  for (auto& [partition, batch] : batches) {
+    if (!batch.empty()) send_request(std::move(batch));
   }
   if (request_count_ > 0) return;
   if (unlisted_registries_.empty()) return finish_resolution(now_);
   start_listing_stories();
+}
+
+void NowResolver::send_request(std::vector<ShardQuery> queries) {
+  ShardQuery first = std::move(queries.back());
+  queries.pop_back();
+  first.batch_count = kMaxBatchCount;
+  ResolveNowRequest request{first.shard.partition, first.shard.id};
+  for (const ShardQuery& query : queries) request.other_shards.push_back(query.shard.id);
+  auto on_reply = [this, first, queries = std::move(queries)](const Result<ResolveNowReply>& reply) {
+    for (const ShardQuery& query : queries) {
+      if (!reply || reply->rejection || std::ranges::count(reply->unresolved_shards, query.shard.id) > 0)
+        queued_queries_.push_back(query);
+    }
+    reply ? handle_reply(first, *reply) : handle_failure(first, reply.error());
+  };
+  ++request_count_;
+  session_.call_leader(first.shard.partition, std::move(request), first.timeout, scope_.bind(std::move(on_reply)));
 }
 
 void NowResolver::handle_reply(const ShardQuery& query, const ResolveNowReply& reply) {
@@ -113,7 +140,8 @@ void NowResolver::start_listing_stories() {
                             .end = now_,
                             .wait_deadline = session_.get_runtime().get_monotonic_time(),
                             .timeout = timeout_,
-                            .page_bytes = kMiB};
+                            .page_bytes = kMiB,
+                            .start_time = start_time_};
   listing_context_ = std::make_unique<ReadContext>(session_, std::move(parameters), [this] { advance_listing(); });
   for (StoryLayout& layout : std::exchange(unlisted_registries_, {})) {
     registries_.push_back(std::make_unique<RegistryReader>(*listing_context_, std::move(layout),
@@ -126,6 +154,7 @@ void NowResolver::advance_listing() {
     registry->advance_registry();
     registry->request_pages();
   }
+  listing_context_->get_allowance().finish_update();
   if (listing_context_->get_error()) return finish_resolution(*listing_context_->get_error());
   const VerdictTracker& tracker = listing_context_->get_tracker();
   if (tracker.get_frontier().timestamp != Timestamp::max()) return;
@@ -136,6 +165,7 @@ void NowResolver::advance_listing() {
   }
   registries_.clear();
   listing_context_.reset();
+  deadline_ = session_.get_runtime().get_monotonic_time() + timeout_;
   send_requests();
 }
 

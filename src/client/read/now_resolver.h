@@ -26,11 +26,13 @@ class NowResolver {
     StoryDescriptor story;
     ShardDescriptor shard;
     Duration timeout{};
+    int batch_count = 0;  // How often it was part of a request for several shards.
   };
 
   void add_story(const StoryLayout& layout);
   void add_shards(const StoryDescriptor& story, const std::vector<ShardDescriptor>& shards);
   void send_requests();
+  void send_request(std::vector<ShardQuery> queries);
   void handle_reply(const ShardQuery& query, const ResolveNowReply& reply);
   void handle_failure(ShardQuery query, const Error& error);
   void report_deletion(const StoryDescriptor& story);
@@ -42,6 +44,7 @@ class NowResolver {
   Session& session_;
   std::vector<StoryLayout> unlisted_registries_;
   Duration timeout_;
+  MonotonicTime start_time_;
   MonotonicTime deadline_;
   Callback<Timestamp> callback_;
   Timestamp now_;

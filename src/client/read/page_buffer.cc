@@ -41,6 +41,7 @@ PageBuffer::~PageBuffer() {
 }
 
 bool PageBuffer::should_fetch() {
+  usage_.request_memory(0);
   if (usage_.has_spare_memory()) return size_bytes_ < kPrefetchPageCount * get_page_size_bytes();
   if (!is_empty()) return false;
   const Timestamp fetch_time = get_fetch_position().timestamp;
@@ -54,7 +55,7 @@ void PageBuffer::reserve_prefetch_budget() {
   const size_t prefetched_bytes =
       std::min<size_t>(usage_.source_count, kMaxSourceCount) * (kPrefetchPageCount + 1) * kMaxPageBytes;
   // Memory is spare below half of the budget.
-  usage_.max_buffered_bytes = std::max(usage_.max_buffered_bytes, 2 * prefetched_bytes);
+  usage_.request_memory(2 * prefetched_bytes);
 }
 
 uint32_t PageBuffer::get_page_size_bytes() const {
@@ -102,7 +103,7 @@ void PageBuffer::skip_to(Timestamp timestamp) {
 
 bool PageBuffer::evict_if_over_budget() {
   if (is_empty() || usage_.buffered_bytes <= usage_.max_buffered_bytes) return false;
-  if (first_event_.timestamp <= tracker_.get_frontier().timestamp) return false;
+  if (!usage_.evicts_usable_events && first_event_.timestamp <= tracker_.get_frontier().timestamp) return false;
   STORYLOG_COVER("read.buffer_evicted");
   rewind_to(get_position_before(first_event_));
   while (!is_empty()) pop_page();

@@ -48,7 +48,7 @@ class PageBuffer : public VerdictTracker::Source {
   // Raises the default page size to the maximum. For a source whose pages arrive compressed: they are no larger on the
   // network, and their round trip includes the decompression.
   void allow_large_pages() { allows_large_pages_ = true; }
-  // Raises the read's budget so that a bounded number of sources can all prefetch large pages. Without spare memory,
+  // Asks for enough memory for a bounded number of sources to all prefetch large pages. Without spare memory,
   // each fetches only once it is empty, and the interleaving waits for their round trips one after another.
   void reserve_prefetch_budget();
 

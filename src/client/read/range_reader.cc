@@ -45,6 +45,8 @@ class RangeReader::Implementation {
   Implementation(Session& session, ReadSpecification specification)
       : session_(session), specification_(std::move(specification)) {}
 
+  void limit_batch_size(uint32_t max_bytes) { specification_.parameters.max_batch_bytes = max_bytes; }
+
   void read_batch(Callback<EventBatch> callback) {
     STORYLOG_CHECK(!callback_, "another read_batch call is pending");
     callback_ = std::move(callback);
@@ -64,7 +66,7 @@ class RangeReader::Implementation {
     planner_ = std::make_unique<ReadPlanner>(session_, specification_, [this](Result<ReadPlan> plan) {
       planner_.reset();
       if (!plan) return handle_error(plan.error());
-      selector_ = std::make_unique<EventSelector>(plan->parameters.selection, plan->parameters.page_bytes);
+      selector_ = std::make_unique<EventSelector>(plan->parameters.selection, plan->parameters.get_batch_size_bytes());
       scan_ = std::make_unique<RangeScan>(session_, std::move(*plan), [this] { advance_scan(); });
     });
   }
@@ -155,6 +157,8 @@ RangeReader::RangeReader(Session& session, std::vector<std::string> sources, Fol
           std::make_unique<Implementation>(session, specify_follow(std::move(sources), std::move(options)))) {}
 
 RangeReader::~RangeReader() = default;
+
+void RangeReader::limit_batch_size(uint32_t max_bytes) { implementation_->limit_batch_size(max_bytes); }
 
 void RangeReader::read_batch(Callback<EventBatch> callback) { implementation_->read_batch(std::move(callback)); }
 

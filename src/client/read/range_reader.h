@@ -22,6 +22,9 @@ class RangeReader {
   RangeReader(Session& session, const StoryDescriptor& story, ReplayOptions options);
   ~RangeReader();
 
+  // Ends each batch after `max_bytes`, if `page_bytes` is higher. Must precede read_batch.
+  void limit_batch_size(uint32_t max_bytes);
+
   // Only one call may be pending. A replay ends with a batch that
   // has a verdict. A follow never ends, and yields a batch, possibly without events, at least every 100 ms while
   // complete_through advances. An error ends the read.

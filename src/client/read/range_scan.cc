@@ -43,6 +43,7 @@ void RangeScan::report_expiry(const StoryLayout& layout, StoryRole role) {
 
 std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   const std::optional<Error>& error = context_.get_error();
+  if (takes_batch) context_.get_allowance().record_batch_request();
   for (const auto& registry : registries_) {
     if (!error) registry->advance_registry();
   }
@@ -55,12 +56,14 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   for (const StoryIndex index : context_.take_due_stories()) update_story(index);
   while (const std::optional<StoryIndex> index = context_.take_resumable_story()) update_story(*index);
   context_.update_demand();
+  if (batch) context_.get_allowance().record_batch_delivery();
+  context_.get_allowance().finish_update();
   return batch;
 }
 
 std::optional<Result<EventBatch>> RangeScan::take_batch() {
   VerdictTracker& tracker = context_.get_tracker();
-  const uint32_t max_bytes = context_.get_parameters().page_bytes;
+  const uint32_t max_bytes = context_.get_parameters().get_batch_size_bytes();
   OrderKey frontier = tracker.get_frontier();
   const std::vector<PageBuffer*> buffers = select_buffers(tracker, max_bytes, frontier);
   EventBatch batch;
@@ -94,11 +97,15 @@ void RangeScan::mark_waiting_stories() {
 // The interleaving needs these last.
 void RangeScan::evict_latest_buffers() {
   VerdictTracker::BufferedIndex& sources = context_.get_tracker().get_buffered_sources();
-  const size_t& buffered_bytes = context_.get_usage().buffered_bytes;
-  for (size_t previous_bytes = 0; buffered_bytes > context_.get_usage().max_buffered_bytes && !sources.empty();) {
-    if (std::exchange(previous_bytes, buffered_bytes) == buffered_bytes) return;
+  ReadUsage& usage = context_.get_usage();
+  // Otherwise the first story would fetch again, and take a new grant.
+  const bool was_suspended = usage.is_suspended;
+  usage.is_suspended |= usage.evicts_usable_events;
+  for (size_t previous_bytes = 0; usage.buffered_bytes > usage.max_buffered_bytes && !sources.empty();) {
+    if (std::exchange(previous_bytes, usage.buffered_bytes) == usage.buffered_bytes) break;
     update_story(static_cast<PageBuffer&>(*sources.rbegin()).get_story_index());
   }
+  if (std::exchange(usage.evicts_usable_events, false)) usage.is_suspended = was_suspended;
 }
 
 void RangeScan::update_story(StoryIndex index) {

@@ -19,6 +19,8 @@ ReadContext::ReadContext(Session& session, ReadParameters parameters, Task on_up
       on_update_(std::move(on_update)),
       tracker_(parameters_.start, parameters_.end, is_follow()),
       usage_{.page_bytes = parameters_.page_bytes},
+      allowance_(session.get_runtime(), *session.get_read_state().budget, session.get_read_state().queued_reads, usage_,
+                 [this] { schedule_update(); }),
       awaited_time_(parameters_.end),
       deadline_timer_(session.get_runtime().create_timer()) {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();

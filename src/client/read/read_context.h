@@ -5,11 +5,11 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "client/read/follow_pacer.h"
+#include "client/read/read_budget.h"
 #include "client/read/verdict_tracker.h"
 #include "client/session.h"
 #include "runtime/callback_scope.h"
@@ -35,32 +35,14 @@ struct ReadParameters {
   BarrierIndexes barrier_indexes;  // Empty unless the read has resolved "now".
   bool skips_lost = false;
   EventSelection selection;
+  MonotonicTime start_time;  // A layout that was requested since then is as good as a new one.
+  uint32_t max_batch_bytes = UINT32_MAX;
+
+  uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
 };
 
 // Returns the size limit of a page that arrives compressed. Only a `page_bytes` below the default lowers it.
 inline uint32_t get_large_page_bytes(uint32_t page_bytes) { return page_bytes >= kMiB ? kMaxPageBytes : page_bytes; }
-
-// Numbers the stories of one read from 1. Zero stands for a registry, which every update visits.
-using StoryIndex = uint64_t;
-
-// The resources that the sources of a read hold.
-struct ReadUsage {
-  static constexpr size_t kMaxRequestCount = 128;
-
-  uint32_t page_bytes = 0;
-  size_t max_buffered_bytes = 64 * kMiB;
-  size_t buffered_bytes = 0;
-  size_t source_count = 0;
-  size_t last_page_bytes = 0;  // The sum over the sources.
-  MonotonicTime last_large_page_time;
-  size_t request_count = 0;
-  std::set<std::pair<Timestamp, StoryIndex>> deferred_stories;
-
-  bool has_spare_memory() const { return buffered_bytes < max_buffered_bytes / 2; }
-  bool has_request_slot() const { return request_count < kMaxRequestCount; }
-  // The story's next request waits for a request slot, and for spare memory or the frontier to reach `fetch_time`.
-  void defer_story(StoryIndex story, Timestamp fetch_time) { deferred_stories.emplace(fetch_time, story); }
-};
 
 Error make_expiry_error(std::string_view story_path, std::string_view cause);
 
@@ -90,6 +72,7 @@ class ReadContext {
   VerdictTracker& get_tracker() { return tracker_; }
   const std::optional<Error>& get_error() const { return error_; }
   ReadUsage& get_usage() { return usage_; }
+  ReadAllowance& get_allowance() { return allowance_; }
   FollowPacer& get_pacer() { return pacer_; }
   bool is_follow() const { return !parameters_.wait_deadline; }
 
@@ -129,6 +112,7 @@ class ReadContext {
   VerdictTracker tracker_;
   std::optional<Error> error_;
   ReadUsage usage_;
+  ReadAllowance allowance_;
   FollowPacer pacer_;
   Timestamp awaited_time_;
   Timestamp busy_until_;

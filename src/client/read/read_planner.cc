@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "client/read/shared_read_state.h"
+#include "client/read/layout_refresh.h"
 #include "core/names.h"
 #include "core/time_validation.h"
 
@@ -12,14 +12,6 @@ namespace {
 
 // Bounds durations so that adding them to a time cannot overflow.
 constexpr Duration kMaxDuration = std::chrono::years(101);
-constexpr Duration kRefreshTimeout = 500ms;
-// For kShortRefreshDuration after an unanswered request, a read waits only this long for a coordinator.
-constexpr Duration kShortRefreshWait = 20ms;
-constexpr Duration kShortRefreshDuration = 2s;
-
-bool is_unanswered(const Result<GetStoryReply>& reply) {
-  return !reply && reply.error().code == ErrorCode::kUnavailable;
-}
 
 Result<void> validate_duration(std::string_view name, Duration value, Duration min_value) {
   if (value >= min_value && value <= kMaxDuration) return {};
@@ -114,6 +106,7 @@ void ReadPlanner::start_planning() {
   if (specification_.wait) {
     plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;
   }
+  plan_.parameters.start_time = session_.get_runtime().get_monotonic_time();
   queued_paths_ = list_distinct_paths(specification_.sources);
   unresolved_path_count_ = queued_paths_.size();
   for (size_t count = 0; count < ReadUsage::kMaxRequestCount && !queued_paths_.empty(); ++count) resolve_next_path();
@@ -139,24 +132,17 @@ void ReadPlanner::handle_layout(Result<StoryLayout> layout) {
   if (--unresolved_path_count_ > 0) return;
   if (specification_.pinned_story) next_refresh_index_ = plan_.stories.size();
   refresh_layouts();
-  if (session_.get_time_until(session_.get_read_state().short_refresh_end) > 0ns)
+  if (is_coordinator_suspect(session_))
     session_.schedule_task(kShortRefreshWait, refresh_scope_.bind([this] { abandon_refresh(); }));
   resolve_now();
 }
 
-// A story may have expired or been deleted since its layout was cached, so that is used only if no coordinator answers.
 void ReadPlanner::refresh_layouts() {
   while (next_refresh_index_ < plan_.stories.size() && refresh_count_ < ReadUsage::kMaxRequestCount) {
     const size_t index = next_refresh_index_++;
     ++refresh_count_;
-    auto on_reply = refresh_scope_.bind(std::bind_front(&ReadPlanner::handle_refresh, this, index));
-    session_.call_coordinator(GetStoryRequest{plan_.stories[index].story.id}, kRefreshTimeout,
-                              [&session = session_, on_reply](const Result<GetStoryReply>& reply) mutable {
-                                const MonotonicTime now = session.get_runtime().get_monotonic_time();
-                                session.get_read_state().short_refresh_end =
-                                    is_unanswered(reply) ? now + kShortRefreshDuration : now;
-                                on_reply(reply);
-                              });
+    start_layout_refresh(session_, plan_.stories[index].story.id,
+                         refresh_scope_.bind(std::bind_front(&ReadPlanner::handle_refresh, this, index)));
   }
 }
 

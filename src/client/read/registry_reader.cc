@@ -4,13 +4,25 @@
 #include <limits>
 
 #include "client/read/event_interleaving.h"
+#include "client/read/layout_refresh.h"
+#include "core/coverage.h"
 
 namespace storylog {
 
 RegistryReader::RegistryReader(ReadContext& context, StoryLayout registry_layout,
                                std::function<void(StoryLayout)> on_story)
-    : context_(context), registry_layout_(std::move(registry_layout)), on_story_(std::move(on_story)) {
-  open_registry({});
+    : context_(context),
+      registry_layout_(std::move(registry_layout)),
+      on_story_(std::move(on_story)),
+      cache_(context.get_session().get_read_state().chronicles.get_chronicle(registry_layout_.story.id)) {
+  for (const CachedChronicle::Entry& entry : cache_->entries) {
+    if (entry.timestamp < context_.get_parameters().end) apply_entry(entry);
+  }
+  open_registry(cache_->final_through);
+}
+
+RegistryReader::~RegistryReader() {
+  context_.get_session().get_read_state().chronicles.update_size(registry_layout_.story.id);
 }
 
 void RegistryReader::open_registry(Timestamp start) {
@@ -29,6 +41,7 @@ void RegistryReader::replace_lost_range(Timestamp lost_through) {
     }
     apply_entries();
     for (const StoryRecord& record : reply->records) apply_record(record, lost_through);
+    has_skipped_entries_ = true;
     open_registry(lost_through);
     context_.schedule_update();
   };
@@ -76,12 +89,29 @@ void RegistryReader::apply_entries() {
       return context_.fail_read(make_error(ErrorCode::kDataLoss, "registry {} has an unreadable entry at {}: {}",
                                            event.story, event.timestamp, entry.error().message));
     }
-    if (!entry->is_deletion) {
-      add_pending_story(entry->story, entry->path, event.timestamp);
-    } else if (event.timestamp <= context_.get_parameters().start.timestamp) {
-      pending_stories_.erase(entry->story);
-    }
+    apply_entry(uncached_entries_.emplace_back(CachedChronicle::Entry{event.timestamp, std::move(*entry)}));
   }
+  cache_final_entries();
+}
+
+void RegistryReader::apply_entry(const CachedChronicle::Entry& entry) {
+  if (!entry.content.is_deletion) {
+    add_pending_story(entry.content.story, entry.content.path, entry.timestamp);
+  } else if (entry.timestamp <= context_.get_parameters().start.timestamp) {
+    pending_stories_.erase(entry.content.story);
+  }
+}
+
+void RegistryReader::cache_final_entries() {
+  if (has_skipped_entries_) return uncached_entries_.clear();
+  const Timestamp final_through = std::min(
+      {registry_->get_final_through(), context_.get_tracker().get_frozen_through(), context_.get_parameters().end});
+  for (; !uncached_entries_.empty() && uncached_entries_.front().timestamp < final_through;
+       uncached_entries_.pop_front()) {
+    if (uncached_entries_.front().timestamp >= cache_->final_through)
+      cache_->entries.push_back(std::move(uncached_entries_.front()));
+  }
+  cache_->final_through = std::max(cache_->final_through, final_through);
 }
 
 void RegistryReader::add_pending_story(StoryId story, const std::string& path, Timestamp created_at) {
@@ -93,20 +123,49 @@ void RegistryReader::add_pending_story(StoryId story, const std::string& path, T
 }
 
 void RegistryReader::request_layouts() {
-  for (; !unrequested_stories_.empty() && request_count_ < ReadUsage::kMaxRequestCount;
+  // The stories' page requests must not take all slots, since the read needs every layout for its first event.
+  const ReadUsage& usage = context_.get_usage();
+  for (; !unrequested_stories_.empty() && requested_stories_.size() < usage.max_request_count;
        unrequested_stories_.pop_front()) {
-    const StoryId story = unrequested_stories_.front();
-    if (!pending_stories_.contains(story)) continue;
-    ++request_count_;
-    context_.get_session().call_coordinator(GetStoryRequest{story}, context_.get_parameters().timeout,
-                                            scope_.bind([this, story_id = story](Result<GetStoryReply> reply) {
-                                              handle_layout(story_id, std::move(reply));
-                                            }));
+    if (pending_stories_.contains(unrequested_stories_.front())) request_layout(unrequested_stories_.front());
   }
 }
 
+void RegistryReader::request_layout(StoryId story) {
+  const ReadParameters& parameters = context_.get_parameters();
+  const auto cached = cache_->members.find(story);
+  const bool is_cached = cached != cache_->members.end();
+  if (is_cached && (uses_old_layouts_ || cached->second.request_time >= parameters.start_time))
+    return handle_layout(story, GetStoryReply{.layout = cached->second.layout});
+
+  Session& session = context_.get_session();
+  requested_stories_.insert(story);
+  ++context_.get_usage().request_count;
+  const auto on_reply = scope_.bind(
+      std::bind_front(&RegistryReader::handle_reply, this, story, session.get_runtime().get_monotonic_time()));
+  if (!is_cached) return session.call_coordinator(GetStoryRequest{story}, parameters.timeout, on_reply);
+  start_layout_refresh(session, story, on_reply);
+  if (is_coordinator_suspect(session))
+    session.schedule_task(kShortRefreshWait, std::bind_front(on_reply, Error{ErrorCode::kUnavailable, {}}));
+}
+
+void RegistryReader::handle_reply(StoryId story, MonotonicTime request_time, Result<GetStoryReply> reply) {
+  if (requested_stories_.erase(story) == 0) return;
+  --context_.get_usage().request_count;
+  const auto cached = cache_->members.find(story);
+  if (is_unanswered(reply) && cached != cache_->members.end()) {
+    STORYLOG_COVER("read.old_member_layout_used");
+    uses_old_layouts_ = true;
+    reply = GetStoryReply{.layout = cached->second.layout};
+  } else if (reply && (cached == cache_->members.end() || cached->second.request_time < request_time)) {
+    cache_->members[story] = {reply->layout, request_time};
+  } else if (!reply && reply.error().code == ErrorCode::kNotFound) {
+    cache_->members.erase(story);
+  }
+  handle_layout(story, std::move(reply));
+}
+
 void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
-  --request_count_;
   if (!reply && reply.error().code != ErrorCode::kNotFound) return context_.fail_read(reply.error());
   const auto pending = pending_stories_.extract(story);
   context_.schedule_update();

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "client/read/chronicle_cache.h"
 #include "client/read/story_reader.h"
 
 namespace storylog {
@@ -14,9 +15,13 @@ namespace storylog {
 // No event of a story precedes its registration, so the list is final as far as the registry is. Each story
 // holds back the read at its creation time until it is passed to `on_story` or skipped.
 // A coordinator's story records replace a range of the registry that is lost, or that the mergers cannot serve.
+// The session caches the final entries and the layouts, so a later read of a recent range needs only the keepers.
 class RegistryReader {
  public:
   RegistryReader(ReadContext& context, StoryLayout registry_layout, std::function<void(StoryLayout)> on_story);
+  RegistryReader(const RegistryReader&) = delete;
+  RegistryReader& operator=(const RegistryReader&) = delete;
+  ~RegistryReader();
 
   // Consumes the fetched registry entries and requests their stories' layouts.
   void advance_registry();
@@ -29,7 +34,11 @@ class RegistryReader {
   void apply_record(const StoryRecord& record, Timestamp lost_through);
   void add_pending_story(StoryId story, const std::string& path, Timestamp created_at);
   void apply_entries();
+  void apply_entry(const CachedChronicle::Entry& entry);
+  void cache_final_entries();
   void request_layouts();
+  void request_layout(StoryId story);
+  void handle_reply(StoryId story, MonotonicTime request_time, Result<GetStoryReply> reply);
   void handle_layout(StoryId story, Result<GetStoryReply> reply);
 
   ReadContext& context_;
@@ -40,7 +49,11 @@ class RegistryReader {
   std::function<void(StoryLayout)> on_story_;
   std::map<StoryId, VerdictTracker::Source> pending_stories_;  // The floor of each is its creation time.
   std::deque<StoryId> unrequested_stories_;
-  size_t request_count_ = 0;
+  std::set<StoryId> requested_stories_;
+  std::shared_ptr<CachedChronicle> cache_;
+  std::deque<CachedChronicle::Entry> uncached_entries_;
+  bool has_skipped_entries_ = false;  // Records have replaced them.
+  bool uses_old_layouts_ = false;     // No coordinator has answered.
   CallbackScope scope_;
 };
 

@@ -57,6 +57,7 @@ void ShardSource::skip_to(Timestamp timestamp) {
 }
 
 void ShardSource::handle_position_change() {
+  next_request_.reset();
   end_request();
   end_subscription();
   is_caught_up_ = false;
@@ -142,42 +143,58 @@ void ShardSource::finish_barrier(Phase next_phase, LogIndex barrier_index) {
 void ShardSource::send_attempt(const NodeEndpoint& node) {
   attempt_time_ = context_.get_session().get_runtime().get_monotonic_time();
   is_decoding_ = false;
-  const ReadShardRequest request{.partition = shard_.partition,
-                                 .shard = shard_.id,
-                                 .position = buffer_.get_fetch_position(),
-                                 .end = context_.get_parameters().end,
-                                 .filter = story_.filter,
-                                 .max_bytes = buffer_.get_page_size_bytes(),
-                                 .includes_provisional = includes_provisional(),
-                                 .includes_lost_range = story_.skips_lost,
-                                 .dictionary_hashes = dictionary_cache_.list_hashes(),
-                                 .selection = story_.selection};
-  const DictionaryList listed_dictionaries = dictionary_cache_.get_dictionaries();
-  context_.get_session().get_rpc_client().call(
-      node.address, request, HedgedCall::kAttemptTimeout,
-      call_.get_scope().bind([this, node_name = node.name, request, listed_dictionaries](Result<ReadShardReply> reply,
-                                                                                         SharedBytes attachment) {
-        if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
-          // A successor is expected to be unknown at first. Any other shard may have been removed.
-          if (!std::exchange(is_reported_unknown_, true) && buffer_.get_floor() == Timestamp()) story_.refresh_layout();
-        }
-        if (!call_.check_reply(shard_.partition, node_name, reply)) return;
-        const DictionaryList dictionaries =
-            dictionary_cache_.add_dictionaries(listed_dictionaries, std::exchange(reply->dictionaries, {}));
-        if (!is_large_page(*reply, attachment))
-          return handle_reply(node_name, *reply, decode_page(request, *reply, std::move(attachment), dictionaries));
-        decode_in_background(node_name, request, std::move(*reply), std::move(attachment), dictionaries);
-      }));
+  std::shared_ptr<PageRequest> page = std::move(next_request_);
+  if (!page || page->node != node || page->request.position != buffer_.get_fetch_position() || includes_provisional())
+    page = send_request(node, buffer_.get_fetch_position());
+  page->on_reply = call_.get_scope().bind(std::bind_front(&ShardSource::decode_reply, this));
+  if (page->reply) context_.get_session().get_runtime().post_task([page] { page->on_reply(*page); });
 }
 
-void ShardSource::decode_in_background(const std::string& node_name, const ReadShardRequest& request,
-                                       ReadShardReply reply, SharedBytes attachment,
-                                       const DictionaryList& dictionaries) {
+std::shared_ptr<ShardSource::PageRequest> ShardSource::send_request(const NodeEndpoint& node,
+                                                                    const StoryPosition& position) {
+  ReadShardRequest request{.partition = shard_.partition,
+                           .shard = shard_.id,
+                           .position = position,
+                           .end = context_.get_parameters().end,
+                           .filter = story_.filter,
+                           .max_bytes = buffer_.get_page_size_bytes(),
+                           .includes_provisional = includes_provisional(),
+                           .includes_lost_range = story_.skips_lost,
+                           .dictionary_hashes = dictionary_cache_.list_hashes(),
+                           .selection = story_.selection};
+  auto page =
+      std::make_shared<PageRequest>(PageRequest{node, std::move(request), dictionary_cache_.get_dictionaries()});
+  context_.get_session().get_rpc_client().call(node.address, page->request, HedgedCall::kAttemptTimeout,
+                                               [page](Result<ReadShardReply> reply, SharedBytes attachment) {
+                                                 page->reply = std::move(reply);
+                                                 page->attachment = std::move(attachment);
+                                                 if (page->on_reply) page->on_reply(*page);
+                                               });
+  return page;
+}
+
+void ShardSource::decode_reply(PageRequest& page) {
+  Result<ReadShardReply>& reply = page.reply.value();
+  if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kShardNotOpen) {
+    // A successor is expected to be unknown at first. Any other shard may have been removed.
+    if (!std::exchange(is_reported_unknown_, true) && buffer_.get_floor() == Timestamp()) story_.refresh_layout();
+  }
+  if (!call_.check_reply(shard_.partition, page.node.name, reply)) return;
+  const DictionaryList dictionaries =
+      dictionary_cache_.add_dictionaries(page.dictionaries, std::exchange(reply->dictionaries, {}));
+  if (!is_large_page(*reply, page.attachment))
+    return handle_reply(page.node.name, *reply,
+                        decode_page(page.request, *reply, std::move(page.attachment), dictionaries));
+
   Session& session = context_.get_session();
   context_.get_usage().last_large_page_time = session.get_runtime().get_monotonic_time();
   is_decoding_ = true;
-  decode_large_page(session, request, std::move(reply), std::move(attachment), dictionaries,
-                    call_.get_scope().bind(std::bind_front(&ShardSource::handle_reply, this, node_name)));
+  // A follow may change replicas after each page.
+  if (!context_.is_follow() && phase_ == Phase::kFinal && context_.get_usage().has_spare_memory() &&
+      reply->next_position.timestamp < std::min(reply->closed_through, page.request.end))
+    next_request_ = send_request(page.node, reply->next_position);
+  decode_large_page(session, page.request, std::move(*reply), std::move(page.attachment), dictionaries,
+                    call_.get_scope().bind(std::bind_front(&ShardSource::handle_reply, this, page.node.name)));
 }
 
 void ShardSource::handle_reply(const std::string& node_name, const ReadShardReply& reply, Result<SharedBytes> records) {

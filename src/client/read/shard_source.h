@@ -48,6 +48,16 @@ class ShardSource final : public PageSource, private SubscriptionTable::Subscrib
     kAbandoned,   // No replica answered either; the replay ends as incomplete without this shard's open part.
   };
 
+  // A ReadShardRequest to one replica.
+  struct PageRequest {
+    NodeEndpoint node;
+    ReadShardRequest request;
+    DictionaryList dictionaries;  // Those that the request lists.
+    std::optional<Result<ReadShardReply>> reply;
+    SharedBytes attachment;
+    std::function<void(PageRequest&)> on_reply;
+  };
+
   std::vector<NodeEndpoint> list_nodes() override { return call_.list_replicas(shard_.partition); }
   void send_attempt(const NodeEndpoint& node) override;
   bool admit_hedge() override;
@@ -65,8 +75,8 @@ class ShardSource final : public PageSource, private SubscriptionTable::Subscrib
   void end_subscription();
   void start_barrier();
   void finish_barrier(Phase next_phase, LogIndex barrier_index);
-  void decode_in_background(const std::string& node_name, const ReadShardRequest& request, ReadShardReply reply,
-                            SharedBytes attachment, const DictionaryList& dictionaries);
+  std::shared_ptr<PageRequest> send_request(const NodeEndpoint& node, const StoryPosition& position);
+  void decode_reply(PageRequest& page);
   void handle_reply(const std::string& node_name, const ReadShardReply& reply, Result<SharedBytes> records);
   Result<void> buffer_page(const ReadShardReply& reply, SharedBytes records);
   void accept_page(const ReadShardReply& reply);
@@ -88,6 +98,7 @@ class ShardSource final : public PageSource, private SubscriptionTable::Subscrib
   MonotonicTime attempt_time_;
   LogIndex barrier_index_ = 0;
   DictionaryCache dictionary_cache_;
+  std::shared_ptr<PageRequest> next_request_;  // It was sent while the page before it was being decoded.
 };
 
 }  // namespace storylog

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/claims/claim_view.h"
+#include "client/read/chronicle_cache.h"
 #include "client/read/partition_feed.h"
 
 namespace storylog {
@@ -18,6 +19,10 @@ struct SharedReadState {
   uint64_t last_id = 0;             // Of a read or a feed.
   std::map<Address, FollowStream> streams;
   std::map<PartitionId, PartitionFeed> feeds;
+  ReadBudget own_budget;
+  ReadBudget* budget = &own_budget;  // It may be replaced before the first read.
+  ReadAllowance::Queue queued_reads;
+  ChronicleCache chronicles;
   client::ClaimCache claims;
 };
 

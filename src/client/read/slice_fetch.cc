@@ -59,6 +59,12 @@ void SliceFetch::send_attempt(const NodeEndpoint& node) {
       }));
 }
 
+void SliceFetch::handle_call_failure(const Error& error) {
+  const Duration timeout = context_.get_parameters().timeout;
+  if (!call_.is_queued_at_mergers(error, list_nodes(), timeout)) return finish_fetch(error);
+  call_.start_call(kMergerHedgeDelay, timeout);
+}
+
 void SliceFetch::decode_page(const ReadTierReply& reply, SharedBytes bytes) {
   BlockRead read{.blocks = reply.blocks};
   for (const SegmentBlock& block : read.blocks) read.record_bytes += block.record_bytes;

@@ -35,7 +35,7 @@ class SliceFetch final : private HedgedCall::Handler {
   std::vector<NodeEndpoint> list_nodes() override;
   void send_attempt(const NodeEndpoint& node) override;
   void handle_call_delay() override { story_.refresh_layout(); }
-  void handle_call_failure(const Error& error) override { finish_fetch(error); }
+  void handle_call_failure(const Error& error) override;
   void decode_page(const ReadTierReply& reply, SharedBytes bytes);
   void finish_fetch(Result<RecordBuffer> result);
 

@@ -41,7 +41,8 @@ void StoryReader::open_sources() {
     tier_source_ = std::make_unique<TierSource>(context_, story_, get_tier_observer(), position_, end);
     return;
   }
-  for (const PartitionRoute& route : story_.layout.routes) context_.get_session().update_route(route);
+  for (const PartitionRoute& route : std::exchange(story_.layout.routes, {}))
+    context_.get_session().update_route(route);
   for (const ShardDescriptor& shard : story_.layout.shards) add_shard(shard, {});
 }
 
@@ -69,6 +70,16 @@ OrderKey StoryReader::get_frontier() const {
   OrderKey frontier{Timestamp::max()};
   visit_buffers([&](const PageBuffer& buffer) { frontier = std::min(frontier, buffer.get_frontier()); });
   return frontier;
+}
+
+Timestamp StoryReader::get_final_through() const {
+  Timestamp final_through = Timestamp::max();
+  visit_buffers([&](const PageBuffer& buffer) {
+    if (!buffer.has_fetched_all())
+      final_through = std::min(final_through, std::max(buffer.get_final_through(), buffer.get_floor()));
+    if (!buffer.is_empty()) final_through = std::min(final_through, buffer.get_first_event().timestamp);
+  });
+  return final_through;
 }
 
 void StoryReader::collect_buffers(std::vector<PageBuffer*>& buffers) {

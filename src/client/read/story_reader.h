@@ -28,6 +28,8 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
 
   // Every unconsumed event below this key is in a buffer. The key is valid until a source changes.
   OrderKey get_frontier() const;
+  // Every event below this time was consumed, and is final unless the tracker is frozen below it.
+  Timestamp get_final_through() const;
   bool is_exhausted() const { return !tier_source_ && shard_sources_.empty(); }
   // Appends the buffers that are not empty.
   void collect_buffers(std::vector<PageBuffer*>& buffers);

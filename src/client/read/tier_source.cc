@@ -59,6 +59,7 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
       node.address, request, HedgedCall::kAttemptTimeout,
       call_.get_scope().bind([this, node_name = node.name](const Result<ReadTierReply>& reply, SharedBytes records) {
         const Result<void> accepted = accept_reply(reply, std::move(records));
+        context_.get_allowance().record_reply(!accepted && accepted.error().code == ErrorCode::kOverloaded);
         has_failed_attempt_ = !accepted && (has_failed_attempt_ || accepted.error().code != ErrorCode::kOverloaded);
         if (!accepted) return call_.report_failure(node_name, accepted.error());
         call_.report_merger_page(node_name);
@@ -83,12 +84,15 @@ Result<void> TierSource::append_page(SharedBytes records, const StoryPosition& n
 // registry, so its reader needs no proof.
 void TierSource::handle_call_delay() {
   const bool is_registry = story_.index == 0;
-  if (!is_registry || !has_failed_attempt_) return story_.refresh_layout();
+  const bool are_mergers_busy = !has_failed_attempt_ && (call_.get_last_failure().code == ErrorCode::kOverloaded ||
+                                                         call_.has_merger_sent_page(story_.layout.mergers, 1s));
+  if (!is_registry || are_mergers_busy) return story_.refresh_layout();
   call_.cancel_call();
   handle_call_failure({ErrorCode::kDataLoss, call_.get_last_failure().message});
 }
 
 void TierSource::handle_call_failure(const Error& error) {
+  if (call_.is_queued_at_mergers(error, story_.layout.mergers, context_.get_parameters().timeout)) return end_request();
   const StoryDescriptor& story = story_.layout.story;
   Error story_error = add_error_context(error, fmt::format("cannot read story {} from the mergers", story.path));
   for (LostRange& range : story_error.lost_ranges) {

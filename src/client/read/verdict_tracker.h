@@ -118,6 +118,8 @@ class VerdictTracker {
   // Every event below this key is buffered or returned. The key is valid until a source's fetch position changes.
   OrderKey get_frontier() const;
   std::optional<Timestamp> get_oldest_buffered() const;
+  // No source has fetched past its closed time below this time.
+  Timestamp get_frozen_through() const { return frozen_through_; }
   // The sources with buffered events to return, by the timestamp of the first.
   BufferedIndex& get_buffered_sources() { return buffered_index_; }
   // The unfinished sources, by the time through which each is final.

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "client/read/shared_read_state.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace storylog::client {
@@ -19,7 +20,9 @@ uint64_t get_fork_count() {
 ClientLoop::ClientLoop(std::vector<Address> coordinators, const NetworkDecorator& decorator)
     : fork_count_(get_fork_count()),
       runtime_(std::make_unique<LinuxRuntime>(decorator)),
-      session_(std::make_unique<Session>(*runtime_, std::move(coordinators))) {}
+      session_(std::make_unique<Session>(*runtime_, std::move(coordinators))) {
+  session_->get_read_state().budget = &get_process_read_budget();
+}
 
 ClientLoop::~ClientLoop() = default;
 

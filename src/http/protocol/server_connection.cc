@@ -40,7 +40,7 @@ void ServerConnection::set_body_paused(bool is_paused) {
 
 void ServerConnection::await_request() {
   state_ = State::kReadingHeader;
-  is_request_complete_ = is_body_paused_ = false;
+  has_request_bytes_ = is_request_complete_ = is_body_paused_ = false;
   parser_.emplace();
   response_.start_request({});
   connection_->set_reading_enabled(true);
@@ -51,6 +51,7 @@ void ServerConnection::await_request() {
 void ServerConnection::handle_data(std::string_view bytes) {
   if (state_ == State::kClosing) return;
   if (!unparsed_input_.empty()) bytes = unparsed_input_.append(bytes);
+  has_request_bytes_ |= !bytes.empty();
   parse_input(bytes);
   unparsed_input_ = std::string(bytes);
   if (state_ == State::kReadingBody && !is_body_paused_) start_close_timer(timeout_);

@@ -25,6 +25,8 @@ class ServerConnection {
                    Dispatcher dispatch_request, Task on_closed);
 
   ResponseWriter& get_response() { return response_; }
+  // Returns whether it waits for the first byte of a request, and has sent all responses.
+  bool is_idle() const { return !has_request_bytes_ && response_.get_queued_bytes() == 0; }
   // Applies back-pressure to the request's body. The bytes that were already received are still delivered.
   void set_body_paused(bool is_paused);
 
@@ -47,6 +49,7 @@ class ServerConnection {
   Task on_closed_;
   std::unique_ptr<Timer> close_timer_;
   State state_ = State::kReadingHeader;
+  bool has_request_bytes_ = false;
   bool is_request_complete_ = false;
   bool is_body_paused_ = false;
   std::string unparsed_input_;

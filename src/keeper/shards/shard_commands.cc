@@ -57,9 +57,18 @@ Result<ResolveNowReply> ShardCommands::execute_request(const ResolveNowRequest& 
   }
   // A deleted shard has no successor to answer for its last stamps, which lie above its handoff time.
   if (record->has_ended()) return ResolveNowReply{.rejection = make_ended_rejection(*record), .now = record->min_stamp};
-  return ResolveNowReply{.now = std::max(partition_.log.advance_clock() + 1ns, record->min_stamp),
-                         .cluster_time = partition_.keeper.node.clock.get_time(),
-                         .index = partition_.log.get_next_index()};
+  ResolveNowReply reply{.now = std::max(partition_.log.advance_clock() + 1ns, record->min_stamp),
+                        .cluster_time = partition_.keeper.node.clock.get_time(),
+                        .index = partition_.log.get_next_index()};
+  for (const ShardId shard : request.other_shards) {
+    record = proposer_.find_shard(shard);
+    if (record != nullptr && record->is_open()) {
+      reply.now = std::max(reply.now, record->min_stamp);
+    } else {
+      reply.unresolved_shards.push_back(shard);
+    }
+  }
+  return reply;
 }
 
 ShardDescription ShardCommands::describe_shard(const ShardRecord& record) const {

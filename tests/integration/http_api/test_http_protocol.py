@@ -1,3 +1,5 @@
+import contextlib
+
 import pytest
 import yaml
 
@@ -75,18 +77,28 @@ def test_pipelined_requests_are_answered_in_order(api):
     assert responses[-1].splitlines()[-1].startswith(b'{"verdict":"complete"')
 
 
+def test_new_connection_replaces_the_oldest_idle_one(start_cluster):
+    api = HttpClient(start_cluster(mergers=0, settings={"http.max_connections": 10}))
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(api.open_socket()) for _ in range(200)]
+        for path in ("/healthz", "/metrics", "/v1"):
+            assert api.send_request(path).status == 200
+        assert connections[0].recv(1) == b""
+
+
 def test_idle_and_stalled_clients_lose_their_connection(start_cluster):
     api = HttpClient(start_cluster(mergers=0, settings={"http.max_connections": 1, "http.idle_timeout": "5s"}))
     url = make_story_url("stalled")
     api.send_request(url + "?timeout=2m", encode_lines([{"payload": "x" * 2**19}] * 60))
 
-    def get_health_status():
-        return api.send_request("/healthz", expected_status=None).status
+    def get_route_list_status():
+        return api.send_request("/v1", expected_status=None).status
 
     with api.open_socket() as connection:
         connection.sendall(b"GET /healthz HTTP/1.1\r\n")
-        assert get_health_status() == 429
+        assert get_route_list_status() == 429
+        assert api.send_request("/healthz").status == api.send_request("/metrics").status == 200
         assert connection.recv(1) == b""
     with api.open_response(url) as unread_response:
         assert unread_response.status == 200
-        wait_until(lambda: get_health_status() == 200)
+        wait_until(lambda: get_route_list_status() == 200)

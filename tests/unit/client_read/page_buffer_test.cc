@@ -17,7 +17,9 @@ class PageBufferTest : public testing::Test {
   }
 
   VerdictTracker tracker_{{}, Timestamp::max(), true};
-  ReadUsage usage_{.page_bytes = kMiB};
+  ReadUsage usage_{.page_bytes = kMiB, .request_memory = [this](size_t min_bytes) {
+                     usage_.max_buffered_bytes = std::max(usage_.max_buffered_bytes, min_bytes);
+                   }};
   std::list<PageBuffer> buffers_;
 };
 

@@ -98,9 +98,11 @@ void FakeCluster::start_keeper(size_t keeper_index) {
         schedulers_[keeper_index]->schedule_task(epoch_ > request.known_epoch ? 0ms : request.max_wait, reply);
         route_polls_.emplace_back(keeper_index, reply);
       });
-  server.register_handler<ResolveNowRequest>([this](ResolveNowRequest, const Responder<ResolveNowReply>& responder) {
-    responder.send_reply({.now = get_cluster_time(), .cluster_time = get_cluster_time()});
-  });
+  server.register_handler<ResolveNowRequest>(
+      [this](const ResolveNowRequest& request, const Responder<ResolveNowReply>& responder) {
+        if (request.allows_forwarding) return;  // The other keepers cannot reach the leader either.
+        responder.send_reply({.now = get_cluster_time(), .cluster_time = get_cluster_time()});
+      });
 }
 
 void FakeCluster::handle_append(size_t keeper_index, const AppendRequest& request, const SharedBytes& records,
