@@ -10,6 +10,10 @@ namespace {
 
 constexpr const char* kFileName = "/cluster_time";
 
+void log_failure(const Result<void>& written) {
+  if (!written) STORYLOG_LOG(kWarning, "cannot record the cluster time: {}", written.error());
+}
+
 }  // namespace
 
 Timestamp read_recorded_time(FileSystem& file_system, const std::string& data_directory) {
@@ -23,15 +27,21 @@ TimeRecorder::TimeRecorder(Runtime& runtime, ClusterClock& clock, const std::str
       clock_(clock),
       path_(data_directory + kFileName),
       worker_(runtime.create_worker_pool("time-recorder", 1)),
-      timer_(runtime, kSaveInterval, [this] { record_time(); }) {}
+      timer_(runtime, kSaveInterval, [this] { record_time(); }) {
+  // After a restart, the time may be far above the recorded one, and the node's logs are about to contain it.
+  log_failure(write_time(clock_.get_confirmed_time()));
+}
+
+Result<void> TimeRecorder::write_time(Timestamp time) const {
+  return write_file_atomically(file_system_, path_, seal_record(SavedTimeRecord{.time = time}));
+}
 
 void TimeRecorder::record_time() {
   if (std::exchange(is_writing_, true)) return;
-  const SavedTimeRecord record{.time = clock_.get_confirmed_time()};
-  worker_->compute_result([this, record] { return write_file_atomically(file_system_, path_, seal_record(record)); },
+  worker_->compute_result([this, time = clock_.get_confirmed_time()] { return write_time(time); },
                           [this](const Result<void>& written) {
                             is_writing_ = false;
-                            if (!written) STORYLOG_LOG(kWarning, "cannot record the cluster time: {}", written.error());
+                            log_failure(written);
                           });
 }
 

@@ -15,10 +15,11 @@ Timestamp read_recorded_time(FileSystem& file_system, const std::string& data_di
 // is lost, so a recovery cannot resume from the time that was last saved in etcd.
 class TimeRecorder {
  public:
-  // The references must outlive the recorder.
+  // Blocks for the first write. The references must outlive the recorder.
   TimeRecorder(Runtime& runtime, ClusterClock& clock, const std::string& data_directory);
 
  private:
+  Result<void> write_time(Timestamp time) const;  // Blocks.
   void record_time();
 
   FileSystem& file_system_;

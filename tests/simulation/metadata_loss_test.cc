@@ -1,6 +1,8 @@
 // Losses of etcd that random faults rarely produce: with outdated mirrors, and together with every disk.
 #include <gmock/gmock.h>
 
+#include "clock/saved_time.h"
+#include "recovery/time_recorder.h"
 #include "simulation/harness/simulation.h"
 
 namespace storylog::simulation {
@@ -93,6 +95,33 @@ TEST_P(MetadataLossTest, ContradictsNoAnswerAfterARecoveryFromTheArchiveAlone) {
   MetadataLoss loss(simulator_, cluster);
   recover_metadata(loss, true);
   EXPECT_THAT(simulation.make_report(simulation.recover_from_loss()).violations, testing::IsEmpty());
+}
+
+// A recovery that resumes from an earlier time finds all logs in the future, and no partition gets a leader.
+TEST_P(MetadataLossTest, EveryNodeRecordsTheClusterTimeWhenItStarts) {
+  Simulation simulation(simulator_, make_scenario(false));
+  SimulatedCluster& cluster = simulation.get_cluster();
+  const auto restart_nodes = [&](Duration clock_step) {
+    for (Host& host : cluster.get_hosts()) {
+      if (!host.role) continue;
+      stop_host(host, 0s);
+      host.machine.get_clock().step_wall_time(clock_step);
+    }
+  };
+  simulator_.run_for(4s);
+  restart_nodes(kClockJump);
+  const auto has_recorded_jump = [&](const Host& host) {
+    return !host.role || (host.process->is_alive() && read_recorded_time(host.process->get_file_system(), "/data") >
+                                                          simulator_.get_time() + kClockJump / 2);
+  };
+  simulator_.run_for(kSaveInterval - 100ms);
+  ASSERT_TRUE(std::ranges::all_of(cluster.get_hosts(), has_recorded_jump));
+  restart_nodes(-kClockJump);
+  cluster.get_workload().history.has_clock_jumps = true;
+  MetadataLoss loss(simulator_, cluster);
+  recover_metadata(loss, false);
+  simulator_.run_for(5s);
+  EXPECT_THAT(simulation.make_report(simulation.run_final_phase()).violations, testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MetadataLossTest, testing::Range(1, 7));
