@@ -82,9 +82,10 @@ struct WriteFilePartRequest {
   std::vector<DiskId> uploaders;  // With is_upload_copy: the mergers that may be uploading the object again.
   // In offset order. The holder reads them from its own files, and the attachment has only the bytes between them.
   std::vector<ReusedRange> reused_ranges;
+  uint64_t transfer_id = 0;  // Random. Several mergers may send the same upload copy at once.
 
   STORYLOG_FIELDS((2, file), (3, offset), (4, is_last), (5, incarnation), (6, is_upload_copy), (7, partner),
-                  (8, uploaders), (9, reused_ranges))
+                  (8, uploaders), (9, reused_ranges), (10, transfer_id))
 };
 
 // The reply's attachment is the concatenation of the ranges.

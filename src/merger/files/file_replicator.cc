@@ -21,6 +21,7 @@ struct FileReplicator::Transfer {
   std::vector<DiskId> uploaders;
   ReusedRangesByHolder reused_ranges;
   std::optional<Error> error;
+  uint64_t id = 0;
 };
 
 void FileReplicator::store_file(SegmentFileDraft draft, const Callback<StoredFile>& callback) {
@@ -88,6 +89,7 @@ void FileReplicator::send_upload_copies(const EncodedFile& file, const Callback<
 
 void FileReplicator::send_file(const std::shared_ptr<Transfer>& transfer, const std::vector<NodeRecord>& holders,
                                Task on_done) {
+  transfer->id = context_.runtime.generate_random();
   run_concurrent_loop(
       context_.runtime, holders.size(), holders.size(),
       [=, this](size_t index, const Task& on_sent) { send_parts(transfer, holders[index], 0, on_sent); },
@@ -123,6 +125,7 @@ void FileReplicator::send_parts(const std::shared_ptr<Transfer>& transfer, const
                                transfer->operation == MergerOperation::kKeepUploadCopy,
                                transfer->partners[holder.disk],
                                transfer->uploaders};
+  request.transfer_id = transfer->id;
   const SharedBytes part =
       request.is_last ? transfer->trailer : transfer->content.substr(offset, kMaxFileTransferBytes);
   const auto on_written = [=, this, is_last = request.is_last](const Result<void>& written) {

@@ -18,6 +18,8 @@ constexpr uint64_t kLowSpaceReserveMultiple = 4;
 // Upload copies may use the rest of the reserve, because archiving is what frees a full disk.
 constexpr uint64_t kMaxUploadReserveBytes = 64 * kMiB;
 
+PartialFile get_partial_file(const WriteFilePartRequest& request) { return {request.file, request.transfer_id}; }
+
 }  // namespace
 
 LocalFileStore::LocalFileStore(const MergerContext& context, const MergerDirectory& mergers)
@@ -133,7 +135,7 @@ void LocalFileStore::register_handlers() {
       [this](FindMissingFilesRequest request, const Responder<FindMissingFilesReply>& responder) {
         if (auto valid = validate_disk(request.disk); !valid) return responder.send_error(valid.error());
         std::erase_if(request.files,
-                      [this](SegmentFileId file) { return files_.contains(file) || last_part_times_.contains(file); });
+                      [this](SegmentFileId file) { return files_.contains(file) || is_receiving_file(file); });
         responder.send_reply({std::move(request.files), get_machine_id(context_.self)});
       });
 }
@@ -166,6 +168,11 @@ Result<void> LocalFileStore::validate_disk(DiskId disk) const {
                     disk);
 }
 
+bool LocalFileStore::is_receiving_file(SegmentFileId file) const {
+  const auto entry = last_part_times_.lower_bound({file});
+  return entry != last_part_times_.end() && entry->first.file == file;
+}
+
 Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uint64_t size_bytes) {
   if (request.incarnation != context_.self.incarnation)
     return make_error(ErrorCode::kUnavailable, "{} has restarted since it was chosen as a holder", context_.self.name);
@@ -185,16 +192,16 @@ Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uin
                       context_.self.name, available_bytes_, context_.options.disk_reserve_bytes);
   }
   available_bytes_ -= size_bytes;
-  last_part_times_[request.file] = context_.get_monotonic_time();
+  last_part_times_[get_partial_file(request)] = context_.get_monotonic_time();
   return {};
 }
 
 Result<void> LocalFileStore::store_part(const WriteFilePartRequest& request, std::string_view attachment) const {
   const SegmentDirectory& directory = get_directory(request.is_upload_copy);
-  if (request.reused_ranges.empty()) return directory.write_part(request.file, request.offset, attachment);
+  if (request.reused_ranges.empty()) return directory.write_part(get_partial_file(request), request.offset, attachment);
   STORYLOG_COVER("merger.ranges_reused");
   const Result<std::string> part = assemble_file_part(request, attachment, directory_);
-  return part ? directory.write_part(request.file, request.offset, *part) : part.error();
+  return part ? directory.write_part(get_partial_file(request), request.offset, *part) : part.error();
 }
 
 void LocalFileStore::write_part(const WriteFilePartRequest& request, const SharedBytes& attachment,
@@ -203,11 +210,15 @@ void LocalFileStore::write_part(const WriteFilePartRequest& request, const Share
   for (const ReusedRange& range : request.reused_ranges)
     size_bytes += std::min<uint64_t>(range.source.size_bytes, kMaxFileTransferBytes);
   const Result<void> admitted = admit_part(request, size_bytes);
-  if (!admitted || upload_copies_.contains(request.file)) return post_result(context_.runtime, callback, admitted);
+  const PartialFile partial = get_partial_file(request);
+  const bool has_copy = upload_copies_.contains(request.file);
+  if (has_copy && last_part_times_.erase(partial) > 0)
+    write_pool_->submit_job([this, partial] { upload_directory_.remove_parts(partial); }, [] {});
+  if (!admitted || has_copy) return post_result(context_.runtime, callback, admitted);
   const auto write_bytes = [=, this] {
     Result<void> written = store_part(request, attachment.view());
-    // An upload copy keeps its id, so the parts of one attempt would fail all later ones.
-    if (!written && request.is_upload_copy) upload_directory_.remove_parts(request.file);
+    // After a failure of its reused ranges, the transfer starts again.
+    if (!written && request.is_upload_copy) upload_directory_.remove_parts(partial);
     return written;
   };
   const auto finish_write = [this, callback, start_time = write_start_times_.insert(context_.get_monotonic_time())](
@@ -232,7 +243,7 @@ void LocalFileStore::commit_file(const WriteFilePartRequest& request, const Call
   const auto on_committed = [=, this](Result<SegmentFileTable> table) {
     if (!table) return callback(table.error());
     STORYLOG_COVER("merger.copy_synced");
-    last_part_times_.erase(request.file);
+    last_part_times_.erase(get_partial_file(request));
     if (request.is_upload_copy) {
       UploadCopy& copy = upload_copies_[request.file];
       copy.checked_at = context_.get_monotonic_time();
@@ -244,10 +255,11 @@ void LocalFileStore::commit_file(const WriteFilePartRequest& request, const Call
     }
     callback({});
   };
-  const auto commit_parts = [this, file = request.file, is_upload_copy = request.is_upload_copy] {
-    Result<SegmentFileTable> table = get_directory(is_upload_copy).commit_file(file);
+  const auto commit_parts = [this, partial = get_partial_file(request), is_upload_copy = request.is_upload_copy] {
+    Result<SegmentFileTable> table = get_directory(is_upload_copy).commit_file(partial);
     // Only a fault makes a merger read an upload copy, which would displace the merged files from the page cache.
-    if (is_upload_copy) table ? upload_directory_.evict_cached_pages(file) : upload_directory_.remove_parts(file);
+    if (is_upload_copy)
+      table ? upload_directory_.evict_cached_pages(partial.file) : upload_directory_.remove_parts(partial);
     return table;
   };
   write_pool_->compute_result(commit_parts, on_committed);
@@ -270,14 +282,14 @@ void LocalFileStore::serve_ranges(const ReadFileRangesRequest& request, const Re
 
 void LocalFileStore::poll_disk() {
   if (std::exchange(is_polling_disk_, true)) return;
-  std::vector<SegmentFileId> abandoned_files;
+  std::vector<PartialFile> abandoned_files;
   for (const auto& [file, last_part_time] : last_part_times_) {
     if (context_.get_monotonic_time() - last_part_time > kTransferTimeout) abandoned_files.push_back(file);
   }
-  for (const SegmentFileId file : abandoned_files) last_part_times_.erase(file);
+  for (const PartialFile file : abandoned_files) last_part_times_.erase(file);
   write_pool_->compute_result(
       [this, abandoned_files] {
-        for (const SegmentFileId file : abandoned_files) {
+        for (const PartialFile file : abandoned_files) {
           directory_.remove_parts(file);
           upload_directory_.remove_parts(file);
         }

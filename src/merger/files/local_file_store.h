@@ -78,6 +78,7 @@ class LocalFileStore {
   void reload_table(SegmentFileId file);
   void add_file(SegmentFileTable table);
   Result<void> validate_disk(DiskId disk) const;
+  bool is_receiving_file(SegmentFileId file) const;
   Result<void> admit_part(const WriteFilePartRequest& request, uint64_t size_bytes);
   Result<void> store_part(const WriteFilePartRequest& request, std::string_view attachment) const;  // Blocks.
   const SegmentDirectory& get_directory(bool is_upload_copy) const {
@@ -95,7 +96,7 @@ class LocalFileStore {
   std::map<SegmentFileId, UploadCopy> upload_copies_;
   std::map<SegmentFileId, LocalFile> files_;
   std::set<SegmentFileId> unreadable_files_;                // An I/O error prevents loading their tables.
-  std::map<SegmentFileId, MonotonicTime> last_part_times_;  // Of the files that are being received.
+  std::map<PartialFile, MonotonicTime> last_part_times_;
   std::multiset<MonotonicTime> read_start_times_;           // Of the unfinished calls of read_ranges.
   std::multiset<MonotonicTime> write_start_times_;          // Likewise for write_part.
   uint64_t available_bytes_ = UINT64_MAX;

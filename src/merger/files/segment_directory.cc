@@ -60,8 +60,9 @@ Result<SegmentFileTable> SegmentDirectory::load_table(SegmentFileId file) const 
   return handle ? read_table(file, **handle) : handle.error();
 }
 
-Result<void> SegmentDirectory::write_part(SegmentFileId file, uint64_t offset, std::string_view bytes) const {
-  const Result<std::shared_ptr<File>> handle = file_system_.open_file(get_temporary_path(file), OpenMode::kReadWrite);
+Result<void> SegmentDirectory::write_part(PartialFile partial, uint64_t offset, std::string_view bytes) const {
+  const Result<std::shared_ptr<File>> handle =
+      file_system_.open_file(get_temporary_path(partial), OpenMode::kReadWrite);
   const Result<uint64_t> size_bytes = handle ? (*handle)->get_size() : handle.error();
   if (!size_bytes) return size_bytes.error();
   if (offset != *size_bytes) {
@@ -69,17 +70,18 @@ Result<void> SegmentDirectory::write_part(SegmentFileId file, uint64_t offset, s
   }
   Result<void> written = (*handle)->write_paced(offset, bytes);
   // After a failed sync, the file would pass its verification from the page cache.
-  if (!written) remove_parts(file);
+  if (!written) remove_parts(partial);
   return written;
 }
 
-Result<SegmentFileTable> SegmentDirectory::commit_file(SegmentFileId file) const {
-  const std::string temporary_path = get_temporary_path(file);
+Result<SegmentFileTable> SegmentDirectory::commit_file(PartialFile partial) const {
+  const std::string temporary_path = get_temporary_path(partial);
   const Result<std::shared_ptr<File>> handle = file_system_.open_file(temporary_path, OpenMode::kReadWrite);
   if (!handle) return handle.error();
-  Result<SegmentFileTable> table = read_verified_table(file, **handle);
+  Result<SegmentFileTable> table = read_verified_table(partial.file, **handle);
   if (!table) return table;
-  if (auto renamed = file_system_.rename_file(temporary_path, get_file_path(file)); !renamed) return renamed.error();
+  if (auto renamed = file_system_.rename_file(temporary_path, get_file_path(partial.file)); !renamed)
+    return renamed.error();
   if (auto synced = file_system_.sync_directory(path_); !synced) return synced.error();
   return table;
 }
@@ -112,8 +114,8 @@ std::string SegmentDirectory::get_file_path(SegmentFileId file) const {
   return fmt::format("{}/{}", path_, format_segment_file_name(file));
 }
 
-std::string SegmentDirectory::get_temporary_path(SegmentFileId file) const {
-  return get_file_path(file).append(kTemporarySuffix);
+std::string SegmentDirectory::get_temporary_path(PartialFile partial) const {
+  return fmt::format("{}.{:x}{}", get_file_path(partial.file), partial.transfer_id, kTemporarySuffix);
 }
 
 Result<std::shared_ptr<File>> SegmentDirectory::open_file(SegmentFileId file) const {

@@ -9,6 +9,14 @@
 
 namespace storylog {
 
+// A file that is being received. Each transfer writes its own.
+struct PartialFile {
+  SegmentFileId file;
+  uint64_t transfer_id = 0;
+
+  auto operator<=>(const PartialFile&) const = default;
+};
+
 // The segment files on a merger's disk. Blocking and thread-safe, like FileSystem.
 class SegmentDirectory {
  public:
@@ -22,9 +30,9 @@ class SegmentDirectory {
   Result<SegmentFileTable> load_table(SegmentFileId file) const;
 
   // Writes and syncs the next part of a temporary file.
-  Result<void> write_part(SegmentFileId file, uint64_t offset, std::string_view bytes) const;
+  Result<void> write_part(PartialFile partial, uint64_t offset, std::string_view bytes) const;
   // Verifies the written parts, and makes them durable under the file's name.
-  Result<SegmentFileTable> commit_file(SegmentFileId file) const;
+  Result<SegmentFileTable> commit_file(PartialFile partial) const;
 
   // Returns the concatenation of `ranges`. A missing or truncated file is kDataLoss.
   Result<std::string> read_ranges(SegmentFileId file, const std::vector<ByteRange>& ranges) const;
@@ -37,13 +45,13 @@ class SegmentDirectory {
   // Both log a failure and leave the file to the next recovery.
   void evict_cached_pages(SegmentFileId file) const;
   void remove_file(SegmentFileId file) const { remove_path(get_file_path(file)); }
-  void remove_parts(SegmentFileId file) const { remove_path(get_temporary_path(file)); }
+  void remove_parts(PartialFile partial) const { remove_path(get_temporary_path(partial)); }
 
   Result<DiskSpace> get_disk_space() const { return file_system_.get_disk_space(path_); }
 
  private:
   std::string get_file_path(SegmentFileId file) const;
-  std::string get_temporary_path(SegmentFileId file) const;
+  std::string get_temporary_path(PartialFile partial) const;
   Result<std::shared_ptr<File>> open_file(SegmentFileId file) const;
   void remove_path(const std::string& path) const;
 

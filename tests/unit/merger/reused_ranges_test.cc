@@ -23,8 +23,8 @@ class ReusedRanges : public testing::Test {
       draft.add_segment(segments_.back());
       draft.finish_content();
       assign_location(draft.table, SegmentFileId{static_cast<uint64_t>(index)}, {kHolder});
-      EXPECT_TRUE(directory_.write_part(draft.table.file, 0, draft.content + encode_file_trailer(draft.table)));
-      EXPECT_TRUE(directory_.commit_file(draft.table.file));
+      EXPECT_TRUE(directory_.write_part({draft.table.file}, 0, draft.content + encode_file_trailer(draft.table)));
+      EXPECT_TRUE(directory_.commit_file({draft.table.file}));
       sources_.push_back(draft.table.entries.front());
     }
   }

@@ -1,6 +1,8 @@
 // An archive that loses objects within their grace period, while two mergers have upload copies.
 #include "client/admin_operations.h"
 #include "core/coverage.h"
+#include "metadata/keys.h"
+#include "schema/merger_peer_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {
@@ -67,6 +69,7 @@ TEST_F(UploadCopies, AssemblesTheSecondCopyFromMergedFilesUnlessTheyAreDamaged) 
     std::erase_if(holders, [&](Host* merger) { return !merger->machine.get_disk().find_file(source_path); });
     ASSERT_EQ(holders.size(), 2);
     Host* partner = holders.front() == &find_owner() ? holders.back() : holders.front();
+    simulator_.run_for(2s);  // For the scrub that follows the id index's read, which would repair the damage.
     if (damages_sources) partner->machine.get_disk().find_file(source_path)->write(0, "damage");
     const uint64_t initial_count = get_coverage_counts().at("merger.ranges_reused");
     wait_until_archived();
@@ -77,6 +80,34 @@ TEST_F(UploadCopies, AssemblesTheSecondCopyFromMergedFilesUnlessTheyAreDamaged) 
                 objects_.at(make_archive_key(file)));
     }
   }
+}
+
+TEST_F(UploadCopies, AcceptsInterleavedTransfersOfOneFile) {
+  options_.archive_grace = 10min;
+  start_and_archive_events();
+  std::vector<Host*> mergers = list_mergers();
+  for (Host* holder : list_copy_holders()) std::erase(mergers, holder);
+  const Host& receiver = *mergers.at(0);
+  const NodeRecord node =
+      *deserialize_versioned<NodeRecord>(simulator_.get_metadata().get_key(make_node_key(receiver.get_name()))->value);
+  const SegmentFileId file = get_catalog_record().extents.at(0).file;
+  const SharedBytes content(std::string(objects_.at(get_object_key())));
+  const size_t first_part_bytes = content.size() / 2;
+  for (const bool is_last : {false, true}) {
+    for (const uint64_t transfer_id : {1, 2}) {
+      WriteFilePartRequest request{file, is_last ? first_part_bytes : 0, is_last, node.incarnation, true};
+      request.transfer_id = transfer_id;
+      const SharedBytes part = is_last ? content.substr(first_part_bytes) : content.substr(0, first_part_bytes);
+      const Result<EmptyReply> written = wait_for_result<EmptyReply>(
+          [&](auto callback) { session_->get_rpc_client().call(node.address, request, part, 10s, callback); });
+      ASSERT_TRUE(written) << written.error().message;
+    }
+  }
+  simulator_.run_for(10ms);
+  const std::string path = "/data/uploads/" + format_segment_file_name(file);
+  auto files = receiver.machine.get_disk().take_snapshot().files;
+  std::erase_if(files, [&](const auto& entry) { return !entry.first.starts_with(path); });
+  EXPECT_THAT(files, testing::ElementsAre(testing::Pair(path, objects_.at(get_object_key()))));
 }
 
 TEST_F(UploadCopies, ServesReadsFromAnUploadCopyWhileTheArchiveRefusesTheRepair) {
