@@ -1,6 +1,7 @@
 #include "merger/files/archive_objects.h"
 
 #include "core/logging.h"
+#include "storage/object_keys.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -40,9 +41,9 @@ Result<std::vector<ArchiveObject>> select_file_objects(const Result<std::vector<
     std::string_view name = std::string_view(object.key).substr(object.key.rfind('/') + 1);
     if (name.ends_with(kRedirectSuffix)) name.remove_suffix(kRedirectSuffix.size());
     const SegmentFileId file = parse_segment_file_name(name);
+    if (!file || !object.key.starts_with(make_archive_key(file))) continue;
     // An original sorts before its redirect.
-    if (file && (objects.empty() || objects.back().file != file))
-      objects.push_back({file, object.key, object.size_bytes});
+    if (objects.empty() || objects.back().file != file) objects.push_back({file, object.key, object.size_bytes});
   }
   return objects;
 }
@@ -90,13 +91,13 @@ std::string make_archive_key(SegmentFileId file) {
 
 Result<std::vector<ArchiveObject>> list_rewritten_objects(ObjectStore& store, SegmentFileId file) {
   std::vector<ArchiveObject> objects;
+  const std::string pattern = make_rewritten_prefix(file) + "################-" + format_segment_file_name(file);
   // A listing is no snapshot: during a rewrite, it can miss both the new object and the old one.
   for (int attempt = 0; attempt < kMaxReadAttemptCount && objects.empty(); ++attempt) {
     const Result<std::vector<ObjectInfo>> listing = store.list_objects(make_rewritten_prefix(file));
     if (!listing) return listing.error();
     for (const ObjectInfo& object : *listing) {
-      if (object.key.ends_with(format_segment_file_name(file)))
-        objects.push_back({file, object.key, object.size_bytes});
+      if (matches_key_pattern(object.key, pattern)) objects.push_back({file, object.key, object.size_bytes});
     }
   }
   std::ranges::stable_sort(objects, std::greater(), &ArchiveObject::size_bytes);

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "core/hash.h"
+#include "storage/object_keys.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
 namespace {
 
 constexpr std::string_view kKeyPrefix = "empty-tails/";
+constexpr std::string_view kKeyPattern = "empty-tails/################";
 constexpr int kMaxListingCount = 3;
 
 }  // namespace
@@ -22,6 +24,7 @@ Result<StoredEmptyTails> load_empty_tails(ObjectStore& store) {
     if (!objects) return objects.error();
     bool was_replaced = false;
     for (const ObjectInfo& object : *objects) {
+      if (!matches_key_pattern(get_final_key(object.key), kKeyPattern)) continue;
       keys.push_back(object.key);
       const Result<std::string> bytes = store.read_object(object.key, 0, object.size_bytes);
       const Result<EmptyTailList> list = bytes ? unseal_record<EmptyTailList>(*bytes) : bytes.error();

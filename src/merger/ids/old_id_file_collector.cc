@@ -53,6 +53,7 @@ void OldIdFileCollector::schedule_pass() {
 
 void OldIdFileCollector::collect_story(const std::string& story_key, const Task& on_done) {
   const StoryId story = parse_story_id_suffix(story_key);
+  if (story_key != fmt::format("{}{:016x}", kStoryKeyPrefix, story)) return on_done();
   if (tiers_.archive.is_configured() && !tiers_.directory.is_assigned_to_self(story.value)) return on_done();
   tiers_.catalog.read_record(story, Freshness::kCached, [=, this](const Result<CatalogRecordPointer>& record) {
     if (!record) return on_done();

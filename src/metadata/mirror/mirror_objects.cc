@@ -4,12 +4,14 @@
 
 #include "core/hash.h"
 #include "core/logging.h"
+#include "storage/object_keys.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
 namespace {
 
 constexpr std::string_view kMirrorPrefix = "metadata/";
+constexpr std::string_view kKeyPattern = "metadata/########-################-################-################";
 
 struct ListedObject {
   MirrorPosition position;
@@ -19,6 +21,7 @@ struct ListedObject {
 
 // Also accepts the temporary name of an interrupted put.
 std::optional<ListedObject> parse_object_key(const ObjectInfo& info) {
+  if (!matches_key_pattern(get_final_key(info.key), kKeyPattern)) return std::nullopt;
   ListedObject object{.info = info};
   char separator = 0;
   std::istringstream fields(info.key.substr(kMirrorPrefix.size()));

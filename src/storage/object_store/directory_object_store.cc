@@ -5,12 +5,11 @@
 
 #include "core/format.h"
 #include "core/units.h"
+#include "storage/object_keys.h"
 #include "storage/object_store/shared_path_reader.h"
 
 namespace storylog {
 namespace {
-
-constexpr std::string_view kTemporarySuffix = ".tmp";
 
 std::string get_parent_path(const std::string& path) { return path.substr(0, path.rfind('/')); }
 
@@ -45,7 +44,7 @@ class DirectoryObjectStore final : public ObjectStore {
   Result<void> put_object(const std::string& key, std::string_view content) override {
     const std::string path = get_path(key);
     const std::string directory = get_parent_path(path);
-    const std::string temporary_path = fmt::format("{}.{:x}-{}{}", path, instance_id_, ++put_count_, kTemporarySuffix);
+    const std::string temporary_path = fmt::format("{}.{:x}-{}{}", path, instance_id_, ++put_count_, kTemporaryKeySuffix);
     Result<void> result = file_system_.create_directories(directory);
     if (result) result = write_file(temporary_path, content);
     if (result) result = file_system_.rename_file(temporary_path, path);
@@ -85,6 +84,7 @@ class DirectoryObjectStore final : public ObjectStore {
     if (is_not_found(names)) return objects;
     if (!names) return names.error();
     for (const std::string& name : *names) {
+      if (name.starts_with('.')) continue;  // Such as a file server's snapshots, or the temporary files of rsync.
       const std::string key = prefix + name;
       const bool is_directory = reader_.list_directory(get_path(key)).has_value();
       if (is_directory && is_recursive) {

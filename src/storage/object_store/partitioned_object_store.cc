@@ -20,6 +20,12 @@ Result<void> validate_key(std::string_view key) {
   return {};
 }
 
+// Accepts the markers of any version and cluster.
+bool is_marker_key(std::string_view key) {
+  return validate_key(key) && key.starts_with(fmt::format("{}v", kLocationMarkerPrefix)) &&
+         key.find("-cluster-") != std::string_view::npos;
+}
+
 class PartitionedObjectStore final : public ObjectStore {
  public:
   PartitionedObjectStore(std::vector<ArchiveMember> members, ClusterId cluster)
@@ -95,7 +101,9 @@ class PartitionedObjectStore final : public ObjectStore {
     for (size_t index = 0; index < members_.size(); ++index) {
       const auto listing = call_between_marker_checks(index, [&](ObjectStore& store) { return (store.*list)(prefix); });
       if (!listing) return listing.error();
-      objects.insert(objects.end(), listing->begin(), listing->end());
+      // Other tools leave keys that no other call accepts, such as the placeholders of directories.
+      std::ranges::copy_if(*listing, std::back_inserter(objects),
+                           [](const ObjectInfo& object) { return validate_key(object.key).has_value(); });
     }
     std::ranges::sort(objects, {}, &ObjectInfo::key);
     return objects;
@@ -115,7 +123,7 @@ class PartitionedObjectStore final : public ObjectStore {
     const std::string marker_key = get_marker_key(index);
     for (const ObjectInfo& marker : *markers) {
       // An interrupted put of the marker leaves a key with a suffix after a dot.
-      if (marker.key.substr(0, marker.key.find('.')) == marker_key) continue;
+      if (!is_marker_key(marker.key) || marker.key.substr(0, marker.key.find('.')) == marker_key) continue;
       return make_error(ErrorCode::kInvalidArgument,
                         "archive location={} has marker={}, expected {}: it belongs to another cluster or member list",
                         members_[index].location, marker.key, marker_key);
