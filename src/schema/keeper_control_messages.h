@@ -62,9 +62,11 @@ struct ShardDescription {
   uint64_t event_count = 0;
   uint64_t size_bytes = 0;
   std::vector<ShardPredecessor> predecessors;  // Those with untrimmed events.
+  TimeRange lost_range;                        // Empty unless the shard has an untrimmed one.
 
   STORYLOG_FIELDS((1, story), (2, shard), (3, state), (4, end), (5, closed_through), (6, trimmed_through),
-                  (7, highest_timestamp), (8, oldest_timestamp), (9, event_count), (10, size_bytes), (20, predecessors))
+                  (7, highest_timestamp), (8, oldest_timestamp), (9, event_count), (10, size_bytes), (20, predecessors),
+                  (21, lost_range))
 };
 
 struct DescribeShardReply {

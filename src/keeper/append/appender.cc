@@ -265,6 +265,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   const bool may_store = partition_clock <= call.request.deadline;
 
   if (const Result<void> known = may_store ? append.check_lost_ids(shard, partition_clock) : Result<void>(); !known) {
+    shard.ids->load_surviving_ids(partition_.keeper.session, shard.record, partition_clock);
     known.error().code == ErrorCode::kDataLoss
         ? call.responder.send_error(known.error())
         : send_rejection(call.responder, make_unavailable_rejection(known.error().message));

@@ -127,8 +127,6 @@ bool CheckedAppend::needs_stamp(const StoredShard& shard) const {
 }
 
 Result<void> CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition_clock) const {
-  // Mergers have long dropped what they read before the loss by then, and a cluster may have none.
-  constexpr Duration kMaxPublicationWait = 30s;
   const ShardRecord& record = shard.record;
   const auto make_lost_claim_error = [&](Timestamp lost_through) {
     return make_error(ErrorCode::kDataLoss,
@@ -148,9 +146,10 @@ Result<void> CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp p
   for (size_t index = 0; index < events_.size(); ++index) {
     const Timestamp id_time = id_check_.get_ids()[index].id_time;
     if (id_time - kMaxIdLead >= record.lost_through || find_original(shard, index) != nullptr) continue;
-    // With registrations, the original may also be an intact event of another shard, so the wait has no limit.
-    if (may_miss_events &&
-        (record.shard.routes_by_writer || partition_clock < record.lost_through + kMaxPublicationWait))
+    // Under a lost registration, the original may be an intact event of another shard, so waiting does not suffice.
+    const bool may_be_registered =
+        record.shard.routes_by_writer && is_id_owner(record.shard) && !id_check_.get_ids()[index].is_generated;
+    if (may_miss_events && (may_be_registered || !has_publication_wait_ended(record, partition_clock)))
       return Error{ErrorCode::kUnavailable, make_unpublished_loss_rejection().message};
     if (events_[index].kind == kClaimKind && unaccepted_lost_through != Timestamp())
       return make_lost_claim_error(unaccepted_lost_through);

@@ -112,6 +112,7 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
   const std::span<const CheckedId> ids = call.check.get_ids();
   const std::vector<uint32_t>& id_counts = call.request.id_counts;
   std::optional<Rejection> rejection = check_new_ids(call, owner);
+  if (rejection) owner.ids->load_surviving_ids(partition_.keeper.session, owner.record, partition_.log.advance_clock());
   const auto is_decided = [&](const CheckedId& id) { return id.original || (id.step == IdStep::kDone && !rejection); };
   RegisterIdsReply reply{.expired_through = call.check.get_min_id_horizon(owner),
                          .unaccepted_lost_through = call.check.get_unaccepted_lost_through(owner),
@@ -176,7 +177,8 @@ ResolveIdsReply resolve_ids(const PartitionState& state, const ResolveIdsRequest
   ResolveIdsReply reply{
       .passed_bound = shard->record.has_ended() ? Timestamp::max() : shard->record.get_window_end(state.get_clock()),
       .trim_point = ids.get_trim_point(),
-      .lost_through = shard->record.lost_through};
+      .lost_through =
+          has_publication_wait_ended(shard->record, state.get_clock()) ? Timestamp() : shard->record.lost_through};
   uint32_t index = 0;
   for (const IdFingerprint fingerprint : load_array<IdFingerprint>(request.fingerprints)) {
     if (const IdRecord* original = ids.get_table().find_entries(fingerprint, ids.get_committed_end_sequence()).event)

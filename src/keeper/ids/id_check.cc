@@ -28,6 +28,7 @@ IdStep IdCheck::start_check(const StoredShard& shard, const IdCheckOptions& opti
   const bool is_repeated = std::exchange(pin_, shard.ids->pin_trim_point()) != nullptr;
   storing_shard_ = options.storing_shard;
   trimmed_through_ = shard.record.trimmed_through;
+  surviving_ids_ = is_id_owner(shard.record.shard) ? shard.ids->find_surviving_ids(shard.record) : nullptr;
   published_through_ = std::max(*pin_, options.storing_trim_point);
   expired_through_ = options.expired_through;
   bound_ = {};
@@ -64,6 +65,11 @@ IdStep IdCheck::continue_check(const StoredShard& shard) {
 bool IdCheck::read_table(const StoredShard& shard, CheckedId& id) const {
   const IdMatch match = shard.ids->get_table().find_entries(id.fingerprint);
   if (const IdRecord* original = select_unexpired(shard, id, match.event)) {
+    id.original = *original;
+    return false;
+  }
+  if (const IdRecord* original =
+          surviving_ids_ ? select_unexpired(shard, id, surviving_ids_->find_id(id.fingerprint)) : nullptr) {
     id.original = *original;
     return false;
   }

@@ -74,8 +74,12 @@ class IdCheck {
   Timestamp get_expired_through() const { return expired_through_; }
   // Returns the time below which this or an earlier check may have ignored expired events.
   Timestamp get_min_id_horizon(const StoredShard& shard) const;
-  // Returns whether the shard's lost range was unpublished at the start, so that an original in it may be missed.
-  bool may_miss_lost_events(const StoredShard& shard) const { return trimmed_through_ < shard.record.lost_through; }
+  // Returns whether an original may be missed, because the shard's lost range was neither published nor replaced by
+  // SurvivingIds at the start.
+  bool may_miss_lost_events(const StoredShard& shard) const {
+    const Timestamp read_through = surviving_ids_ ? surviving_ids_->get_complete_through() : Timestamp();
+    return std::max(trimmed_through_, read_through) < shard.record.lost_through;
+  }
   // Returns the end of the last lost range of this shard or the id owner, or the epoch.
   Timestamp get_lost_through(const StoredShard& shard) const {
     return std::max(owner_lost_through_, shard.record.lost_through);
@@ -94,6 +98,7 @@ class IdCheck {
   std::vector<CheckedId> ids_;
   ShardId storing_shard_;
   TrimPin pin_;
+  std::shared_ptr<const SurvivingIds> surviving_ids_;
   Timestamp trimmed_through_;    // The shard's, at the start.
   Timestamp published_through_;  // The highest trim point of the id tables that the check relies on.
   Timestamp expired_through_;

@@ -22,6 +22,15 @@ TrimPin StoryIds::pin_trim_point() {
   return pin_;
 }
 
+void StoryIds::load_surviving_ids(Session& session, const ShardRecord& record, Timestamp partition_clock) {
+  const bool is_due = record.shard.routes_by_writer && is_id_owner(record.shard) &&
+                      record.trimmed_through < record.lost_through &&
+                      has_publication_wait_ended(record, partition_clock) &&
+                      record.get_closed_through(partition_clock) >= record.lost_through;
+  if (!is_due || find_surviving_ids(record) || (surviving_ids_ && surviving_ids_->is_reading())) return;
+  surviving_ids_ = std::make_shared<SurvivingIds>(session, record);
+}
+
 void StoryIds::reserve_id(const IdEntry& entry) {
   table_.push_back(entry);
   table_.link_pending_entries();
@@ -86,6 +95,9 @@ void StoryIds::apply_shard_record(const ShardRecord& record, const PublishedIdsF
   // A merger may have read events of a lost range before the loss, and published them since.
   if (!record.has_ended())
     ranges_.at(record.shard.id).skip_through(std::min(record.trimmed_through, record.lost_through));
+
+  if (record.is_open() && is_id_owner(record.shard) && record.trimmed_through >= record.lost_through)
+    surviving_ids_.reset();
 
   const Timestamp published_through = std::max(record.trimmed_through, record.skipped_ids_through);
   if (published_through <= trim_point_) return;

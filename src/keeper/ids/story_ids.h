@@ -9,6 +9,7 @@
 #include "keeper/ids/id_table.h"
 #include "keeper/ids/published_ids.h"
 #include "keeper/ids/registration.h"
+#include "keeper/ids/surviving_ids.h"
 #include "keeper/state/shard_record.h"
 
 namespace storylog::keeper {
@@ -44,6 +45,15 @@ class StoryIds {
   // The highest ShardRecord::ids_expired_through. The leader raises it with its reservations, before they commit.
   Timestamp get_expired_through() const { return expired_through_; }
   void raise_expired_through(Timestamp time) { expired_through_ = std::max(expired_through_, time); }
+
+  // Starts to read them if `record` is an id owner that has waited in vain for the publication of its lost range.
+  void load_surviving_ids(Session& session, const ShardRecord& record, Timestamp partition_clock);
+  // Returns null unless they are complete through `record.lost_through`.
+  std::shared_ptr<const SurvivingIds> find_surviving_ids(const ShardRecord& record) const {
+    return surviving_ids_ && surviving_ids_->get_complete_through() >= std::max(record.lost_through, Timestamp(1ns))
+               ? surviving_ids_
+               : nullptr;
+  }
 
   // The leader reserves ids in the order in which it logs them.
   void reserve_id(const IdEntry& entry);
@@ -99,6 +109,7 @@ class StoryIds {
   TrimPin pin_;                        // Of `trim_point_`, or null.
   std::vector<TrimPin> earlier_pins_;  // Ascending.
   Timestamp expired_through_;
+  std::shared_ptr<const SurvivingIds> surviving_ids_;
   std::map<ShardId, Range> ranges_;  // Of the importing and open shards.
 };
 

@@ -91,7 +91,10 @@ ShardDescription ShardCommands::describe_shard(const ShardRecord& record) const 
     description.size_bytes = shard->index.get_record_bytes();
   }
   // Appends wait for the publication of a lost range, so it is due at once.
-  if (record.lost_range.end > record.trimmed_through) description.oldest_timestamp = record.story.created_at;
+  if (record.lost_range.end > record.trimmed_through) {
+    description.oldest_timestamp = record.story.created_at;
+    description.lost_range = record.lost_range;
+  }
   return description;
 }
 

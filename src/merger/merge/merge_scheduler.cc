@@ -40,6 +40,7 @@ void MergeScheduler::handle_report(const ReportShardsRequest& report) {
     if (!stories_.contains(shard.story.id)) new_stories_.insert(shard.story.id);
     StoryPlan& plan = stories_[shard.story.id].plan;
     plan.update_shard(shard, tiers_.get_monotonic_time(), report.merge_delay);
+    if (shard.lost_range.end != Timestamp()) changed_stories_.insert(shard.story.id);
     notify_keepers(shard.story.id, plan);
   }
 }
@@ -181,7 +182,7 @@ void MergeScheduler::handle_build_reply(BuildId build, const std::vector<Pending
       finish_build(build, {pending_ranges[index]}, {reply.outcomes[index]});
       continue;
     }
-    entry->second.plan.shorten_pending_range(pending_ranges[index].start, build, extent->end);
+    entry->second.plan.set_unconfirmed_extent(pending_ranges[index].start, build, *extent);
     stored_pending_ranges.push_back(pending_ranges[index]);
     stored_outcomes.push_back(reply.outcomes[index]);
     file = extent->file;

@@ -71,10 +71,12 @@ void StoryPlan::start_pending_range(const PendingRangeProposal& proposal, BuildI
   STORYLOG_CHECK(is_new && free_from <= proposal.start, "the range from {} is planned or published", proposal.start);
 }
 
-void StoryPlan::shorten_pending_range(Timestamp start, BuildId build, Timestamp end) {
-  const auto pending_range = pending_ranges_.find(start);
-  if (pending_range != pending_ranges_.end() && pending_range->second.build == build && end > start)
-    pending_range->second.end = std::min(pending_range->second.end, end);
+void StoryPlan::set_unconfirmed_extent(Timestamp start, BuildId build, const Extent& extent) {
+  const auto entry = pending_ranges_.find(start);
+  if (entry == pending_ranges_.end() || entry->second.build != build) return;
+  if (extent.start != start || extent.end <= start || extent.end > entry->second.end) return;
+  entry->second.end = extent.end;
+  entry->second.unconfirmed_extent = extent;
 }
 
 void StoryPlan::finish_pending_range(Timestamp start, BuildId build, const std::optional<Extent>& extent,
@@ -88,12 +90,25 @@ void StoryPlan::finish_pending_range(Timestamp start, BuildId build, const std::
   }
 }
 
+bool StoryPlan::was_read_before_loss(const Extent& extent) const {
+  return !extent.is_lost && std::ranges::any_of(shards_, [&](const auto& entry) {
+    const TimeRange& lost_range = entry.second.description.lost_range;
+    return extent.start < lost_range.end && lost_range.start < extent.end;
+  });
+}
+
 std::vector<Extent> StoryPlan::list_publishable_extents() const {
   std::vector<Extent> extents;
+  size_t publishable_count = 0;
   for (const auto& [start, pending_range] : pending_ranges_) {
-    if (!pending_range.extent || start != (extents.empty() ? merged_through_ : extents.back().end)) break;
-    extents.push_back(*pending_range.extent);
+    const std::optional<Extent>& extent =
+        pending_range.extent ? pending_range.extent : pending_range.unconfirmed_extent;
+    if (!extent || start != (extents.empty() ? merged_through_ : extents.back().end)) break;
+    const bool continues_confirmed_range = pending_range.extent && publishable_count == extents.size();
+    extents.push_back(*extent);
+    if (continues_confirmed_range || was_read_before_loss(*extent)) publishable_count = extents.size();
   }
+  extents.resize(publishable_count);
   return extents;
 }
 

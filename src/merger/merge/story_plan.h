@@ -49,13 +49,14 @@ class StoryPlan {
   // range.
   std::optional<PendingRangeProposal> propose_pending_range() const;
   void start_pending_range(const PendingRangeProposal& proposal, BuildId build);
-  // Lets the part from `end` on be proposed again, while the rest stays unfinished.
-  void shorten_pending_range(Timestamp start, BuildId build, Timestamp end);
+  // `extent` waits for tiers.archive_grace, so its range stays unfinished. The part after it is proposed again.
+  void set_unconfirmed_extent(Timestamp start, BuildId build, const Extent& extent);
   // Unless `extent` is a prefix of the pending range, the range is proposed again. Does nothing if the pending range
   // was dropped meanwhile.
   void finish_pending_range(Timestamp start, BuildId build, const std::optional<Extent>& extent, MonotonicTime now);
 
-  // Returns the built pending ranges that continue the watermark without a gap.
+  // Returns the built pending ranges that continue the watermark without a gap. Unconfirmed ones count up to the last
+  // that has events which the keepers have lost since, because the keepers would soon accept their ids again.
   std::vector<Extent> list_publishable_extents() const;
   void advance_watermark(Timestamp merged_through, Timestamp lost_through = {});
   Timestamp get_lost_through() const { return lost_through_; }
@@ -74,8 +75,10 @@ class StoryPlan {
     BuildId build;
     std::optional<Extent> extent;
     MonotonicTime built_at;
+    std::optional<Extent> unconfirmed_extent;
   };
 
+  bool was_read_before_loss(const Extent& extent) const;
   Timestamp get_mergeable_through() const;
   Duration get_merge_delay() const;
   Timestamp estimate_oldest_timestamp(Timestamp start) const;

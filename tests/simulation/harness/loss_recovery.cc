@@ -1,8 +1,6 @@
 // The phase of a Simulation that follows damage beyond the fault model.
 #include "core/coverage.h"
 #include "core/logging.h"
-#include "core/serialization.h"
-#include "metadata/keys.h"
 #include "simulation/harness/simulation.h"
 
 namespace storylog::simulation {
@@ -52,12 +50,6 @@ std::vector<StoryTime> list_superseded_events(const History& history) {
   return events;
 }
 
-bool routes_by_writer(Simulator& simulator, const std::string& story) {
-  const std::optional<KeyValue> entry = simulator.get_metadata().get_key(make_story_key(story));
-  return entry && std::ranges::any_of(deserialize_versioned<StoryRecord>(entry->value)->shards,
-                                      &ShardDescriptor::routes_by_writer);
-}
-
 }  // namespace
 
 Result<void> Simulation::recover_from_loss(int max_round_count) {
@@ -76,10 +68,6 @@ Result<void> Simulation::recover_from_loss(int max_round_count) {
     if (Result<void> reopened = operator_.reopen_partitions(kRecoveryTimeout); !reopened) return reopened;
     // Until then, no claim may be won twice.
     if (simulator_.get_time() < reopening_time + kRecoveryTimeout / 2) continue;
-    // A split story takes new caller-chosen ids only once mergers have published its lost range.
-    while (std::ranges::any_of(scenario_.stories, std::bind_front(routes_by_writer, std::ref(simulator_))) &&
-           std::ranges::count(cluster_.get_hosts(), std::optional(NodeRole::kMerger), &Host::role) < 2)
-      cluster_.start_host(NodeRole::kMerger);
     for (const std::string& story : scenario_.stories) operator_.accept_story_loss(story);
   }
   simulator_.run_for(2s);

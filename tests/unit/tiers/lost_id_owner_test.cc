@@ -1,0 +1,100 @@
+// A split story whose id owner loses its log while no merger can publish the lost range.
+#include "client/read/range_reader.h"
+#include "metadata/keys.h"
+#include "simulation/harness/cluster_operator.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+using TimestampsById = std::map<std::string, Timestamp>;
+
+class LostIdOwner : public TierCluster {
+ protected:
+  static constexpr size_t kIdCount = 30;
+
+  void start_split_story() {
+    scenario_.keeper_count = 8;
+    start_cluster();
+    ASSERT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+      session_->call_coordinator(ReshardStoryRequest{kStoryPath, 6}, 30s, callback);
+    }));
+    simulator_.run_for(2s);
+  }
+
+  // Each id has its own writer, so that all shards store some.
+  TimestampsById append_ids(size_t id_count) {
+    TimestampsById timestamps;
+    for (size_t index = 0; index < id_count; ++index) {
+      StoryWriter writer(*session_, kStoryPath, StoryWriterOptions{});
+      std::optional<AppendResult> result;
+      writer.append_event({.operation_id = fmt::format("id-{}", index)},
+                          [&](const AppendResult& appended) { result = appended; });
+      simulator_.run_until([&] { return result.has_value(); }, 10min);
+      if (result.value()) timestamps[result.value()->operation_id] = result.value()->timestamp;
+    }
+    return timestamps;
+  }
+
+  void lose_owner_partition() {
+    SimulatedMetadata& metadata = simulator_.get_metadata();
+    const auto story = deserialize_versioned<StoryRecord>(metadata.get_key(make_story_key(kStoryPath)).value().value);
+    const auto owner =
+        std::ranges::find_if(story->shards, [](const ShardDescriptor& shard) { return shard.hash_range.contains(0); });
+    const auto partition =
+        deserialize_versioned<PartitionRecord>(metadata.get_key(make_partition_key(owner->partition)).value().value);
+    for (const EpochMember& member : partition->epochs.back().members) {
+      SimulatedMachine& machine = cluster_->get_host(member.node.name).machine;
+      machine.cut_power();
+      machine.get_disk().wipe();
+    }
+    simulator_.run_for(3s);
+    ASSERT_TRUE(operator_.emplace(simulator_, *cluster_).reopen_partitions(1min));
+  }
+
+  TimestampsById read_surviving_events() {
+    RangeReader reader(*session_, layout_.story,
+                       {.start = layout_.story.created_at, .tier = Tier::kKeeper, .skip_lost = true});
+    TimestampsById timestamps;
+    while (true) {
+      const EventBatch batch = *wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
+      for (const Event& event : batch.events)
+        EXPECT_TRUE(timestamps.emplace(event.operation_id, event.timestamp).second) << event.operation_id;
+      if (batch.verdict) return timestamps;
+    }
+  }
+
+  std::optional<ClusterOperator> operator_;
+};
+
+TEST_F(LostIdOwner, AcceptsNewIdsAndFindsSurvivingOnesWithoutMergers) {
+  scenario_.merger_count = 0;
+  start_split_story();
+  ASSERT_EQ(append_ids(kIdCount).size(), kIdCount);
+  lose_owner_partition();
+  simulator_.run_for(36s);
+  const TimestampsById surviving_events = read_surviving_events();
+  ASSERT_GT(surviving_events.size(), 0);
+  const TimestampsById retries = append_ids(2 * kIdCount);
+  EXPECT_EQ(retries.size(), 2 * kIdCount);
+  EXPECT_TRUE(std::ranges::includes(retries, surviving_events));
+  EXPECT_EQ(read_surviving_events(), retries);
+}
+
+TEST_F(LostIdOwner, FindsLostEventsInAnUploadThatIsInItsGracePeriod) {
+  scenario_.merger_count = 1;
+  options_.archive_grace = 1h;
+  start_split_story();
+  const TimestampsById originals = append_ids(kIdCount);
+  ASSERT_EQ(originals.size(), kIdCount);
+  simulator_.run_for(3s);
+  ASSERT_EQ(get_catalog_record().merged_through, Timestamp());
+  lose_owner_partition();
+  simulator_.run_for(36s);
+  const TimestampsById retries = append_ids(2 * kIdCount);
+  EXPECT_EQ(retries.size(), 2 * kIdCount);
+  EXPECT_TRUE(std::ranges::includes(retries, originals));
+}
+
+}  // namespace
+}  // namespace storylog::simulation
