@@ -15,13 +15,16 @@ struct MergerOptions {
   Duration archive_grace = 2min;
   Duration repair_after = 30s;
   Duration collect_interval = 1min;
-  Duration scrub_interval = 1h;
+  Duration scrub_interval{};  // Zero is automatic; see scrub_pace.h.
   uint64_t thread_count = 4;
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t read_slice_bytes = kMiB;
   // A story's id index is divided once its filters are too large to load into a keeper. Only tests change these two.
   uint64_t min_sliced_id_count = uint64_t{1} << 26;
   uint64_t ids_per_second_per_slice = 25'000;
+
+  // Of a merger's own files, whose reads cost no archive traffic.
+  Duration get_local_scrub_interval() const { return scrub_interval > 0s && scrub_interval < 1h ? scrub_interval : 1h; }
 
   std::vector<Setting> list_settings() {
     return {
@@ -37,8 +40,8 @@ struct MergerOptions {
         {"tiers.collect_interval", &collect_interval, "Interval between searches for expired and superseded files",
          "100ms..365d"},
         {"tiers.scrub_interval", &scrub_interval,
-         "Interval at which a merger verifies each of its files, and starts on its share of the archive",
-         "100ms..365d"},
+         "Time in which the mergers read the whole archive once; with 0s, it grows with the archive from 1h to 365d",
+         "0s..3650d"},
         {"merger.thread_count", &thread_count, "Threads for compression, and as many for decompression", "1..64"},
         {"merger.read_slice_bytes", &read_slice_bytes,
          "Minimum size of the slices that a client fetches from several mergers at once", "1..1TiB"},

@@ -40,8 +40,8 @@ class ObjectStore {
     return {};
   }
 
-  // On success the object was verified against `content`, and the store claims that it is durable. Some servers lose
-  // or truncate it nevertheless if their power fails soon afterwards.
+  // On success the store claims that the object is durable. Some servers lose or truncate it nevertheless if their
+  // power fails soon afterwards, so a caller reads it back later, before it deletes the source.
   virtual Result<void> put_object(const std::string& key, std::string_view content) = 0;
   // Returns exactly `size_bytes`, or kDataLoss if the object is shorter.
   virtual Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) = 0;

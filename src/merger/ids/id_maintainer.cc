@@ -34,7 +34,7 @@ void IdMaintainer::run_maintenance() {
   const std::vector<NodeStatus> previous = std::exchange(eligible_holders_, list_eligible_id_holders(tiers_));
   if (!std::ranges::equal(previous, eligible_holders_, {}, get_disk, get_disk)) next_sweep_time_ = now;
   if (now >= next_sweep_time_ && !std::exchange(is_sweeping_, true)) {
-    next_sweep_time_ = now + tiers_.options.scrub_interval;
+    next_sweep_time_ = now + tiers_.options.get_local_scrub_interval();
     tiers_.metadata.list_keys(std::string(kStoryPathPrefix), [this](const Result<KeyListing>& story_paths) {
       story_paths ? sweep_stories(*story_paths) : finish_sweep(story_paths.error());
     });

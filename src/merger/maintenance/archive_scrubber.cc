@@ -1,7 +1,10 @@
 #include "merger/maintenance/archive_scrubber.h"
 
+#include <numeric>
+
 #include "core/logging.h"
 #include "merger/catalog/expiry.h"
+#include "merger/maintenance/scrub_pace.h"
 #include "metadata/keys.h"
 #include "runtime/files.h"
 #include "storage/segment/sealed_record.h"
@@ -10,7 +13,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kMinCheckInterval = 50ms;
-constexpr double kScrubbedBytesPerSecond = 8 * kMiB;
+constexpr double kUrgentBytesPerSecond = 8 * kMiB;
 constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kFirstPassDelay = 10s;
 constexpr Duration kRecheckInterval = 2s;
@@ -64,35 +67,60 @@ void ArchiveScrubber::run_next_check() {
   const bool can_read =
       (!tiers_.archive.is_configured() || tiers_.archive.get_status()) && tiers_.directory.is_live(tiers_.self.disk);
   if (can_read && pass_checks_.empty() && now >= next_pass_time_) return start_pass();
-  is_turn_of_pass_ = urgent_checks_.empty() || (!is_turn_of_pass_ && !pass_checks_.empty());
+  const Duration pass_delay = pass_checks_.empty() ? kIdleInterval : next_pass_check_time_ - now;
+  is_turn_of_pass_ = pass_delay <= 0s && (urgent_checks_.empty() || !is_turn_of_pass_);
   Checks& queue = is_turn_of_pass_ ? pass_checks_ : urgent_checks_;
-  if (!can_read || queue.empty()) return timer_->start(kIdleInterval, [this] { run_next_check(); });
+  if (!can_read || queue.empty())
+    return timer_->start(can_read ? std::min(pass_delay, kIdleInterval) : kIdleInterval, [this] { run_next_check(); });
+  check_start_time_ = now;
   const Check check = std::move(queue.front());
   queue.pop_front();
   if (is_turn_of_pass_) {
     state_.story = check.story;
     state_.verified_through = check.extent ? check.extent->start : check.start;
     has_new_position_ = true;
+    if (check.extent && check.extent->level == 0 && check.failure_count == 0)
+      next_pass_check_time_ = now + compute_scrub_delay(check.time_budget, check.extent->bytes.size_bytes);
   }
   run_check(check, queue);
 }
 
-// The first pass after a restart continues at the saved position, and wraps around.
 void ArchiveScrubber::start_pass() {
+  check_start_time_ = tiers_.get_monotonic_time();
   tiers_.metadata.list_keys(std::string(kStoryPathPrefix), [this](const Result<KeyListing>& listing) {
-    next_pass_time_ = tiers_.get_monotonic_time() + (listing ? tiers_.options.scrub_interval : kFirstPassDelay);
+    next_pass_time_ = tiers_.get_monotonic_time() + kFirstPassDelay;
     if (!listing) return finish_check();
-    Checks earlier_checks;
+    std::set<StoryId> stories;
     for (const KeyValue& entry : listing->entries) {
       const StoryId story = parse_story_id_suffix(entry.key);
-      if (!tiers_.directory.is_assigned_to_self(story.value)) continue;
-      const Timestamp split = story == state_.story ? state_.verified_through : Timestamp();
-      (story < state_.story ? earlier_checks : pass_checks_).push_back({story, split});
-      if (split != Timestamp()) earlier_checks.push_back({story, {}, split});
+      if (tiers_.directory.is_assigned_to_self(story.value)) stories.insert(story);
     }
-    pass_checks_.insert(pass_checks_.end(), earlier_checks.begin(), earlier_checks.end());
-    finish_check();
+    tiers_.catalog.read_records(stories, Freshness::kCurrent,
+                                std::bind_front(&ArchiveScrubber::plan_pass, this, stories));
   });
+}
+
+// The first pass after a restart continues at the saved position, and wraps around.
+void ArchiveScrubber::plan_pass(const std::set<StoryId>& stories, const CatalogRecords& records) {
+  if (!std::exchange(is_first_pass_, false)) state_.story = {};
+  Checks earlier_checks;
+  for (const StoryId story : stories) {
+    const Timestamp split = story == state_.story ? state_.verified_through : Timestamp();
+    (story < state_.story ? earlier_checks : pass_checks_).push_back({story, split});
+    if (split != Timestamp()) earlier_checks.push_back({story, {}, split});
+  }
+  pass_checks_.insert(pass_checks_.end(), earlier_checks.begin(), earlier_checks.end());
+  std::vector<double> weights(pass_checks_.size());
+  std::ranges::transform(pass_checks_, weights.begin(), [&](const Check& check) {
+    if (!records.contains(check.story)) return 0.0;
+    const std::vector<double> sizes = estimate_scrubbed_bytes(records.at(check.story)->extents, check.start, check.end);
+    return std::accumulate(sizes.begin(), sizes.end(), 0.0);
+  });
+  const Duration configured_interval = tiers_.options.scrub_interval;
+  const std::vector<Duration> time_budgets = divide_duration(get_max_pass_duration(configured_interval), weights);
+  for (size_t index = 0; index < weights.size(); ++index) pass_checks_[index].time_budget = time_budgets[index];
+  next_pass_time_ = tiers_.get_monotonic_time() + get_min_pass_interval(configured_interval);
+  finish_check();
 }
 
 void ArchiveScrubber::run_check(const Check& check, Checks& queue) {
@@ -118,10 +146,12 @@ void ArchiveScrubber::run_check(const Check& check, Checks& queue) {
 void ArchiveScrubber::expand_check(const Check& check, const std::vector<Extent>& extents, Checks& queue) {
   const CatalogRecordPointer record = tiers_.catalog.find_cached_record(check.story);
   const Timestamp start = std::max(check.start, record ? record->expired_through : Timestamp());
+  const std::vector<Duration> time_budgets =
+      divide_duration(check.time_budget, estimate_scrubbed_bytes(extents, start, check.end));
   for (size_t index = extents.size(); index-- > 0;) {
     const Extent& extent = extents[index];
     if (extent.file && extent.end > start && extent.start < check.end) {
-      queue.push_front({check.story, start, check.end, extent});
+      queue.push_front({check.story, start, check.end, extent, 0, time_budgets[index]});
     }
   }
 }
@@ -208,9 +238,10 @@ void ArchiveScrubber::set_read_failure(const SegmentFileEntry& entry, const std:
 }
 
 void ArchiveScrubber::finish_check(uint64_t read_bytes) {
-  const auto transfer_time =
-      std::chrono::round<Duration>(1s * (static_cast<double>(read_bytes) / kScrubbedBytesPerSecond));
-  timer_->start(std::max(kMinCheckInterval, transfer_time), [this] { run_next_check(); });
+  const auto urgent_bytes = static_cast<double>(is_turn_of_pass_ ? 0 : read_bytes);
+  const auto transfer_time = std::chrono::round<Duration>(1s * (urgent_bytes / kUrgentBytesPerSecond));
+  const MonotonicTime next_check_time = check_start_time_ + std::max(kMinCheckInterval, transfer_time);
+  timer_->start(std::max(0ns, next_check_time - tiers_.get_monotonic_time()), [this] { run_next_check(); });
 }
 
 void ArchiveScrubber::save_state() {

@@ -26,8 +26,8 @@ struct ArchiveScrubState {
   STORYLOG_FIELDS((1, story), (2, verified_through), (3, losses))
 };
 
-// Verifies the archived extents of this merger's share of the stories, one at a time and at a bounded rate, and reports
-// those that have no intact copy. It walks the catalog and not the archive, so it also finds objects that are missing.
+// Verifies the archived extents of this merger's share of the stories, once in each scrub interval, and reports those
+// that have no intact copy. It walks the catalog and not the archive, so it also finds objects that are missing.
 // It includes the merged extents, since no holder reports a file that all of its holders have lost.
 // A loss, or any other error that outlasts the retries, is reported until the extent is readable again or obsolete.
 class ArchiveScrubber {
@@ -46,6 +46,7 @@ class ArchiveScrubber {
     Timestamp end = Timestamp::max();
     std::optional<Extent> extent;
     int failure_count = 0;
+    Duration time_budget{};  // Its share of the pass's interval.
   };
   struct ReadFailure {
     SegmentFileEntry entry;
@@ -55,6 +56,7 @@ class ArchiveScrubber {
 
   void run_next_check();
   void start_pass();
+  void plan_pass(const std::set<StoryId>& stories, const CatalogRecords& records);
   void run_check(const Check& check, Checks& queue);
   void expand_check(const Check& check, const std::vector<Extent>& extents, Checks& queue);
   void handle_result(Check check, const Result<void>& result, Checks& queue);
@@ -74,11 +76,14 @@ class ArchiveScrubber {
   std::vector<ReadFailure> read_failures_;  // Of the extents that are neither verified nor known to be lost.
   Checks pass_checks_;
   Checks urgent_checks_;  // They alternate with those of the pass.
+  bool is_first_pass_ = true;
   bool is_turn_of_pass_ = false;
   bool has_new_losses_ = false;  // Or fewer than were saved.
   bool has_new_position_ = false;
   bool is_saving_ = false;
+  MonotonicTime check_start_time_;
   MonotonicTime next_pass_time_;
+  MonotonicTime next_pass_check_time_;
   MonotonicTime next_recheck_time_;
   MonotonicTime next_save_time_;
   std::unique_ptr<Timer> timer_;

@@ -42,7 +42,7 @@ void CopyVerifier::scrub_next_file() {
   const auto& files = tiers_.local_files.get_files();
   if (is_scrubbing_ || files.empty()) return;
   const auto oldest = std::ranges::min_element(files, {}, [](const auto& entry) { return entry.second.scrubbed_at; });
-  if (tiers_.get_monotonic_time() - oldest->second.scrubbed_at < tiers_.options.scrub_interval) return;
+  if (tiers_.get_monotonic_time() - oldest->second.scrubbed_at < tiers_.options.get_local_scrub_interval()) return;
   tiers_.local_files.find_file(oldest->first)->scrubbed_at = tiers_.get_monotonic_time();
   is_scrubbing_ = true;
   verify_file(oldest->first, [this] { is_scrubbing_ = false; });

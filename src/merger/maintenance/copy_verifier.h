@@ -21,7 +21,7 @@ class CopyVerifier {
 
   void verify_file(SegmentFileId id, const Task& on_done);
   void verify_files();
-  // Verifies each file again every tiers.scrub_interval.
+  // Verifies each file again after MergerOptions::get_local_scrub_interval.
   void scrub_next_file();
   void check_directory(const HealthChecks::ProblemsCallback& callback);
   void check_holders(const HealthChecks::ProblemsCallback& callback);

@@ -91,7 +91,8 @@ MaintenancePolicy::Files MaintenancePolicy::select_for_rewrite(const Files& file
 MaintenancePolicy::Files MaintenancePolicy::select_for_compaction(const Files& files) const {
   // The minimum age keeps frequent deletions from rewriting a file again and again.
   Files purged = filter_files(files, [this](const LocalFile& file) {
-    return file.has_deleted_story && tiers_.get_monotonic_time() - file.opened_at >= tiers_.options.scrub_interval;
+    return file.has_deleted_story &&
+           tiers_.get_monotonic_time() - file.opened_at >= tiers_.options.get_local_scrub_interval();
   });
   if (!purged.empty()) return purged;
   // Joining only files of one generation copies each byte a logarithmic number of times.

@@ -1,10 +1,8 @@
 #include "storage/object_store/directory_object_store.h"
 
-#include <algorithm>
 #include <atomic>
 
 #include "core/format.h"
-#include "core/units.h"
 #include "storage/object_keys.h"
 #include "storage/object_store/shared_path_reader.h"
 
@@ -16,17 +14,6 @@ std::string get_parent_path(const std::string& path) { return path.substr(0, pat
 template <typename T>
 bool is_not_found(const Result<T>& result) {
   return !result && result.error().code == ErrorCode::kNotFound;
-}
-
-Result<void> verify_content(File& file, const std::string& path, std::string_view content) {
-  std::string part;
-  for (size_t offset = 0; offset < content.size(); offset += part.size()) {
-    part.resize(std::min(kMiB, content.size() - offset));
-    if (!file.read(offset, part) || part != content.substr(offset, part.size())) {
-      return make_error(ErrorCode::kUnavailable, "path={} does not hold the written bytes at offset={}", path, offset);
-    }
-  }
-  return {};
 }
 
 class DirectoryObjectStore final : public ObjectStore {
@@ -44,7 +31,8 @@ class DirectoryObjectStore final : public ObjectStore {
   Result<void> put_object(const std::string& key, std::string_view content) override {
     const std::string path = get_path(key);
     const std::string directory = get_parent_path(path);
-    const std::string temporary_path = fmt::format("{}.{:x}-{}{}", path, instance_id_, ++put_count_, kTemporaryKeySuffix);
+    const std::string temporary_path =
+        fmt::format("{}.{:x}-{}{}", path, instance_id_, ++put_count_, kTemporaryKeySuffix);
     Result<void> result = file_system_.create_directories(directory);
     if (result) result = write_file(temporary_path, content);
     if (result) result = file_system_.rename_file(temporary_path, path);
@@ -111,9 +99,7 @@ class DirectoryObjectStore final : public ObjectStore {
 
   Result<void> write_file(const std::string& path, std::string_view content) {
     const Result<std::shared_ptr<File>> file = file_system_.open_file(path, OpenMode::kTruncate);
-    if (!file) return file.error();
-    const Result<void> result = (*file)->write_paced(0, content);
-    return result ? verify_content(**file, path, content) : result;
+    return file ? (*file)->write_paced(0, content) : file.error();
   }
 
   FileSystem& file_system_;

@@ -1,0 +1,49 @@
+// The bytes that mergers read from the archive without a reader.
+#include "unit/tiers/archive_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+class ArchiveTraffic : public ArchiveCluster {
+ protected:
+  static constexpr size_t kPayloadBytes = 512 * kKiB;
+  static constexpr size_t kEventCount = 40;
+
+  // Each event is incompressible, and gets its own object.
+  void archive_events() {
+    options_.archive_after = 10ms;
+    options_.collect_interval = MergerOptions().collect_interval;
+    start_cluster();
+    for (size_t index = 0; index < kEventCount; ++index) {
+      std::string payload;
+      while (payload.size() < kPayloadBytes) payload += view_bytes(session_->get_runtime().generate_random());
+      writer_->append_event({payload}, [this](const AppendResult& result) { end_ = result->timestamp + 1ns; });
+      simulator_.run_for(1s);
+    }
+    wait_until_confirmed();
+  }
+
+  double count_reads_per_byte() const {
+    return static_cast<double>(store_.get_read_bytes()) / kPayloadBytes / kEventCount;
+  }
+};
+
+TEST_F(ArchiveTraffic, EachUploadIsReadBackOnce) {
+  options_.archive_grace = MergerOptions().archive_grace;
+  archive_events();
+  EXPECT_NEAR(count_reads_per_byte(), 1.1, 0.1);
+}
+
+TEST_F(ArchiveTraffic, ScrubSpreadsOnePassOverItsInterval) {
+  options_.scrub_interval = 1min;
+  archive_events();
+  simulator_.run_for(options_.scrub_interval);
+  for (int quarter = 0; quarter < 4; ++quarter) {
+    const double initial_count = count_reads_per_byte();
+    simulator_.run_for(options_.scrub_interval / 4);
+    EXPECT_NEAR(count_reads_per_byte() - initial_count, 0.25, 0.06) << "quarter=" << quarter;
+  }
+}
+
+}  // namespace
+}  // namespace storylog::simulation
