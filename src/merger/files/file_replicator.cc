@@ -14,7 +14,7 @@ constexpr int kMaxUploadCopyAttemptCount = 4;
 
 struct FileReplicator::Transfer {
   SharedBytes content;
-  SharedBytes trailer;
+  SharedBytes last_part;  // The trailer, or all of a small file.
   SegmentFileTable table;
   MergerOperation operation = MergerOperation::kStore;
   std::map<DiskId, IncarnationId> partners;  // By holder.
@@ -90,6 +90,11 @@ void FileReplicator::send_upload_copies(const EncodedFile& file, const Callback<
 void FileReplicator::send_file(const std::shared_ptr<Transfer>& transfer, const std::vector<NodeRecord>& holders,
                                Task on_done) {
   transfer->id = context_.runtime.generate_random();
+  if (transfer->content.size() <= kMaxWholeFileBytes &&
+      transfer->content.size() + transfer->last_part.size() <= kMaxFileTransferBytes) {
+    transfer->last_part = SharedBytes(std::string(transfer->content.view()).append(transfer->last_part.view()));
+    transfer->content = {};
+  }
   run_concurrent_loop(
       context_.runtime, holders.size(), holders.size(),
       [=, this](size_t index, const Task& on_sent) { send_parts(transfer, holders[index], 0, on_sent); },
@@ -127,7 +132,7 @@ void FileReplicator::send_parts(const std::shared_ptr<Transfer>& transfer, const
                                transfer->uploaders};
   request.transfer_id = transfer->id;
   const SharedBytes part =
-      request.is_last ? transfer->trailer : transfer->content.substr(offset, kMaxFileTransferBytes);
+      request.is_last ? transfer->last_part : transfer->content.substr(offset, kMaxFileTransferBytes);
   const auto on_written = [=, this, is_last = request.is_last](const Result<void>& written) {
     if (written && !is_last) return send_parts(transfer, holder, offset + part.size(), on_done);
     // The holder's copy of a source file is missing or damaged, so it needs all bytes.

@@ -4,6 +4,7 @@
 #include "core/logging.h"
 #include "merger/files/reused_ranges.h"
 #include "metadata/machine.h"
+#include "storage/segment/sealed_record.h"
 
 namespace storylog {
 namespace {
@@ -12,6 +13,8 @@ constexpr size_t kDiskThreadCount = 4;
 // Above both limits, reads would finish after their callers have timed out and added retries to the queue.
 constexpr size_t kMaxPendingReadCount = 64;
 constexpr Duration kMaxReadDelay = 1s;
+constexpr size_t kCacheBytes = 32 * kMiB;
+constexpr size_t kCacheEntryOverheadBytes = 200;
 constexpr Duration kTableRetryDelay = 5s;
 constexpr Duration kTransferTimeout = 1min;
 constexpr uint64_t kLowSpaceReserveMultiple = 4;
@@ -20,6 +23,15 @@ constexpr uint64_t kMaxUploadReserveBytes = 64 * kMiB;
 
 PartialFile get_partial_file(const WriteFilePartRequest& request) { return {request.file, request.transfer_id}; }
 
+Result<std::string> copy_ranges(const std::string& content, const std::vector<ByteRange>& ranges) {
+  return read_byte_ranges(ranges, [&](ByteRange range) -> Result<std::string> {
+    if (range.offset <= content.size() && range.size_bytes <= content.size() - range.offset)
+      return content.substr(range.offset, range.size_bytes);
+    return make_error(ErrorCode::kDataLoss, "offset={} size_bytes={} exceeds the file's {} bytes", range.offset,
+                      range.size_bytes, content.size());
+  });
+}
+
 }  // namespace
 
 LocalFileStore::LocalFileStore(const MergerContext& context, const MergerDirectory& mergers)
@@ -27,6 +39,7 @@ LocalFileStore::LocalFileStore(const MergerContext& context, const MergerDirecto
       mergers_(mergers),
       directory_(context.runtime.get_file_system(), context.data_directory + "/segments"),
       upload_directory_(context.runtime.get_file_system(), context.data_directory + "/uploads"),
+      small_files_(kCacheBytes),
       poll_timer_(context.runtime, 250ms, [this] { poll_disk(); }),
       read_pool_(context.runtime.create_worker_pool("segment-read", kDiskThreadCount)),
       write_pool_(context.runtime.create_worker_pool("segment-write", kDiskThreadCount)),
@@ -65,6 +78,38 @@ Duration LocalFileStore::get_write_delay() const {
 
 void LocalFileStore::read_ranges(SegmentFileId file, std::vector<ByteRange> ranges,
                                  const Callback<std::string>& callback) {
+  LocalFile* local_file = find_file(file);
+  if (local_file == nullptr || local_file->table.content_size_bytes > kMaxWholeFileBytes)
+    return read_from_disk(file, std::move(ranges), callback);
+  const std::string* content = small_files_.find(file);
+  if (content == nullptr) return read_small_file(local_file->table, ranges, callback);
+  // This read cannot find damage on the disk, so it makes the file due for a scrub.
+  local_file->scrubbed_at =
+      std::min(local_file->scrubbed_at, context_.get_monotonic_time() - context_.options.get_local_scrub_interval());
+  post_result(context_.runtime, callback, copy_ranges(*content, ranges));
+}
+
+void LocalFileStore::read_small_file(const SegmentFileTable& table, const std::vector<ByteRange>& ranges,
+                                     const Callback<std::string>& callback) {
+  const SegmentFileId file = table.file;
+  const auto load_content = [this, file, size_bytes = table.content_size_bytes,
+                             checksum = table.content_checksum](const Callback<std::string>& on_loaded) {
+    read_from_disk(file, {{0, size_bytes}}, [=, this](const Result<std::string>& content) {
+      const Result<void> valid = content ? verify_checksum("segment file", *content, checksum) : content.error();
+      if (!valid) return on_loaded(valid.error());
+      if (files_.contains(file)) small_files_.insert(file, *content, size_bytes + kCacheEntryOverheadBytes);
+      on_loaded(content);
+    });
+  };
+  small_file_reads_.join_request(file, load_content, [=, this](const Result<std::string>& content) {
+    if (content) return callback(copy_ranges(*content, ranges));
+    // The ranges may be intact in a damaged file.
+    content.error().code == ErrorCode::kDataLoss ? read_from_disk(file, ranges, callback) : callback(content.error());
+  });
+}
+
+void LocalFileStore::read_from_disk(SegmentFileId file, std::vector<ByteRange> ranges,
+                                    const Callback<std::string>& callback) {
   UploadCopy* copy = find_upload_copy(file);
   if (copy != nullptr) copy->is_suspect = true;
   const MonotonicTime now = context_.get_monotonic_time();
@@ -93,6 +138,7 @@ void LocalFileStore::list_stored_files(const Callback<std::vector<SegmentFileId>
 void LocalFileStore::remove_file(SegmentFileId file) {
   files_.erase(file);
   unreadable_files_.erase(file);
+  small_files_.erase(file);
   write_pool_->submit_job([this, file] { directory_.remove_file(file); }, [] {});
 }
 
@@ -198,10 +244,18 @@ Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uin
 
 Result<void> LocalFileStore::store_part(const WriteFilePartRequest& request, std::string_view attachment) const {
   const SegmentDirectory& directory = get_directory(request.is_upload_copy);
-  if (request.reused_ranges.empty()) return directory.write_part(get_partial_file(request), request.offset, attachment);
-  STORYLOG_COVER("merger.ranges_reused");
-  const Result<std::string> part = assemble_file_part(request, attachment, directory_);
-  return part ? directory.write_part(get_partial_file(request), request.offset, *part) : part.error();
+  const PartialFile partial = get_partial_file(request);
+  Result<void> written;
+  if (request.reused_ranges.empty()) {
+    written = directory.write_part(partial, request.offset, attachment);
+  } else {
+    STORYLOG_COVER("merger.ranges_reused");
+    const Result<std::string> part = assemble_file_part(request, attachment, directory_);
+    written = part ? directory.write_part(partial, request.offset, *part) : part.error();
+  }
+  // After a failure of its reused ranges, the transfer starts again.
+  if (!written && request.is_upload_copy) directory.remove_parts(partial);
+  return written;
 }
 
 void LocalFileStore::write_part(const WriteFilePartRequest& request, const SharedBytes& attachment,
@@ -215,20 +269,22 @@ void LocalFileStore::write_part(const WriteFilePartRequest& request, const Share
   if (has_copy && last_part_times_.erase(partial) > 0)
     write_pool_->submit_job([this, partial] { upload_directory_.remove_parts(partial); }, [] {});
   if (!admitted || has_copy) return post_result(context_.runtime, callback, admitted);
-  const auto write_bytes = [=, this] {
-    Result<void> written = store_part(request, attachment.view());
-    // After a failure of its reused ranges, the transfer starts again.
-    if (!written && request.is_upload_copy) upload_directory_.remove_parts(partial);
-    return written;
-  };
   const auto finish_write = [this, callback, start_time = write_start_times_.insert(context_.get_monotonic_time())](
                                 const Result<void>& result) {
     write_start_times_.erase(start_time);
     callback(result);
   };
-  write_pool_->compute_result(write_bytes, [=, this](const Result<void>& written) {
-    if (written && request.is_last) return commit_file(request, finish_write);
-    finish_write(written);
+  if (!request.is_last)
+    return write_pool_->compute_result([=, this] { return store_part(request, attachment.view()); }, finish_write);
+  STORYLOG_COVER("merger.copy_received");
+  const auto store_and_commit = [=, this] {
+    const Result<void> written = store_part(request, attachment.view());
+    return written ? commit_file(request) : written.error();
+  };
+  write_pool_->compute_result(store_and_commit, [=, this](Result<SegmentFileTable> table) {
+    if (!table) return finish_write(table.error());
+    add_committed_file(request, std::move(*table), attachment.view());
+    finish_write({});
   });
 }
 
@@ -238,31 +294,31 @@ void LocalFileStore::restart_grace_period(UploadCopy& copy, const WriteFilePartR
   for (const DiskId uploader : request.uploaders) copy.uploaders[uploader] = copy.grace_start;
 }
 
-void LocalFileStore::commit_file(const WriteFilePartRequest& request, const Callback<void>& callback) {
-  STORYLOG_COVER("merger.copy_written");
-  const auto on_committed = [=, this](Result<SegmentFileTable> table) {
-    if (!table) return callback(table.error());
-    STORYLOG_COVER("merger.copy_synced");
-    last_part_times_.erase(get_partial_file(request));
-    if (request.is_upload_copy) {
-      UploadCopy& copy = upload_copies_[request.file];
-      copy.checked_at = context_.get_monotonic_time();
-      copy.is_verified = true;
-      restart_grace_period(copy, request);
-    } else {
-      add_file(std::move(*table));
-      files_.at(request.file).is_verified = true;
-    }
-    callback({});
-  };
-  const auto commit_parts = [this, partial = get_partial_file(request), is_upload_copy = request.is_upload_copy] {
-    Result<SegmentFileTable> table = get_directory(is_upload_copy).commit_file(partial);
-    // Only a fault makes a merger read an upload copy, which would displace the merged files from the page cache.
-    if (is_upload_copy)
-      table ? upload_directory_.evict_cached_pages(partial.file) : upload_directory_.remove_parts(partial);
-    return table;
-  };
-  write_pool_->compute_result(commit_parts, on_committed);
+Result<SegmentFileTable> LocalFileStore::commit_file(const WriteFilePartRequest& request) const {
+  const SegmentDirectory& directory = get_directory(request.is_upload_copy);
+  const PartialFile partial = get_partial_file(request);
+  Result<SegmentFileTable> table = directory.commit_file(partial);
+  // Only a fault makes a merger read an upload copy, which would displace the merged files from the page cache.
+  if (request.is_upload_copy) table ? directory.evict_cached_pages(request.file) : directory.remove_parts(partial);
+  return table;
+}
+
+void LocalFileStore::add_committed_file(const WriteFilePartRequest& request, SegmentFileTable table,
+                                        std::string_view attachment) {
+  STORYLOG_COVER("merger.copy_synced");
+  last_part_times_.erase(get_partial_file(request));
+  if (request.is_upload_copy) {
+    UploadCopy& copy = upload_copies_[request.file];
+    copy.checked_at = context_.get_monotonic_time();
+    copy.is_verified = true;
+    return restart_grace_period(copy, request);
+  }
+  const uint64_t size_bytes = table.content_size_bytes;
+  if (request.offset == 0 && request.reused_ranges.empty() && size_bytes <= kMaxWholeFileBytes)
+    small_files_.insert(request.file, std::string(attachment.substr(0, size_bytes)),
+                        size_bytes + kCacheEntryOverheadBytes);
+  add_file(std::move(table));
+  files_.at(request.file).is_verified = true;
 }
 
 void LocalFileStore::serve_ranges(const ReadFileRangesRequest& request, const Responder<EmptyReply>& responder) {

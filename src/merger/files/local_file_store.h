@@ -5,13 +5,19 @@
 #include <set>
 #include <vector>
 
+#include "core/lru_cache.h"
 #include "merger/files/archive.h"
 #include "merger/files/segment_directory.h"
 #include "merger/merger_directory.h"
 #include "runtime/periodic_timer.h"
+#include "runtime/request_coalescer.h"
 #include "schema/merger_peer_messages.h"
 
 namespace storylog {
+
+// Up to this content size, the number of disk jobs decides what a file costs. Such a file is therefore written in one
+// part, and is read and cached whole, so that its segments share one read.
+constexpr uint64_t kMaxWholeFileBytes = 256 * kKiB;
 
 struct LocalFile {
   SegmentFileTable table;          // Without the entries that are known to be obsolete.
@@ -85,7 +91,11 @@ class LocalFileStore {
     return is_upload_copy ? upload_directory_ : directory_;
   }
   void restart_grace_period(UploadCopy& copy, const WriteFilePartRequest& request) const;
-  void commit_file(const WriteFilePartRequest& request, const Callback<void>& callback);
+  Result<SegmentFileTable> commit_file(const WriteFilePartRequest& request) const;  // Blocks.
+  void add_committed_file(const WriteFilePartRequest& request, SegmentFileTable table, std::string_view attachment);
+  void read_small_file(const SegmentFileTable& table, const std::vector<ByteRange>& ranges,
+                       const Callback<std::string>& callback);
+  void read_from_disk(SegmentFileId file, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
   void serve_ranges(const ReadFileRangesRequest& request, const Responder<EmptyReply>& responder);
   void poll_disk();
 
@@ -95,10 +105,12 @@ class LocalFileStore {
   const SegmentDirectory upload_directory_;
   std::map<SegmentFileId, UploadCopy> upload_copies_;
   std::map<SegmentFileId, LocalFile> files_;
-  std::set<SegmentFileId> unreadable_files_;                // An I/O error prevents loading their tables.
+  std::set<SegmentFileId> unreadable_files_;  // An I/O error prevents loading their tables.
   std::map<PartialFile, MonotonicTime> last_part_times_;
-  std::multiset<MonotonicTime> read_start_times_;           // Of the unfinished calls of read_ranges.
-  std::multiset<MonotonicTime> write_start_times_;          // Likewise for write_part.
+  std::multiset<MonotonicTime> read_start_times_;     // Of the unfinished calls of read_from_disk.
+  std::multiset<MonotonicTime> write_start_times_;    // Likewise for write_part.
+  LruCache<SegmentFileId, std::string> small_files_;  // Their verified content.
+  RequestCoalescer<SegmentFileId, std::string> small_file_reads_;
   uint64_t available_bytes_ = UINT64_MAX;
   bool is_polling_disk_ = false;
   PeriodicTimer poll_timer_;

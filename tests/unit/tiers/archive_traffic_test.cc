@@ -15,10 +15,8 @@ class ArchiveTraffic : public ArchiveCluster {
     options_.collect_interval = MergerOptions().collect_interval;
     start_cluster();
     for (size_t index = 0; index < kEventCount; ++index) {
-      std::string payload;
-      while (payload.size() < kPayloadBytes) payload += view_bytes(session_->get_runtime().generate_random());
-      writer_->append_event({payload}, [this](const AppendResult& result) { end_ = result->timestamp + 1ns; });
-      simulator_.run_for(1s);
+      append_events(1, kPayloadBytes, false);
+      wait_until_archived();
     }
     wait_until_confirmed();
   }

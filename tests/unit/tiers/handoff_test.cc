@@ -202,7 +202,7 @@ TEST_P(HandoffStep, PausedOwnerIsReplacedAndResumesHarmlessly) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, HandoffStep,
-                         testing::Values("pending_ranges_read", "copy_written", "copy_synced", "publish_started",
+                         testing::Values("pending_ranges_read", "copy_received", "copy_synced", "publish_started",
                                          "publish_finished", "trim_sent", "move_sources_read", "move_stored",
                                          "file_discarded"),
                          [](const auto& info) { return std::string(info.param); });

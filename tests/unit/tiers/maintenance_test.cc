@@ -1,6 +1,9 @@
+#include <list>
+
 #include "client/admin_operations.h"
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/files/local_file_store.h"
 #include "schema/merger_peer_messages.h"
 #include "storage/segment/segment_file.h"
 #include "unit/tiers/tier_cluster.h"
@@ -14,11 +17,11 @@ void truncate_content(std::string& content) { content.resize(100); }
 // Starts with events that are the only content of a file in the merged tier.
 class Repair : public TierCluster {
  protected:
-  void interleave_events() {
+  void interleave_events(bool exceeds_cache_limit = false) {
     scenario_.has_archive = false;
     start_cluster();
     simulator_.run_for(2s);
-    append_events();
+    exceeds_cache_limit ? append_events(2, kMaxWholeFileBytes, false) : append_events();
     wait_until_merged();
   }
 
@@ -41,12 +44,47 @@ class Repair : public TierCluster {
 };
 
 TEST_F(Repair, ReadsTheOtherCopyOfADamagedFile) {
-  interleave_events();
+  interleave_events(true);
   flip_bits_without_restart(find_owner());
   simulator_.run_for(3s);
   const uint64_t initial_count = get_coverage_counts().at("merger.read_other_copy");
   expect_all_events();
   EXPECT_GT(get_coverage_counts().at("merger.read_other_copy"), initial_count);
+}
+
+TEST_F(Repair, ReadOfACachedFileLeadsToTheRepairOfItsDamagedCopy) {
+  interleave_events();
+  simulator_.run_for(20s);
+  flip_bits_without_restart(find_owner());
+  expect_all_events();
+  expect_repair();
+}
+
+// One read for each segment would take 1,500 jobs, or 37 s on the four threads of a holder.
+TEST_F(Repair, ReadsEachSmallFileOnceForAllOfItsSegments) {
+  scenario_.has_archive = false;
+  scenario_.merger_count = 2;
+  start_cluster();
+  std::list<StoryWriter> writers;
+  for (size_t index = 0; index < 50; ++index)
+    writers.emplace_back(*session_, fmt::format("project/story-{}", index), StoryWriterOptions{});
+  for (int round = 0; round < 30; ++round) {
+    for (StoryWriter& writer : writers) writer.append_event({"payload"}, [](const AppendResult&) {});
+    append_events(1);
+    simulator_.run_for(1s);
+  }
+  wait_until_merged();
+  const std::vector<DiskId> old_holders = get_catalog_record().extents.front().holders;
+  for (Host* merger : list_mergers()) {
+    merger->machine.kill_processes();
+    merger->machine.get_disk().get_faults().job_latency = {100ms, 100ms};
+  }
+  list_mergers().front()->machine.get_disk().wipe();
+  simulator_.run_for(15s);
+  EXPECT_LE(count_merged_files(), 8);
+  for (const Extent& extent : get_catalog_record().extents)
+    EXPECT_FALSE(std::ranges::is_permutation(extent.holders, old_holders));
+  expect_all_events();
 }
 
 TEST_F(Repair, ScrubbingReplacesAFlippedBit) {

@@ -41,6 +41,28 @@ TEST_F(ReadLoad, ManyReplaysOfSmallSegmentsFinishOnSlowMergers) {
   expect_all_events();
 }
 
+TEST_F(ReadLoad, ShedsReadsThatWereQueuedBehindAStalledArchive) {
+  constexpr size_t kReadCount = 50;
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  DiskFaults& faults = find_owner().machine.get_disk().get_faults();
+  faults.hung_pool_name = "archive-read";
+  std::vector<Result<ReadTierReply>> replies;
+  for (size_t index = 0; index < kReadCount; ++index) {
+    session_->get_rpc_client().call(layout_.mergers.front().address,
+                                    ReadTierRequest{.story = layout_.story.id, .end = end_}, 10s,
+                                    [&](const Result<ReadTierReply>& reply) { replies.push_back(reply); });
+  }
+  simulator_.run_for(2s);
+  faults.hung_pool_name = {};
+  ASSERT_TRUE(simulator_.run_until([&] { return replies.size() == kReadCount; }));
+  EXPECT_GT(std::erase_if(replies, [](const auto& reply) { return reply.has_value(); }), 0);
+  ASSERT_FALSE(replies.empty());
+  for (const Result<ReadTierReply>& reply : replies) EXPECT_EQ(reply.error().code, ErrorCode::kOverloaded);
+  expect_all_events();
+}
+
 TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesBothHoldersAndSurvivesTheFailureOfOne) {
   options_.merge_after = 3s;
   options_.archive_after = 1h;

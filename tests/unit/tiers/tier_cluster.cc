@@ -34,10 +34,11 @@ void TierCluster::start_cluster(const StorySettings& settings) {
   writer_ = &process.emplace<StoryWriter>(*session_, kStoryPath, StoryWriterOptions{});
 }
 
-void TierCluster::append_events(size_t event_count, size_t payload_bytes) {
+void TierCluster::append_events(size_t event_count, size_t payload_bytes, bool is_compressible) {
   std::map<Timestamp, std::string> records;
   for (size_t index = 0; index < event_count; ++index) {
-    const std::string payload = fmt::format("{:.<{}}", expected_records_.size() + index, payload_bytes);
+    std::string payload = fmt::format("{:.<{}}", expected_records_.size() + index, is_compressible ? payload_bytes : 1);
+    while (payload.size() < payload_bytes) payload += view_bytes(session_->get_runtime().generate_random());
     writer_->append_event({payload}, [&records, payload](const AppendResult& result) {
       ASSERT_TRUE(result) << result.error().message;
       append_event_record(records[result->timestamp], {result->timestamp, result->operation_id, "", "", payload});

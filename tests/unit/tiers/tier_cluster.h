@@ -28,7 +28,7 @@ class TierCluster : public testing::Test {
     return std::move(result).value();
   }
 
-  void append_events(size_t event_count = 20, size_t payload_bytes = 100);
+  void append_events(size_t event_count = 20, size_t payload_bytes = 100, bool is_compressible = true);
   // Returns the event records of a complete replay from the first appended event until now.
   Result<std::string> replay_story(ReplayOptions options = {});
   void expect_all_events(std::optional<Tier> tier = std::nullopt);
