@@ -17,6 +17,8 @@ class FaultInjector {
                 ClusterOperator& cluster_operator);
 
   void inject_random_fault();
+  // Deletes or corrupts a random object, which exceeds the fault model. Ignores its arguments.
+  void damage_archive(Host& host, Duration duration);
   bool has_active_faults() const { return active_fault_count_ > 0; }
 
  private:
@@ -72,7 +74,6 @@ class FaultInjector {
   void destroy_metadata(Host& host, Duration duration);
   void degrade_archive(Host& host, Duration duration);
   void cut_archive_power(Host& host, Duration duration);
-  void damage_archive(Host& host, Duration duration);
 
   Simulator& simulator_;
   SeededRandom& random_;

@@ -23,6 +23,7 @@ class Simulation {
   Simulation(Simulator& simulator, Scenario scenario);
 
   SimulatedCluster& get_cluster() { return cluster_; }
+  ClusterOperator& get_operator() { return operator_; }
 
   // Fails if the cluster does not recover from the faults.
   Result<void> run_all_phases();
