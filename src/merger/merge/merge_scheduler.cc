@@ -36,13 +36,16 @@ uint64_t MergeScheduler::get_unpublished_bytes() const {
 }
 
 void MergeScheduler::handle_report(const ReportShardsRequest& report) {
+  std::set<StoryId> reported_stories;
   for (const ShardDescription& shard : report.shards) {
     if (!stories_.contains(shard.story.id)) new_stories_.insert(shard.story.id);
     StoryPlan& plan = stories_[shard.story.id].plan;
     plan.update_shard(shard, tiers_.get_monotonic_time(), report.merge_delay);
     if (shard.lost_range.end != Timestamp()) changed_stories_.insert(shard.story.id);
-    notify_keepers(shard.story.id, plan);
+    reported_stories.insert(shard.story.id);
   }
+  // Each call visits all shards of the story, of which thousands can accumulate while nothing is published.
+  for (const StoryId id : reported_stories) notify_keepers(id, stories_.at(id).plan);
 }
 
 void MergeScheduler::remove_stale_stories() {
