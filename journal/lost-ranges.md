@@ -24,3 +24,18 @@ Every seed was forced beyond the fault model, and had to accept and serve append
 | 2 of 500 | A registry's segment had no copy left, so its chronicle could create no story | `story accept-loss` turns such segments into lost extents |
 | 2 of 700 | All replicas waited for a snapshot above their epoch's base, which nobody had and nobody asked for | A needed snapshot counts as a missing entry |
 | 1 of 150, not forced | A keeper that had ceased to be a home during its claim fenced each epoch, and could activate none | It claims only while it is eligible |
+
+## Split stories without a publication
+
+After its id owner was lost, a split story refused new caller-chosen ids until the mergers had published the lost range. That took
+`tiers.archive_grace` with mergers on one machine, and for ever without mergers.
+
+| Option | Result |
+|---|---|
+| Stop waiting after 30 s, as a story with one shard does | Wrong by itself: intact events of the other shards would be stored twice |
+| The coordinator gives the owner a list of shards, which it asks about every new id | The list must be logged and inherited, races with handoffs, and costs every append a round trip |
+| After 30 s, the owner's leader reads the unpublished range like a merger, and keeps the ids in memory | Chosen. The read protocol already finds every shard and proves that the range is final. No format changes |
+
+The limit of 30 s assumed that a merger has by then dropped what it read before the loss. That was false for an upload with one copy, which
+waits for its grace period, so its events could be stored again in any story. Dropping such an upload would discard the last copy of
+acknowledged events. The merger now publishes it at once. The intact shards' events in it then depend on one machine for the rest of the period.

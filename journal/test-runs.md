@@ -124,7 +124,7 @@ One seed of an uncommitted build ended with an upload copy that lacked a second 
 
 ## 104,928 simulation seeds on 3c2842a
 
-Twenty-two failed. Seven of them exceeded 100 s of real time on a slow machine. A cause is open unless its row says otherwise.
+Twenty-two failed. Seven of them exceeded 100 s of real time on a slow machine. The next section has the fixes.
 
 | Seeds | Symptom | Diagnosis |
 |---|---|---|
@@ -143,3 +143,21 @@ The longer timeouts and the stopped workload were experiments, and the harness i
 
 A second reader reviewed the test changes in 0f00d6c and 3561b81, and found both at least as strict as before. The first requires
 new events, and later ones, within the same timeout. The second keeps its assertion and removes a fault that hid a bug.
+
+## The fixes for those seeds
+
+A fix changes every seed's schedule. To test one against a seed, a throwaway build of 3ddcf28 enabled it only from a simulated time
+on, usually that of the seed's last fault. The same build logged the jobs of each worker pool. Without a fix, all 14 slow seeds failed again.
+
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 40520190 and three others | See above | A node records the cluster time when it starts | `EveryNodeRecordsTheClusterTimeWhenItStarts` |
+| 42290115 | See above | Each transfer has its own temporary file. Jitter would only have made the collision rarer | `AcceptsInterleavedTransfersOfOneFile` |
+| 12 slow seeds | The pool `segment-read` ran at its limit of 200 jobs a second. The mover, both id holders and every merger's reads each fetched every segment separately. One move took 1,805 jobs for 204 KB in 306 files | A holder reads and caches a file of up to 256 KiB whole. With that alone, all 12 pass | `ReadsEachSmallFileOnceForAllOfItsSegments` |
+| 40641212, one of them | Its repair still took 48 s, with `segment-write` at its limit: a file took three jobs and two fsyncs | A small file takes one job and one fsync. This was not tried on the seed | |
+| 41380051, 42511230 | Not the disks, as was assumed. A story was resharded hundreds of times while nothing was published, and each report cost its merger time quadratic in the shards | One visit of the shards for each report. They pass in 74 and 53 CPU-seconds, instead of exceeding 120 | None, since only CPU time changes |
+| 40941243, 41381248 | See above | [The id owner reads the surviving ids](lost-ranges.md#split-stories-without-a-publication). The harness no longer adds mergers | `LostIdOwner.*` |
+
+One job for all queued reads would also have passed, because a simulated job takes the same time whatever it does. It would save a real disk nothing.
+
+`wal.torn_tail` is no coverage point, but an example in a comment. Tests now reach the other two.
