@@ -1,6 +1,7 @@
 #include "client/admin_operations.h"
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/merge/pending_range_reader.h"
 #include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -63,6 +64,24 @@ TEST_F(Handoff, ScanRepeatsNoEventAfterItsSegmentIsJoinedWithTheNext) {
   ASSERT_EQ(get_catalog_record().extents.size(), 1);
   ASSERT_TRUE(wait_for_result<ReadTierReply>(read_page));
   EXPECT_TRUE(records == expected_records_);
+}
+
+TEST_F(Handoff, ABuildWithoutBudgetTakesAllEventsOfAPrefix) {
+  scenario_.merger_count = 0;
+  start_cluster();
+  for (int round = 0; round < 10; ++round) append_events(4, 64 * kKiB, false);
+  std::optional<PendingRangeReader> reader;
+  const Result<PendingRangeContent> content = wait_for_result<PendingRangeContent>([&](auto callback) {
+    reader.emplace(
+        *session_, PendingRange{layout_.story, {}, end_}, [](size_t) { return false; }, callback);
+  });
+  ASSERT_TRUE(content) << content.error().message;
+  EXPECT_LT(content->end, end_);
+  EXPECT_FALSE(content->events.empty());
+  size_t expected_count = 0;
+  for (const EventView event : EventRecords(expected_records_))
+    expected_count += event.timestamp < content->end ? 1 : 0;
+  EXPECT_EQ(content->events.size(), expected_count);
 }
 
 TEST_F(Handoff, SpreadsAHotStoryOverMergers) {
