@@ -160,4 +160,5 @@ on, usually that of the seed's last fault. The same build logged the jobs of eac
 
 One job for all queued reads would also have passed, because a simulated job takes the same time whatever it does. It would save a real disk nothing.
 
-`wal.torn_tail` is no coverage point, but an example in a comment. Tests now reach the other two.
+`wal.torn_tail` is no coverage point, but an example in a comment. Tests now reach the other two, and
+every point that under 4% of 500 seeds reached.
