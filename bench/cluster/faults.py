@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 
 from host import PORTS, Host
+from servers import erase_server, start_servers
 
 SELECTION_SECONDS = 3
 MAX_CLOCK_OFFSET_SECONDS = 0.005
@@ -72,6 +73,13 @@ def kill_merger(host: Host, _options: argparse.Namespace) -> None:
         host.send_signal("merger", signal.SIGKILL)
 
 
+def erase_keeper(host: Host, _options: argparse.Namespace) -> None:
+    """Kills the last keeper, and starts it again with an empty disk and default settings."""
+    if host.name == host.hosts["keeper"][-1]:
+        erase_server(host, "keeper")
+        start_servers(host, [])
+
+
 def pause_etcd_leader(host: Host, options: argparse.Namespace) -> None:
     if not host.has_role("etcd"):
         return
@@ -84,6 +92,7 @@ def pause_etcd_leader(host: Host, options: argparse.Namespace) -> None:
 FAULTS: dict[str, Callable[[Host, argparse.Namespace], None]] = {
     "step-clocks": step_clocks,
     "pause-keeper": pause_keeper,
+    "erase-keeper": erase_keeper,
     "kill-merger": kill_merger,
     "pause-etcd-leader": pause_etcd_leader,
 }

@@ -100,11 +100,16 @@ def wait_until_healthy(host: Host) -> None:
         time.sleep(0.5)
 
 
+def erase_server(host: Host, role: str) -> None:
+    """Kills the process of `role`, and deletes its data."""
+    host.send_signal(role, signal.SIGKILL)
+    while host.find_process(role):
+        time.sleep(0.05)
+    shutil.rmtree(host.data_directory / role, ignore_errors=True)
+
+
 def delete_servers(host: Host) -> None:
     """Kills the host's processes, and deletes their data and logs."""
     for role in ROLES:
-        host.send_signal(role, signal.SIGKILL)
-        while host.find_process(role):
-            time.sleep(0.05)
-        shutil.rmtree(host.data_directory / role, ignore_errors=True)
+        erase_server(host, role)
         host.get_log_path(role).unlink(missing_ok=True)
