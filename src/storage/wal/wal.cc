@@ -199,10 +199,20 @@ void Wal::finish_active_batch(const Result<WriteOutcome>& outcome) {
   }
   Batch batch = std::exchange(active_batch_, {});
   if (!batch.progress_slot.empty()) progress_.schedule_sync(std::move(batch.progress_slot));
+  if (!batch.writes.empty()) prepare_next_file(batch.writes.back());
   record_sync_duration();
   sync_start_time_.reset();
   if (!queued_batch_.writes.empty() || !queued_batch_.waiters.empty()) schedule_batch();
   for (const Task& waiter : batch.waiters) waiter();
+}
+
+// A sync that extends a file also commits the file system's journal. For small syncs, that costs more than writing the
+// next file twice. The zeros keep pace with the last three quarters of the current file, so they cause no burst.
+void Wal::prepare_next_file(const FileWrite& write) {
+  constexpr uint64_t kMaxMeanSyncBytes = 256 * kKiB;
+  file_sync_count_ = write.offset == 0 ? 0 : file_sync_count_ + 1;
+  if (write.offset > file_size_bytes_ / 4 && write.offset < file_sync_count_ * kMaxMeanSyncBytes)
+    files_.extend_zero_file((write.offset - file_size_bytes_ / 4) * 3 / 2, file_size_bytes_);
 }
 
 void Wal::record_sync_duration() {

@@ -80,6 +80,7 @@ class Wal {
   void schedule_batch();
   void submit_active_batch();
   void finish_active_batch(const Result<WriteOutcome>& outcome);
+  void prepare_next_file(const FileWrite& write);
   void record_sync_duration();
   static Result<WriteOutcome> classify_write_error(const Error& error);
   // Runs on the writer thread.
@@ -96,6 +97,7 @@ class Wal {
   std::vector<std::shared_ptr<WalFile>> recovering_files_;
   std::map<IncarnationId, std::pair<uint64_t, uint64_t>> corruption_ends_;  // File number and offset, by writer.
   std::shared_ptr<WalFile> current_file_;
+  uint64_t file_sync_count_ = 0;  // Of the file that was written last.
   Batch queued_batch_;
   Batch active_batch_;  // Read by the writer thread while a job is submitted.
   bool is_batch_scheduled_ = false;

@@ -12,6 +12,16 @@ namespace {
 constexpr std::string_view kFileSuffix = ".wal";
 // Longer than the interval between two trims, each of which frees several files at once.
 constexpr Duration kSpareLifetime = 15s;
+constexpr uint64_t kExtensionBytes = kMiB;
+
+Result<void> write_zeros(FileSystem& file_system, WalFile& wal_file, uint64_t size_bytes) {
+  if (!wal_file.file) {
+    auto opened = file_system.open_file(wal_file.path, OpenMode::kTruncate);
+    if (!opened) return opened.error();
+    wal_file.file = std::move(*opened);
+  }
+  return wal_file.file->write_paced(wal_file.size_bytes, std::string(size_bytes, '\0'));
+}
 
 }  // namespace
 
@@ -62,6 +72,26 @@ void WalFilePool::collect_unreferenced_files() {
     delete_file(std::move(spare_files_.front().file));
     spare_files_.pop_front();
   }
+}
+
+void WalFilePool::extend_zero_file(uint64_t target_bytes, uint64_t file_size_bytes) {
+  const uint64_t offset = zero_file_ ? zero_file_->size_bytes : 0;
+  if (offset >= target_bytes || recycled_file_ || !spare_files_.empty() ||
+      runtime_.get_monotonic_time() < next_extension_time_)
+    return;
+  if (!zero_file_) zero_file_ = allocate_file_name();
+  next_extension_time_ = MonotonicTime::max();
+  const uint64_t size_bytes = std::min(kExtensionBytes, file_size_bytes - offset);
+  worker_->compute_result([this, size_bytes] { return write_zeros(file_system_, *zero_file_, size_bytes); },
+                          [this, size_bytes, file_size_bytes](const Result<void>& written) {
+                            const MonotonicTime now = runtime_.get_monotonic_time();
+                            next_extension_time_ = written ? now : now + kSpareLifetime;
+                            if (!written) return delete_file(std::exchange(zero_file_, nullptr));
+                            zero_file_->size_bytes += size_bytes;
+                            if (zero_file_->size_bytes < file_size_bytes) return;
+                            STORYLOG_COVER("wal.zero_file_written");
+                            spare_files_.push_back({std::exchange(zero_file_, nullptr), now + kSpareLifetime});
+                          });
 }
 
 void WalFilePool::recycle_file(std::shared_ptr<WalFile> spare) {

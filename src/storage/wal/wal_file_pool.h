@@ -33,6 +33,10 @@ class WalFilePool {
   // Recycles the files that nothing else refers to, and deletes those that stay unused.
   void collect_unreferenced_files();
 
+  // Unless a file is ready to be recycled, extends a file of zeros towards `target_bytes` in the background. With
+  // `file_size_bytes`, that file is recycled like any other. A failure only delays this.
+  void extend_zero_file(uint64_t target_bytes, uint64_t file_size_bytes);
+
   // Excludes the files that wait to be recycled.
   uint64_t get_size_bytes() const;
 
@@ -59,6 +63,8 @@ class WalFilePool {
   std::deque<SpareFile> spare_files_;
   std::shared_ptr<WalFile> recycled_file_;
   bool is_renaming_ = false;
+  std::shared_ptr<WalFile> zero_file_;
+  MonotonicTime next_extension_time_;  // The maximum while the worker extends `zero_file_`.
   std::unique_ptr<WorkerPool> worker_;
 };
 
