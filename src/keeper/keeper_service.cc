@@ -139,7 +139,7 @@ void KeeperService::handle_append(AppendCall call) {
   const Result<size_t> event_count = validate_append_framing(call);
   if (!event_count) return call.responder.send_error(event_count.error());
   call.event_count = *event_count;
-  context_.tick_selector.count_events(call.event_count);
+  context_.tick_selector.count_request(call.event_count);
   if (replica == nullptr) return send_rejection(call.responder, make_no_replica_rejection(call.request.partition));
   replica->handle_append(std::move(call));
 }
@@ -180,7 +180,7 @@ void KeeperService::update_back_pressure() {
 void KeeperService::run_maintenance() {
   const Duration interval = resource_monitor_.take_sample(kMaintenanceInterval);
   context_.tick_selector.update_tick(interval, resource_monitor_.get_cpu_meter().get_tick_utilization());
-  context_.node.keeper_statistics->tick = context_.tick_selector.get_tick();
+  context_.node.keeper_statistics->tick = context_.tick_selector.get_writer_tick();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
   update_back_pressure();
 }

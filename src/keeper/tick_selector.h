@@ -10,9 +10,7 @@ namespace storylog::keeper {
 struct TickThresholds {
   double short_tick_events_per_second = 500;
   double long_tick_utilization = 0.5;
-  // Both must be reached: a busy machine may still commit quickly, and no tick helps a slow disk or a distant follower.
-  double overload_utilization = 0.65;
-  Duration overload_commit_latency = 15ms;
+  double saturation_utilization = 0.7;  // From here, writers get the long tick even if it saves few requests.
 };
 
 // Chooses a keeper's tick from its load. A tick lowers the load, so each level ends well below the load that starts it.
@@ -20,26 +18,29 @@ class TickSelector {
  public:
   explicit TickSelector(TickThresholds thresholds) : thresholds_(thresholds) {}
 
-  void count_events(size_t event_count) { event_count_ += event_count; }
-  // `latency` is the time from the creation of an entry until its leader applies it.
-  void count_commit(Duration latency);
+  void count_request(size_t event_count) {
+    ++request_count_;
+    event_count_ += event_count;
+  }
   // `interval` is the time since the previous call, and `utilization` is the keeper's, from 0 to 1.
   void update_tick(Duration interval, double utilization);
 
+  // Returns the tick of the log entries.
   Duration get_tick() const { return tick_; }
+  // Returns the tick to announce. It stays short if the writers have too few events to fill the requests of a long one.
+  Duration get_writer_tick() const { return writer_tick_; }
 
  private:
-  void update_overload(Duration interval);
+  bool can_writers_keep_short_tick() const;
 
   const TickThresholds thresholds_;
-  uint64_t event_count_ = 0;  // This and the next two are since the last update.
-  int commit_count_ = 0;
-  Duration commit_latency_sum_{};
+  uint64_t event_count_ = 0;  // This and the next are since the last update.
+  uint64_t request_count_ = 0;
   double mean_events_per_second_ = 0;
+  double mean_requests_per_second_ = 0;
   double mean_utilization_ = 0;
-  Duration mean_commit_latency_{};
-  Duration remaining_overload_duration_{};
   Duration tick_{};
+  Duration writer_tick_{};
 };
 
 }  // namespace storylog::keeper

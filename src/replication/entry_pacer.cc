@@ -24,13 +24,13 @@ MonotonicTime find_next_slot(EntryPacer::Instant after, Duration tick, Slots slo
 
 // Registered appends become ready throughout a tick, and wait for a slot of every shard, so their slots stay close.
 MonotonicTime find_next_shared_slot(EntryPacer::Instant after, Duration tick) {
-  return find_next_slot(after, std::clamp(tick, kShortTick, kLongTick), Slots::kMainAndLate);
+  return find_next_slot(after, std::max(tick, kShortTick), Slots::kMainAndLate);
 }
 
 }  // namespace
 
 void EntryPacer::set_tick(Duration tick) {
-  STORYLOG_CHECK(tick == 0ns || tick == kShortTick || tick == kLongTick || tick == kOverloadTick, "tick={}", tick);
+  STORYLOG_CHECK(tick == 0ns || tick == kShortTick || tick == kLongTick, "tick={}", tick);
   tick_ = tick;
 }
 

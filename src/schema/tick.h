@@ -8,7 +8,6 @@ namespace storylog {
 
 constexpr Duration kShortTick = 10ms;
 constexpr Duration kLongTick = 2 * kShortTick;
-constexpr Duration kOverloadTick = 2 * kLongTick;
 // The late slot lies this far before the next tick, and the main slot half a tick earlier. Both slots of a tick
 // are therefore slots of the shorter ones.
 constexpr Duration kLateSlotLead = kShortTick / 4;

@@ -39,7 +39,7 @@ Duration measure_freeze(uint64_t seed, keeper::TickThresholds tick_thresholds,
 }
 
 void expect_short_freezes(const std::function<void(Simulator&, Host&)>& inject_fault) {
-  constexpr keeper::TickThresholds kOverloaded{.overload_utilization = 0, .overload_commit_latency = 0ms};
+  constexpr keeper::TickThresholds kOverloaded{.long_tick_utilization = 0, .saturation_utilization = 0};
   for (uint64_t seed = 0; seed < 6; ++seed) {
     EXPECT_LE(measure_freeze(seed, {}, inject_fault) / 1ms, 500) << "seed=" << seed;
     EXPECT_LE(measure_freeze(seed, kOverloaded, inject_fault) / 1ms, 500) << "longest tick, seed=" << seed;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/logging.h"
+#include "schema/tick.h"
 
 namespace storylog::client {
 namespace {
@@ -11,6 +12,7 @@ constexpr size_t kMaxBatchBytes = 256 * kKiB;
 constexpr size_t kMinBackgroundCompressionBytes = kMaxBatchBytes / 2;
 constexpr size_t kMaxInFlightCount = 64;
 constexpr size_t kMaxSmallInFlightCount = 4;
+constexpr size_t kMinLateReplyCount = 2;
 constexpr Duration kLayoutRefreshInterval = 1s;
 
 bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
@@ -87,11 +89,19 @@ void ShardSender::flush_events() {
   flushed_batch_id_ = batch_count_;
 }
 
+// Late replies mean a saturated keeper or a slow registration. Half as many requests relieve both.
+MonotonicTime ShardSender::get_tick_time(const AppendBatch& batch) const {
+  const Duration tick = owner_.get_tick();
+  const bool skips_tick = tick >= kLongTick && late_reply_count_ >= kMinLateReplyCount &&
+                          batch.tick_time.value() < last_tick_time_ + tick * 3 / 2;
+  return batch.tick_time.value() + (skips_tick ? tick : 0ns);
+}
+
 // A second unanswered request costs the keeper a TCP ACK, so a batch waits for the reply, but at most half a tick.
 // On a split story, that delay and the registration would make every later request miss its slot too.
 MonotonicTime ShardSender::get_send_time(const AppendBatch& batch) const {
   if (!waits_for_tick(batch)) return MonotonicTime::min();
-  return batch.tick_time.value() +
+  return get_tick_time(batch) +
          (in_flight_count_ > 0 && shard_.hash_range == HashRange() ? owner_.get_tick() / 2 : 0ns);
 }
 
@@ -163,6 +173,7 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   request.min_timestamp = session_.get_min_timestamp();
   request.allows_forwarding = target_.is_forwarding();
   request.waits_for_tick = waits_for_tick(batch);
+  if (request.waits_for_tick) batch.tick_time = last_tick_time_ = get_tick_time(batch);
   tick_timer_->cancel();
   backlog_event_count_ -= batch.appends.size();
   request.backlog_event_count = backlog_event_count_;
@@ -200,6 +211,7 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
   if (reply && reply->rejection && reply->rejection->reason == RejectionReason::kOverloaded && !is_recovering_) {
     congestion_window_.handle_overload(in_flight_bytes_);
   }
+  const TickTime tick_time = waits_for_tick(*batch) ? batch->tick_time : std::nullopt;
   end_attempt(*batch);
   last_progress_time_ = session_.get_runtime().get_monotonic_time();
   if (reply) {
@@ -219,6 +231,8 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
     const Duration latency = last_progress_time_ - attempt.send_time;
     congestion_window_.handle_acknowledgement(batch->sent_records.size(), latency, reply->commit_latency,
                                               is_window_limited_);
+    const bool is_late = tick_time && last_progress_time_ > *tick_time + reply->tick;
+    late_reply_count_ = is_late ? late_reply_count_ + 1 : 0;
     if (!reply->dictionary.empty()) compressor_.set_dictionary(reply->dictionary, attempt.send_time);
     backoff_ = {};
     next_layout_refresh_time_.reset();

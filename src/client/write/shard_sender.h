@@ -64,6 +64,7 @@ class ShardSender {
 
   void start_batch(const DeliveryState& delivery);
   bool waits_for_tick(const AppendBatch& batch) const { return batch.tick_time && batch.id > flushed_batch_id_; }
+  MonotonicTime get_tick_time(const AppendBatch& batch) const;
   MonotonicTime get_send_time(const AppendBatch& batch) const;
   void start_tick_timer(MonotonicTime expiry);
   bool can_pipeline_batch(const AppendBatch& batch) const;
@@ -111,6 +112,8 @@ class ShardSender {
   std::optional<ShardEnd> reported_shard_end_;
   std::optional<ShardEnd> shard_end_;
 
+  MonotonicTime last_tick_time_;  // Of the last request that was sent at a tick.
+  size_t late_reply_count_ = 0;   // Consecutive replies that arrived after the next tick.
   MonotonicTime tick_timer_expiry_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> retry_timer_;

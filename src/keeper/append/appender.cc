@@ -297,7 +297,7 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
   load_meter_.count_stored_events(call.request.shard, decision.stored_count, decision.stored_bytes);
   recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
   decision.reply.commit_latency = append.get_registration_latency();
-  decision.reply.tick = partition_.keeper.tick_selector.get_tick();
+  decision.reply.tick = partition_.keeper.tick_selector.get_writer_tick();
   auto send_reply = [&node = partition_.keeper.node, responder = call.responder,
                      reply = std::move(decision.reply)](bool is_committed) mutable {
     if (!is_committed) return responder.send_error(Proposer::make_deposed_error());

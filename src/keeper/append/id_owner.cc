@@ -52,7 +52,7 @@ void IdOwner::register_ids(RegisterIdsRequest request, Responder<RegisterIdsRepl
   const StoredShard* owner = require_open_owner(call);
   if (owner == nullptr) return;
   const auto fingerprints = load_array<IdFingerprint>(call.request.fingerprints);
-  partition_.keeper.tick_selector.count_events(fingerprints.size());
+  partition_.keeper.tick_selector.count_request(fingerprints.size());
   call.check.reserve_ids(fingerprints.size());
   for (const IdFingerprint fingerprint : fingerprints) call.check.add_id(*owner, fingerprint, std::nullopt);
   const IdStep step = call.check.start_check(*owner, {.expired_through = call.request.expired_through,

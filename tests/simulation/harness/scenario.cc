@@ -17,7 +17,7 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, options.keeper.tick_thresholds,
                {{.long_tick_utilization = 0},
                 {.short_tick_events_per_second = 10},
-                {.overload_utilization = 0, .overload_commit_latency = 0ms}});
+                {.long_tick_utilization = 0, .saturation_utilization = 0}});
   vary_setting(random, replication.failover_timeout, {120ms, 500ms});
   vary_setting(random, replication.follower_timeout, {500ms});
   vary_setting(random, replication.leader_return_delay, {300ms, 1s});

@@ -165,6 +165,24 @@ TEST_F(TickWriterTest, RequestsToASplitStoryDoNotWaitForReplies) {
     EXPECT_LT(event.timestamp.time_since_epoch() % tick, 1ms);
 }
 
+TEST_F(TickWriterTest, SkipsEverySecondTickWhileRepliesAreLate) {
+  const auto count_requests_in_ten_ticks = [&] {
+    requests.clear();
+    for (int index = 0; index < 40; ++index) {
+      append_numbered_events(1);
+      simulator.run_for(tick / 4);
+    }
+    return requests.size();
+  };
+  for (const Duration delay : {tick * 5 / 4, tick / 2, tick * 7 / 4}) {
+    commit_delay = delay;
+    count_requests_in_ten_ticks();
+    EXPECT_EQ(count_requests_in_ten_ticks(), delay > tick ? 5 : 10) << delay / 1ms;
+  }
+  wait_for_results();
+  expect_stored_once_in_run_order();
+}
+
 TEST_F(TickWriterTest, FlushSendsOnlyTheEarlierEventsAtOnce) {
   append_numbered_events(2);
   simulator.run_for(1ms);

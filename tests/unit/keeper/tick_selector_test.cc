@@ -9,14 +9,14 @@ class TickSelectorTest : public testing::Test {
  protected:
   Duration apply_load(size_t events_per_second, double utilization, Duration duration = 3s) {
     for (Duration time = 0s; time < duration; time += 100ms) {
-      selector_.count_events(events_per_second / 10);
-      for (size_t count = 0; count < 5; ++count) selector_.count_commit(commit_latency_);
+      for (size_t count = 0; count < events_per_second / 10; count += events_per_request_)
+        selector_.count_request(events_per_request_);
       selector_.update_tick(100ms, utilization);
     }
     return selector_.get_tick();
   }
 
-  Duration commit_latency_ = 2ms;
+  size_t events_per_request_ = 4;
   TickSelector selector_{TickThresholds()};
 };
 
@@ -34,27 +34,17 @@ TEST_F(TickSelectorTest, LongTickOutlastsTheDropInLoadThatItCauses) {
   EXPECT_EQ(apply_load(4000, 0.2), kShortTick);
 }
 
-TEST_F(TickSelectorTest, OverloadNeedsABusyMachineAndSlowCommitsAndEndsLate) {
-  EXPECT_EQ(apply_load(15000, 0.9), kLongTick);
-  apply_load(15000, 0.4);
-  commit_latency_ = 25ms;
-  EXPECT_EQ(apply_load(15000, 0.4), kLongTick);
-  EXPECT_EQ(apply_load(15000, 0.85, 500ms), kOverloadTick);
-  commit_latency_ = 14ms;
-  EXPECT_EQ(apply_load(15000, 0.6, 10s), kOverloadTick);
-  commit_latency_ = 10ms;
-  EXPECT_EQ(apply_load(15000, 0.6, 2s), kOverloadTick);
-  EXPECT_EQ(apply_load(15000, 0.6, 2s), kLongTick);
-}
-
-TEST_F(TickSelectorTest, PeriodicStallsAreNoOverload) {
-  for (int round = 0; round < 10; ++round) {
-    commit_latency_ = 7ms;
-    apply_load(15000, 0.7, 1700ms);
-    commit_latency_ = 100ms;
-    EXPECT_EQ(apply_load(15000, 1, 300ms), kLongTick);
-  }
-  EXPECT_EQ(apply_load(15000, 1, 1s), kOverloadTick);
+TEST_F(TickSelectorTest, WritersGetTheLongTickOnlyIfItSavesRequestsOrTheMachineIsSaturated) {
+  const auto expect_writer_tick = [this](size_t events_per_request, double utilization, Duration expected_tick) {
+    events_per_request_ = events_per_request;
+    EXPECT_EQ(apply_load(4000, utilization), kLongTick);
+    EXPECT_EQ(selector_.get_writer_tick(), expected_tick) << events_per_request << " " << utilization;
+  };
+  expect_writer_tick(1, 0.65, kShortTick);
+  expect_writer_tick(1, 0.75, kLongTick);
+  expect_writer_tick(1, 0.65, kLongTick);
+  expect_writer_tick(1, 0.55, kShortTick);
+  expect_writer_tick(3, 0.55, kLongTick);
 }
 
 TEST_F(TickSelectorTest, IgnoresOneBusyInterval) {

@@ -94,16 +94,6 @@ TEST_F(EntryPacerTest, SharedTickClosesAtBothSlots) {
   EXPECT_EQ(get_due_time(), 32500us);
 }
 
-TEST_F(EntryPacerTest, SharedOverloadTickKeepsTheSlotsOfTheLongTick) {
-  pacer_.set_tick(kOverloadTick);
-  record_entry(17500us);
-  request_entry(kTick, 19ms);
-  EXPECT_EQ(get_due_time(), 37500us);
-  record_entry(57500us);
-  request_entry(kSharedTick, 59ms);
-  EXPECT_EQ(get_due_time(), 67500us);
-}
-
 TEST_F(EntryPacerTest, StoppedClusterClockNeitherStopsNorFloodsTheCloses) {
   pacer_.set_tick(kLongTick);
   pacer_.request_frequent_closes(kStartTime);
