@@ -63,11 +63,9 @@ TEST(WalFormat, RejectsUnsupportedVersion) {
 
 class WalTest : public testing::Test {
  protected:
-  static constexpr uint64_t kFileBytes = 4000;
-
   void start_process() {
     process_ = &machine_.start_process();
-    wal_ = &process_->emplace<Wal>(*process_, "/data/wal", kCluster, IncarnationId{++start_count_}, kFileBytes);
+    wal_ = &process_->emplace<Wal>(*process_, "/data/wal", kCluster, IncarnationId{++start_count_}, file_bytes_);
     locations_.clear();
     bool is_recovered = false;
     wal_->recover_records(
@@ -83,6 +81,7 @@ class WalTest : public testing::Test {
     wal_->wait_for_sync([this, index] { synced_indexes_.push_back(index); });
   }
 
+  uint64_t file_bytes_ = 4000;
   Simulator simulator_;
   SimulatedMachine& machine_ = simulator_.get_machine("keeper");
   SimulatedProcess* process_ = nullptr;
@@ -191,6 +190,23 @@ TEST_F(WalTest, RecyclesOnlyUnreferencedFiles) {
   start_process();
   using testing::Key;
   EXPECT_THAT(locations_, ElementsAre(Key(1), Key(2), Key(3), Key(4), Key(9), Key(10), Key(11), Key(12), Key(13)));
+}
+
+TEST_F(WalTest, WritesTheNextFileInAdvanceIfNoneCanBeRecycled) {
+  file_bytes_ = 40'000;
+  start_process();
+  for (int count = 0; count < 100; ++count) {
+    append_record();
+    simulator_.run_for(50ms);
+    wal_->collect_unreferenced_files();
+  }
+  EXPECT_FALSE(locations_.at(1).file->is_recycled);
+  EXPECT_TRUE(locations_.at(50).file->is_recycled);
+  EXPECT_TRUE(locations_.at(100).file->is_recycled);
+  machine_.cut_power();
+  start_process();
+  EXPECT_EQ(locations_.size(), 100);
+  EXPECT_FALSE(wal_->has_corruption_after({1}, {}));
 }
 
 TEST_F(WalTest, LocatesCorruptionAtTheEndOfAFullFile) {
