@@ -144,6 +144,9 @@ TEST_F(TickWriterTest, RequestWaitsAtMostHalfATickForThePreviousReply) {
     ASSERT_TRUE(simulator.run_until([&] { return requests.size() == 2; }));
     EXPECT_NEAR((simulator.get_time() - first_time) / 1us, std::min(delay, tick * 3 / 2) / 1us, 1000);
     wait_for_results();
+    commit_delay = 1ms;  // A prompt reply, so that the writer skips no tick.
+    append_numbered_events(1);
+    wait_for_results();
   }
   expect_stored_once_in_run_order();
 }
