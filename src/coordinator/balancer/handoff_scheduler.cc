@@ -15,7 +15,7 @@ constexpr Duration kMaxRoundInterval = 500ms;  // A longer one is a pause of thi
 // While the load changes, an excess is more likely to be real, and to grow.
 constexpr double kSteadyExcessSeconds = 0.2;
 constexpr double kChangingExcessSeconds = 0.07;
-constexpr double kUrgentExcess = OverloadPlanner::kUrgentExcess;  // Its moves have no rate limit.
+constexpr double kUrgentExcess = OverloadPlanner::kUrgentExcess;
 constexpr double kMovesPerSecond = 0.15;
 constexpr double kMaxBurstMoveCount = 2;
 constexpr double kMinLoadChange = 0.25;  // Relative.
@@ -64,7 +64,7 @@ bool HandoffScheduler::move_shards(OverloadPlanner& planner, std::string_view ke
   int move_count = 0;
   for (; move_count < kMaxMovesPerRound; ++move_count) {
     const double excess = planner.compute_excess(keeper);
-    const bool is_limited = is_load_steady && excess < kUrgentExcess;
+    const bool is_limited = is_load_steady && !planner.is_overloaded_by_work(keeper);
     if (excess <= 0 || (is_limited && recent_move_count_ + 1 > kMaxBurstMoveCount) || !planner.move_shard(keeper))
       break;
     if (is_limited) ++recent_move_count_;

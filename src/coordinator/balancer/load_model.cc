@@ -146,12 +146,17 @@ PartitionId LoadModel::place_shard(ShardCounts& shard_counts) {
 }
 
 std::optional<PartitionId> LoadModel::find_destination(const ShardCounts& excluded) const {
+  std::vector<bool> is_keeper_excluded(keepers_.size());
+  for (const auto& [id, shard_count] : excluded) {
+    if (has_partition(id)) is_keeper_excluded[partitions_.at(id).member_indexes.front()] = true;
+  }
   std::optional<PartitionId> destination;
   double min_load = std::numeric_limits<double>::max();
   for (const auto& [id, partition] : partitions_) {
     const double load = compute_load(partition);
     const KeeperEstimate& leader = keepers_[partition.member_indexes.front()];
-    if (load >= min_load || leader.is_slow || leader.is_full || partition.is_table_nearly_full || excluded.contains(id))
+    if (load >= min_load || leader.is_slow || leader.is_full || partition.is_table_nearly_full ||
+        is_keeper_excluded[partition.member_indexes.front()])
       continue;
     destination = id;
     min_load = load;

@@ -43,7 +43,8 @@ class LoadModel {
   // Successive calls spread shards in proportion to the keepers' spare capacity. A partition whose shard table
   // is nearly full is chosen only if all are. Requires a partition.
   PartitionId place_shard(ShardCounts& shard_counts);
-  // Returns the least loaded partition outside `excluded` that has room for a shard and whose leader is not slow.
+  // Returns the least loaded partition that has room for a shard, and whose leader is not slow and leads none of
+  // `excluded`.
   std::optional<PartitionId> find_destination(const ShardCounts& excluded) const;
 
   // These require has_partition(`partition`).

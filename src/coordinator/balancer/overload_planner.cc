@@ -134,6 +134,11 @@ double OverloadPlanner::compute_excess(std::string_view keeper) const {
   return view_.find_node(keeper)->is_slow() ? std::max(excess, kSlowKeeperExcess) : excess;
 }
 
+bool OverloadPlanner::is_overloaded_by_work(std::string_view keeper) const {
+  const double stolen_utilization = KeeperLoad::kStolenTimeWeight * view_.find_node(keeper)->averages.stolen_share;
+  return compute_excess(keeper) - stolen_utilization >= kUrgentExcess;
+}
+
 std::vector<ShardDescriptor> OverloadPlanner::list_planned_shards(const StoryRecord& record) const {
   std::vector<ShardDescriptor> shards = record.shards;
   if (const auto plan = plans_.find(record.story.id); plan != plans_.end()) {

@@ -20,7 +20,9 @@ constexpr double kSlowMedianFactor = 2.5;
 constexpr double kSlowStolenShare = 0.125;
 constexpr double kSlowLatencySeconds = 0.025;
 constexpr size_t kKeepersPerSlowKeeper = 8;  // The others must carry their load.
-// A keeper without load looks faster than it is, so it stays slow for this long.
+// A keeper without load looks faster than it is, so it stays slow until its averages have been below this share of the
+// limits for this long.
+constexpr double kSlowEndShare = 0.5;
 constexpr Duration kSlowDuration = 2min;
 
 void add_sample(double& average, double sample, Duration interval, Duration time_constant) {
@@ -100,7 +102,7 @@ void mark_slow_keepers(std::vector<NodeView*> keepers, double LoadAverages::*ave
   threshold = std::max(threshold, kSlowMedianFactor * keepers[keepers.size() / 2]->averages.*average);
   size_t slow_count = std::ranges::count_if(keepers, &NodeView::is_slow);
   for (NodeView* keeper : keepers) {
-    if (keeper->averages.*average <= threshold) break;
+    if (keeper->averages.*average <= threshold * (keeper->is_slow() ? kSlowEndShare : 1)) continue;
     if (!keeper->is_slow()) {
       if (++slow_count > keepers.size() / kKeepersPerSlowKeeper) continue;
       STORYLOG_LOG(kInfo, "keeper={} is slow: stolen_share={:.2f} latency_seconds={:.3f}", keeper->status.node.name,

@@ -219,6 +219,10 @@ TEST_F(OverloadPlannerTest, TakesLeadershipFromSlowKeeperAndReturnsItLater) {
   repeat_reports(5s);
   EXPECT_EQ(apply_plan(), 1U);
   EXPECT_FALSE(is_leader(0));
+  get_keeper(0).load.stolen_share = 0.1;  // Too little to become slow, but enough to stay slow.
+  repeat_reports(3min);
+  EXPECT_EQ(apply_plan(), 0U);
+  get_keeper(0).load.stolen_share = 0;
   repeat_reports(1min);
   EXPECT_EQ(apply_plan(), 0U);
   repeat_reports(2min);
