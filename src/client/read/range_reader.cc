@@ -1,7 +1,7 @@
 #include "client/read/range_reader.h"
 
-#include "client/read/event_selector.h"
 #include "client/read/read_planner.h"
+#include "client/read/selecting_scan.h"
 #include "core/coverage.h"
 #include "core/logging.h"
 
@@ -54,8 +54,6 @@ class RangeReader::Implementation {
       session_.get_runtime().post_task(scope_.bind([this] { std::exchange(callback_, nullptr)(*final_error_); }));
     } else if (scan_) {
       scan_->schedule_update();
-    } else if (selector_) {
-      session_.get_runtime().post_task(scope_.bind([this] { deliver_batch(); }));
     } else {
       plan_read();
     }
@@ -66,8 +64,7 @@ class RangeReader::Implementation {
     planner_ = std::make_unique<ReadPlanner>(session_, specification_, [this](Result<ReadPlan> plan) {
       planner_.reset();
       if (!plan) return handle_error(plan.error());
-      selector_ = std::make_unique<EventSelector>(plan->parameters.selection, plan->parameters.get_batch_size_bytes());
-      scan_ = std::make_unique<RangeScan>(session_, std::move(*plan), [this] { advance_scan(); });
+      scan_ = std::make_unique<SelectingScan>(session_, std::move(*plan), [this] { advance_scan(); });
     });
   }
 
@@ -77,17 +74,11 @@ class RangeReader::Implementation {
     Result<EventBatch>& batch = *result;
     if (!batch) return handle_error(batch.error());
     can_restart_ = false;
-    if (batch->verdict) scan_.reset();
-    const Result<void> added = selector_->add_batch(std::move(*batch));
-    added ? deliver_batch() : handle_error(added.error());
-  }
-
-  void deliver_batch() {
-    std::optional<EventBatch> batch = selector_->take_batch();
-    if (!batch) return scan_->schedule_update();
-    if (batch->verdict)
+    if (batch->verdict) {
+      scan_.reset();
       final_error_ = Error{ErrorCode::kInvalidArgument, "the replay has already returned its verdict"};
-    std::exchange(callback_, nullptr)(std::move(*batch));
+    }
+    std::exchange(callback_, nullptr)(std::move(batch));
   }
 
   void handle_error(const Error& error) {
@@ -136,8 +127,7 @@ class RangeReader::Implementation {
   ReadSpecification specification_;
   Callback<EventBatch> callback_;
   std::unique_ptr<ReadPlanner> planner_;
-  std::unique_ptr<RangeScan> scan_;
-  std::unique_ptr<EventSelector> selector_;  // It may still have batches after the scan has ended.
+  std::unique_ptr<SelectingScan> scan_;
   std::unique_ptr<Implementation> loss_reader_;
   bool can_restart_ = true;
   std::optional<Error> final_error_;

@@ -49,10 +49,11 @@ class EventCounter : public std::enable_shared_from_this<EventCounter> {
       std::erase_if(reads_, [](const BlockRead& read) { return read.blocks.empty(); });
       return reads_.empty() ? continue_before(index.start) : count_last_read();
     }
-    for (auto row_group = index.row_groups.rbegin(); row_group != index.row_groups.rend(); ++row_group) {
-      if (has_enough_events()) return continue_before(row_group->end);
-      if (row_group->end > request_.end) continue;
-      for (const SegmentBlock& block : row_group->blocks) event_count_ += block.event_count;
+    for (size_t count = index.row_groups.size(); count > 0; --count) {
+      const RowGroup& row_group = index.row_groups[count - 1];
+      if (has_enough_events()) return continue_before(row_group.end);
+      if (row_group.end > request_.end) continue;
+      for (const SegmentBlock& block : row_group.blocks) event_count_ += block.event_count;
     }
     continue_before(index.start);
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 #include "merger/files/file_summary.h"
@@ -92,6 +93,55 @@ TEST_F(ArchiveScanTest, MergesInTheGlobalOrderWithAnyBudget) {
   for (const size_t max_bytes : {kMiB, 256 * kMiB}) {
     EXPECT_EQ(check_scan(0, 1000, 400, max_bytes), std::nullopt);
     EXPECT_EQ(check_scan(150, 333, 333, max_bytes), std::nullopt);
+  }
+}
+
+TEST_F(ArchiveScanTest, SelectsTheSameEventsWithRunTablesAsAFullScan) {
+  ArchivedStory story{.record = {.story = {.id = {100}, .path = "c/runs"}}};
+  Manifest manifest{{100}};
+  std::vector<EncodedSegment> segments;
+  std::deque<std::string> texts;
+  EventBatch all_events{.verdict = Verdict()};
+  for (int start = 0; start < 24'000; start += 6000) {
+    std::vector<EventView> events;
+    for (int index = start; index < start + 6000; ++index) {
+      const std::string& run_id = texts.emplace_back(fmt::format("run-{}", index / 500 + index % 9));
+      const EventView& event = events.emplace_back(
+          EventView{Timestamp(index * 1ms), texts.emplace_back(std::to_string(index)), "", run_id, payload_});
+      all_events.events.push_back({event.timestamp, "c/runs", event.operation_id, "", run_id});
+    }
+    SegmentFileDraft draft;
+    draft.add_segment(
+        segments.emplace_back(encode_segment({100}, Timestamp(start * 1ms), Timestamp(start * 1ms + 6s), events, "")));
+    (start < 18'000 ? manifest.extents : story.catalog.extents).push_back(write_file(draft));
+  }
+  manifest.run_table = *read_run_table(std::span(segments).first(3));
+  SegmentFileDraft draft;
+  draft.add_manifest(manifest);
+  story.catalog.extents.insert(story.catalog.extents.begin(), write_file(draft));
+  story.catalog.merged_through = Timestamp(24s);
+
+  for (const Timestamp end : {Timestamp(24s), Timestamp(20s), Timestamp(9s)}) {
+    for (const EventFilter& filter : {EventFilter{}, EventFilter{.run_ids = {"run-12", "run-40"}}}) {
+      for (const EventSelection& selection :
+           {EventSelection{}, EventSelection{SelectionMode::kLast, 600}, EventSelection{SelectionMode::kLatest}}) {
+        EventBatch matching = all_events;
+        std::erase_if(matching.events, [&](const Event& event) {
+          return event.timestamp < Timestamp(1s) || event.timestamp >= end || !matches_filter(filter, "", event.run_id);
+        });
+        EventSelector selector(selection, SIZE_MAX);
+        ASSERT_TRUE(selector.add_batch(matching));
+        const EventBatch expected = selector.take_batch().value();
+        ArchiveScan scan(*store_, Timestamp(1s), end, 64 * kMiB, selection);
+        scan.add_story(story, Timestamp(1s), filter, Timestamp(24s));
+        std::vector<Timestamp> timestamps;
+        for (EventBatch batch; !batch.verdict;) {
+          batch = *scan.read_batch();
+          for (const Event& event : batch.events) timestamps.push_back(event.timestamp);
+        }
+        EXPECT_TRUE(std::ranges::equal(timestamps, expected.events, {}, {}, &Event::timestamp));
+      }
+    }
   }
 }
 

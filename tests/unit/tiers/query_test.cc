@@ -2,7 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "client/read/range_reader.h"
-#include "merger/files/archive_objects.h"
+#include "merger/files/file_summary.h"
+#include "schema/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {
@@ -31,7 +32,8 @@ class Query : public TierCluster {
   // Each round has its own runs, and the run "long". Every third id is generated.
   void append_round(size_t event_count, size_t payload_bytes) {
     const size_t expected_count = events_.size() + event_count;
-    for (size_t index = events_.size(); index < expected_count; ++index) {
+    for (size_t index = std::exchange(appended_count_, appended_count_ + event_count); index < appended_count_;
+         ++index) {
       const StoredHeader header{fmt::format("id-{}", index), index % 7 == 0 ? "result" : "step",
                                 index % 5 == 0 ? "long" : fmt::format("run-{}-{}", index % 5, round_count_)};
       std::string payload;
@@ -126,6 +128,7 @@ class Query : public TierCluster {
   }
 
   std::map<Timestamp, StoredHeader> events_;
+  size_t appended_count_ = 0;
   size_t round_count_ = 0;
 };
 
@@ -189,6 +192,36 @@ TEST_F(Query, ReadsTheOriginalsOfALostJoinedCopy) {
   simulator_.get_object_store().get_objects().erase(make_archive_key(manifest.file));
   restart_mergers();
   expect_exact_selections();
+}
+
+TEST_F(Query, EverySelectionReportsAllRecordedLostRangesInsideManifests) {
+  start_cluster();
+  archive_rounds(5, 20, 100);
+  std::vector<testing::Matcher<LostRange>> expected_ranges;
+  for (const size_t index : {1, 3}) {
+    const Extent lost = get_catalog_record().extents.at(index);
+    for (const std::string& key : {make_archive_key(lost.file), make_summary_key(lost.file)})
+      simulator_.get_object_store().get_objects().erase(key);
+    std::erase_if(events_, [&](const auto& event) { return TimeRange{lost.start, lost.end}.contains(event.first); });
+    expected_ranges.emplace_back(testing::FieldsAre(kStoryPath, lost.start, lost.end));
+  }
+  restart_mergers();
+  ASSERT_TRUE(wait_for_result<AcceptStoryLossRequest::Reply>(
+      [&](auto callback) { session_->call_coordinator(AcceptStoryLossRequest{kStoryPath}, 1min, callback); }));
+  archive_rounds(14, 20, 100);
+  ASSERT_EQ(get_catalog_record().extents.at(0).level, 1);
+  for (ReplayOptions options :
+       {ReplayOptions{}, ReplayOptions{.last = 1}, ReplayOptions{.filter = {{"step"}}, .last = 1},
+        ReplayOptions{.latest = true}, ReplayOptions{.operation_ids = std::vector<std::string>{"id-1", "id-22"}},
+        ReplayOptions{.filter = {.run_ids = {"absent"}}}}) {
+    options.end = end_;
+    EXPECT_THAT(run_replay(options).verdict.error().lost_ranges, testing::ElementsAreArray(expected_ranges));
+    options.skip_lost = true;
+    const ReplayOutcome outcome = run_replay(options);
+    EXPECT_EQ(outcome.operation_ids, list_expected_ids(options));
+    EXPECT_THAT(outcome.verdict->lost_ranges, testing::ElementsAreArray(expected_ranges));
+    EXPECT_FALSE(outcome.verdict->complete);
+  }
 }
 
 TEST_F(Query, SkipLostListsALostObjectAndReturnsTheOtherEvents) {

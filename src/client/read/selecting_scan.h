@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/read/event_selector.h"
+#include "client/read/range_scan.h"
+
+namespace storylog {
+
+// Applies a plan's selection to its RangeScan, and has the same contract.
+//
+// Keepers cannot count the events that match a filter, and would send all that they have. A filtered `last` therefore
+// tries short suffixes of the range first. If one has enough events, the prefix is read only for its verdict.
+class SelectingScan {
+ public:
+  SelectingScan(Session& session, ReadPlan plan, Task on_update);
+
+  void schedule_update();
+  std::optional<Result<EventBatch>> advance_scan(bool takes_batch);
+
+ private:
+  enum class Phase { kSuffix, kPrefix, kWholeRange };
+
+  // Starts with the next suffix, or with the whole range if none remains.
+  void start_attempt();
+  Result<void> handle_batch(Result<EventBatch> batch);
+  Result<void> handle_suffix_batch(EventBatch batch);
+  Result<void> handle_prefix_verdict(const Verdict& prefix);
+
+  Session& session_;
+  ReadPlan plan_;  // Until the phase is kWholeRange.
+  const Task on_update_;
+  std::vector<Duration> suffix_lengths_;  // The last is tried next.
+  Phase phase_ = Phase::kWholeRange;
+  std::unique_ptr<RangeScan> scan_;  // Null once the selector has the verdict.
+  std::unique_ptr<EventSelector> selector_;
+  EventBatch suffix_end_;  // The batch with the suffix's verdict, without its events.
+  CallbackScope scope_;
+};
+
+}  // namespace storylog
