@@ -22,6 +22,7 @@ class EventSelector {
 
   const EventSelection& get_selection() const { return selection_; }
   size_t get_held_count() const { return held_events_.size(); }
+  size_t get_held_bytes() const { return held_bytes_; }
   // Requires that take_batch has nothing to return. Fails if the selected events exceed the memory limit.
   Result<void> add_batch(EventBatch batch);
   // Returns nothing if it needs another batch. The last events are known only once the verdict has been added.

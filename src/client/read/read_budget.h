@@ -15,6 +15,7 @@ struct ReadBudget {
   static constexpr size_t kRequestCapacity = 1024;
 
   std::atomic<size_t> granted_bytes = 0;
+  std::atomic<size_t> selected_bytes = 0;  // Held for `last` and `latest`. They have a capacity of their own.
   std::atomic<size_t> queued_read_count = 0;
   std::atomic<size_t> fetching_read_count = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/read/shared_read_state.h"
 #include "core/coverage.h"
 
 namespace storylog {
@@ -15,6 +16,19 @@ SelectingScan::SelectingScan(Session& session, ReadPlan plan, Task on_update)
                   [&](Duration length) { return parameters.end - length <= parameters.start.timestamp; });
   }
   start_attempt();
+}
+
+SelectingScan::~SelectingScan() { session_.get_read_state().budget->selected_bytes -= charged_bytes_; }
+
+Result<void> SelectingScan::charge_budget() {
+  const size_t held_bytes = selector_->get_held_bytes();
+  if (held_bytes <= charged_bytes_) return {};
+  const size_t added_bytes = held_bytes - std::exchange(charged_bytes_, held_bytes);
+  const size_t total_bytes = session_.get_read_state().budget->selected_bytes += added_bytes;
+  if (total_bytes <= ReadBudget::kCapacityBytes || held_bytes <= ReadAllowance::kBaseBytes) return {};
+  return make_error(ErrorCode::kOverloaded,
+                    "the concurrent replays with last or latest hold more than {} MiB of events",
+                    ReadBudget::kCapacityBytes / kMiB);
 }
 
 void SelectingScan::start_attempt() {
@@ -41,6 +55,7 @@ std::optional<Result<EventBatch>> SelectingScan::advance_scan(bool takes_batch) 
     std::optional<Result<EventBatch>> batch = scan_->advance_scan(takes_batch);
     if (!batch) return std::nullopt;
     if (const Result<void> handled = handle_batch(std::move(*batch)); !handled) return handled.error();
+    if (const Result<void> charged = charge_budget(); !charged) return charged.error();
   }
   if (!takes_batch) return std::nullopt;
   if (std::optional<EventBatch> selected = selector_->take_batch()) return std::move(*selected);

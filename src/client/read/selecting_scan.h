@@ -16,6 +16,7 @@ namespace storylog {
 class SelectingScan {
  public:
   SelectingScan(Session& session, ReadPlan plan, Task on_update);
+  ~SelectingScan();
 
   void schedule_update();
   std::optional<Result<EventBatch>> advance_scan(bool takes_batch);
@@ -25,6 +26,8 @@ class SelectingScan {
 
   // Starts with the next suffix, or with the whole range if none remains.
   void start_attempt();
+  // Fails with kOverloaded if the selected events of all reads exceed the budget, and this read has many.
+  Result<void> charge_budget();
   Result<void> handle_batch(Result<EventBatch> batch);
   Result<void> handle_suffix_batch(EventBatch batch);
   Result<void> handle_prefix_verdict(const Verdict& prefix);
@@ -37,6 +40,7 @@ class SelectingScan {
   std::unique_ptr<RangeScan> scan_;  // Null once the selector has the verdict.
   std::unique_ptr<EventSelector> selector_;
   EventBatch suffix_end_;  // The batch with the suffix's verdict, without its events.
+  size_t charged_bytes_ = 0;
   CallbackScope scope_;
 };
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/read/range_reader.h"
+#include "client/read/shared_read_state.h"
 #include "merger/files/file_summary.h"
 #include "schema/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
@@ -137,6 +138,17 @@ TEST_F(Query, SelectsExactlyOnKeepers) {
   start_cluster();
   for (int round = 0; round < 5; ++round) append_round(100, 100);
   expect_exact_selections();
+}
+
+TEST_F(Query, RefusesOnlyLargeSelectionsWhileOtherReadsHoldTheBudget) {
+  start_cluster();
+  append_round(100, 16 * kKiB);
+  std::atomic<size_t>& selected_bytes = session_->get_read_state().budget->selected_bytes;
+  selected_bytes = ReadBudget::kCapacityBytes;
+  EXPECT_EQ(run_replay({.last = 100}).verdict.error().code, ErrorCode::kOverloaded);
+  EXPECT_EQ(run_replay({.last = 10}).operation_ids.size(), 10);
+  EXPECT_EQ(selected_bytes.exchange(0), ReadBudget::kCapacityBytes);
+  EXPECT_EQ(run_replay({.last = 100}).operation_ids.size(), 100);
 }
 
 TEST_F(Query, SelectsExactlyInSegmentsWithSeveralRowGroups) {
