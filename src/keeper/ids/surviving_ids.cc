@@ -47,8 +47,8 @@ void SurvivingIds::read_batch(Timestamp end) {
 }
 
 const IdRecord* SurvivingIds::find_id(IdFingerprint fingerprint) const {
-  const auto matches = std::ranges::equal_range(records_, fingerprint, {}, &IdRecord::fingerprint);
-  return matches.empty() ? nullptr : &matches.back();
+  const auto next = std::ranges::upper_bound(records_, fingerprint, {}, &IdRecord::fingerprint);
+  return next != records_.begin() && std::prev(next)->fingerprint == fingerprint ? &*std::prev(next) : nullptr;
 }
 
 }  // namespace storylog::keeper
