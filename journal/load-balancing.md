@@ -64,3 +64,14 @@ real reports were noisier than modeled ones. A keeper's failure caused 4 handoff
 
 A story is no longer reported as unsplittable by its writers. Its leader counts how evenly 64 hashed counters of writers are used, which
 also covers two or three busy writers.
+
+## Stolen time
+
+On 9 keepers, 4 shards moved in 20 s of steady load, mostly because stolen time, which counts twice, came and went. A move is now free
+of the rate limit only if the keeper's excess is urgent without it. A slow keeper also stays slow while it still loses half as much time,
+where it used to take its partition back after two minutes. In 24 seeds of the model, the most handoffs in a steady minute fell from 13 to 8.
+
+| Rejected change | Result |
+|---|---|
+| A keeper stops being slow after 20 s, since one was marked for the first accesses to its memory | On saturated machines, the mark moved between keepers three times in 90 s, and each move overloaded a follower. p99 was 900 ms |
+| Growth counts only above the earlier mean rate, since a recovery from a stall had once split a story into 7 shards | 3 of 24 seeds of the model failed, with delays of up to 7 s |
