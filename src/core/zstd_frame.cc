@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/logging.h"
+#include "core/prefetch_bytes.h"
 
 namespace storylog {
 namespace {
@@ -45,6 +46,10 @@ uint64_t get_zstd_content_size(std::string_view frame) { return ZSTD_getFrameCon
 Result<size_t> decompress_zstd_frame(std::string_view frame, std::span<char> output, const ZstdDictionary* dictionary) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   const ZSTD_DDict* tables = dictionary != nullptr ? dictionary->get_decompression_tables() : nullptr;
+  // Decoding is a chain of dependent table lookups, which would each miss the cache after a change of dictionary.
+  thread_local const ZSTD_DDict* previous_tables = nullptr;
+  if (std::exchange(previous_tables, tables) != tables && tables != nullptr)
+    prefetch_bytes({reinterpret_cast<const char*>(tables), ZSTD_sizeof_DDict(tables)});
   const size_t size_bytes =
       ZSTD_decompress_usingDDict(context.get(), output.data(), output.size(), frame.data(), frame.size(), tables);
   if (ZSTD_isError(size_bytes) != 0) return make_malformed_error(size_bytes);

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "core/event_record.h"
+#include "core/prefetch_bytes.h"
 
 namespace storylog {
 
@@ -16,11 +17,9 @@ namespace storylog {
 
 // For loops that read whole payloads. The hardware continues the prefetch of a long one.
 [[gnu::always_inline]] inline void prefetch_payload(const EventView& event) {
-  constexpr size_t kCacheLineBytes = 64;
   constexpr size_t kMaxPrefetchBytes = 2048;
-  const std::string_view prefix = event.payload.substr(0, kMaxPrefetchBytes);
   __builtin_prefetch(event.operation_id.data());
-  for (size_t offset = 0; offset < prefix.size(); offset += kCacheLineBytes) __builtin_prefetch(&prefix[offset], 0, 2);
+  prefetch_bytes(event.payload.substr(0, kMaxPrefetchBytes));
 }
 
 }  // namespace storylog
