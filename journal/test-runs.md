@@ -162,3 +162,7 @@ One job for all queued reads would also have passed, because a simulated job tak
 
 `wal.torn_tail` is no coverage point, but an example in a comment. Tests now reach the other two, and
 every point that under 4% of 500 seeds reached.
+
+Seed 70000151 then gave a **wrong answer** in the new lookups by operation id. An id had been stored again after its expiry, and the id table
+showed a slow read only the later event. The mergers' index had the same flaw, and a merger with an outdated catalog record reported an
+expired id as absent. The tests `ExpiringRead.*` cover all three.

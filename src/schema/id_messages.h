@@ -45,9 +45,10 @@ struct IdSearch {
   IdSlice slice;
   std::vector<SearchedId> ids;
   TimeRange range;
-  TimeRange indexed_range;  // The caller's filters exclude an indexed id outside it. May be empty.
+  TimeRange indexed_range;        // The caller's filters exclude an indexed id outside it. May be empty.
+  bool finds_all_events = false;  // Also the earlier ones of an id that was stored again.
 
-  STORYLOG_FIELDS((1, slice), (2, ids), (3, range), (4, indexed_range))
+  STORYLOG_FIELDS((1, slice), (2, ids), (3, range), (4, indexed_range), (15, finds_all_events))
 };
 
 enum class IdSearchStatus : uint8_t {

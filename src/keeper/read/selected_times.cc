@@ -11,7 +11,8 @@ std::optional<TimeSet> find_selected_times(const StoredShard& shard, const ReadS
   }
   if (selection.mode != SelectionMode::kOperationIds) return std::nullopt;
   // Another shard of the story may be trimmed further, and the table that they share lacks the ids below that point.
-  times.add_range({}, shard.ids->get_trim_point());
+  // An id that was stored again after its expiry hides its earlier event in the table.
+  times.add_range({}, std::max(shard.ids->get_trim_point(), shard.ids->get_expired_through()));
   for (const std::string& operation_id : selection.operation_ids) {
     const IdMatch match = shard.ids->get_table().find_entries(compute_id_fingerprint(operation_id),
                                                               shard.ids->get_committed_end_sequence());

@@ -180,6 +180,7 @@ Result<void> IdService::search_id_files(Lookup& lookup) const {
       if (!search.range.contains(timestamp) || (is_confirmed && location->get_fingerprint() != fingerprint)) continue;
       if (is_confirmed && timestamp >= lost_through) {
         lookup.result.records.push_back({fingerprint, timestamp, location->content_checksum});
+        if (search.finds_all_events) continue;
         return true;
       }
       lookup.candidates.push_back({timestamp, timestamp + 1ns, fingerprint});

@@ -59,14 +59,17 @@ void find_id_times(Tiers& tiers, const ReadTierRequest& request, uint8_t id_slic
   const auto search = std::make_shared<IdTimeSearch>();
   const TimeRange range{request.position.timestamp, end};
   for (uint8_t index = 0; index >> id_slice_bits == 0; ++index)
-    search->slices.push_back({.slice = {request.story, id_slice_bits, index}, .range = range, .indexed_range = range});
+    search->slices.push_back({.slice = {request.story, id_slice_bits, index},
+                              .range = range,
+                              .indexed_range = range,
+                              .finds_all_events = true});
   for (const std::string& operation_id : request.selection.operation_ids) {
     const IdFingerprint fingerprint = compute_id_fingerprint(operation_id);
     search->operation_ids.emplace(fingerprint, operation_id);
     search->slices[select_id_slice(request.story, id_slice_bits, fingerprint).index].ids.push_back({fingerprint});
     // The index omits a generated id whose event is near the id's own time.
     if (const auto id = parse_generated_id(operation_id); id && id->time - kMaxIdLead < end)
-      search->times[operation_id] = {id->time - kMaxIdLead, id->time + kMaxIdLag};
+      search->times.emplace(operation_id, TimeRange{id->time - kMaxIdLead, id->time + kMaxIdLag});
   }
   const auto search_slice = [&tiers, search, range](size_t index, const Callback<void>& on_done) {
     if (search->slices[index].ids.empty()) return on_done({});
@@ -75,11 +78,15 @@ void find_id_times(Tiers& tiers, const ReadTierRequest& request, uint8_t id_slic
       if (!result) {
         // The index cannot be built past a lost segment, so the events must be scanned.
         for (const SearchedId& id : search->slices[index].ids)
-          search->times[search->operation_ids[id.fingerprint]] = range;
+          search->times.emplace(search->operation_ids[id.fingerprint], range);
         return on_done({});
       }
+      // The holder's catalog record may be newer than the caller's.
+      if (result->expired_through > range.start)
+        return on_done(make_error(ErrorCode::kExpired, "events before {} have expired", result->expired_through));
       for (const IdRecord& record : result->records)
-        search->times[search->operation_ids[record.fingerprint]] = {record.timestamp, record.timestamp + 1ns};
+        search->times.emplace(search->operation_ids[record.fingerprint],
+                              TimeRange{record.timestamp, record.timestamp + 1ns});
       on_done({});
     });
   };

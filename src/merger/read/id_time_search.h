@@ -8,8 +8,9 @@
 
 namespace storylog {
 
-// For each operation id that may have an event, a range that contains it.
-using IdTimes = std::map<std::string, TimeRange, std::less<>>;
+// Ranges that contain all events of each operation id. An id has several if it was stored again after an expiry that
+// the catalog does not have yet.
+using IdTimes = std::multimap<std::string, TimeRange, std::less<>>;
 
 // Asks the holders of the story's id index for the request's ids, from its position up to the published `end`.
 void find_id_times(Tiers& tiers, const ReadTierRequest& request, uint8_t id_slice_bits, Timestamp end,

@@ -237,8 +237,12 @@ void TierScan::start_reads() {
     if (read->content || std::exchange(read->is_started, true)) continue;
     const auto on_fetched = [this, read](Result<ReadContent> content) {
       if (content && !missing_ids_.empty()) {
-        for (const EventView event : EventRecords(content->records.view_records()))
-          missing_ids_.erase(std::string(event.operation_id));
+        for (const EventView event : EventRecords(content->records.view_records())) {
+          const auto [first, last] = missing_ids_.equal_range(event.operation_id);
+          const auto id =
+              std::find_if(first, last, [&](const auto& entry) { return entry.second.contains(event.timestamp); });
+          if (id != last) missing_ids_.erase(id);
+        }
       }
       read->content = std::move(content);
       advance_pipeline();

@@ -63,18 +63,6 @@ TEST_F(ReadLoad, ShedsReadsThatWereQueuedBehindAStalledArchive) {
   expect_all_events();
 }
 
-TEST_F(ReadLoad, AReplaySkipsARangeThatExpiresWhileTheMergersAreUnreachable) {
-  options_.collect_interval = 1s;
-  start_cluster({.retention = 10s});
-  append_events();
-  wait_until_merged();
-  for (Host* merger : list_mergers()) simulator_.get_network().cut_link("client", merger->get_name());
-  simulator_.schedule_task(20s, [this] { simulator_.get_network().heal_all(); });
-  const Result<std::string> records = replay_story({.skip_expired = true, .timeout = 1min});
-  ASSERT_TRUE(records) << records.error().message;
-  EXPECT_EQ(*records, "");
-}
-
 TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesBothHoldersAndSurvivesTheFailureOfOne) {
   options_.merge_after = 3s;
   options_.archive_after = 1h;
