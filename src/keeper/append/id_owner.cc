@@ -112,7 +112,7 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
   const std::span<const CheckedId> ids = call.check.get_ids();
   const std::vector<uint32_t>& id_counts = call.request.id_counts;
   std::optional<Rejection> rejection = check_new_ids(call, owner);
-  if (rejection) owner.ids->load_surviving_ids(partition_.keeper.session, owner.record, partition_.log.advance_clock());
+  owner.ids->load_surviving_ids(partition_.keeper.session, owner.record, partition_.log.advance_clock());
   const auto is_decided = [&](const CheckedId& id) { return id.original || (id.step == IdStep::kDone && !rejection); };
   RegisterIdsReply reply{.expired_through = call.check.get_min_id_horizon(owner),
                          .unaccepted_lost_through = call.check.get_unaccepted_lost_through(owner),
