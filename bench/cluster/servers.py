@@ -1,5 +1,7 @@
 """Starts and stops a host's servers. They are unauthenticated, so the network must be private."""
 
+import os
+import select
 import shutil
 import signal
 import time
@@ -102,9 +104,10 @@ def wait_until_healthy(host: Host) -> None:
 
 def erase_server(host: Host, role: str) -> None:
     """Kills the process of `role`, and deletes its data."""
-    host.send_signal(role, signal.SIGKILL)
-    while host.find_process(role):
-        time.sleep(0.05)
+    if pid := host.find_process(role):
+        with os.fdopen(os.pidfd_open(pid), "rb", buffering=0) as process:
+            host.send_signal(role, signal.SIGKILL)
+            select.select([process], [], [])  # Its ports are in use until all of its threads have ended.
     shutil.rmtree(host.data_directory / role, ignore_errors=True)
 
 
