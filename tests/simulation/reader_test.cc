@@ -108,6 +108,22 @@ TEST_F(ReaderTest, ManyFilteredFollowsGetEachEventOnceThroughAPauseAndASplit) {
   for (const CollectedRead& read : reads) EXPECT_TRUE(read.payloads == expected_payloads);
 }
 
+TEST_F(ReaderTest, FollowKeepsTheOrderOfLargeAndSmallPages) {
+  call_coordinator(ResolveStoryRequest{.path = kStory, .creates_if_missing = true});
+  CollectedRead read(reader_session, kStory, FollowOptions{});
+  std::vector<std::string> expected_payloads;
+  for (int round = 0; round < 10; ++round) {
+    simulator.run_for(round % 2 == 0 ? 50ms : 1ms);
+    for (int index = 0; index < (round % 2 == 0 ? 150 : 1); ++index) {
+      expected_payloads.push_back(fmt::format("{:x<10000}", expected_payloads.size()));
+      writer.append_event({.payload = expected_payloads.back()},
+                          [](const AppendResult& result) { EXPECT_TRUE(result); });
+    }
+  }
+  simulator.run_for(1s);
+  EXPECT_TRUE(read.payloads == expected_payloads);
+}
+
 TEST_F(ReaderTest, ReplayUpToNowNeedsNoLinkToTheLeader) {
   append_event(kStory, "first");
   simulator.get_network().cut_link("reader", get_leader_name());

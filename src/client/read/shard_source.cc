@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "core/coverage.h"
-#include "schema/page_refinement.h"
 
 namespace storylog {
 namespace {
@@ -78,6 +77,7 @@ void ShardSource::request_page() {
 }
 
 void ShardSource::end_subscription() {
+  pushed_pages_.discard_pages();
   if (subscription_id_ != 0) feed_.remove_subscription(std::exchange(subscription_id_, 0));
 }
 
@@ -88,23 +88,24 @@ ShardSubscription ShardSource::describe_subscription() const {
 }
 
 void ShardSource::handle_release() {
+  pushed_pages_.discard_pages();
   subscription_id_ = 0;
   can_subscribe_ = false;
   schedule_update();
 }
 
 void ShardSource::handle_page(FeedPage page, SharedBytes attachment) {
-  const DictionaryList dictionaries =
-      dictionary_cache_.add_dictionaries(dictionary_cache_.get_dictionaries(), std::move(page.dictionaries));
-  if (page.next_position <= buffer_.get_fetch_position()) return;
-  const ReadShardRequest request{
-      .position = buffer_.get_fetch_position(), .filter = story_.filter, .max_bytes = UINT32_MAX};
-  ReadShardReply reply{.next_position = page.next_position,
-                       .closed_through = page.next_position.timestamp,
-                       .record_locations = std::move(page.record_locations)};
-  Result<SharedBytes> records = decode_page(request, reply, std::move(attachment), dictionaries);
-  if (records && reply.record_locations.empty() && count_event_records(records->view()))
-    records = refine_page(std::move(*records), request, reply.next_position);
+  DictionaryList dictionaries =
+      dictionary_cache_.add_dictionaries(dictionary_cache_.get_dictionaries(), std::exchange(page.dictionaries, {}));
+  pushed_pages_.add_page(std::move(page), std::move(attachment), std::move(dictionaries), buffer_.get_fetch_position(),
+                         story_.filter);
+}
+
+bool ShardSource::defer_progress(Timestamp closed_through) {
+  return pushed_pages_.extend_last_page(std::min(closed_through, buffer_.get_end()));
+}
+
+void ShardSource::handle_decoded_page(const ReadShardReply& reply, Result<SharedBytes> records) {
   if (!records || !buffer_page(reply, std::move(*records)) || !buffer_.should_fetch()) {
     STORYLOG_COVER("read.subscription_ended");
     return handle_position_change();

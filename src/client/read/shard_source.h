@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/read/page_decoder.h"
 #include "client/read/page_source.h"
+#include "client/read/pushed_page_decoder.h"
 #include "client/read/shared_read_state.h"
 #include "schema/read_messages.h"
 
@@ -66,6 +66,7 @@ class ShardSource final : public PageSource, private SubscriptionTable::Subscrib
   VerdictTracker::Source& get_source() override { return buffer_; }
   ShardSubscription describe_subscription() const override;
   void handle_page(FeedPage page, SharedBytes attachment) override;
+  bool defer_progress(Timestamp closed_through) override;
   void handle_release() override;
 
   bool includes_provisional() const { return phase_ == Phase::kProvisional || phase_ == Phase::kLeaderless; }
@@ -73,6 +74,7 @@ class ShardSource final : public PageSource, private SubscriptionTable::Subscrib
   void choose_replica(Timestamp page_start, Timestamp closed_through);
   void handle_position_change();
   void end_subscription();
+  void handle_decoded_page(const ReadShardReply& reply, Result<SharedBytes> records);
   void start_barrier();
   void finish_barrier(Phase next_phase, LogIndex barrier_index);
   std::shared_ptr<PageRequest> send_request(const NodeEndpoint& node, const StoryPosition& position);
@@ -98,6 +100,10 @@ class ShardSource final : public PageSource, private SubscriptionTable::Subscrib
   MonotonicTime attempt_time_;
   LogIndex barrier_index_ = 0;
   DictionaryCache dictionary_cache_;
+  PushedPageDecoder pushed_pages_{context_.get_session(),
+                                  [this](const ReadShardReply& reply, Result<SharedBytes> records) {
+                                    handle_decoded_page(reply, std::move(records));
+                                  }};
   std::shared_ptr<PageRequest> next_request_;  // It was sent while the page before it was being decoded.
 };
 

@@ -10,6 +10,12 @@ namespace storylog {
 
 // What the reads of one session share.
 struct SharedReadState {
+  struct LoadSample {
+    MonotonicTime time;
+    Duration busy_time{};  // Of the event loop.
+    bool is_busy = false;
+  };
+
   // `random_value` selects the times of periodic updates, so that not all sessions use the same ones.
   explicit SharedReadState(uint64_t random_value) : phase(kLongTick * static_cast<int>(random_value % 4)) {}
 
@@ -19,6 +25,7 @@ struct SharedReadState {
   uint64_t last_id = 0;             // Of a read or a feed.
   std::map<Address, FollowStream> streams;
   std::map<PartitionId, PartitionFeed> feeds;
+  LoadSample load_sample;
   ReadBudget own_budget;
   ReadBudget* budget = &own_budget;  // It may be replaced before the first read.
   ReadAllowance::Queue queued_reads;

@@ -101,10 +101,13 @@ void SubscriptionTable::apply_update(FeedUpdate& update, SharedBytes attachment)
     SharedBytes bytes = std::exchange(attachment, attachment.substr(page.size_bytes)).substr(0, page.size_bytes);
     const auto element = subscriptions_.find(page.subscription);
     if (element == subscriptions_.end()) continue;
-    // A buffered page must not retain the pages of other reads.
-    if (page.record_locations.empty()) bytes = SharedBytes(std::string(bytes.view()));
     element->second.group->context.get_pacer().record_events(update.partition_clock, update.page_interval);
-    element->second.subscriber->handle_page(std::move(page), std::move(bytes));
+    const uint64_t id = element->first;
+    Subscriber& subscriber = *element->second.subscriber;
+    subscriber.handle_page(std::move(page), std::move(bytes));
+    if (!subscriber.defer_progress({})) continue;
+    subscriber.get_source().share_progress(nullptr);
+    unconfirmed_ids_.insert(id);
   }
   for (const uint64_t id : update.released) release_subscription(id);
   apply_closed_times(update);
@@ -122,7 +125,7 @@ void SubscriptionTable::apply_closed_times(const FeedUpdate& update) {
     const auto id = next++;
     const auto [subscriber, group] = subscriptions_.at(*id);
     const std::optional<Timestamp> closed_through = find_closed_time(update, group->open_duration);
-    if (!closed_through) continue;
+    if (!closed_through || subscriber->defer_progress(*closed_through)) continue;
     VerdictTracker::Source& source = subscriber->get_source();
     group->context.schedule_update();
     if (!group->progress) {

@@ -24,6 +24,8 @@ class SubscriptionTable {
     virtual ShardSubscription describe_subscription() const = 0;
     // The page may overlap earlier ones from another replica. May remove the subscription.
     virtual void handle_page(FeedPage page, SharedBytes attachment) = 0;
+    // Returns false unless a page is still being decoded. The source then advances to `closed_through` with that page.
+    virtual bool defer_progress(Timestamp closed_through) = 0;
     // The subscription was removed.
     virtual void handle_release() = 0;
   };
