@@ -66,6 +66,9 @@ class ReadHandler final : public RequestHandler {
  private:
   static std::string format_batch(const EventBatch& batch) {
     std::string output;
+    size_t payload_bytes = 0;
+    for (const Event& event : batch.events) payload_bytes += event.payload.size();
+    output.reserve(payload_bytes * 3 / 2);
     for (const Event& event : batch.events) Format::append_event(output, event);
     output += Format::format_batch_end(batch);
     return output;

@@ -13,7 +13,8 @@ constexpr size_t kMaxFeedCount = 4096;  // Of one stream.
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 // The client's requests have timed out by then.
 constexpr Duration kStreamTimeout = 6s;
-constexpr Duration kMaxUpdateInterval = 95ms;
+constexpr Duration kMaxUpdateInterval = 85ms;
+constexpr Duration kMaxPacedUpdateInterval = 95ms;  // It leaves time for the commit that ends the page interval.
 constexpr Duration kMaxUpdateLead = kIdleUpdateInterval / 2;
 
 SharedBytes concatenate_parts(std::vector<SharedBytes> parts) {
@@ -121,7 +122,9 @@ FollowReply FollowService::take_updates(Stream& stream, MonotonicTime now, std::
     if (!is_due && now < deadline - (feed->has_progress() ? kMaxUpdateLead : 0ns)) continue;
     reply.updates.push_back(feed->take_update(parts, available_bytes));
     reply.updates.back().feed = element->first;
-    deadline = now + (is_due || now < deadline ? kMaxUpdateInterval : idle_delay);
+    const Duration max_interval =
+        reply.updates.back().page_interval > 0ns ? kMaxPacedUpdateInterval : kMaxUpdateInterval;
+    deadline = now + (is_due || now < deadline ? max_interval : idle_delay);
     update_time = now;
     if (reply.updates.back().rejection) stream.feeds.erase(element);
   }
