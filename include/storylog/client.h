@@ -22,6 +22,7 @@
 namespace storylog {
 
 class ClientThread;
+class EventBuffer;
 class ReaderState;
 class WriteBuffer;
 template <typename T>
@@ -30,7 +31,7 @@ class Completion;
 constexpr Duration kDefaultTimeout = std::chrono::seconds(10);
 
 struct ClientOptions {
-  Duration connect_timeout = kDefaultTimeout;
+  std::optional<Duration> connect_timeout;  // See connect.
   // Runs every 50 ms on a thread that is blocked in a call. An exception that it throws leaves that call, while the
   // operation continues in the background.
   std::function<void()> check_interrupt;
@@ -40,9 +41,28 @@ struct ClientOptions {
 };
 
 struct WriterOptions {
-  bool is_ordered = true;                      // Keeps the call order of each run id's keeper-stamped events.
-  Duration timeout = std::chrono::minutes(2);  // From each append until its deadline. At most 5 minutes.
+  bool is_ordered = true;  // Keeps the call order of each run id's keeper-stamped events.
+  // How long events are retried; at most 5 minutes. If one of an ordered writer times out, its later ones fail too.
+  Duration timeout = std::chrono::minutes(2);
   size_t max_buffered_bytes = size_t{32} << 20;
+  // Keeps the events in this directory until they are stored; see docs/user/outages.md. The default is
+  // STORYLOG_SPOOL_DIRECTORY, and an empty path means no spool.
+  std::optional<std::string> spool_directory{};
+  // Above this size of unsent events, append blocks for up to `timeout`, and then fails with kOverloaded.
+  uint64_t max_spool_bytes = uint64_t{1} << 30;
+};
+
+struct SpoolFlushOptions {
+  Duration timeout = kDefaultTimeout;  // How long a story's events are retried without progress.
+  bool force = false;                  // Also sends events whose story was deleted or belongs to another cluster.
+};
+
+struct SpoolFlushReport {
+  uint64_t stored_count = 0;
+  uint64_t duplicate_count = 0;
+  uint64_t refused_count = 0;
+  uint64_t running_writer_count = 0;  // They send their own events.
+  std::vector<Error> errors;          // Empty if every event of the ended writers is stored.
 };
 
 // An event that a Writer could not confirm, with everything needed to append it again.
@@ -74,17 +94,21 @@ class AppendFuture {
 
  private:
   friend class Writer;
-  AppendFuture(std::shared_ptr<ClientThread> thread, std::weak_ptr<WriteBuffer> buffer,
+  AppendFuture(std::shared_ptr<ClientThread> thread, std::weak_ptr<EventBuffer> buffer,
                std::shared_ptr<Completion<AppendResult>> completion);
 
   std::shared_ptr<ClientThread> thread_;
-  std::weak_ptr<WriteBuffer> buffer_;
+  std::weak_ptr<EventBuffer> buffer_;
   std::shared_ptr<Completion<AppendResult>> completion_;
 };
 
 // Appends to one story in pipelined batches. Buffered events are still sent after the last handle is destroyed, and
 // Client::close reports their failures. While its keeper is busy, a batch collects events for up to 40 ms, unless a
 // caller waits for one of them.
+//
+// With a spool, append writes its event to a file and never returns earlier failures, and events never time out. In an
+// outage, flush and Client::close succeed within 3 s, and a future stays pending until the client closes. A callback
+// gets kOutcomeUnknown instead of waiting, which then always means that the event is in the spool.
 class Writer {
  public:
   // Buffers `event`, first blocking while the buffer is full. If earlier events have failed, returns those instead
@@ -92,6 +116,9 @@ class Writer {
   Result<AppendFuture, WriterError> append(const NewEvent& event) const;
   // Buffers `event`, first blocking while the buffer is full. Only `callback` learns of a failure.
   void append(const NewEvent& event, AppendCallback callback) const;
+  // Buffers failed events again, in order and with their operation ids, without blocking. An error lists those that
+  // it did not buffer, after any others that have failed.
+  FlushResult resend(const std::vector<FailedEvent>& events) const;
 
   // Waits for the results of all events that were buffered before the call.
   FlushResult flush() const;
@@ -100,16 +127,19 @@ class Writer {
   // Returns the failed events that have not been returned yet, without blocking.
   FlushResult take_failures() const;
 
+  // Fails, as each append then does, if the spool directory cannot be used.
+  Result<void> check_spool() const;
+
   // Returns whether append would not block.
   bool has_capacity() const;
   void notify_on_capacity(std::function<void()> callback) const;
 
  private:
   friend class Story;
-  Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<WriteBuffer> buffer);
+  Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<EventBuffer> buffer);
 
   std::shared_ptr<ClientThread> thread_;
-  std::shared_ptr<WriteBuffer> buffer_;
+  std::shared_ptr<EventBuffer> buffer_;
 };
 
 // Streams a scan or a follow in bounded memory. Only one read_batch call may be pending.
@@ -202,6 +232,9 @@ class Client {
   // Each path is "CHRONICLE/STORY" or "CHRONICLE".
   EventSource stories(std::vector<std::string> paths) const;
 
+  // Sends the events that ended writers have left in the spool `directory`.
+  Result<SpoolFlushReport> flush_spool(const std::string& directory, const SpoolFlushOptions& options = {}) const;
+
   // Waits for pending appends, ends pending reads with kUnavailable, and returns the failed events that no writer
   // has returned. Later calls fail with kUnavailable. Destroying the last handle of a client, including its stories,
   // writers, futures and readers, closes it and prints any failure to standard error.
@@ -217,7 +250,9 @@ class Client {
   std::shared_ptr<ClientThread> thread_;
 };
 
-// `endpoint` is "HOST:PORT[,HOST:PORT...]" and names coordinators. Returns once one of them has replied.
+// `endpoint` is "HOST:PORT[,HOST:PORT...]" and names coordinators. Returns once one of them has replied, or after 1 s,
+// so that a writer with a spool can start during an outage. With `connect_timeout`, it fails unless one replies in that
+// time, except if STORYLOG_SPOOL_DIRECTORY is set.
 Result<Client> connect(std::string_view endpoint, ClientOptions options = {});
 
 }  // namespace storylog

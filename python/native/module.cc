@@ -75,6 +75,30 @@ void bind_completion_queue(py::module_& module) {
       .def("take_completions", &CompletionQueue::take_entries);
 }
 
+void resend_events(const Writer& writer, const std::vector<std::tuple<EventFields, std::string, bool>>& failures) {
+  std::vector<FailedEvent> events;
+  for (const auto& [fields, message, is_outcome_unknown] : failures) {
+    const NewEvent event = make_event(fields);
+    const Error error{is_outcome_unknown ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable, message};
+    events.push_back({{error, std::string(event.operation_id.value_or(""))},
+                      std::string(event.payload),
+                      std::string(event.kind),
+                      std::string(event.run_id),
+                      event.timestamp});
+  }
+  raise_on_error(writer.resend(events));
+}
+
+py::tuple flush_spool(const Client& client, const std::string& directory, int64_t timeout_ns, bool force) {
+  const SpoolFlushReport report = get_value_or_raise(call_without_gil([&] {
+    return client.flush_spool(directory, {Duration(timeout_ns), force});
+  }));
+  py::list errors;
+  for (const Error& error : report.errors) errors.append(convert_error(error));
+  return py::make_tuple(report.stored_count, report.duplicate_count, report.refused_count, report.running_writer_count,
+                        errors);
+}
+
 void bind_writer(py::module_& module) {
   py::class_<AppendFuture>(module, "AppendFuture", "The eventual result of a buffered append.")
       .def("done", &AppendFuture::is_ready, "Return whether the result is known.")
@@ -93,6 +117,8 @@ void bind_writer(py::module_& module) {
                                                              : call_without_gil([&] { return writer.append(event); }));
            })
       .def("flush", [](const Writer& writer) { return run_blocking_call([&] { return writer.flush(); }); })
+      .def("resend", &resend_events)
+      .def("check_spool", [](const Writer& writer) { raise_on_error(writer.check_spool()); })
       .def("raise_failures", [](const Writer& writer) { raise_on_error(writer.take_failures()); })
       .def("has_capacity", &Writer::has_capacity)
       .def("start_flush", [](const Writer& writer, CompletionQueue& queue,
@@ -143,8 +169,10 @@ void bind_reader(py::module_& module) {
 void bind_story(py::module_& module) {
   py::class_<Story, EventSource>(module, "Story")
       .def("writer",
-           [](const Story& story, bool is_ordered, int64_t timeout_ns, size_t max_buffered_bytes) {
-             return story.writer({is_ordered, Duration(timeout_ns), max_buffered_bytes});
+           [](const Story& story, bool is_ordered, int64_t timeout_ns, size_t max_buffered_bytes,
+              std::optional<std::string> spool_directory, uint64_t max_spool_bytes) {
+             return story.writer(
+                 {is_ordered, Duration(timeout_ns), max_buffered_bytes, std::move(spool_directory), max_spool_bytes});
            })
       .def("append",
            [](const Story& story, const EventFields& fields, int64_t timeout_ns) {
@@ -161,6 +189,7 @@ void bind_client(py::module_& module) {
   py::class_<Client>(module, "Client")
       .def("story", &Client::story)
       .def("stories", &Client::stories)
+      .def("flush_spool", &flush_spool)
       .def("start_close",
            [](const Client& client, CompletionQueue& queue, uint64_t token, std::optional<int64_t> timeout_ns) {
              client.begin_close(std::optional<Duration>(timeout_ns), queue.make_notification(token));
@@ -168,9 +197,10 @@ void bind_client(py::module_& module) {
       .def("close", [](const Client& client, std::optional<int64_t> timeout_ns) {
         return run_blocking_call([&] { return client.close(std::optional<Duration>(timeout_ns)); });
       });
-  module.def("connect", [](const std::string& endpoint, int64_t timeout_ns, const std::string& ca_file,
+  module.def("connect", [](const std::string& endpoint, std::optional<int64_t> timeout_ns, const std::string& ca_file,
                            const std::string& token, const std::string& token_file, bool flush_on_signal) {
-    const ClientOptions options{Duration(timeout_ns), check_signals, {ca_file, token, token_file}, flush_on_signal};
+    const ClientOptions options{
+        std::optional<Duration>(timeout_ns), check_signals, {ca_file, token, token_file}, flush_on_signal};
     return run_blocking_call([&] { return connect(endpoint, options); });
   });
 }

@@ -29,7 +29,16 @@ from .errors import (
     UnavailableError,
 )
 from .logging_handler import LoggingHandler
-from .results import Acknowledgement, Event, FailedEvent, LostRange, ProgressMark, ReplayResult, Verdict
+from .results import (
+    Acknowledgement,
+    Event,
+    FailedEvent,
+    LostRange,
+    ProgressMark,
+    ReplayResult,
+    SpoolFlushReport,
+    Verdict,
+)
 
 __all__ = [
     "Acknowledgement",
@@ -58,6 +67,7 @@ __all__ = [
     "ProgressMark",
     "ReplayOptions",
     "ReplayResult",
+    "SpoolFlushReport",
     "Story",
     "StorylogError",
     "Time",

@@ -18,6 +18,7 @@ EventFields: TypeAlias = tuple[bytes, str | None, str | None, str | None, str | 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 DEFAULT_WRITER_TIMEOUT_SECONDS = 120.0
 DEFAULT_MAX_BUFFERED_BYTES = 32 << 20
+DEFAULT_MAX_SPOOL_BYTES = 1 << 30
 
 _MAX_DURATION_SECONDS = 100 * 365 * 86400
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)

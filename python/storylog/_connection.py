@@ -12,7 +12,7 @@ import weakref
 from dataclasses import dataclass
 
 from . import _native
-from ._arguments import Duration, convert_duration, convert_optional_duration
+from ._arguments import Duration, convert_optional_duration
 from .errors import InvalidArgumentError, StorylogError
 
 _FLUSH_TIMEOUT_AFTER_INTERRUPT_NS = 1_000_000_000
@@ -31,7 +31,7 @@ class Connection:
     """Owns a C++ client. Everything made from the client refers to it, so that it is not closed while in use."""
 
     def __init__(
-        self, endpoint: str | None, timeout: Duration, credentials: Credentials, flush_on_signal: bool
+        self, endpoint: str | None, timeout: Duration | None, credentials: Credentials, flush_on_signal: bool
     ) -> None:
         endpoint = os.environ.get("STORYLOG_ENDPOINT") if endpoint is None else endpoint
         if endpoint is None:
@@ -39,7 +39,7 @@ class Connection:
         # Each argument is converted here, because the extension's TypeError would quote all of them, the token too.
         self.client = _native.connect(
             os.fsencode(endpoint),
-            convert_duration("timeout", timeout),
+            convert_optional_duration("timeout", timeout),
             os.fsencode(credentials.ca_file or ""),
             os.fsencode(credentials.token or ""),
             os.fsencode(credentials.token_file or ""),

@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Awaitable, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
-from . import _arguments, _native, admin
+from . import _arguments, _native, _writing, admin
 from ._arguments import (
     DEFAULT_TIMEOUT_SECONDS,
     Duration,
@@ -29,7 +29,7 @@ from ._reading import (
     make_replay_result,
 )
 from .errors import merge_failed_events
-from .results import Acknowledgement, Event, EventBatch, ProgressMark, ReplayResult
+from .results import Acknowledgement, Event, EventBatch, FailedEvent, ProgressMark, ReplayResult, SpoolFlushReport
 
 __all__ = ["Admin", "AppendFuture", "Claim", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
 if TYPE_CHECKING:
@@ -134,6 +134,10 @@ class Writer:
             await self._dispatcher.start_operation(self._writer.start_capacity_wait)
         return AppendFuture(self._dispatcher, self._writer.append(event))
 
+    async def resend(self, failed_events: Iterable[FailedEvent]) -> None:
+        """Buffer an error's `failed_events` again, with their operation ids. Call it before the next `append`."""
+        _writing.resend_events(self._writer, failed_events)
+
     async def flush(self) -> None:
         """Wait for the results of the buffered events. If any failed, raise an error with `failed_events`."""
         await self._dispatcher.start_operation(self._writer.start_flush)
@@ -184,9 +188,13 @@ class Story(EventSource, StoryClaims):
         ordered: bool = True,
         timeout: Duration = _arguments.DEFAULT_WRITER_TIMEOUT_SECONDS,
         max_buffered_bytes: int = _arguments.DEFAULT_MAX_BUFFERED_BYTES,
+        spool_directory: FilePath | None = None,
+        max_spool_bytes: int = _arguments.DEFAULT_MAX_SPOOL_BYTES,
     ) -> Writer:
         """Return a buffered writer."""
-        writer = self._story.writer(ordered, convert_duration("timeout", timeout), max_buffered_bytes)
+        writer = _writing.open_writer(
+            self._story, ordered, timeout, max_buffered_bytes, spool_directory, max_spool_bytes
+        )
         return Writer(self._dispatcher, writer)
 
 
@@ -213,6 +221,12 @@ class Client:
         """Return the calls that administer stories, chronicles and nodes."""
         return Admin(admin.Admin(self._connection, timeout))
 
+    async def flush_spool(
+        self, directory: FilePath, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS, force: bool = False
+    ) -> SpoolFlushReport:
+        """Do what `storylog spool flush` does, and raise unless every event of the ended writers is then stored."""
+        return await asyncio.to_thread(_writing.flush_spool, self._connection.client, directory, timeout, force)
+
     async def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
         timeout_ns = convert_optional_duration("timeout", timeout)
@@ -236,7 +250,7 @@ class Client:
 
 class _PendingClient:
     def __init__(
-        self, endpoint: str | None, timeout: Duration, credentials: Credentials, flush_on_signal: bool
+        self, endpoint: str | None, timeout: Duration | None, credentials: Credentials, flush_on_signal: bool
     ) -> None:
         self._arguments = (endpoint, timeout, credentials, flush_on_signal)
 
@@ -254,7 +268,7 @@ class _PendingClient:
 def connect(
     endpoint: str | None = None,
     *,
-    timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
+    timeout: Duration | None = None,
     ca_file: FilePath | None = None,
     token: str | None = None,
     token_file: FilePath | None = None,

@@ -5,9 +5,10 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
-from . import _native
+from . import _native, _writing
 from ._arguments import (
     DEFAULT_MAX_BUFFERED_BYTES,
+    DEFAULT_MAX_SPOOL_BYTES,
     DEFAULT_TIMEOUT_SECONDS,
     DEFAULT_WRITER_TIMEOUT_SECONDS,
     Duration,
@@ -26,7 +27,7 @@ from ._reading import (
 from .admin import Admin
 from .claims import StoryClaims
 from .errors import merge_failed_events
-from .results import Acknowledgement, Event, ProgressMark, ReplayResult
+from .results import Acknowledgement, Event, FailedEvent, ProgressMark, ReplayResult, SpoolFlushReport
 
 if TYPE_CHECKING:
     from typing_extensions import Self, Unpack
@@ -100,11 +101,19 @@ class Writer:
         """Buffer an event, first blocking while the buffer is full. The arguments are those of `Story.append`.
 
         If earlier events have failed, raise an error that has them as `failed_events`, and do not buffer this one.
+        With a spool, only `flush` raises for earlier events.
         """
         return self._writer.append(convert_event(payload, kind, run_id, operation_id, timestamp))
 
+    def resend(self, failed_events: Iterable[FailedEvent]) -> None:
+        """Buffer an error's `failed_events` again, with their operation ids. Call it before the next `append`."""
+        _writing.resend_events(self._writer, failed_events)
+
     def flush(self) -> None:
-        """Wait for the results of the buffered events. If any failed, raise an error with `failed_events`."""
+        """Wait for the results of the buffered events. If any failed, raise an error with `failed_events`.
+
+        During an outage, a writer with a spool returns within 3 s, once the events are synced to its disk.
+        """
         self._writer.flush()
 
     close = flush
@@ -154,9 +163,17 @@ class Story(EventSource, StoryClaims):
         ordered: bool = True,
         timeout: Duration = DEFAULT_WRITER_TIMEOUT_SECONDS,
         max_buffered_bytes: int = DEFAULT_MAX_BUFFERED_BYTES,
+        spool_directory: FilePath | None = None,
+        max_spool_bytes: int = DEFAULT_MAX_SPOOL_BYTES,
     ) -> Writer:
-        """Return a buffered writer. With `ordered`, each run id's keeper-stamped events keep their call order."""
-        writer = self._story.writer(ordered, convert_duration("timeout", timeout), max_buffered_bytes)
+        """Return a buffered writer. With `ordered`, each run id's keeper-stamped events keep their call order.
+
+        With `spool_directory` (default: STORYLOG_SPOOL_DIRECTORY; "" for none), up to `max_spool_bytes` of events stay
+        on disk until they are stored, and so survive an outage and the end of the process.
+        """
+        writer = _writing.open_writer(
+            self._story, ordered, timeout, max_buffered_bytes, spool_directory, max_spool_bytes
+        )
         return Writer(self._connection, writer)
 
 
@@ -182,6 +199,12 @@ class Client:
         """Return the calls that administer stories, chronicles and nodes."""
         return Admin(self._connection, timeout)
 
+    def flush_spool(
+        self, directory: FilePath, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS, force: bool = False
+    ) -> SpoolFlushReport:
+        """Do what `storylog spool flush` does, and raise unless every event of the ended writers is then stored."""
+        return _writing.flush_spool(self._connection.client, directory, timeout, force)
+
     def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
         self._connection.close(timeout)
@@ -200,13 +223,16 @@ class Client:
 def connect(
     endpoint: str | None = None,
     *,
-    timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
+    timeout: Duration | None = None,
     ca_file: FilePath | None = None,
     token: str | None = None,
     token_file: FilePath | None = None,
     flush_on_signal: bool = True,
 ) -> Client:
     """Connect to the coordinators "HOST:PORT[,HOST:PORT...]", by default those in STORYLOG_ENDPOINT.
+
+    If no coordinator replies within 1 s, return anyway, so that a writer with a spool can start during an outage.
+    With `timeout`, raise UnavailableError after that time instead, unless STORYLOG_SPOOL_DIRECTORY is set.
 
     A cluster with TLS needs `ca_file` (default: STORYLOG_CA_FILE), and `token` or `token_file`
     (default: STORYLOG_TOKEN). With `flush_on_signal=False`, the client installs no signal handlers.

@@ -151,7 +151,7 @@ class _StrictServer(FastMCP):
 
 
 async def _serve_tools(endpoint: str | None) -> None:
-    async with aio.connect(endpoint) as client:
+    async with aio.connect(endpoint, timeout=10) as client:
         tools = _Tools(client)
         server = _StrictServer("storylog", log_level="WARNING")
         read_only = ToolAnnotations(readOnlyHint=True)

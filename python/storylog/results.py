@@ -36,6 +36,15 @@ class FailedEvent:
         return self.error.operation_id
 
 
+class SpoolFlushReport(NamedTuple):
+    """What `Client.flush_spool` did with the events of ended writers. Running writers send their own."""
+
+    stored_count: int
+    duplicate_count: int
+    refused_count: int
+    running_writer_count: int
+
+
 class Event(NamedTuple):
     """A stored event. Events compare in the global order."""
 

@@ -136,8 +136,7 @@ def check_job_events(jobs, events):
             steps[event.run_id].append(event.json()["step"])
     for job in jobs:
         assert steps[job.run_id] == list(range(STEP_COUNT))[: len(steps[job.run_id])]
-        if job.process.returncode != -signal.SIGKILL:  # A kill discards the writer's buffer.
-            assert len(steps[job.run_id]) >= job.count_appended_steps()
+        assert len(steps[job.run_id]) >= job.count_appended_steps()
 
 
 def test_every_configuration_has_exactly_one_result(cluster, campaign):
@@ -158,6 +157,9 @@ def test_every_configuration_has_exactly_one_result(cluster, campaign):
 
     assert paused_job.process.returncode == LEASE_LOST_STATUS
     assert len(campaign.jobs) > earlier_job_count
+    for job in campaign.jobs:
+        cluster.run_client_command("spool", "flush", "--directory", job.directory, "--timeout", "60s")
+        assert [path.name for path in job.directory.iterdir()] == ["output"]
     with storylog.connect(cluster.endpoint) as client:
         story = client.story(STORY)
         result = story.replay(wait=60, timeout=60)

@@ -27,7 +27,7 @@ def retry_call(function, *arguments, **options):
 
 
 def run_agent(name):
-    with retry_call(storylog.connect) as client:
+    with storylog.connect() as client:
         story = client.story(STORY)
         while True:
             statuses = retry_call(story.list_claims, CLAIM_IDS)
@@ -60,13 +60,13 @@ def make_run_id(claim_id, generation):
 
 def open_writer(story, job_directory):
     """`job_directory` belongs to this job alone, and outlasts it."""
-    return story.writer()
+    return story.writer(spool_directory=job_directory)
 
 
 def run_job(holder_text, job_directory):
     holder = claim_id, _, generation = json.loads(holder_text)
     run_id = make_run_id(claim_id, generation)
-    with retry_call(storylog.connect) as client:
+    with storylog.connect() as client:
         story = client.story(STORY)
         try:
             with open_writer(story, job_directory) as writer:

@@ -1,4 +1,5 @@
 #include <condition_variable>
+#include <future>
 #include <thread>
 
 #include "cli/command.h"
@@ -6,6 +7,7 @@
 #include "cli/commands/append_results.h"
 #include "cli/connection.h"
 #include "cli/deferred_interrupt.h"
+#include "client/threaded/spool_registry.h"
 #include "core/names.h"
 
 namespace storylog::cli {
@@ -22,6 +24,8 @@ struct AppendArguments {
   std::optional<std::string> timestamp;
   Duration timeout = kDefaultTimeout;
   bool is_unordered = false;
+  std::optional<std::string> spool_directory;
+  uint64_t max_spool_bytes = WriterOptions().max_spool_bytes;
 };
 
 // "now" asks for a keeper stamp. Other relative times refer to this host's clock.
@@ -46,6 +50,14 @@ void cancel_appends_after_interrupt(const std::stop_token& stop_token, const Cli
   client.begin_close(Duration::zero(), [] {});
 }
 
+AppendResult append_through_spool(const Writer& writer, const NewEvent& event) {
+  const auto result = std::make_shared<std::promise<AppendResult>>();
+  std::future<AppendResult> future = result->get_future();
+  writer.append(event, [result](AppendResult value) { result->set_value(std::move(value)); });
+  writer.notify_when_flushed([] {});
+  return future.get();
+}
+
 ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   if (arguments.payload.has_value() == arguments.file.has_value()) {
     return output.report_usage_error("append needs either a payload or --file, but not both");
@@ -58,17 +70,30 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   if (const Result<void> valid = validate_story_path(arguments.story); !valid)
     return output.report_error(valid.error());
 
-  const Result<Client> client = connect_client(arguments.connection, arguments.timeout);
+  const bool has_spool = !client::select_spool_directory(arguments.spool_directory).empty();
+  const Result<Client> client = connect_client(arguments.connection, arguments.timeout, /*requires_reply=*/!has_spool);
   if (!client) return output.report_error(client.error());
   const Story story = client->story(arguments.story);
   const DeferredInterrupt deferred_interrupt;
   const std::jthread canceller(cancel_appends_after_interrupt, *client);
+  const Writer writer = story.writer({.is_ordered = !arguments.is_unordered,
+                                      .timeout = arguments.timeout,
+                                      .spool_directory = arguments.spool_directory,
+                                      .max_spool_bytes = arguments.max_spool_bytes});
+  if (const Result<void> opened = writer.check_spool(); !opened) return output.report_error(opened.error());
+  ExitStatus status = ExitStatus::kSuccess;
   if (arguments.file) {
-    return append_file({*arguments.file, arguments.story, arguments.kind, arguments.run_id},
-                       story.writer({.is_ordered = !arguments.is_unordered, .timeout = arguments.timeout}), output);
+    status =
+        append_file({*arguments.file, arguments.story, arguments.kind, arguments.run_id, has_spool}, writer, output);
+  } else {
+    const NewEvent event{*arguments.payload, arguments.kind, arguments.run_id, arguments.operation_id, *timestamp};
+    const AppendResult result =
+        has_spool ? append_through_spool(writer, event) : story.append(event, arguments.timeout);
+    status = write_append_result(result, std::nullopt, has_spool, output);
   }
-  const NewEvent event{*arguments.payload, arguments.kind, arguments.run_id, arguments.operation_id, *timestamp};
-  const ExitStatus status = write_append_result(story.append(event, arguments.timeout), std::nullopt, output);
+  // Refused credentials leave the events in the spool, but are not an outage.
+  if (const FlushResult sent = writer.take_failures(); !sent)
+    status = std::max(status, output.report_error(sent.error()));
   output.flush();
   return status;
 }
@@ -87,6 +112,9 @@ void declare_append_command(Command& root) {
   command.add_option("--timeout", arguments.timeout, "How long to retry each event");
   command.add_flag("--unordered", arguments.is_unordered,
                    "With --file, let the events of one run be stored in any order");
+  command.add_option("--spool-directory", arguments.spool_directory,
+                     "Keeps the events there during an outage (default: STORYLOG_SPOOL_DIRECTORY)");
+  command.add_option("--max-spool-bytes", arguments.max_spool_bytes, "Limit of the story's unsent events in the spool");
   command.add_connection_options(arguments.connection);
 }
 

@@ -76,7 +76,7 @@ ExitStatus append_file(const FileAppend& request, const Writer& writer, Output& 
     results.finish_input();
     return submitted;
   });
-  const ExitStatus status = results.write_results(output);
+  const ExitStatus status = results.write_results(request.has_spool, output);
   const Result<void> submitted = submission.get();
   return submitted ? status : std::max(status, output.report_error(submitted.error()));
 }

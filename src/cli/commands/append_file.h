@@ -12,6 +12,7 @@ struct FileAppend {
   std::string story_path;
   std::string default_kind;  // For lines without one.
   std::string default_run_id;
+  bool has_spool = false;
 };
 
 // Appends the event of each JSON line and writes one result per event, in input order, without waiting for the end of

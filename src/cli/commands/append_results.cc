@@ -22,12 +22,17 @@ std::string format_acknowledgement(const Acknowledgement& acknowledgement, bool 
 
 }  // namespace
 
-ExitStatus write_append_result(const AppendResult& result, std::optional<uint64_t> line_number, Output& output) {
+ExitStatus write_append_result(const AppendResult& result, std::optional<uint64_t> line_number, bool has_spool,
+                               Output& output) {
   if (result) {
     output.write_line(format_acknowledgement(*result, output.is_json()));
     return ExitStatus::kSuccess;
   }
   const AppendError& error = result.error();
+  if (has_spool && error.code == ErrorCode::kOutcomeUnknown) {
+    output.write_result({{"operation_id", error.operation_id}, {"spooled", true}}, "spooled " + error.operation_id);
+    return ExitStatus::kSuccess;
+  }
   json::object details = encode_error_details(error);
   if (!line_number) return output.report_error(error, details);
   details["line"] = *line_number;
@@ -51,11 +56,11 @@ void AppendResultQueue::finish_input() {
   has_result_.notify_one();
 }
 
-ExitStatus AppendResultQueue::write_results(Output& output) {
+ExitStatus AppendResultQueue::write_results(bool has_spool, Output& output) {
   ExitStatus status = ExitStatus::kSuccess;
   for (std::vector<Entry> entries = take_ready_entries(); !entries.empty(); entries = take_ready_entries()) {
     for (const Entry& entry : entries) {
-      status = std::max(status, write_append_result(*entry.result, entry.line_number, output));
+      status = std::max(status, write_append_result(*entry.result, entry.line_number, has_spool, output));
     }
     output.flush();
   }

@@ -12,8 +12,9 @@
 
 namespace storylog::cli {
 
-// An error also names `line_number`, if it is set.
-ExitStatus write_append_result(const AppendResult& result, std::optional<uint64_t> line_number, Output& output);
+// An error also names `line_number`, if it is set. With `has_spool`, kOutcomeUnknown means that the event is spooled.
+ExitStatus write_append_result(const AppendResult& result, std::optional<uint64_t> line_number, bool has_spool,
+                               Output& output);
 
 // Restores the input order of append results, which complete in any order. Thread-safe.
 class AppendResultQueue {
@@ -24,7 +25,7 @@ class AppendResultQueue {
 
   // Writes the results as they become available, until the input is finished and all are written.
   // Returns the highest of their exit statuses.
-  ExitStatus write_results(Output& output);
+  ExitStatus write_results(bool has_spool, Output& output);
 
  private:
   struct Entry {

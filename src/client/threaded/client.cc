@@ -3,6 +3,7 @@
 #include "client/threaded/client_thread.h"
 #include "client/threaded/credentials.h"
 #include "client/threaded/endpoint.h"
+#include "client/threaded/open_client.h"
 
 namespace storylog {
 
@@ -29,18 +30,29 @@ void Client::begin_close(std::optional<Duration> timeout, std::function<void()> 
 }
 
 Result<Client> connect(std::string_view endpoint, ClientOptions options) {
+  const bool requires_reply = options.connect_timeout && client::select_spool_directory(std::nullopt).empty();
+  return client::open_client(endpoint, std::move(options), requires_reply);
+}
+
+Result<Client> client::open_client(std::string_view endpoint, ClientOptions options, bool requires_reply) {
+  // Long enough for a running cluster to refuse wrong credentials.
+  constexpr Duration kOptionalReplyTimeout = 1s;
   Result<std::vector<Address>> coordinators = parse_endpoint(endpoint);
   if (!coordinators) return coordinators.error();
   const Result<NetworkDecorator> decorator = load_credentials(options.credentials);
   if (!decorator) return decorator.error();
-  const Duration timeout = options.connect_timeout;
+  Duration timeout = options.connect_timeout.value_or(kDefaultTimeout);
+  if (!requires_reply) timeout = std::min(timeout, kOptionalReplyTimeout);
   auto thread = std::make_shared<ClientThread>(std::move(*coordinators), *decorator, std::move(options));
   // Any cheap request that only coordinators serve would do.
   using Reply = ListMergersRequest::Reply;
   const Result<Reply> reply = thread->run_operation<Reply>([timeout](Session& session, Callback<Reply> callback) {
     session.call_coordinator(ListMergersRequest{}, timeout, std::move(callback));
   });
-  if (!reply) return reply.error();
+  if (!reply) {
+    if (requires_reply || !is_retryable(reply.error().code)) return reply.error();
+    print_notice(fmt::format("no coordinator at {} has replied yet: {}", endpoint, reply.error().message));
+  }
   return Client(std::move(thread));
 }
 

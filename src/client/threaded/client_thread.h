@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/threaded/client_loop.h"
+#include "client/threaded/spool_registry.h"
 #include "storylog/client.h"
 
 namespace storylog {
@@ -25,6 +26,7 @@ class ClientThread {
 
   const ClientOptions& get_options() const { return options_; }
   const std::shared_ptr<client::ClientLoop>& get_loop() const { return loop_; }
+  client::SpoolRegistry& get_spools() { return spools_; }
 
   // Runs `operation` on the loop. `callback` runs once: with kUnavailable if the operation discards it.
   template <typename T>
@@ -87,6 +89,7 @@ class ClientThread {
 
   const ClientOptions options_;
   const std::shared_ptr<client::ClientLoop> loop_;
+  client::SpoolRegistry spools_;
   std::unique_ptr<std::thread> thread_;
 };
 

@@ -39,6 +39,11 @@ class Completion {
   // Requires is_ready().
   T& get_value() { return value_.value(); }
 
+  bool has_observers() {
+    const std::lock_guard lock(mutex_);
+    return !observers_.empty();
+  }
+
   // Runs `observer` inside set_value, or inside this call if the value is set.
   void add_observer(Observer observer) {
     std::unique_lock lock(mutex_);

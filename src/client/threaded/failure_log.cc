@@ -1,10 +1,14 @@
 #include "client/threaded/failure_log.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <iostream>
 #include <iterator>
 #include <utility>
 
+#include "client/write/append_outcome.h"
 #include "core/format.h"
 
 namespace storylog::client {
@@ -15,6 +19,26 @@ WriterError make_writer_error(std::vector<FailedEvent> events) {
   Error error = (unknown_event != events.end() ? *unknown_event : events.front()).error;
   if (events.size() > 1) error.message = fmt::format("{} events failed, including: {}", events.size(), error.message);
   return {std::move(error), std::move(events)};
+}
+
+FailedEvent make_failed_event(const EventView& event, AppendError error) {
+  return {std::move(error), std::string(event.payload), std::string(event.kind), std::string(event.run_id),
+          event.timestamp == kUnstamped ? std::nullopt : std::optional(event.timestamp)};
+}
+
+AppendError make_refusal(const NewEvent& event, const Error& error) {
+  return {error, std::string(event.operation_id.value_or(""))};
+}
+
+WriterError make_unbuffered_error(const NewEvent& event, const Error& error) {
+  return make_writer_error({make_failed_event(make_event_view(event), make_refusal(event, error))});
+}
+
+void print_notice(std::string_view text) {
+  const std::string line = fmt::format("storylog: {}\n", text);
+  pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (::poll(&output, 1, 0) == 1 && output.revents == POLLOUT)
+    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
 }
 
 void FailureLog::print_failures() {

@@ -6,12 +6,20 @@
 #include <mutex>
 #include <vector>
 
+#include "core/event_record.h"
 #include "storylog/client.h"
 
 namespace storylog::client {
 
 // Requires at least one event.
 WriterError make_writer_error(std::vector<FailedEvent> events);
+FailedEvent make_failed_event(const EventView& event, AppendError error);
+// These describe the failure of an event that was never buffered.
+AppendError make_refusal(const NewEvent& event, const Error& error);
+WriterError make_unbuffered_error(const NewEvent& event, const Error& error);
+
+// Writes a line to standard error, unless that would block.
+void print_notice(std::string_view text);
 
 // Keeps the failed events of a client's writers until the application takes them. Thread-safe.
 class FailureLog {

@@ -6,14 +6,18 @@
 namespace storylog {
 namespace {
 
+constexpr size_t kMaxDirectAppendBytes = 256 * kMiB;
+
 // Concurrent calls have no order to keep, and the session's min_timestamp orders consecutive ones.
-constexpr WriterOptions kDirectAppendOptions{.is_ordered = false, .max_buffered_bytes = 256 * kMiB};
+WriterOptions make_direct_append_options() {
+  return {.is_ordered = false, .max_buffered_bytes = kMaxDirectAppendBytes};
+}
 
 }  // namespace
 
 Story::Story(std::shared_ptr<ClientThread> thread, std::string path)
     : EventSource(std::move(thread), {std::move(path)}),
-      buffer_(std::make_shared<WriteBuffer>(thread_->get_loop(), paths_.front(), kDirectAppendOptions,
+      buffer_(std::make_shared<WriteBuffer>(thread_->get_loop(), paths_.front(), make_direct_append_options(),
                                             /*waits_for_tick=*/false)) {}
 
 AppendResult Story::append(const NewEvent& event, Duration timeout) const {
@@ -22,13 +26,17 @@ AppendResult Story::append(const NewEvent& event, Duration timeout) const {
 }
 
 void Story::append(const NewEvent& event, Duration timeout, AppendCallback callback) const {
-  if (buffer_->has_capacity()) return buffer_->add_event(event, timeout, std::move(callback));
-  callback(make_refusal(event, make_error(ErrorCode::kOverloaded, "pending appends to story {:?} exceed {} bytes",
-                                          paths_.front(), kDirectAppendOptions.max_buffered_bytes)));
+  if (buffer_->has_capacity()) return buffer_->add_direct_event(event, timeout, std::move(callback));
+  callback(
+      client::make_refusal(event, make_error(ErrorCode::kOverloaded, "pending appends to story {:?} exceed {} bytes",
+                                             paths_.front(), kMaxDirectAppendBytes)));
 }
 
 Writer Story::writer(const WriterOptions& options) const {
   client::install_exit_handler();
+  const std::string directory = client::select_spool_directory(options.spool_directory);
+  if (!directory.empty() && thread_->get_loop()->check_process())
+    return {thread_, thread_->get_spools().open_spool(thread_->get_loop(), paths_.front(), directory, options)};
   return {thread_,
           std::make_shared<WriteBuffer>(thread_->get_loop(), paths_.front(), options, /*waits_for_tick=*/true)};
 }

@@ -13,37 +13,40 @@ constexpr size_t kMaxSubmissionBytes = kMiB;
 constexpr size_t kEventOverheadBytes = 256;
 // A writer whose submissions are further apart is unlikely to have an event at the next tick.
 constexpr Duration kMaxSteadyInterval = 45ms;
+// Above a failover, so that only an outage causes a notice.
+constexpr Duration kWaitNoticeDelay = 750ms;
 
 }  // namespace
 
-AppendError make_refusal(const NewEvent& event, const Error& error) {
-  return {error, std::string(event.operation_id.value_or(""))};
-}
-
-FailedEvent make_failed_event(const EventView& event, AppendError error) {
-  return {std::move(error), std::string(event.payload), std::string(event.kind), std::string(event.run_id),
-          event.timestamp == kUnstamped ? std::nullopt : std::optional(event.timestamp)};
-}
-
-WriteBuffer::WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, const WriterOptions& options,
+WriteBuffer::WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, WriterOptions options,
                          bool waits_for_tick)
     : loop_(std::move(loop)),
       id_(loop_->allocate_object_id()),
       story_path_(std::move(story_path)),
-      options_(options),
-      waits_for_tick_(waits_for_tick) {}
+      options_(std::move(options)),
+      waits_for_tick_(waits_for_tick),
+      deadline_group_(options_.timeout) {}
 
 WriteBuffer::~WriteBuffer() { loop_->release_object(id_); }
 
-Result<void> WriteBuffer::add_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver) {
-  if (auto usable = loop_->check_process(); !usable) return usable;
-  if (auto valid = client::validate_append(event, timeout); !valid) return valid;
+AddResult WriteBuffer::add_event(const NewEvent& event, ResultReceiver& receiver) {
+  return buffer_event(event, options_.timeout, receiver);
+}
+
+AddResult WriteBuffer::buffer_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver) {
+  if (auto usable = loop_->check_process(); !usable) return AddError{{usable.error()}, /*lists_own_event=*/false};
+  const Result<void> valid = client::validate_append(event, timeout);
   const EventView view = client::make_event_view(event);
   const size_t size_bytes = view.get_record_size() + kEventOverheadBytes;
 
   const std::lock_guard lock(mutex_);
+  if (!std::holds_alternative<AppendCallback>(receiver)) {
+    if (auto earlier_result = loop_->get_failure_log().take_failures(id_); !earlier_result)
+      return AddError{earlier_result.error(), /*lists_own_event=*/false};
+  }
+  if (!valid) return AddError{client::make_unbuffered_error(event, valid.error())};
   if (submissions_.empty() || submissions_.back().is_sealed || submissions_.back().size_bytes >= kMaxSubmissionBytes) {
-    if (auto opened = open_submission(); !opened) return opened;
+    if (auto opened = open_submission(); !opened) return AddError{client::make_unbuffered_error(event, opened.error())};
   }
   Submission& submission = submissions_.back();
   submission.appends.push_back({std::move(receiver), timeout});
@@ -55,15 +58,16 @@ Result<void> WriteBuffer::add_event(const NewEvent& event, Duration timeout, Res
   return {};
 }
 
-void WriteBuffer::add_event(const NewEvent& event, Duration timeout, AppendCallback callback) {
+void WriteBuffer::add_direct_event(const NewEvent& event, Duration timeout, AppendCallback callback) {
   ResultReceiver receiver = std::move(callback);
-  if (auto added = add_event(event, timeout, receiver); !added) {
-    std::get<AppendCallback>(receiver)(make_refusal(event, added.error()));
+  if (auto added = buffer_event(event, timeout, receiver); !added) {
+    std::get<AppendCallback>(receiver)(client::make_refusal(event, added.error()));
   }
 }
 
 FlushResult WriteBuffer::take_failures() {
   if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
+  const std::lock_guard lock(mutex_);  // Excludes fail_remaining_events.
   return loop_->get_failure_log().take_failures(id_);
 }
 
@@ -72,11 +76,44 @@ void WriteBuffer::request_flush() {
   if (waits_for_tick_) std::ignore = loop_->post_task([buffer = shared_from_this()] { buffer->flush_events(); });
 }
 
+void WriteBuffer::post_wait() {
+  std::ignore = loop_->post_task([buffer = shared_from_this()] { buffer->begin_wait(); });
+}
+
+// A caller is blocked until events have results.
+void WriteBuffer::begin_wait() {
+  flush_events();
+  if (waits_for_tick_ && !is_wait_checked_) check_wait(UINT64_MAX);
+}
+
+void WriteBuffer::check_wait(uint64_t previous_finished_count) {
+  Session& session = loop_->get_session();
+  is_wait_checked_ = false;
+  if (finished_count_ == dispatched_count_) return;
+  if (finished_count_ != previous_finished_count) {
+    is_wait_checked_ = true;
+    session.schedule_task(kWaitNoticeDelay, [weak_buffer = weak_from_this(), count = finished_count_] {
+      if (const auto buffer = weak_buffer.lock()) buffer->check_wait(count);
+    });
+  } else if (std::exchange(reported_finished_count_, finished_count_) != finished_count_) {
+    size_t event_count = 0;
+    const std::lock_guard lock(mutex_);
+    for (const Submission& submission : submissions_)
+      event_count += submission.appends.size() - submission.finished_count;
+    const Duration timeout =
+        options_.is_ordered ? session.get_time_until(deadline_group_.get_deadline()) : options_.timeout;
+    client::print_notice(
+        fmt::format("waiting up to {} s for the cluster to acknowledge {} events of story {:?}; with a spool "
+                    "(STORYLOG_SPOOL_DIRECTORY), a writer does not wait for an outage to end",
+                    std::chrono::ceil<std::chrono::seconds>(timeout).count(), event_count, story_path_));
+  }
+}
+
 void WriteBuffer::notify_on_capacity(Task task) {
   if (loop_->check_process()) {
     const std::lock_guard lock(mutex_);
     if (!has_capacity()) {
-      request_flush();
+      post_wait();
       return capacity_waiters_.push_back(std::move(task));
     }
   }
@@ -87,7 +124,7 @@ void WriteBuffer::notify_when_flushed(Task task) {
   if (loop_->check_process()) {
     const std::lock_guard lock(mutex_);
     if (!submissions_.empty()) {
-      request_flush();
+      post_wait();
       return submissions_.back().flush_waiters.push_back(std::move(task));
     }
   }
@@ -103,9 +140,10 @@ Result<void> WriteBuffer::open_submission() {
 
 StoryWriter& WriteBuffer::get_writer() {
   if (writer_ != nullptr) return *writer_;
-  const auto on_failure = [&log = loop_->get_failure_log(), id = id_](const EventView& event,
-                                                                      const AppendError& error) {
-    log.add_failure(id, make_failed_event(event, error));
+  const auto on_failure = [this](const EventView& event, const AppendError& error) {
+    FailedEvent failure = client::make_failed_event(event, error);
+    if (options_.is_ordered && is_retryable(error.code)) return unindexed_failures_.push_back(std::move(failure));
+    loop_->get_failure_log().add_failure(id_, std::move(failure));
   };
   const StoryWriterOptions options{
       .is_ordered = options_.is_ordered, .waits_for_tick = waits_for_tick_, .on_failure = on_failure};
@@ -114,9 +152,13 @@ StoryWriter& WriteBuffer::get_writer() {
 }
 
 void WriteBuffer::start_submission(Submission& submission) {
-  // The previous submission was closed by submit_events, or is so large that its flush was posted earlier.
-  STORYLOG_CHECK(delayed_submission_ == nullptr);
-  submission.write = loop_->begin_write([this] { get_writer().cancel_appends(); }, [this] { flush_events(); });
+  // The previous submission still waits for its tick only if fail_remaining_events has sealed it.
+  if (delayed_submission_ != nullptr) flush_events();
+  const auto cancel = [this] {
+    if (!held_submissions_.empty()) timeout_error_ = {ErrorCode::kUnavailable, "the append was cancelled"};
+    get_writer().cancel_appends();
+  };
+  submission.write = loop_->begin_write(cancel, [this] { begin_wait(); });
   const client::TickTime tick_time = get_writer().get_next_tick_time(options_.timeout);
   if (!tick_time) return submit_events(submission, std::nullopt);
   delayed_submission_ = &submission;
@@ -149,12 +191,35 @@ void WriteBuffer::submit_events(Submission& submission, client::TickTime tick_ti
     const std::lock_guard lock(mutex_);
     submission.is_sealed = true;
   }
-  if (submission.appends.empty()) {
+  if (submission.records.empty()) {
     loop_->get_session().get_runtime().post_task([this, &submission] { finish_submission(submission); });
     return;
   }
+  if (!options_.is_ordered) return dispatch_events(submission, std::nullopt, tick_time);
+  const std::optional<MonotonicTime> deadline = held_submissions_.empty() ? join_deadline_group() : std::nullopt;
+  deadline ? dispatch_events(submission, deadline, tick_time) : held_submissions_.push_back(&submission);
+}
+
+std::optional<MonotonicTime> WriteBuffer::join_deadline_group() {
+  if (timeout_error_) return std::nullopt;
+  return deadline_group_.try_join(loop_->get_session().get_runtime().get_monotonic_time(),
+                                  finished_count_ < dispatched_count_);
+}
+
+void WriteBuffer::dispatch_held_submissions() {
+  if (held_submissions_.empty()) return;
+  const MonotonicTime deadline = join_deadline_group().value();
+  for (Submission* submission : std::exchange(held_submissions_, {}))
+    dispatch_events(*submission, deadline, std::nullopt);
+}
+
+// Without `deadline`, each event's own timeout applies.
+void WriteBuffer::dispatch_events(Submission& submission, std::optional<MonotonicTime> deadline,
+                                  client::TickTime tick_time) {
+  const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
+  submission.first_index = std::exchange(dispatched_count_, dispatched_count_ + submission.appends.size());
   StoryWriter& writer = get_writer();
-  const std::string records = std::move(submission.records);
+  const std::string records = std::exchange(submission.records, {});
   auto next_append = submission.appends.begin();
   for (const EventView event : EventRecords(records)) {
     BufferedAppend& append = *next_append++;
@@ -162,18 +227,52 @@ void WriteBuffer::submit_events(Submission& submission, client::TickTime tick_ti
     const auto on_result = [&submission, &append](AppendResult result) {
       submission.buffer->finish_append(submission, append, std::move(result));
     };
-    writer.append_valid_event(event, append.timeout, on_result,
+    writer.append_valid_event(event, deadline.value_or(now + append.timeout), on_result,
                               !std::holds_alternative<AppendCallback>(append.receiver), tick_time);
   }
 }
 
 void WriteBuffer::finish_append(Submission& submission, BufferedAppend& append, AppendResult result) {
-  if (const auto* callback = std::get_if<AppendCallback>(&append.receiver)) {
-    (*callback)(std::move(result));
-  } else {
-    std::get<1>(append.receiver)->set_value(std::move(result));
+  if (!result && options_.is_ordered && is_retryable(result.error().code)) {
+    const ErrorCode code =
+        result.error().code == ErrorCode::kOverloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable;
+    if (!timeout_error_) timeout_error_ = {code, "the event was not sent, because an earlier one timed out"};
+    if (!std::holds_alternative<AppendCallback>(append.receiver)) {
+      STORYLOG_CHECK(!unindexed_failures_.empty());
+      const uint64_t index = submission.first_index + (&append - submission.appends.data());
+      indexed_failures_.emplace(index, std::move(unindexed_failures_.front()));
+      unindexed_failures_.pop_front();
+    }
   }
+  if (++finished_count_ == dispatched_count_) timeout_error_ ? fail_remaining_events() : dispatch_held_submissions();
+  deliver_result(append.receiver, std::move(result));
   if (++submission.finished_count == submission.appends.size()) finish_submission(submission);
+}
+
+// Logs the events that timed out, and fails all that the StoryWriter has not received.
+void WriteBuffer::fail_remaining_events() {
+  const Error error = std::exchange(timeout_error_, std::nullopt).value();
+  std::vector<std::pair<const ResultReceiver*, AppendError>> results;
+  {
+    const std::lock_guard lock(mutex_);
+    client::FailureLog& log = loop_->get_failure_log();
+    for (auto& [index, failure] : std::exchange(indexed_failures_, {})) log.add_failure(id_, std::move(failure));
+    for (Submission& submission : submissions_) {
+      auto append = submission.appends.begin();
+      const std::string records = std::exchange(submission.records, {});
+      for (const EventView event : EventRecords(records)) {
+        const auto& [receiver, refusal] =
+            results.emplace_back(&append++->receiver, AppendError{error, std::string(event.operation_id)});
+        if (!std::holds_alternative<AppendCallback>(*receiver))
+          log.add_failure(id_, client::make_failed_event(event, refusal));
+        submission.is_sealed = true;
+        ++submission.finished_count;
+      }
+    }
+  }
+  for (auto& [receiver, refusal] : results) deliver_result(*receiver, std::move(refusal));
+  for (Submission* submission : std::exchange(held_submissions_, {})) finish_submission(*submission);
+  for (const Task& waiter : std::exchange(deferred_waiters_, {})) waiter();
 }
 
 void WriteBuffer::finish_submission(Submission& submission) {
@@ -189,7 +288,7 @@ void WriteBuffer::finish_submission(Submission& submission) {
     buffered_bytes_ -= submission.size_bytes;
     if (has_capacity()) std::ranges::move(std::exchange(capacity_waiters_, {}), std::back_inserter(ready_waiters));
   }
-  for (const Task& waiter : ready_waiters) waiter();
+  for (Task& waiter : ready_waiters) timeout_error_ ? deferred_waiters_.push_back(std::move(waiter)) : waiter();
   loop_->end_write(submission.write);
 }
 

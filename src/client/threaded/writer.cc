@@ -1,25 +1,24 @@
 #include "client/threaded/client_thread.h"
+#include "client/threaded/event_buffer.h"
 #include "client/threaded/process_exit.h"
-#include "client/threaded/write_buffer.h"
-#include "client/write/append_outcome.h"
 #include "storylog/client.h"
 
 namespace storylog {
 namespace {
 
 // By its first append, a program has usually set its own handlers.
-void install_signal_handlers_once(const ClientThread& thread, WriteBuffer& buffer) {
+void install_signal_handlers_once(const ClientThread& thread, EventBuffer& buffer) {
   if (thread.get_options().flush_on_signal && buffer.record_first_use()) client::install_signal_handlers();
 }
 
-Result<void> wait_for_capacity(ClientThread& thread, WriteBuffer& buffer) {
+Result<void> wait_for_capacity(ClientThread& thread, EventBuffer& buffer) {
   if (buffer.has_capacity()) return {};
   return thread.wait_for_notification([&](Task task) { buffer.notify_on_capacity(std::move(task)); });
 }
 
 }  // namespace
 
-AppendFuture::AppendFuture(std::shared_ptr<ClientThread> thread, std::weak_ptr<WriteBuffer> buffer,
+AppendFuture::AppendFuture(std::shared_ptr<ClientThread> thread, std::weak_ptr<EventBuffer> buffer,
                            std::shared_ptr<Completion<AppendResult>> completion)
     : thread_(std::move(thread)), buffer_(std::move(buffer)), completion_(std::move(completion)) {}
 
@@ -50,26 +49,41 @@ void AppendFuture::add_callback(AppendCallback callback) const {
   is_ready() ? callback(wait_for_result()) : completion_->add_observer(std::move(callback));
 }
 
-Writer::Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<WriteBuffer> buffer)
+Writer::Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<EventBuffer> buffer)
     : thread_(std::move(thread)), buffer_(std::move(buffer)) {}
 
 Result<AppendFuture, WriterError> Writer::append(const NewEvent& event) const {
   install_signal_handlers_once(*thread_, *buffer_);
-  Result<void> added = wait_for_capacity(*thread_, *buffer_);
-  if (auto earlier_result = take_failures(); !earlier_result) return earlier_result.error();
+  if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready)
+    return client::make_unbuffered_error(event, ready.error());
   auto completion = std::make_shared<Completion<AppendResult>>();
-  WriteBuffer::ResultReceiver receiver = completion;
-  if (added) added = buffer_->add_event(event, buffer_->get_options().timeout, receiver);
-  if (!added)
-    return client::make_writer_error(
-        {make_failed_event(client::make_event_view(event), make_refusal(event, added.error()))});
+  EventBuffer::ResultReceiver receiver = completion;
+  if (auto added = buffer_->add_event(event, receiver); !added) return static_cast<const WriterError&>(added.error());
   return AppendFuture(thread_, buffer_, std::move(completion));
 }
 
 void Writer::append(const NewEvent& event, AppendCallback callback) const {
   install_signal_handlers_once(*thread_, *buffer_);
-  if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready) return callback(make_refusal(event, ready.error()));
-  buffer_->add_event(event, buffer_->get_options().timeout, std::move(callback));
+  if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready)
+    return callback(client::make_refusal(event, ready.error()));
+  EventBuffer::ResultReceiver receiver = std::move(callback);
+  if (auto added = buffer_->add_event(event, receiver); !added)
+    std::get<AppendCallback>(receiver)(client::make_refusal(event, added.error()));
+}
+
+FlushResult Writer::resend(const std::vector<FailedEvent>& events) const {
+  install_signal_handlers_once(*thread_, *buffer_);
+  for (auto failed = events.begin(); failed != events.end(); ++failed) {
+    NewEvent event{failed->payload, failed->kind, failed->run_id, std::nullopt, failed->timestamp};
+    if (!failed->error.operation_id.empty()) event.operation_id = failed->error.operation_id;
+    EventBuffer::ResultReceiver receiver = std::make_shared<Completion<AppendResult>>();
+    const AddResult added = buffer_->add_event(event, receiver);
+    if (added) continue;
+    std::vector<FailedEvent> remaining_events = added.error().failed_events;
+    remaining_events.insert(remaining_events.end(), added.error().lists_own_event ? failed + 1 : failed, events.end());
+    return client::make_writer_error(std::move(remaining_events));
+  }
+  return {};
 }
 
 FlushResult Writer::flush() const {
@@ -83,6 +97,8 @@ void Writer::notify_when_flushed(std::function<void()> callback) const {
 }
 
 FlushResult Writer::take_failures() const { return buffer_->take_failures(); }
+
+Result<void> Writer::check_spool() const { return buffer_->check_open(); }
 
 bool Writer::has_capacity() const { return buffer_->has_capacity(); }
 

@@ -53,20 +53,22 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   void append_event(const NewEvent& event, Duration timeout, AppendCallback&& callback) {
     const EventView view = client::make_event_view(event);
     const Result<void> valid = client::validate_append(event, timeout);
-    if (valid) return append_valid_event(view, timeout, std::move(callback), false, get_next_tick_time(timeout));
+    if (valid) {
+      return append_valid_event(view, runtime_.get_monotonic_time() + timeout, std::move(callback), false,
+                                get_next_tick_time(timeout));
+    }
     PendingAppend append{std::string(view.operation_id), std::move(callback)};
     fail_append(append, view, valid.error(), {});
   }
 
-  void append_valid_event(const EventView& view, Duration timeout, AppendCallback&& callback, bool reports_failure,
-                          TickTime tick_time) {
+  void append_valid_event(const EventView& view, MonotonicTime deadline, AppendCallback&& callback,
+                          bool reports_failure, TickTime tick_time) {
     PendingAppend append{.operation_id = std::string(view.operation_id),
                          .callback = std::move(callback),
                          .size_bytes = static_cast<uint32_t>(view.get_record_size()),
                          .is_keeper_stamped = view.timestamp == kUnstamped,
                          .reports_failure = reports_failure};
     pending_bytes_ += append.size_bytes;
-    const MonotonicTime deadline = runtime_.get_monotonic_time() + timeout;
     if (shard_map_) return admit_event(view, std::move(append), deadline, tick_time);
     unresolved_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
     schedule_step();
@@ -421,9 +423,9 @@ void StoryWriter::append_event(const NewEvent& event, Duration timeout, AppendCa
   implementation_->append_event(event, timeout, std::move(callback));
 }
 
-void StoryWriter::append_valid_event(const EventView& event, Duration timeout, AppendCallback callback,
+void StoryWriter::append_valid_event(const EventView& event, MonotonicTime deadline, AppendCallback callback,
                                      bool reports_failure, TickTime tick_time) {
-  implementation_->append_valid_event(event, timeout, std::move(callback), reports_failure, tick_time);
+  implementation_->append_valid_event(event, deadline, std::move(callback), reports_failure, tick_time);
 }
 
 TickTime StoryWriter::get_next_tick_time(Duration timeout) const {

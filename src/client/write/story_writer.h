@@ -33,8 +33,8 @@ class StoryWriter {
   void append_event(const NewEvent& event, AppendCallback callback);
   // Overrides the timeout of the options for this event.
   void append_event(const NewEvent& event, Duration timeout, AppendCallback callback);
-  // Requires that validate_append has accepted the event and `timeout`. An empty operation id is generated.
-  void append_valid_event(const EventView& event, Duration timeout, AppendCallback callback, bool reports_failure,
+  // Requires that validate_append has accepted the event. An empty operation id is generated.
+  void append_valid_event(const EventView& event, MonotonicTime deadline, AppendCallback callback, bool reports_failure,
                           client::TickTime tick_time);
 
   // Returns the tick for which append_event would hold a keeper-stamped event.

@@ -123,3 +123,14 @@ def test_benchmark_runs_with_a_token(secure_cluster, chronicle):
     options = [f"--chronicle={chronicle}", "--rate=500", "--duration=1s", "--writers=4", "--stories=2"]
     summary = secure_cluster.run_command(token, "bench", *options).records[-1]
     assert summary["violation_count"] == 0 and summary["events_checked_by_digest"] > 0
+
+
+def test_a_spool_keeps_denied_events_and_no_token(secure_cluster, chronicle, tmp_path):
+    token = secure_cluster.create_token(f"--read={chronicle}")["token"]
+    arguments = ("append", f"{chronicle}/spooled", "payload", "--spool-directory", tmp_path)
+    assert secure_cluster.run_command(token, *arguments, expected_status=1).records[-1]["error"] == "PERMISSION_DENIED"
+    assert {b"slt_" in path.read_bytes() for path in tmp_path.iterdir()} == {False}
+    arguments = ("spool", "flush", "--directory", tmp_path)
+    assert secure_cluster.run_command(token, *arguments, expected_status=1).records[0]["error"] == "PERMISSION_DENIED"
+    secure_cluster.run_admin_command(*arguments)
+    assert list_payloads(secure_cluster, f"{chronicle}/spooled") == ["payload"]

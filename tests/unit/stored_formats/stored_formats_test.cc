@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "client/read/read_position.h"
+#include "client/spool/spool_format.h"
 #include "clock/saved_time.h"
 #include "core/zstd_frame.h"
 #include "keeper/append/dictionary_builder.h"
@@ -260,6 +261,15 @@ TEST(StoredFormats, DecodesWalProgress) {
 }
 
 TEST(StoredFormats, DecodesEmptyTails) { check_record("empty_tails", EmptyTailList{{{kStory, kStart, kStart + 1s}}}); }
+
+TEST(StoredFormats, DecodesSpool) {
+  const std::string header = client::encode_spool_header({"c/s", kStory, 9});
+  EXPECT_EQ(client::encode_spool_header(*client::decode_spool_header(load_sample("spool_header", header))), header);
+  std::string frame;
+  client::encode_spool_frame(kEvents[0], 9, frame);
+  EXPECT_EQ(client::decode_spool_frames(SharedBytes(load_sample("spool_frame", frame)), 9).events.at(0).view,
+            kEvents[0]);
+}
 
 TEST(StoredFormats, KeepsHashesOfIdsAndContent) {
   std::string hashes;

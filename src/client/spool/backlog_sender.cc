@@ -1,0 +1,81 @@
+#include "client/spool/backlog_sender.h"
+
+namespace storylog::client {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kResolutionTimeout = 5s;
+
+}  // namespace
+
+BacklogSender::BacklogSender(Session& session, const std::vector<std::shared_ptr<SpoolLog>>& logs, bool is_forced,
+                             SpoolObserver& observer)
+    : session_(session),
+      logs_(logs.begin(), logs.end()),
+      is_forced_(is_forced),
+      observer_(observer),
+      step_timer_(session.get_runtime().create_timer()) {
+  if (!is_finished()) step_timer_->start(0ms, [this] { acquire_log(); });
+}
+
+uint64_t BacklogSender::get_unsent_bytes() const {
+  uint64_t size_bytes = 0;
+  for (const auto& log : logs_) size_bytes += log->get_unsent_bytes();
+  return size_bytes;
+}
+
+void BacklogSender::acquire_log() {
+  SpoolLog& log = *logs_.front();
+  const Result<SpoolLog::Acquisition> acquisition = log.try_acquire();
+  if (!acquisition) return finish_log(acquisition.error());
+  if (*acquisition == SpoolLog::Acquisition::kRemoved) return finish_log({});
+  if (*acquisition == SpoolLog::Acquisition::kAcquired)
+    return is_forced_ || !log.get_story_id() || log.get_unsent_bytes() == 0 ? send_log() : resolve_story();
+  step_timer_->start(kRetryDelay, [this] { acquire_log(); });
+  if (*acquisition == SpoolLog::Acquisition::kAdvancing) return observer_.handle_progress();
+  observer_.handle_retry(make_error(ErrorCode::kUnavailable, "another sender has locked {}", log.get_header_path()));
+}
+
+void BacklogSender::resolve_story() {
+  session_.fetch_story_layout({.path = logs_.front()->get_story_path()}, kResolutionTimeout,
+                              scope_.bind([this](const Result<StoryLayout>& layout) { check_story(layout); }));
+}
+
+void BacklogSender::check_story(const Result<StoryLayout>& layout) {
+  const SpoolLog& log = *logs_.front();
+  if (layout && layout->story.id == log.get_story_id()) return send_log();
+  if (layout || layout.error().code == ErrorCode::kNotFound || layout.error().code == ErrorCode::kExpired) {
+    return finish_log(make_error(ErrorCode::kNotFound,
+                                 "the story {:?} of {} was deleted or belongs to another cluster; 'storylog spool "
+                                 "flush --force' sends its events to this cluster's story with that path",
+                                 log.get_story_path(), log.get_header_path()));
+  }
+  step_timer_->start(kRetryDelay, [this] { resolve_story(); });
+  observer_.handle_retry(layout.error());
+}
+
+void BacklogSender::send_log() {
+  if (logs_.front()->try_remove_files()) return finish_log({});
+  sender_ = std::make_unique<LogSender>(session_, *logs_.front(), static_cast<SpoolObserver&>(*this));
+  sender_->send_events();
+}
+
+void BacklogSender::finish_log(const Result<void>& result) {
+  sender_.reset();
+  logs_.front()->release_locks();
+  logs_.pop_front();
+  if (!is_finished()) step_timer_->start(0ms, [this] { acquire_log(); });
+  if (!result) observer_.handle_skipped_data(result.error());
+  observer_.handle_progress();
+}
+
+void BacklogSender::handle_result(const SpoolLog& log, const SpooledEvent& event, AppendResult result) {
+  observer_.handle_result(log, event, std::move(result));
+}
+
+void BacklogSender::handle_progress() {
+  if (logs_.front()->try_remove_files()) step_timer_->start(0ms, [this] { finish_log({}); });
+  observer_.handle_progress();
+}
+
+}  // namespace storylog::client

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "client/spool/log_sender.h"
+
+namespace storylog::client {
+
+// Sends and removes the logs that ended writers of one story have left, one after the other. It waits for a log that
+// another process is sending, because later events must not overtake it.
+class BacklogSender final : SpoolObserver {
+ public:
+  // Unless `is_forced`, it skips a log whose story was deleted or belongs to another cluster.
+  BacklogSender(Session& session, const std::vector<std::shared_ptr<SpoolLog>>& logs, bool is_forced,
+                SpoolObserver& observer);
+
+  bool is_finished() const { return logs_.empty(); }
+  uint64_t get_unsent_bytes() const;
+
+ private:
+  void acquire_log();
+  void resolve_story();
+  void check_story(const Result<StoryLayout>& layout);
+  void send_log();
+  void finish_log(const Result<void>& result);
+
+  void handle_result(const SpoolLog& log, const SpooledEvent& event, AppendResult result) override;
+  void handle_progress() override;
+  void handle_retry(const Error& error) override { observer_.handle_retry(error); }
+  void handle_skipped_data(const Error& error) override { observer_.handle_skipped_data(error); }
+
+  Session& session_;
+  std::deque<std::shared_ptr<SpoolLog>> logs_;
+  const bool is_forced_;
+  SpoolObserver& observer_;
+  std::unique_ptr<LogSender> sender_;  // Of the first log.
+  const std::unique_ptr<Timer> step_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog::client

@@ -1,0 +1,66 @@
+#include "client/spool/lock_file.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+
+#include <mutex>
+#include <set>
+
+namespace storylog::client {
+namespace {
+
+// A lock belongs to the open file description, which fork shares. A child therefore closes these descriptors, or it
+// would make a killed parent's writer appear to be running.
+struct OpenFiles {
+  std::mutex mutex;
+  std::set<FileDescriptor*> descriptors;
+};
+
+OpenFiles& get_open_files() {
+  // Never destroyed, since it is used during exit.
+  static auto* const kFiles = new OpenFiles;
+  [[maybe_unused]] static const int kRegistration =
+      ::pthread_atfork([] { kFiles->mutex.lock(); }, [] { kFiles->mutex.unlock(); },
+                       [] {
+                         for (FileDescriptor* descriptor : kFiles->descriptors) *descriptor = {};
+                         kFiles->mutex.unlock();
+                       });
+  return *kFiles;
+}
+
+struct flock describe_lock(SpoolLock lock) {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(lock), .l_len = 1};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LockFile>> LockFile::open_file(const std::string& path, int flags) {
+  auto file = std::make_unique<LockFile>();
+  file->path_ = path;
+  const std::lock_guard lock(get_open_files().mutex);
+  file->file_ = FileDescriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | flags, 0600));
+  if (!file->file_) return make_errno_error("open", path);
+  get_open_files().descriptors.insert(&file->file_);
+  return file;
+}
+
+LockFile::~LockFile() {
+  const std::lock_guard lock(get_open_files().mutex);
+  get_open_files().descriptors.erase(&file_);
+  file_ = {};
+}
+
+Result<bool> LockFile::try_lock(SpoolLock lock) {
+  struct flock range = describe_lock(lock);
+  if (::fcntl(file_.get(), F_OFD_SETLK, &range) == 0) return true;
+  if (errno == EAGAIN || errno == EACCES) return false;
+  return make_errno_error("lock", path_);
+}
+
+Result<bool> LockFile::is_locked_elsewhere(SpoolLock lock) const {
+  struct flock range = describe_lock(lock);
+  if (::fcntl(file_.get(), F_OFD_GETLK, &range) != 0) return make_errno_error("test the lock of", path_);
+  return range.l_type != F_UNLCK;
+}
+
+}  // namespace storylog::client

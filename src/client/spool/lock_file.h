@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "runtime/linux/file_descriptor.h"
+
+namespace storylog::client {
+
+// The value is the offset of the locked byte.
+enum class SpoolLock { kWriter = 0, kSender = 1 };
+
+// An open file whose locks end with this object or its process. A forked child does not keep them.
+class LockFile {
+ public:
+  // `flags` are added to O_RDWR.
+  static Result<std::unique_ptr<LockFile>> open_file(const std::string& path, int flags);
+  ~LockFile();
+
+  int get_descriptor() const { return file_.get(); }
+  // Returns false if another LockFile, of any process, has the lock.
+  Result<bool> try_lock(SpoolLock lock);
+  Result<bool> is_locked_elsewhere(SpoolLock lock) const;
+
+ private:
+  std::string path_;
+  FileDescriptor file_;
+};
+
+}  // namespace storylog::client

@@ -1,0 +1,125 @@
+#include "client/spool/log_sender.h"
+
+namespace storylog::client {
+namespace {
+
+constexpr Duration kAttemptTimeout = 2min;
+constexpr Duration kRetryDelay = 250ms;
+constexpr uint64_t kMaxPendingBytes = 8 * kMiB;
+
+// Other credentials may be accepted, so a refusal of these is not a refusal of the event.
+bool is_final(const AppendResult& result) {
+  if (result) return true;
+  const ErrorCode code = result.error().code;
+  return !is_retryable(code) && code != ErrorCode::kUnauthenticated && code != ErrorCode::kPermissionDenied;
+}
+
+}  // namespace
+
+LogSender::LogSender(Session& session, SpoolLog& log, SpoolObserver& observer)
+    : session_(session),
+      log_(log),
+      observer_(observer),
+      read_offset_(log.get_sent_offset()),
+      deadline_group_(kAttemptTimeout),
+      retry_timer_(session.get_runtime().create_timer()) {}
+
+void LogSender::send_events() {
+  if (retry_timer_->is_pending()) return;
+  // A fixed end keeps a fast writer from occupying the loop with small reads.
+  const uint64_t end_offset = std::min(log_.get_end_offset(), log_.get_sent_offset() + kMaxPendingBytes);
+  while (read_offset_ < end_offset) {
+    const auto deadline = deadline_group_.try_join(session_.get_runtime().get_monotonic_time(), !chunks_.empty());
+    if (!deadline) return;
+    Result<SpoolChunk> chunk = log_.read_chunk(read_offset_);
+    if (!chunk) return schedule_retry(chunk.error());
+    if (chunk->damaged_bytes > 0) {
+      observer_.handle_skipped_data(make_error(
+          ErrorCode::kDataLoss, "{} bytes after offset {} of {} are damaged or missing; see the *.damaged files",
+          chunk->damaged_bytes, read_offset_, log_.get_header_path()));
+    }
+    read_offset_ = chunk->end_offset;
+    send_chunk(std::move(*chunk), *deadline);
+  }
+}
+
+void LogSender::flush_events() {
+  send_events();
+  if (writer_) writer_->flush_events();
+}
+
+void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
+  if (!writer_)
+    writer_ =
+        std::make_unique<StoryWriter>(session_, log_.get_story_path(), StoryWriterOptions{.waits_for_tick = true});
+  PendingChunk& pending = chunks_.emplace_back(PendingChunk{std::move(chunk)});
+  pending.results.resize(pending.chunk.events.size());
+  if (pending.results.empty()) schedule_report();
+  const TickTime tick_time = writer_->get_next_tick_time(kAttemptTimeout);
+  for (size_t index = 0; index < pending.results.size(); ++index) {
+    const auto on_result = [this, &slot = pending.results[index]](AppendResult result) {
+      slot = std::move(result);
+      schedule_report();
+    };
+    writer_->append_valid_event(pending.chunk.events[index].view, deadline, on_result, false, tick_time);
+  }
+}
+
+void LogSender::schedule_report() {
+  if (std::exchange(is_report_scheduled_, true)) return;
+  session_.get_runtime().post_task(scope_.bind([this] { report_results(); }));
+}
+
+void LogSender::report_results() {
+  is_report_scheduled_ = false;
+  const uint64_t previous_offset = log_.get_sent_offset();
+  while (!chunks_.empty()) {
+    PendingChunk& pending = chunks_.front();
+    if (const Result<void> reported = report_chunk_results(pending); !reported) {
+      schedule_retry(reported.error());
+    } else if (pending.reported_count == pending.results.size()) {
+      chunks_.pop_front();
+    } else {
+      break;
+    }
+  }
+  send_events();
+  if (log_.get_sent_offset() > previous_offset) observer_.handle_progress();
+}
+
+// Reports the final results that follow the reported ones. Fails if the next event must be sent again.
+Result<void> LogSender::report_chunk_results(PendingChunk& pending) {
+  const std::vector<SpooledEvent>& events = pending.chunk.events;
+  Result<void> outcome;
+  std::string refusal_lines;
+  size_t end_index = pending.reported_count;
+  for (; end_index < events.size() && pending.results[end_index]; ++end_index) {
+    const AppendResult& result = pending.results[end_index].value();
+    if (!is_final(result)) {
+      outcome = Error{result.error().code, result.error().message};
+      break;
+    }
+    if (!result) append_refusal_line(refusal_lines, log_.get_story_path(), events[end_index].view, result.error());
+  }
+  if (!refusal_lines.empty()) {
+    if (auto saved = log_.save_refusals(refusal_lines); !saved) return saved;
+  }
+  if (end_index == events.size()) {
+    log_.save_sent_offset(pending.chunk.end_offset);
+  } else if (end_index > pending.reported_count) {
+    log_.save_sent_offset(events[end_index - 1].end_offset);
+  }
+  for (size_t& index = pending.reported_count; index < end_index; ++index)
+    observer_.handle_result(log_, events[index], std::move(pending.results[index].value()));
+  return outcome;
+}
+
+void LogSender::schedule_retry(const Error& error) {
+  writer_.reset();
+  chunks_.clear();
+  read_offset_ = log_.get_sent_offset();
+  retry_timer_->start(kRetryDelay, [this] { send_events(); });
+  observer_.handle_retry(error);
+}
+
+}  // namespace storylog::client

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/spool/spool_log.h"
+#include "client/write/deadline_group.h"
+#include "client/write/story_writer.h"
+
+namespace storylog::client {
+
+// Learns what happens to the events of spool logs. No function may destroy the sender that calls it.
+class SpoolObserver {
+ public:
+  virtual ~SpoolObserver() = default;
+
+  // Runs in the log's order. An error is final, and its event is in the file of refused events.
+  virtual void handle_result(const SpoolLog& log, const SpooledEvent& event, AppendResult result) = 0;
+  // Follows each series of results, and the end of each log.
+  virtual void handle_progress() = 0;
+  // The sender will try again. Unless `error` is retryable, that succeeds only after a user has removed the cause.
+  virtual void handle_retry(const Error& error) = 0;
+  // Some data will not be sent, and stays in the directory.
+  virtual void handle_skipped_data(const Error& error) = 0;
+};
+
+// Sends the events of one log in order, retrying without limit, and records its progress in the log.
+class LogSender {
+ public:
+  LogSender(Session& session, SpoolLog& log, SpoolObserver& observer);
+
+  // Starts to send the events that the log has gained.
+  void send_events();
+  // Also makes them stop waiting for a tick.
+  void flush_events();
+
+ private:
+  struct PendingChunk {
+    SpoolChunk chunk;
+    std::vector<std::optional<AppendResult>> results;
+    size_t reported_count = 0;
+  };
+
+  void send_chunk(SpoolChunk chunk, MonotonicTime deadline);
+  void schedule_report();
+  void report_results();
+  Result<void> report_chunk_results(PendingChunk& pending);
+  void schedule_retry(const Error& error);
+
+  Session& session_;
+  SpoolLog& log_;
+  SpoolObserver& observer_;
+  std::unique_ptr<StoryWriter> writer_;
+  std::deque<PendingChunk> chunks_;
+  uint64_t read_offset_;
+  DeadlineGroup deadline_group_;
+  const std::unique_ptr<Timer> retry_timer_;
+  bool is_report_scheduled_ = false;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog::client

@@ -1,0 +1,49 @@
+#include "client/spool/spool_io.h"
+
+#include <filesystem>
+
+#include "core/units.h"
+#include "runtime/linux/file_descriptor.h"
+
+namespace storylog::client {
+
+bool write_bytes(int descriptor, std::string_view bytes, uint64_t offset) {
+  for (size_t index = 0; index < bytes.size();) {
+    const ssize_t count = ::pwrite(descriptor, &bytes[index], bytes.size() - index, static_cast<off_t>(offset + index));
+    if (count < 0 && errno != EINTR) return false;
+    if (count > 0) index += count;
+  }
+  return true;
+}
+
+bool read_bytes(int descriptor, std::string& bytes, uint64_t offset) {
+  for (size_t index = 0; index < bytes.size();) {
+    const ssize_t count = ::pread(descriptor, &bytes[index], bytes.size() - index, static_cast<off_t>(offset + index));
+    if (count < 0 && errno != EINTR) return false;
+    if (count == 0) bytes.resize(index);
+    if (count > 0) index += count;
+  }
+  return true;
+}
+
+Result<SpoolHeader> read_spool_header(int descriptor, const std::string& path) {
+  // A read may overlap a sender's write, so only bytes that were read twice count as damaged.
+  for (std::string previous_bytes;;) {
+    std::string bytes(kKiB, '\0');
+    if (!read_bytes(descriptor, bytes, 0)) return make_errno_error("read", path);
+    Result<SpoolHeader> header = decode_spool_header(bytes);
+    if (header) return header;
+    if (std::exchange(previous_bytes, bytes) == bytes) return add_error_context(header.error(), path);
+  }
+}
+
+Result<void> create_spool_directory(const std::string& directory) {
+  std::error_code error;
+  if (std::filesystem::create_directories(directory, error))
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+  if (!error && ::access(directory.c_str(), R_OK | W_OK | X_OK) != 0) error.assign(errno, std::generic_category());
+  if (!error) return {};
+  return make_error(ErrorCode::kInvalidArgument, "cannot use spool_directory {:?}: {}", directory, error.message());
+}
+
+}  // namespace storylog::client

@@ -1,0 +1,21 @@
+// The blocking file operations that the parts of a spool share.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "client/spool/spool_format.h"
+
+namespace storylog::client {
+
+// These return false, and set errno, on failure. read_bytes shortens `bytes` at the end of the file.
+bool write_bytes(int descriptor, std::string_view bytes, uint64_t offset);
+bool read_bytes(int descriptor, std::string& bytes, uint64_t offset);
+
+// `path` is for error messages.
+Result<SpoolHeader> read_spool_header(int descriptor, const std::string& path);
+
+// Creates `directory` for its owner alone, unless it exists, and checks that it is writable.
+Result<void> create_spool_directory(const std::string& directory);
+
+}  // namespace storylog::client

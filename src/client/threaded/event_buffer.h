@@ -1,0 +1,54 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <variant>
+
+#include "client/threaded/completion.h"
+#include "runtime/runtime.h"
+#include "storylog/client.h"
+
+namespace storylog {
+
+// Lists either the event that was not added, or earlier events whose failure the caller must learn of first.
+struct AddError : WriterError {
+  bool lists_own_event = true;
+};
+
+using AddResult = Result<void, AddError>;
+
+// Holds the events of a Writer until they have results: WriteBuffer in memory, SpoolBuffer on disk. Thread-safe.
+class EventBuffer {
+ public:
+  // The failure of an event that has a completion also goes to the client's failure log.
+  using ResultReceiver = std::variant<AppendCallback, std::shared_ptr<Completion<AppendResult>>>;
+
+  virtual ~EventBuffer() = default;
+
+  // Returns true for the first call only.
+  bool record_first_use() { return !is_used_.test() && !is_used_.test_and_set(); }
+
+  virtual Result<void> check_open() const { return {}; }
+  // Buffers `event` regardless of capacity. Moves from `receiver` only on success. Earlier failures are
+  // returned only if `receiver` is a completion.
+  virtual AddResult add_event(const NewEvent& event, ResultReceiver& receiver) = 0;
+  virtual FlushResult take_failures() = 0;
+  // Makes the buffered events stop waiting for a tick.
+  virtual void request_flush() = 0;
+
+  virtual bool has_capacity() const = 0;
+  // These request a flush. In a forked child, they run `task` at once.
+  virtual void notify_on_capacity(Task task) = 0;
+  virtual void notify_when_flushed(Task task) = 0;
+
+ protected:
+  static void deliver_result(const ResultReceiver& receiver, AppendResult result) {
+    if (const auto* callback = std::get_if<AppendCallback>(&receiver)) return (*callback)(std::move(result));
+    std::get<1>(receiver)->set_value(std::move(result));
+  }
+
+ private:
+  std::atomic_flag is_used_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,366 @@
+#include "client/threaded/spool_buffer.h"
+
+#include <random>
+
+#include "client/spool/spool_io.h"
+#include "client/spool/spool_listing.h"
+#include "client/write/append_outcome.h"
+#include "core/names.h"
+
+namespace storylog {
+namespace {
+
+using client::print_notice;
+
+constexpr Duration kCheckInterval = 100ms;
+// Well above a failover. A flush that sees no result for this long leaves its events in the spool.
+constexpr Duration kOutageTimeout = 3s;
+// Later flushes of the same outage wait for this fraction of the time since the previous one.
+constexpr int kFlushTimeDivisor = 10;
+constexpr Duration kSyncInterval = 1s;
+constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kStoryCheckInterval = 1s;
+constexpr size_t kMinDiscardCount = 1024;
+
+WriterId generate_writer_id() {
+  std::random_device device;
+  return WriterId{std::uniform_int_distribution<uint64_t>(1)(device)};
+}
+
+}  // namespace
+
+// The loop destroys it when the client closes.
+class SpoolBuffer::CloseHook {
+ public:
+  CloseHook(Session&, std::weak_ptr<SpoolBuffer> buffer) : buffer_(std::move(buffer)) {}
+  ~CloseHook() {
+    if (const auto buffer = buffer_.lock()) buffer->handle_close();
+  }
+
+ private:
+  const std::weak_ptr<SpoolBuffer> buffer_;
+};
+
+SpoolBuffer::SpoolBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, std::string directory,
+                         WriterOptions options)
+    : loop_(std::move(loop)),
+      id_(loop_->allocate_object_id()),
+      story_path_(std::move(story_path)),
+      directory_(std::move(directory)),
+      options_(std::move(options)),
+      writer_id_(generate_writer_id()) {}
+
+SpoolBuffer::~SpoolBuffer() { loop_->release_object(id_); }
+
+Result<void> SpoolBuffer::open_directory() {
+  Result<void> usable = validate_story_path(story_path_);
+  if (usable) usable = client::create_spool_directory(directory_);
+  Result<client::SpoolListing> listing =
+      usable ? client::list_spool(directory_, client::get_spool_name_prefix(story_path_)) : usable.error();
+  if (!listing) return open_result_ = listing.error();
+  for (const Error& error : listing->errors) handle_skipped_data(error);
+  log_ = std::make_unique<client::SpoolLog>(directory_, story_path_, listing->highest_sequence);
+  if (listing->ended_logs.empty()) return {};
+  for (const auto& log : listing->ended_logs) backlog_bytes_ += log->get_unsent_bytes();
+  return loop_->post_task([this, self = shared_from_this(), logs = std::move(listing->ended_logs)] {
+    backlog_sender_ = std::make_unique<client::BacklogSender>(loop_->get_session(), logs, /*is_forced=*/false,
+                                                              static_cast<SpoolObserver&>(*this));
+    activate_buffer();
+  });
+}
+
+Result<void> SpoolBuffer::check_open() const { return open_result_; }
+
+AddResult SpoolBuffer::add_event(const NewEvent& event, ResultReceiver& receiver) {
+  const Result<void> written = write_event(event, receiver);
+  return written ? AddResult() : AddError{client::make_unbuffered_error(event, written.error())};
+}
+
+Result<void> SpoolBuffer::write_event(const NewEvent& event, ResultReceiver& receiver) {
+  if (auto usable = loop_->check_process(); !usable) return usable;
+  if (auto valid = client::validate_append(event, options_.timeout); !valid) return valid;
+  const std::lock_guard lock(mutex_);
+  if (!log_) return open_result_;
+  if (has_timed_out_ && is_full()) {
+    return make_error(ErrorCode::kOverloaded, "the spool {} has exceeded max_spool_bytes={} for {}", directory_,
+                      options_.max_spool_bytes, options_.timeout);
+  }
+  // The task is posted first, because an event that a closed client refuses must not reach the disk.
+  if (!is_send_posted_) {
+    Result<void> posted = loop_->post_task([self = shared_from_this()] {
+      std::unique_lock task_lock(self->mutex_);
+      self->is_send_posted_ = false;
+      task_lock.unlock();
+      self->activate_buffer();
+    });
+    if (!posted) return posted;
+    is_send_posted_ = true;
+  }
+  EventView view = client::make_event_view(event);
+  // The time in a generated id only speeds up lookups, so a wrong clock does not affect deduplication.
+  std::string operation_id = event.operation_id
+                                 ? std::string(*event.operation_id)
+                                 : format_generated_id({std::chrono::system_clock::now() + clock_offset_.load(),
+                                                        writer_id_, generated_id_count_++});
+  view.operation_id = operation_id;
+  if (auto appended = log_->append_event(view); !appended) return appended;
+  if (std::holds_alternative<AppendCallback>(receiver)) ++pending_callback_count_;
+  pending_results_.push_back({log_->get_end_offset(), std::move(operation_id), std::move(receiver)});
+  if (pending_results_.size() > 2 * retained_result_count_ + kMinDiscardCount) discard_unobserved_results();
+  return {};
+}
+
+// Keeps the memory of a long outage constant, unless the application retains its futures.
+void SpoolBuffer::discard_unobserved_results() {
+  std::erase_if(pending_results_, [](const PendingResult& pending) {
+    const auto* completion = std::get_if<1>(&pending.receiver);
+    return completion != nullptr && completion->use_count() == 1 && !(*completion)->has_observers();
+  });
+  retained_result_count_ = pending_results_.size();
+}
+
+FlushResult SpoolBuffer::take_failures() {
+  if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
+  if (!open_result_) return WriterError{open_result_.error()};
+  failure_bytes_ = 0;
+  if (FlushResult result = loop_->get_failure_log().take_failures(id_); !result) return result;
+  const std::lock_guard lock(mutex_);
+  return blocking_error_ ? WriterError{*blocking_error_} : FlushResult();
+}
+
+void SpoolBuffer::request_flush() {
+  std::ignore = loop_->post_task([self = shared_from_this()] {
+    if (self->sender_) self->sender_->flush_events();
+  });
+}
+
+void SpoolBuffer::notify_on_capacity(Task task) {
+  const Result<void> posted = loop_->post_task([self = shared_from_this(), task] {
+    self->capacity_waiters_.push_back(task);
+    self->run_waiters();
+  });
+  if (!posted) task();
+}
+
+void SpoolBuffer::notify_when_flushed(Task task) {
+  if (!loop_->check_process()) return task();
+  if (loop_->post_task([self = shared_from_this(), task] { self->add_flush_waiter(task); })) return;
+  loop_->get_close_completion().add_observer([task = std::move(task)](const Result<void>&) { task(); });
+}
+
+void SpoolBuffer::activate_buffer() {
+  Session& session = loop_->get_session();
+  if (!active_self_) {
+    active_self_ = shared_from_this();
+    loop_->get_or_create_object<CloseHook>(id_, weak_from_this());
+    check_timer_ = session.get_runtime().create_timer();
+    check_timer_->start(kCheckInterval, [this] { check_progress(); });
+  }
+  if (!write_) {
+    // It is posted because it may destroy the sender that reports the last result.
+    const Task finish = [&runtime = session.get_runtime(), self = active_self_] {
+      runtime.post_task([self] { self->end_write(); });
+    };
+    write_ = loop_->begin_write(finish, [this, finish] { add_flush_waiter(finish); });
+  }
+  idle_time_ = {};
+  send_events();
+}
+
+void SpoolBuffer::send_events() {
+  Session& session = loop_->get_session();
+  if (backlog_sender_ && !backlog_sender_->is_finished()) return;
+  if (!sender_) sender_ = std::make_unique<client::LogSender>(session, *log_, static_cast<SpoolObserver&>(*this));
+  sender_->send_events();
+}
+
+bool SpoolBuffer::has_sent_through(uint64_t offset) const {
+  return (!backlog_sender_ || backlog_sender_->is_finished()) && log_->get_sent_offset() >= offset;
+}
+
+void SpoolBuffer::add_flush_waiter(Task task) {
+  if (!active_self_) return task();
+  if (sender_) sender_->flush_events();
+  Duration timeout = kOutageTimeout;
+  if (abandoned_flush_time_) {
+    const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
+    timeout = std::min(timeout, (now - *abandoned_flush_time_) / kFlushTimeDivisor);
+  }
+  flush_waiters_.push_back({log_->get_end_offset(), timeout, std::move(task)});
+  run_waiters();
+}
+
+// Lets the client close, or the process exit.
+void SpoolBuffer::end_write() {
+  deactivate_if_sent();
+  if (!write_) return;
+  is_outage_reported_ = true;
+  confirm_outage();
+  print_notice(
+      fmt::format("unsent events of story {:?} remain in the spool {}; the story's next writer there sends "
+                  "them, as does 'storylog spool flush --directory {}'",
+                  story_path_, directory_, directory_));
+  loop_->end_write(std::exchange(write_, std::nullopt).value());
+}
+
+void SpoolBuffer::deactivate_if_sent() {
+  if (!active_self_ || !has_sent_through(0) || !log_->try_remove_files()) return;
+  const std::shared_ptr<SpoolBuffer> self = std::move(active_self_);
+  sender_.reset();
+  backlog_sender_.reset();
+  check_timer_.reset();
+  if (write_) loop_->end_write(std::exchange(write_, std::nullopt).value());
+}
+
+void SpoolBuffer::check_progress() {
+  check_timer_->start(kCheckInterval, [this] { check_progress(); });
+  if (has_sent_through(log_->get_end_offset())) {
+    idle_time_ += kCheckInterval;
+    if (idle_time_ >= kIdleTimeout) deactivate_if_sent();
+    return;
+  }
+  stalled_time_ += kCheckInterval;
+  if (stalled_time_ >= kSyncInterval) delayed_offset_ = log_->get_end_offset();
+  if (stalled_time_ >= kOutageTimeout)
+    stalled_time_ % kSyncInterval == 0s ? confirm_outage() : resolve_spooled_results(/*includes_futures=*/false);
+  if (is_full()) {
+    full_time_ += kCheckInterval;
+    has_timed_out_ = full_time_ >= options_.timeout;
+    if (full_time_ == kSyncInterval) {
+      print_notice(fmt::format("the spool {} exceeds max_spool_bytes={}, so appends to story {:?} wait for up to {}",
+                               directory_, options_.max_spool_bytes, story_path_, options_.timeout));
+    }
+  }
+  for (FlushWaiter& waiter : flush_waiters_) waiter.remaining_time -= kCheckInterval;
+  run_waiters();
+}
+
+void SpoolBuffer::run_waiters() {
+  Runtime& runtime = loop_->get_session().get_runtime();
+  std::erase_if(flush_waiters_, [&](const FlushWaiter& waiter) {
+    if (!has_sent_through(waiter.end_offset)) {
+      if (waiter.remaining_time >= kCheckInterval) return false;
+      confirm_outage();
+      abandoned_flush_time_ = runtime.get_monotonic_time();
+    }
+    waiter.task();
+    return true;
+  });
+  if (!has_capacity()) return;
+  for (const Task& task : std::exchange(capacity_waiters_, {})) task();
+}
+
+void SpoolBuffer::confirm_outage() {
+  if (!std::exchange(is_outage_reported_, true)) {
+    print_notice(fmt::format("the cluster is not acknowledging the events of story {:?}; they wait in the spool {}",
+                             story_path_, directory_));
+  }
+  if (const Result<void> synced = log_->sync_files(); !synced)
+    handle_retry({ErrorCode::kDataLoss, synced.error().message});
+  resolve_spooled_results(/*includes_futures=*/false);
+}
+
+AppendError SpoolBuffer::make_spooled_error(std::string operation_id) const {
+  return {{ErrorCode::kOutcomeUnknown, "the event waits in the spool " + directory_}, std::move(operation_id)};
+}
+
+void SpoolBuffer::resolve_spooled_results(bool includes_futures) {
+  std::deque<PendingResult> resolved_results;
+  std::unique_lock lock(mutex_);
+  if (std::exchange(pending_callback_count_, 0) == 0 && !includes_futures) return;
+  for (PendingResult& pending : std::exchange(pending_results_, {})) {
+    const bool is_resolved = includes_futures || std::holds_alternative<AppendCallback>(pending.receiver);
+    (is_resolved ? resolved_results : pending_results_).push_back(std::move(pending));
+  }
+  lock.unlock();
+  for (PendingResult& pending : resolved_results)
+    deliver_result(pending.receiver, make_spooled_error(std::move(pending.operation_id)));
+}
+
+void SpoolBuffer::handle_close() {
+  sender_.reset();
+  backlog_sender_.reset();
+  check_timer_.reset();
+  if (!log_->try_remove_files()) log_->release_locks();
+  has_timed_out_ = true;  // No append may wait for capacity any more.
+  resolve_spooled_results(/*includes_futures=*/true);
+  for (const FlushWaiter& waiter : std::exchange(flush_waiters_, {})) waiter.task();
+  for (const Task& task : std::exchange(capacity_waiters_, {})) task();
+  active_self_.reset();
+}
+
+void SpoolBuffer::handle_result(const client::SpoolLog& log, const client::SpooledEvent& event, AppendResult result) {
+  if (!result && reported_refusals_.insert(result.error().code).second) {
+    print_notice(fmt::format("story {:?} refused an event: {}: {}; all refused events are kept in {}", story_path_,
+                             get_error_name(result.error().code), result.error().message, log.get_refusal_path()));
+  }
+  if (&log != log_.get()) return;
+  has_new_acknowledgement_ |= result.has_value();
+  const std::optional<ResultReceiver> receiver = take_receiver(event.end_offset);
+  if (!result && !(receiver && std::holds_alternative<AppendCallback>(*receiver))) {
+    const bool is_due_to_outage =
+        result.error().code == ErrorCode::kOutsideAcceptanceWindow && event.end_offset <= delayed_offset_;
+    if (!is_due_to_outage && failure_bytes_ <= options_.max_buffered_bytes) {
+      failure_bytes_ += event.view.get_record_size() + sizeof(FailedEvent);
+      loop_->get_failure_log().add_failure(id_, client::make_failed_event(event.view, result.error()));
+    }
+  }
+  if (receiver) deliver_result(*receiver, std::move(result));
+}
+
+std::optional<EventBuffer::ResultReceiver> SpoolBuffer::take_receiver(uint64_t end_offset) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (pending_results_.empty() || pending_results_.front().end_offset > end_offset) return std::nullopt;
+    PendingResult pending = std::move(pending_results_.front());
+    pending_results_.pop_front();
+    if (std::holds_alternative<AppendCallback>(pending.receiver)) --pending_callback_count_;
+    lock.unlock();
+    if (pending.end_offset == end_offset) return std::move(pending.receiver);
+    deliver_result(pending.receiver,
+                   AppendError{make_error(ErrorCode::kDataLoss, "the event was damaged in the spool {}", directory_),
+                               std::move(pending.operation_id)});
+  }
+}
+
+void SpoolBuffer::handle_progress() {
+  stalled_time_ = full_time_ = {};
+  has_timed_out_ = false;
+  is_outage_reported_ = false;
+  abandoned_flush_time_.reset();
+  if (backlog_sender_) backlog_bytes_ = backlog_sender_->get_unsent_bytes();
+  {
+    const std::lock_guard lock(mutex_);
+    blocking_error_.reset();
+  }
+  if (std::exchange(has_new_acknowledgement_, false)) observe_story();
+  if (!sender_) send_events();
+  for (FlushWaiter& waiter : flush_waiters_) waiter.remaining_time = kOutageTimeout;
+  run_waiters();
+}
+
+// Copies what the session has learned from an acknowledgement: the cluster time and the story's id.
+void SpoolBuffer::observe_story() {
+  Session& session = loop_->get_session();
+  const MonotonicTime now = session.get_runtime().get_monotonic_time();
+  if (now < next_story_check_time_) return;
+  next_story_check_time_ = now + kStoryCheckInterval;
+  clock_offset_ = session.estimate_cluster_time() - std::chrono::system_clock::now();
+  session.resolve_story({.path = story_path_}, kStoryCheckInterval,
+                        [weak_self = weak_from_this()](const Result<StoryLayout>& layout) {
+                          if (const auto self = weak_self.lock(); self && layout)
+                            self->log_->save_story_id(layout->story.id);
+                        });
+}
+
+void SpoolBuffer::handle_retry(const Error& error) {
+  if (is_retryable(error.code)) return;
+  const Error described_error = make_error(error.code, "{}; the events of story {:?} stay in the spool {}",
+                                           error.message, story_path_, directory_);
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(blocking_error_, described_error)) print_notice(fmt::format("{}", described_error));
+}
+
+void SpoolBuffer::handle_skipped_data(const Error& error) { print_notice(fmt::format("{}", error)); }
+
+}  // namespace storylog

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <mutex>
+#include <set>
+
+#include "client/spool/backlog_sender.h"
+#include "client/threaded/client_loop.h"
+#include "client/threaded/event_buffer.h"
+
+namespace storylog {
+
+// Application threads append events to a spool log, and the client's loop sends them from there, after the backlog of
+// the story's ended writers. Thread-safe.
+//
+// The buffer is active while it has files or a backlog. It then has senders and a timer, and keeps itself alive.
+class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_this<SpoolBuffer>, client::SpoolObserver {
+ public:
+  SpoolBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, std::string directory,
+              WriterOptions options);
+  ~SpoolBuffer() override;
+
+  // Must precede all other calls. After a failure, check_open, add_event and take_failures return it.
+  Result<void> open_directory();
+
+  Result<void> check_open() const override;
+  AddResult add_event(const NewEvent& event, ResultReceiver& receiver) override;
+  FlushResult take_failures() override;
+  void request_flush() override;
+  bool has_capacity() const override { return !is_full() || has_timed_out_; }
+  void notify_on_capacity(Task task) override;
+  // During an outage, `task` runs once the events are synced to the disk.
+  void notify_when_flushed(Task task) override;
+
+ private:
+  class CloseHook;
+
+  struct PendingResult {
+    uint64_t end_offset = 0;
+    std::string operation_id;
+    ResultReceiver receiver;
+  };
+
+  struct FlushWaiter {
+    uint64_t end_offset = 0;
+    Duration remaining_time{};  // Until it stops waiting, unless there is progress.
+    Task task;
+  };
+
+  bool is_full() const { return log_ && backlog_bytes_ + log_->get_unsent_bytes() > options_.max_spool_bytes; }
+  Result<void> write_event(const NewEvent& event, ResultReceiver& receiver);
+  void discard_unobserved_results();
+
+  // These functions are for the loop's thread.
+  void activate_buffer();
+  void send_events();
+  void add_flush_waiter(Task task);
+  void end_write();
+  void deactivate_if_sent();
+  void check_progress();
+  void run_waiters();
+  void confirm_outage();
+  void resolve_spooled_results(bool includes_futures);
+  std::optional<ResultReceiver> take_receiver(uint64_t end_offset);
+  void observe_story();
+  void handle_close();
+  bool has_sent_through(uint64_t offset) const;
+  AppendError make_spooled_error(std::string operation_id) const;
+
+  void handle_result(const client::SpoolLog& log, const client::SpooledEvent& event, AppendResult result) override;
+  void handle_progress() override;
+  void handle_retry(const Error& error) override;
+  void handle_skipped_data(const Error& error) override;
+
+  const std::shared_ptr<client::ClientLoop> loop_;
+  const uint64_t id_;
+  const std::string story_path_;
+  const std::string directory_;
+  const WriterOptions options_;
+  const WriterId writer_id_;
+  Result<void> open_result_;
+  std::unique_ptr<client::SpoolLog> log_;  // Null unless open_directory has succeeded.
+
+  std::atomic<uint64_t> backlog_bytes_ = 0;
+  std::atomic<size_t> failure_bytes_ = 0;           // Of this buffer's events in the failure log.
+  std::atomic<bool> has_timed_out_ = false;         // The spool has been full, without progress, for the timeout.
+  std::atomic<Duration> clock_offset_{Duration()};  // Cluster time minus wall time.
+
+  std::mutex mutex_;
+  std::deque<PendingResult> pending_results_;
+  size_t retained_result_count_ = 0;  // By the last discard_unobserved_results.
+  size_t pending_callback_count_ = 0;
+  uint32_t generated_id_count_ = 0;
+  bool is_send_posted_ = false;
+  std::optional<Error> blocking_error_;  // Prevents all sending, and is not an outage.
+
+  // Only the loop uses these.
+  std::shared_ptr<SpoolBuffer> active_self_;
+  std::unique_ptr<client::BacklogSender> backlog_sender_;
+  std::unique_ptr<client::LogSender> sender_;  // Exists only after the backlog is sent.
+  std::unique_ptr<Timer> check_timer_;
+  std::optional<client::ClientLoop::PendingWrite> write_;
+  std::list<FlushWaiter> flush_waiters_;
+  std::vector<Task> capacity_waiters_;
+  // These count timer intervals, so that a pause of the process is not taken for an outage.
+  Duration idle_time_{};
+  Duration stalled_time_{};
+  Duration full_time_{};
+  std::optional<MonotonicTime> abandoned_flush_time_;  // The last one of this outage.
+  MonotonicTime next_story_check_time_;
+  uint64_t delayed_offset_ = 0;  // An outage has delayed the events below it.
+  bool is_outage_reported_ = false;
+  bool has_new_acknowledgement_ = false;
+  std::set<ErrorCode> reported_refusals_;
+};
+
+}  // namespace storylog

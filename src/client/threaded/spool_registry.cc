@@ -1,0 +1,30 @@
+#include "client/threaded/spool_registry.h"
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "client/threaded/spool_buffer.h"
+
+namespace storylog::client {
+
+std::string select_spool_directory(const std::optional<std::string>& directory) {
+  const char* default_directory = std::getenv("STORYLOG_SPOOL_DIRECTORY");
+  return directory.value_or(default_directory != nullptr ? default_directory : "");
+}
+
+std::shared_ptr<EventBuffer> SpoolRegistry::open_spool(const std::shared_ptr<ClientLoop>& loop,
+                                                       const std::string& story_path, const std::string& directory,
+                                                       const WriterOptions& options) {
+  // The process may change its working directory. open_directory reports the empty path that a failure returns.
+  std::error_code error;
+  const std::string path = std::filesystem::absolute(directory, error);
+  const std::pair key((std::filesystem::path(path) / "").lexically_normal().string(), story_path);
+  const std::lock_guard lock(mutex_);
+  if (auto buffer = buffers_[key].lock()) return buffer;
+  std::erase_if(buffers_, [](const auto& entry) { return entry.second.expired(); });
+  auto buffer = std::make_shared<SpoolBuffer>(loop, story_path, path, options);
+  if (buffer->open_directory()) buffers_[key] = buffer;
+  return buffer;
+}
+
+}  // namespace storylog::client

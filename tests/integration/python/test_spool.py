@@ -1,0 +1,303 @@
+"""Writers with a spool, and `storylog spool flush`. A port that does not listen stands for a stopped cluster."""
+
+import asyncio
+import json
+import logging
+import os
+import signal
+import socket
+import stat
+import subprocess
+import sys
+import textwrap
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import storylog
+from support.cli import run_storylog
+from support.waiting import wait_until
+
+ARCHIVE_SETTINGS = {"tiers.merge_after": "100ms", "tiers.archive_after": "500ms", "tiers.collect_interval": "200ms"}
+
+
+@pytest.fixture
+def unreachable_endpoint():
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{closed_socket.getsockname()[1]}"
+
+
+@pytest.fixture
+def spool(tmp_path):
+    return tmp_path / "spool"
+
+
+@pytest.fixture
+def start_job(spool, story):
+    """A function that starts a program in which `writer` has the spool from the environment."""
+    processes = []
+
+    def start_program(endpoint, body):
+        program = f"import os, sys, storylog\nwriter = storylog.connect().story({story.path!r}).writer()\n"
+        environment = os.environ | {
+            "STORYLOG_ENDPOINT": endpoint,
+            "STORYLOG_SPOOL_DIRECTORY": str(spool),
+            "PYTHONPATH": str(Path(storylog.__file__).parents[1]),
+        }
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        command = [sys.executable, "-c", program + textwrap.dedent(body)]
+        processes.append(subprocess.Popen(command, env=environment, text=True, **pipes))
+        return processes[-1]
+
+    yield start_program
+    for process in processes:
+        with process:
+            process.kill()
+
+
+@pytest.fixture
+def leave_events(unreachable_endpoint, spool):
+    """A function that leaves events, given as the arguments of `append`, in the spool of an ended writer."""
+
+    def append_events(events_by_story):
+        client = storylog.connect(unreachable_endpoint)
+        for path, events in events_by_story.items():
+            for event in events:
+                client.story(path).writer(spool_directory=spool).append(**event)
+        client.close(timeout=0)
+
+    return append_events
+
+
+@pytest.fixture
+def flush_spool(shared_cluster, spool):
+    return lambda *arguments, **options: shared_cluster.run_client_command(
+        "spool", "flush", "--directory", spool, *arguments, **options
+    )
+
+
+def make_events(*bounds):
+    return [{"payload": index} for index in range(*bounds)]
+
+
+def read_values(story):
+    return [event.json() for event in story.replay(wait=60, timeout=60).events]
+
+
+def test_a_job_that_starts_and_ends_during_an_outage_names_its_spool(
+    start_job, unreachable_endpoint, spool, story, flush_spool
+):
+    job = start_job(unreachable_endpoint, "for index in range(1000): writer.append(index)")
+    assert f"storylog spool flush --directory {spool}" in job.communicate(timeout=60)[1]
+    assert job.returncode == 0
+    assert {stat.S_IMODE(path.stat().st_mode) & 0o077 for path in [spool, *spool.iterdir()]} == {0}
+    arguments = ("spool", "flush", "--directory", spool, "--endpoint", unreachable_endpoint, "--timeout", "200ms")
+    assert run_storylog(*arguments, expected_status=1).records[0]["error"] == "UNAVAILABLE"
+    assert flush_spool().record["stored_count"] == 1000
+    assert read_values(story) == list(range(1000))
+    assert not list(spool.iterdir())
+
+
+def test_a_job_without_an_outage_leaves_no_file(start_job, shared_cluster, spool, story):
+    assert start_job(shared_cluster.endpoint, "for index in range(100_000): writer.append(index)").wait() == 0
+    assert read_values(story) == list(range(100_000))
+    assert not list(spool.iterdir())
+
+
+def test_each_restart_after_sigkill_continues_in_order(
+    start_job, shared_cluster, unreachable_endpoint, story, flush_spool
+):
+    endpoints = [unreachable_endpoint] + [shared_cluster.endpoint] * 4
+    for job_index, endpoint in enumerate(endpoints):
+        body = f"for index in range(30_000): writer.append({job_index * 30_000} + index)\nos.kill(os.getpid(), 9)"
+        assert start_job(endpoint, body).wait() == -signal.SIGKILL
+    flush_spool()
+    assert read_values(story) == list(range(150_000))
+
+
+def test_a_writer_does_not_overtake_events_that_others_are_sending(leave_events, flush_spool, story, spool):
+    leave_events({story.path: make_events(100_000)})
+    with ThreadPoolExecutor() as pool:
+        flushes = [pool.submit(flush_spool) for _ in range(2)]
+        first_segment = min(spool.glob("*.events"))
+        wait_until(lambda: not first_segment.exists())
+        story.writer(spool_directory=spool).append(100_000).result()
+    assert sum(flush.result().record["stored_count"] for flush in flushes) == 100_000
+    assert read_values(story) == list(range(100_001))
+
+
+def test_a_forked_child_does_not_keep_the_spool_of_its_killed_parent(
+    start_job, unreachable_endpoint, story, flush_spool
+):
+    body = f"""
+        writer.append(0)
+        if os.fork() == 0:
+            child_writer = storylog.connect().story({story.path!r}).writer()
+            child_writer.append(1)
+            print(flush=True)
+        sys.stdin.read()
+        os._exit(0)
+    """
+    job = start_job(unreachable_endpoint, body)
+    job.stdout.readline()
+    assert flush_spool().record["running_writer_count"] == 2
+    job.kill()
+    job.wait()
+    assert flush_spool().record["running_writer_count"] == 1
+    assert read_values(story) == [0]
+    job.stdin.close()
+    wait_until(lambda: flush_spool().record["running_writer_count"] == 0)
+    assert read_values(story) == [0, 1]
+
+
+def test_events_that_have_reached_the_archive_are_not_stored_again(start_cluster, leave_events, spool):
+    cluster = start_cluster(settings=ARCHIVE_SETTINGS)
+    leave_events({"lab/first": make_events(100), "lab/second": make_events(50)})
+    files = {path: path.read_bytes() for path in spool.iterdir()}
+    with storylog.connect(cluster.endpoint) as client:
+        assert client.flush_spool(spool).stored_count == 150
+        end = storylog.format_timestamp(client.story("lab/first").replay().complete_through)
+    cluster.wait_for_watermark_above("lab/first", "archived_through", end)
+    cluster.stop_nodes()
+    cluster.run_local_command("start")
+    for path, content in files.items():
+        path.write_bytes(content)
+    with storylog.connect(cluster.endpoint) as client:
+        assert client.flush_spool(spool, timeout=60).duplicate_count == 150
+        assert read_values(client.story("lab/first")) == list(range(100))
+
+
+def test_a_writer_outlasts_its_timeout_and_its_buffer(cluster, spool):
+    with storylog.connect(cluster.endpoint) as client:
+        story = client.story("lab/run")
+        writer = story.writer(spool_directory=spool, timeout=0.2, max_buffered_bytes=1000)
+        writer.append(0).result()
+        cluster.stop_nodes()
+        future = writer.append(1)
+        for index in range(2, 5000):
+            writer.append(index)
+        writer.flush()
+        assert not future.done()
+        cluster.run_local_command("start")
+        assert future.result().timestamp < writer.append(5000).result().timestamp
+        assert read_values(story) == list(range(5001))
+    assert not list(spool.iterdir())
+
+
+def test_a_torn_last_record_is_ignored(leave_events, story, spool, flush_spool):
+    leave_events({story.path: make_events(10)})
+    (segment,) = spool.glob("*.events")
+    os.truncate(segment, segment.stat().st_size - 3)
+    flush_spool()
+    assert read_values(story) == list(range(9))
+    assert not list(spool.iterdir())
+
+
+def test_damage_is_reported_and_spares_the_other_events(leave_events, story, spool, flush_spool):
+    leave_events({story.path: [{"payload": [name]} for name in ("first", "second", "third")]})
+    (segment,) = spool.glob("*.events")
+    content = segment.read_bytes().replace(b"second", b"SECOND")
+    segment.write_bytes(content)
+    assert flush_spool(expected_status=1).records[0]["error"] == "DATA_LOSS"
+    assert read_values(story) == [["first"], ["third"]]
+    assert [path.read_bytes() for path in spool.iterdir()] == [content]
+
+
+def test_refused_events_are_kept_and_do_not_block_the_others(leave_events, story, spool, flush_spool, shared_cluster):
+    story.append(0, operation_id="taken")
+    refused_events = [{"payload": b"\xff", "operation_id": "taken"}, {"payload": 2, "timestamp": 1}]
+    leave_events({story.path: [*refused_events, {"payload": 1}]})
+    assert flush_spool(expected_status=4).records[-1]["refused_count"] == 2
+    (path,) = spool.iterdir()
+    conflict, late = map(json.loads, path.read_text().splitlines())
+    assert (conflict["error"], conflict["event"]["payload_base64"]) == ("OPERATION_ID_CONFLICT", "/w==")
+    shared_cluster.append_events(story.path, [late["event"] | {"timestamp": None}])
+    assert read_values(story) == [0, 1, 2]
+
+
+def test_only_flush_raises_for_a_refused_event(story, spool):
+    story.append(0, operation_id="taken")
+    writer = story.writer(spool_directory=spool)
+    with pytest.raises(storylog.OperationIdConflictError):
+        writer.append(9, operation_id="taken").result()
+    writer.append(1).result()
+    with pytest.raises(storylog.OperationIdConflictError) as caught:
+        writer.flush()
+    assert [event.payload for event in caught.value.failed_events] == [b"9"]
+
+
+def test_the_events_of_a_deleted_story_need_force(start_job, cluster, story, spool, flush_spool):
+    body = "writer.append(0).result(); print(flush=True); input(); writer.append(1); os._exit(0)"
+    job = start_job(cluster.endpoint, body)
+    job.stdout.readline()
+    cluster.stop_nodes()
+    job.communicate("\n")
+    assert "another cluster" in flush_spool(expected_status=1).records[0]["message"]
+    story.writer(spool_directory=spool).append(2).result()
+    assert read_values(story) == [2]
+    flush_spool("--force")
+    assert read_values(story) == [2, 1]
+
+
+def test_a_full_spool_refuses_events_after_the_timeout(unreachable_endpoint, story, spool, flush_spool):
+    client = storylog.connect(unreachable_endpoint)
+    writer = client.story(story.path).writer(spool_directory=spool, max_spool_bytes=2500, timeout=0.2)
+    for _ in range(3):
+        future = writer.append(bytes(1000))
+    with pytest.raises(storylog.OverloadedError, match="max_spool_bytes=2500") as caught:
+        writer.append("refused")
+    assert [event.payload for event in caught.value.failed_events] == [b"refused"]
+    client.close(timeout=0)
+    with pytest.raises(storylog.OutcomeUnknownError, match="spool"):
+        future.result()
+    assert flush_spool().record["stored_count"] == 3
+
+
+def test_a_failed_disk_write_refuses_only_its_event(start_job, shared_cluster, story):
+    body = """
+        import resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
+        for index in range(100):
+            try:
+                writer.append(index)
+            except storylog.StorylogError as error:
+                assert "cannot write to the spool" in str(error)
+                print(int(error.failed_events[0].payload))
+    """
+    job = start_job(shared_cluster.endpoint, body)
+    refused_values = set(map(int, job.communicate()[0].split()))
+    assert refused_values and job.returncode == 0
+    assert read_values(story) == [index for index in range(100) if index not in refused_values]
+
+
+def test_an_unusable_directory_is_an_error(story, spool):
+    spool.write_text("a file")
+    with pytest.raises(storylog.InvalidArgumentError, match="spool_directory"):
+        story.writer(spool_directory=spool)
+
+
+def test_asyncio_and_the_logging_handler_use_the_spool(unreachable_endpoint, shared_cluster, story, spool):
+    async def run_clients():
+        client = await storylog.aio.connect(unreachable_endpoint)
+        await client.story(story.path).writer(spool_directory=spool).append({"message": "first"})
+        handler = storylog.LoggingHandler(client.story(story.path), spool_directory=spool)
+        handler.handle(logging.makeLogRecord({"msg": "second"}))
+        await client.close(timeout=0)
+        async with storylog.aio.connect(shared_cluster.endpoint) as client:
+            assert (await client.flush_spool(spool)).stored_count == 2
+
+    asyncio.run(run_clients())
+    assert [value["message"] for value in read_values(story)] == ["first", "second"]
+
+
+def test_the_append_command_spools_and_then_sends_the_backlog(unreachable_endpoint, shared_cluster, story, spool):
+    lines = "".join(json.dumps(event) + "\n" for event in make_events(70_000)).encode()
+    arguments = ("append", story.path, "--spool-directory", spool)
+    records = run_storylog(*arguments, "--file", "-", "--endpoint", unreachable_endpoint, stdin=lines).records
+    assert all(record["spooled"] for record in records)
+    records.append(shared_cluster.run_client_command(*arguments, "70000").record)
+    assert "timestamp" in records[-1]
+    assert [event.operation_id for event in story.replay().events] == [record["operation_id"] for record in records]
+    assert not list(spool.iterdir())
