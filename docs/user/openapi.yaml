@@ -246,6 +246,22 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/List"}}
         default: *error
+  /v1/chronicles/{chronicle}:
+    parameters: *chronicle_path
+    get:
+      operationId: describeChronicle
+      summary: The output of `storylog chronicle describe`
+      responses: *object_responses
+  /v1/chronicles/{chronicle}/quota:
+    parameters: *chronicle_path
+    post:
+      operationId: setQuota
+      summary: Change the given quotas, like `storylog chronicle set-quota`
+      parameters:
+        - $ref: "#/components/parameters/events_per_second"
+        - $ref: "#/components/parameters/stored_bytes"
+        - $ref: "#/components/parameters/story_count"
+      responses: *object_responses
   /v1/chronicles:
     get:
       operationId: listChronicles
@@ -336,6 +352,9 @@ components:
       schema: {type: string}
     cursor: {name: cursor, in: query, description: Resumes at this cursor., schema: {type: string}}
     last_event_id: {name: Last-Event-ID, in: header, description: Overrides start and cursor., schema: {type: string}}
+    events_per_second: {name: events_per_second, in: query, schema: {type: integer, minimum: 1}}
+    stored_bytes: {name: stored_bytes, in: query, schema: {type: string}, example: 50TB}
+    story_count: {name: story_count, in: query, schema: {type: integer, minimum: 0}}
     page_token: {name: page_token, in: query, description: A previous next_page_token., schema: {type: string}}
 
   responses:
@@ -427,7 +446,7 @@ components:
       properties:
         error:
           enum: [OUTSIDE_ACCEPTANCE_WINDOW, OPERATION_ID_CONFLICT, OUTCOME_UNKNOWN, OVERLOADED, UNAVAILABLE, NOT_FOUND,
-                 EXPIRED, DATA_LOSS, INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, LEASE_LOST]
+                 EXPIRED, DATA_LOSS, INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, LEASE_LOST, QUOTA_EXCEEDED]
         message: {type: string}
         operation_id: {type: string}
         timestamp: *timestamp

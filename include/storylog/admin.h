@@ -33,6 +33,11 @@ class Admin {
   // Deletes the chronicle's stories, and returns their number. The timeout applies to each story.
   Result<uint64_t> delete_chronicle(const std::string& chronicle) const;
 
+  // Is kNotFound if the chronicle has no stories, and its quota was never set.
+  Result<ChronicleDescription> describe_chronicle(std::string chronicle) const;
+  // Takes effect within about a second. The chronicle need not have stories.
+  Result<ChronicleDescription> set_quota(std::string chronicle, const QuotaSettings& settings) const;
+
   // A page may be empty even if it is not the last.
   Result<Page<StorySummary>> list_stories(std::optional<std::string> chronicle = {}, std::string page_token = {}) const;
   Result<Page<ChronicleSummary>> list_chronicles(std::string page_token = {}) const;

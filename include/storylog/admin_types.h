@@ -45,11 +45,37 @@ struct StoryDescription {
   std::optional<Timestamp> complete_through;
   std::optional<Timestamp> merged_through;
   std::optional<Timestamp> archived_through;
+  // The retained events, and their size without compression or replicas. Absent if a node did not answer.
+  std::optional<uint64_t> event_count;
+  std::optional<uint64_t> stored_bytes;
 };
 
 struct ChronicleSummary {
   std::string name;
   uint64_t story_count = 0;
+};
+
+struct ChronicleQuota {
+  uint64_t events_per_second = 100'000'000;   // Writers are slowed down to it.
+  uint64_t stored_bytes = uint64_t{1} << 60;  // Once it is reached, new events are kQuotaExceeded.
+  uint64_t story_count = 10'000'000;          // Once it is reached, new stories are kQuotaExceeded.
+};
+
+// Absent fields keep their values.
+struct QuotaSettings {
+  std::optional<uint64_t> events_per_second;
+  std::optional<uint64_t> stored_bytes;
+  std::optional<uint64_t> story_count;
+};
+
+struct ChronicleDescription {
+  std::string name;
+  uint64_t story_count = 0;
+  // As in StoryDescription, but without the newest events, which only keepers hold.
+  uint64_t event_count = 0;
+  uint64_t stored_bytes = 0;
+  uint64_t events_per_second = 0;
+  ChronicleQuota quota;
 };
 
 struct NodeDescription {

@@ -27,6 +27,7 @@ enum class ErrorCode : uint8_t {
   kUnauthenticated = 10,
   kPermissionDenied = 11,
   kLeaseLost = 12,
+  kQuotaExceeded = 13,
 };
 
 // Returns the public name of `code`, such as "NOT_FOUND".

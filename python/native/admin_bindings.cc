@@ -17,6 +17,8 @@ const char* get_class_name(const StorySummary& /*value*/) { return "StorySummary
 const char* get_class_name(const ShardLocation& /*value*/) { return "ShardLocation"; }
 const char* get_class_name(const StoryDescription& /*value*/) { return "StoryDescription"; }
 const char* get_class_name(const ChronicleSummary& /*value*/) { return "ChronicleSummary"; }
+const char* get_class_name(const ChronicleQuota& /*value*/) { return "ChronicleQuota"; }
+const char* get_class_name(const ChronicleDescription& /*value*/) { return "ChronicleDescription"; }
 const char* get_class_name(const NodeDescription& /*value*/) { return "NodeDescription"; }
 const char* get_class_name(const RoleStatus& /*value*/) { return "RoleStatus"; }
 const char* get_class_name(const StoryProgress& /*value*/) { return "StoryProgress"; }
@@ -65,6 +67,11 @@ py::object set_retention(const Admin& admin, const std::string& path, int64_t re
   return wrap_method(&Admin::set_retention)(admin, path, Duration(retention_ns));
 }
 
+py::object set_quota(const Admin& admin, const std::string& chronicle, std::optional<uint64_t> events_per_second,
+                     std::optional<uint64_t> stored_bytes, std::optional<uint64_t> story_count) {
+  return wrap_method(&Admin::set_quota)(admin, chronicle, {events_per_second, stored_bytes, story_count});
+}
+
 py::object get_status(const Admin& admin, int64_t wait_ns) {
   return wrap_method(&Admin::get_status)(admin, Duration(wait_ns));
 }
@@ -82,6 +89,8 @@ void bind_admin(py::module_& module) {
       .def("accept_story_loss", wrap_method(&Admin::accept_story_loss))
       .def("reopen_partition", wrap_method(&Admin::reopen_partition))
       .def("delete_chronicle", wrap_method(&Admin::delete_chronicle))
+      .def("describe_chronicle", wrap_method(&Admin::describe_chronicle))
+      .def("set_quota", &set_quota)
       .def("list_stories", wrap_method(&Admin::list_stories))
       .def("list_chronicles", wrap_method(&Admin::list_chronicles))
       .def("get_status", &get_status)

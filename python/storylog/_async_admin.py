@@ -29,6 +29,8 @@ class Admin:
         self.set_retention = _run_in_thread(blocking_admin.set_retention)
         self.delete_story = _run_in_thread(blocking_admin.delete_story)
         self.delete_chronicle = _run_in_thread(blocking_admin.delete_chronicle)
+        self.describe_chronicle = _run_in_thread(blocking_admin.describe_chronicle)
+        self.set_quota = _run_in_thread(blocking_admin.set_quota)
         self.list_stories = _run_in_thread(blocking_admin.list_stories)
         self.list_chronicles = _run_in_thread(blocking_admin.list_chronicles)
         self.get_status = _run_in_thread(blocking_admin.get_status)

@@ -6,7 +6,14 @@ A start_* function returns at once, and later adds a completion with `token` to 
 from typing import Any
 
 from ._arguments import EventFields
-from .admin import ChronicleSummary, ClusterStatus, NodeDescription, StoryDescription, StorySummary
+from .admin import (
+    ChronicleDescription,
+    ChronicleSummary,
+    ClusterStatus,
+    NodeDescription,
+    StoryDescription,
+    StorySummary,
+)
 from .claims import ClaimFields, ClaimStatus, HolderFields, UpdateFields
 from .results import Acknowledgement, Event, EventBatch, Verdict
 
@@ -98,6 +105,10 @@ class Admin:
     ) -> StorySummary: ...
     def describe_story(self, path: str, /) -> StoryDescription: ...
     def reshard_story(self, path: str, shard_count: int | None, /) -> StorySummary: ...
+    def describe_chronicle(self, name: str, /) -> ChronicleDescription: ...
+    def set_quota(
+        self, chronicle: str, events_per_second: int | None, stored_bytes: int | None, story_count: int | None, /
+    ) -> ChronicleDescription: ...
     def set_retention(self, path: str, retention_ns: int, /) -> StorySummary: ...
     def delete_story(self, path: str, /) -> None: ...
     def delete_chronicle(self, name: str, /) -> int: ...

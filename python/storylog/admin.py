@@ -10,6 +10,7 @@ from typing import TypeVar
 from . import _native
 from ._arguments import Duration, convert_duration, convert_optional_duration
 from ._connection import Connection
+from .errors import InvalidArgumentError
 
 _Item = TypeVar("_Item")
 
@@ -40,7 +41,7 @@ class ShardLocation:
 
 @dataclass(frozen=True)
 class StoryDescription:
-    """A story's shards and watermarks. A watermark is None if the nodes that know it did not answer."""
+    """A story's shards, watermarks and size. A value is None if the nodes that know it did not answer."""
 
     summary: StorySummary
     shards: list[ShardLocation]
@@ -48,6 +49,8 @@ class StoryDescription:
     complete_through: int | None
     merged_through: int | None
     archived_through: int | None
+    event_count: int | None
+    stored_bytes: int | None
 
 
 @dataclass(frozen=True)
@@ -56,6 +59,27 @@ class ChronicleSummary:
 
     name: str
     story_count: int
+
+
+@dataclass(frozen=True)
+class ChronicleQuota:
+    """The limits of a chronicle."""
+
+    events_per_second: int
+    stored_bytes: int
+    story_count: int
+
+
+@dataclass(frozen=True)
+class ChronicleDescription:
+    """A chronicle's usage and quota. `event_count` and `stored_bytes` omit the events that only keepers hold."""
+
+    name: str
+    story_count: int
+    event_count: int
+    stored_bytes: int
+    events_per_second: int
+    quota: ChronicleQuota
 
 
 @dataclass(frozen=True)
@@ -162,6 +186,25 @@ class Admin:
     def delete_chronicle(self, name: str) -> int:
         """Delete the chronicle's stories, and return their number."""
         return self._admin.delete_chronicle(name)
+
+    def describe_chronicle(self, name: str) -> ChronicleDescription:
+        """Return the chronicle's usage and quota."""
+        return self._admin.describe_chronicle(name)
+
+    def set_quota(
+        self,
+        chronicle: str,
+        *,
+        events_per_second: int | None = None,
+        stored_bytes: int | None = None,
+        story_count: int | None = None,
+    ) -> ChronicleDescription:
+        """Change the given limits of a chronicle, which need not have stories yet."""
+        limits = {"events_per_second": events_per_second, "stored_bytes": stored_bytes, "story_count": story_count}
+        for name, limit in limits.items():
+            if limit is not None and not (isinstance(limit, int) and 0 <= limit < 2**64):
+                raise InvalidArgumentError(f"{name}={limit!r} is not an integer between 0 and 2**64 - 1")
+        return self._admin.set_quota(chronicle, events_per_second, stored_bytes, story_count)
 
     def list_stories(self, chronicle: str | None = None) -> list[StorySummary]:
         """Return the stories of `chronicle`, or of all chronicles, sorted by path."""

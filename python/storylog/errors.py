@@ -99,6 +99,12 @@ class LeaseLostError(StorylogError):
     code = "LEASE_LOST"
 
 
+class QuotaExceededError(StorylogError):
+    """The chronicle has reached its quota of stored bytes or stories."""
+
+    code = "QUOTA_EXCEEDED"
+
+
 ERROR_CLASSES = {error_class.code: error_class for error_class in StorylogError.__subclasses__()}
 
 

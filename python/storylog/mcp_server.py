@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import dataclasses
 import json
 import sys
 from typing import Annotated, Any
@@ -74,6 +75,15 @@ class _Tools:
             stories = await self._client.admin().list_stories(chronicle or None)
         paths = [story.path for story in stories if story.path > after]
         return encode_json({"truncated": len(paths) > _MAX_STORY_COUNT, "stories": paths[:_MAX_STORY_COUNT]})
+
+    async def get_usage(self, source: str) -> str:
+        """Return the event count and stored bytes of CHRONICLE/STORY, or the usage and quota of CHRONICLE."""
+        admin = self._client.admin()
+        with convert_errors():
+            if "/" not in source:
+                return encode_json(dataclasses.asdict(await admin.describe_chronicle(source)))
+            story = await admin.describe_story(source)
+        return encode_json({"story": source, "event_count": story.event_count, "stored_bytes": story.stored_bytes})
 
     async def append(self, story: str, payload: str, kind: str = "", run_id: str = "", operation_id: str = "") -> str:
         """Append one event durably to the story CHRONICLE/STORY, which is created if needed.
@@ -156,6 +166,7 @@ async def _serve_tools(endpoint: str | None) -> None:
         server = _StrictServer("storylog", log_level="WARNING")
         read_only = ToolAnnotations(readOnlyHint=True)
         server.add_tool(tools.list_stories, annotations=read_only, structured_output=False)
+        server.add_tool(tools.get_usage, annotations=read_only, structured_output=False)
         server.add_tool(tools.append, annotations=ToolAnnotations(destructiveHint=False), structured_output=False)
         server.add_tool(tools.replay, annotations=read_only, structured_output=False)
         claims = ClaimTools(client)

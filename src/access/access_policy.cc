@@ -12,6 +12,7 @@
 #include "schema/merger_messages.h"
 #include "schema/metrics_messages.h"
 #include "schema/process_messages.h"
+#include "schema/quota_messages.h"
 #include "schema/read_messages.h"
 #include "schema/route_messages.h"
 #include "schema/token_messages.h"
@@ -114,6 +115,11 @@ void AccessPolicy::add_coordinator_rules() {
     return rights.check_right(Right::kAdmin, get_chronicle_name(request.path));
   });
   require_cluster_right<ReopenPartitionRequest>(Right::kAdmin);
+
+  add_rule<DescribeChronicleRequest>([](const TokenRights& rights, const DescribeChronicleRequest& request) {
+    return rights.check_right(Right::kRead, request.chronicle);
+  });
+  require_cluster_right<SetQuotaRequest>(Right::kAdmin);
 
   require_cluster_right<GetClusterStatusRequest>(Right::kRead);
   require_cluster_right<ListNodesRequest>(Right::kRead);

@@ -1,6 +1,7 @@
 #include "client/admin_operations.h"
 
 #include <algorithm>
+#include <set>
 
 #include "schema/keeper_control_messages.h"
 #include "schema/merger_messages.h"
@@ -13,6 +14,7 @@ constexpr Duration kNodePollInterval = 250ms;
 constexpr Duration kStatusPollInterval = 100ms;
 constexpr Duration kMinStatusTimeout = 3s;  // For a request near the end of a wait.
 constexpr Duration kMaxStatusWait = 24h * 365;
+constexpr int kMaxCountAttemptCount = 4;
 constexpr size_t kConcurrentDeletionCount = 32;
 
 class StoryDescriber {
@@ -22,8 +24,7 @@ class StoryDescriber {
         session_(session),
         layout_(std::move(reply.layout)),
         description_{.summary = std::move(reply.summary),
-                     .retained_from = std::max(layout_.story.created_at, layout_.expired_through),
-                     .complete_through = Timestamp::max()},
+                     .retained_from = std::max(layout_.story.created_at, layout_.expired_through)},
         callback_(std::move(callback)) {
     for (const PartitionRoute& route : layout_.routes) session_.update_route(route);
   }
@@ -35,28 +36,59 @@ class StoryDescriber {
       if (!watermarks) return query_merger(merger_index + 1);
       description_.merged_through = watermarks->merged_through;
       description_.archived_through = watermarks->archived_through;
+      totals_ = watermarks->totals;
+      counted_through_ = std::max(watermarks->merged_through, layout_.expired_through);
       query_keepers();
     };
-    session_.get_rpc_client().call(layout_.mergers[merger_index].address, GetWatermarksRequest{layout_.story},
-                                   kWatermarkTimeout, on_reply);
+    session_.get_rpc_client().call(
+        layout_.mergers[merger_index].address,
+        GetWatermarksRequest{.story = layout_.story, .expired_through = layout_.expired_through}, kWatermarkTimeout,
+        on_reply);
   }
 
  private:
   void query_keepers() {
-    const auto on_reply = [this](const Result<DescribeShardReply>& reply) {
-      const bool is_known = reply && !reply->rejection;
+    description_.complete_through = Timestamp::max();
+    is_merge_missed_ = false;
+    queried_shards_.clear();
+    for (const ShardDescriptor& shard : layout_.shards) query_shard(shard, true);
+  }
+
+  void query_shard(const ShardDescriptor& shard, bool is_in_layout) {
+    if (!queried_shards_.insert(shard.id).second) return;
+    ++pending_count_;
+    DescribeShardRequest request{shard.partition, shard.id};
+    if (totals_) request.counted_from = counted_through_;
+    session_.call_leader(shard.partition, request, kWatermarkTimeout,
+                         std::bind_front(&StoryDescriber::handle_shard_reply, this, is_in_layout));
+  }
+
+  void handle_shard_reply(bool is_in_layout, const Result<DescribeShardReply>& reply) {
+    const bool is_known = reply && !reply->rejection;
+    if (is_in_layout) {
       // An empty optional compares below every value.
       description_.complete_through = std::min(
           description_.complete_through, is_known ? std::optional(reply->description.closed_through) : std::nullopt);
-      if (++reply_count_ == layout_.shards.size()) report_description();
-    };
-    for (const ShardDescriptor& shard : layout_.shards) {
-      session_.call_leader(shard.partition, DescribeShardRequest{shard.partition, shard.id}, kWatermarkTimeout,
-                           on_reply);
     }
+    if (!is_known) totals_.reset();
+    if (totals_) {
+      const ShardDescription& shard = reply->description;
+      *totals_ += reply->totals;
+      is_merge_missed_ |= shard.trimmed_through > counted_through_;
+      for (const ShardPredecessor& predecessor : shard.predecessors) {
+        if (predecessor.highest_timestamp >= counted_through_) query_shard(predecessor.shard, false);
+      }
+      for (const ShardDescriptor& successor : shard.end.value_or(ShardEnd()).successors) query_shard(successor, false);
+    }
+    if (--pending_count_ > 0) return;
+    totals_&& is_merge_missed_ && ++attempt_count_ < kMaxCountAttemptCount ? query_merger(0) : report_description();
   }
 
   void report_description() {
+    if (totals_ && !is_merge_missed_) {
+      description_.event_count = totals_->event_count;
+      description_.stored_bytes = totals_->record_bytes;
+    }
     for (const ShardDescriptor& shard : layout_.shards) {
       ShardLocation location{shard.partition.value, shard.hash_range.first, shard.hash_range.last};
       if (const PartitionRoute* route = session_.find_route(shard.partition)) {
@@ -75,7 +107,12 @@ class StoryDescriber {
   StoryLayout layout_;
   StoryDescription description_;
   Callback<StoryDescription> callback_;
-  size_t reply_count_ = 0;
+  std::set<ShardId> queried_shards_;
+  size_t pending_count_ = 0;
+  std::optional<EventTotals> totals_;  // Absent if a node did not answer.
+  Timestamp counted_through_;          // By the merger.
+  bool is_merge_missed_ = false;       // A keeper has trimmed events that the merger did not count.
+  int attempt_count_ = 0;
 };
 
 class BulkDeletion {

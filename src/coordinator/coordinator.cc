@@ -8,6 +8,7 @@
 #include "coordinator/cluster/status_service.h"
 #include "coordinator/loss/loss_admin_service.h"
 #include "coordinator/loss/loss_repair.h"
+#include "coordinator/quotas/quota_service.h"
 #include "coordinator/stories/lookup_service.h"
 #include "coordinator/stories/story_admin_service.h"
 
@@ -35,12 +36,14 @@ class Coordinator::Implementation {
           story_admin(context, driver),
           loss_admin(context, driver),
           node_admin(context),
+          quotas(context),
           status(context, election) {}
 
     LookupService lookup;
     StoryAdminService story_admin;
     LossAdminService loss_admin;
     NodeAdminService node_admin;
+    QuotaService quotas;
     StatusService status;
   };
 
@@ -53,13 +56,19 @@ class Coordinator::Implementation {
   };
 
   void start_round() {
-    context_.cluster.poll_nodes(balancer_ ? 0s : kStandbyPollInterval);
+    if (services_) services_->quotas.update_totals();
+    if (services_ && balancer_) {
+      context_.cluster.poll_nodes(0s, services_->quotas.compute_allowances());
+    } else {
+      context_.cluster.poll_nodes(kStandbyPollInterval, {});
+    }
     election_.maintain_lease();
     timer_->start(kReportDelay, [this] { finish_round(); });
   }
 
   void finish_round() {
-    if (!services_ && context_.cluster.is_loaded() && context_.stories.get_records().is_loaded()) {
+    if (!services_ && context_.cluster.is_loaded() && context_.stories.get_records().is_loaded() &&
+        context_.quotas.is_loaded()) {
       services_.emplace(context_, driver_, election_);
     }
     if (services_ && election_.is_elected()) {

@@ -4,6 +4,7 @@
 #include "coordinator/cluster/cluster_monitor.h"
 #include "coordinator/coordinator_options.h"
 #include "coordinator/stories/story_cache.h"
+#include "metadata/keys.h"
 #include "role/node_context.h"
 
 namespace storylog {
@@ -13,11 +14,21 @@ struct CoordinatorContext {
   CoordinatorContext(NodeContext node_context, const CoordinatorOptions& coordinator_options)
       : node(std::move(node_context)), options(coordinator_options) {}
 
+  ChronicleQuota get_quota(std::string_view chronicle) const {
+    const ChronicleQuota defaults;
+    const QuotaRecord* record = quotas.find_record(make_quota_key(chronicle));
+    if (record == nullptr) return defaults;
+    return {record->settings.events_per_second.value_or(defaults.events_per_second),
+            record->settings.stored_bytes.value_or(defaults.stored_bytes),
+            record->settings.story_count.value_or(defaults.story_count)};
+  }
+
   const NodeContext node;
   const CoordinatorOptions options;
   Session session{node.runtime, {node.self.address}};
   ClusterMonitor cluster{node, session};
   StoryCache stories{node.runtime, node.metadata};
+  RecordCache<QuotaRecord> quotas{node.runtime, node.metadata, kQuotaPrefix};
 };
 
 }  // namespace storylog

@@ -37,7 +37,22 @@ struct FieldTable<ShardLocation> {
 template <>
 struct FieldTable<StoryDescription> {
   STORYLOG_FIELDS((1, summary), (2, shards), (3, retained_from), (4, complete_through), (5, merged_through),
-                  (6, archived_through))
+                  (6, archived_through), (10, event_count), (11, stored_bytes))
+};
+
+template <>
+struct FieldTable<ChronicleQuota> {
+  STORYLOG_FIELDS((1, events_per_second), (2, stored_bytes), (3, story_count))
+};
+
+template <>
+struct FieldTable<QuotaSettings> {
+  STORYLOG_FIELDS((1, events_per_second), (2, stored_bytes), (3, story_count))
+};
+
+template <>
+struct FieldTable<ChronicleDescription> {
+  STORYLOG_FIELDS((1, name), (2, story_count), (3, event_count), (4, stored_bytes), (5, events_per_second), (6, quota))
 };
 
 template <>

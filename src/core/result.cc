@@ -28,6 +28,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "PERMISSION_DENIED";
     case ErrorCode::kLeaseLost:
       return "LEASE_LOST";
+    case ErrorCode::kQuotaExceeded:
+      return "QUOTA_EXCEEDED";
   }
   return "UNRECOGNIZED_ERROR";
 }

@@ -20,17 +20,19 @@ struct SizeUnit {
   uint64_t multiplier;
 };
 
-constexpr std::array<SizeUnit, 11> kSizeUnits = {{{"", 1},
+constexpr std::array<SizeUnit, 13> kSizeUnits = {{{"", 1},
                                                   {"B", 1},
                                                   {"KiB", kKiB},
                                                   {"MiB", kMiB},
                                                   {"GiB", kGiB},
                                                   {"TiB", 1024 * kGiB},
+                                                  {"PiB", kMiB* kGiB},
                                                   {"kB", 1'000},
                                                   {"KB", 1'000},
                                                   {"MB", 1'000'000},
                                                   {"GB", 1'000'000'000},
-                                                  {"TB", 1'000'000'000'000}}};
+                                                  {"TB", 1'000'000'000'000},
+                                                  {"PB", 1'000'000'000'000'000}}};
 
 }  // namespace
 

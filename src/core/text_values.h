@@ -13,7 +13,7 @@ namespace storylog {
 
 // Each overload assigns `value`, or returns kInvalidArgument.
 Result<void> parse_value(std::string_view text, bool& value);
-// Accepts a decimal integer with an optional unit: B, KiB, MiB, GiB, TiB, kB, KB, MB, GB or TB.
+// Accepts a decimal integer with an optional unit: B, KiB, MiB, GiB, TiB, PiB, kB, KB, MB, GB, TB or PB.
 Result<void> parse_value(std::string_view text, uint64_t& value);
 // Accepts finite numbers only.
 Result<void> parse_value(std::string_view text, double& value);

@@ -1,6 +1,7 @@
 #include "client/admin_operations.h"
 #include "http/routes.h"
 #include "json/admin_json.h"
+#include "schema/quota_messages.h"
 
 namespace storylog::http {
 namespace {
@@ -27,6 +28,13 @@ RouteResult forward_request(Call& call) {
   AdminRequest request;
   if constexpr (requires { request.page_token; }) call.query.read_value("page_token", request.page_token);
   if constexpr (requires { request.chronicle; }) request.chronicle = call.source;
+  if constexpr (std::is_same_v<AdminRequest, SetQuotaRequest>) {
+    call.query.read_value("events_per_second", request.settings.events_per_second);
+    call.query.read_value("stored_bytes", request.settings.stored_bytes);
+    call.query.read_value("story_count", request.settings.story_count);
+    if (call.request.body_size_bytes != 0)
+      return Error{ErrorCode::kInvalidArgument, "the route takes no body; put the quota in the query string"};
+  }
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
   call.get_session().call_coordinator(request, kDefaultTimeout,
                                       make_reply_callback<typename AdminRequest::Reply>(call));
@@ -51,6 +59,11 @@ RouteResult get_status(Call& call) {
 std::vector<Route> list_admin_routes() {
   return {
       {"GET", "/v1/chronicles", {"page_token"}, forward_request<ListChroniclesRequest>},
+      {"GET", "/v1/chronicles/{chronicle}", {}, forward_request<DescribeChronicleRequest>},
+      {"POST",
+       "/v1/chronicles/{chronicle}/quota",
+       {"events_per_second", "stored_bytes", "story_count"},
+       forward_request<SetQuotaRequest>},
       {"GET", "/v1/chronicles/{chronicle}/stories", {"page_token"}, forward_request<ListStoriesRequest>},
       {"GET", "/v1/chronicles/{chronicle}/stories/{story}", {}, get_story},
       {"GET", "/v1/nodes", {}, forward_request<ListNodesRequest>},

@@ -43,12 +43,25 @@ json::object convert_to_json(const StoryDescription& story) {
   object["complete_through"] = convert_watermark(story.complete_through);
   object["merged_through"] = convert_watermark(story.merged_through);
   object["archived_through"] = convert_watermark(story.archived_through);
+  object["event_count"] = story.event_count ? json::value(*story.event_count) : json::value();
+  object["stored_bytes"] = story.stored_bytes ? json::value(*story.stored_bytes) : json::value();
   object["shards"] = convert_to_json(story.shards);
   return object;
 }
 
 json::object convert_to_json(const ChronicleSummary& chronicle) {
   return {{"chronicle", chronicle.name}, {"story_count", chronicle.story_count}};
+}
+
+json::object convert_to_json(const ChronicleDescription& chronicle) {
+  return {{"chronicle", chronicle.name},
+          {"story_count", chronicle.story_count},
+          {"event_count", chronicle.event_count},
+          {"stored_bytes", chronicle.stored_bytes},
+          {"events_per_second", chronicle.events_per_second},
+          {"quota_story_count", chronicle.quota.story_count},
+          {"quota_stored_bytes", chronicle.quota.stored_bytes},
+          {"quota_events_per_second", chronicle.quota.events_per_second}};
 }
 
 json::object convert_to_json(const NodeDescription& node) {

@@ -12,6 +12,7 @@ json::object convert_to_json(const StorySummary& story);
 json::object convert_to_json(const ShardLocation& shard);
 json::object convert_to_json(const StoryDescription& story);
 json::object convert_to_json(const ChronicleSummary& chronicle);
+json::object convert_to_json(const ChronicleDescription& chronicle);
 json::object convert_to_json(const NodeDescription& node);
 json::object convert_to_json(const RoleStatus& status);
 json::object convert_to_json(const StoryProgress& story);

@@ -100,11 +100,15 @@ void KeeperService::register_handlers() {
     responder.send_error({ErrorCode::kNotFound, make_no_replica_rejection(request.partition).message});
   });
   server.register_handler<BackPressureNotice>([this](const BackPressureNotice& notice) {
-    if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice.cause);
+    if (PartitionReplica* replica = find_replica(notice.partition))
+      replica->apply_back_pressure(notice.source, notice.cause);
   });
-  server.register_handler<GetKeeperLoadRequest>([this](GetKeeperLoadRequest, const Responder<KeeperLoad>& responder) {
-    responder.send_reply(make_load_report());
-  });
+  server.register_handler<GetKeeperLoadRequest>(
+      [this](const GetKeeperLoadRequest& request, const Responder<KeeperLoad>& responder) {
+        if (request.has_allowances)
+          context_.quotas.set_allowances(request.allowances, context_.node.runtime.get_monotonic_time());
+        responder.send_reply(make_load_report());
+      });
 }
 
 PartitionReplica* KeeperService::find_replica(PartitionId partition) {
@@ -160,9 +164,13 @@ KeeperLoad KeeperService::make_load_report() const {
                     .index_bytes = compute_index_bytes(),
                     .back_pressure_cause = resource_monitor_.get_exhaustion_cause(),
                     .clock_error = context_.node.clock.get_error_bound()};
+  ChronicleLoads chronicles;
   for (const auto& [partition, replica] : replicas_) {
     report.partitions.push_back(replica.make_load_report());
+    replica.add_chronicle_loads(chronicles);
   }
+  for (auto& [name, load] : chronicles) report.chronicles.push_back(std::move(load));
+  for (const auto& [source, cause] : excess_holders_) report.refused_sources.push_back(source);
   return report;
 }
 
@@ -171,10 +179,27 @@ bool KeeperService::is_cpu_saturated() const {
   return resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
 }
 
+void KeeperService::refuse_excess_holders() {
+  std::vector<const PartitionState*> states;
+  states.reserve(replicas_.size());
+  for (const auto& [partition, replica] : replicas_) states.push_back(&replica.get_state());
+  const auto previous_holders = std::exchange(excess_holders_, {});
+  for (const ResourceUsage& usage : resource_monitor_.list_resource_usage(compute_index_bytes(), get_wal_bytes_())) {
+    // An exhausted keeper leaves its partitions, which refuses nobody.
+    if (usage.free_bytes > 0) excess_holders_.merge(find_excess_holders(usage, states, context_.node.self.name));
+  }
+  for (const auto& [source, cause] : excess_holders_) {
+    if (!previous_holders.contains(source)) STORYLOG_LOG(kWarning, "{}", cause);
+    for (auto& [partition, replica] : replicas_) replica.report_back_pressure(source, cause);
+  }
+}
+
 void KeeperService::update_back_pressure() {
+  refuse_excess_holders();
   resource_monitor_.update_resource_level(compute_index_bytes());
   if (!resource_monitor_.needs_back_pressure()) return;
-  for (auto& [partition, replica] : replicas_) replica.report_back_pressure(resource_monitor_.get_exhaustion_cause());
+  for (auto& [partition, replica] : replicas_)
+    replica.report_back_pressure({}, resource_monitor_.get_exhaustion_cause());
 }
 
 void KeeperService::run_maintenance() {

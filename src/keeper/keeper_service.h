@@ -35,6 +35,7 @@ class KeeperService final : public StateMachineHost {
 
   size_t compute_index_bytes() const;
   KeeperLoad make_load_report() const;
+  void refuse_excess_holders();
   void update_back_pressure();
   void run_maintenance();
 
@@ -43,6 +44,7 @@ class KeeperService final : public StateMachineHost {
   std::function<uint64_t()> get_wal_bytes_;
   ResourceMonitor resource_monitor_;
   std::map<PartitionId, PartitionReplica> replicas_;
+  std::map<std::string, std::string> excess_holders_;  // See find_excess_holders.
   FollowService follow_service_{context_.node, [this](PartitionId partition) { return find_feed_index(partition); }};
   PeriodicTimer maintenance_timer_;
   CallbackScope scope_;

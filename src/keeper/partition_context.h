@@ -1,7 +1,7 @@
 #pragma once
 
-#include <string>
-
+#include "keeper/admission/back_pressure.h"
+#include "keeper/admission/quota_enforcer.h"
 #include "keeper/append/append_scheduler.h"
 #include "keeper/keeper_options.h"
 #include "keeper/read/read_scheduler.h"
@@ -19,6 +19,7 @@ struct KeeperContext {
   TickSelector tick_selector{options.tick_thresholds};
   AppendScheduler append_scheduler{node.runtime, options};
   ReadScheduler read_scheduler{node.runtime};
+  QuotaEnforcer quotas;
   size_t subscription_count = 0;
 };
 
@@ -28,7 +29,7 @@ struct PartitionContext {
   PartitionId id;
   ReplicatedLog& log;
   PartitionState state;
-  std::string back_pressure_cause;  // Not empty while a member of the partition cannot take more events.
+  BackPressure back_pressure;
 };
 
 }  // namespace storylog::keeper

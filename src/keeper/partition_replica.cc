@@ -23,8 +23,7 @@ PartitionReplica::PartitionReplica(KeeperContext& keeper, PartitionId partition,
     : partition_{keeper, partition, log, PartitionState(std::move(create_published_ids))},
       route_watchers_(keeper.node.runtime, partition),
       reader_(partition_),
-      feed_index_(partition_),
-      back_pressure_timer_(keeper.node.runtime.create_timer()) {}
+      feed_index_(partition_) {}
 
 void PartitionReplica::apply_entry(const LogEntry& entry) {
   const Timestamp previous_clock = partition_.state.get_clock();
@@ -202,22 +201,22 @@ std::optional<Rejection> PartitionReplica::check_command_capacity() const {
   return make_overload_rejection("too many requests wait for the partition's log");
 }
 
-void PartitionReplica::apply_back_pressure(const std::string& cause) {
-  constexpr Duration kBackPressureDuration = 350ms;
-  partition_.back_pressure_cause = cause;
-  back_pressure_timer_->start(kBackPressureDuration, [this] { partition_.back_pressure_cause.clear(); });
+void PartitionReplica::apply_back_pressure(const std::string& source, const std::string& cause) {
+  partition_.back_pressure.add_cause(source, cause, partition_.keeper.node.runtime.get_monotonic_time());
 }
 
-void PartitionReplica::report_back_pressure(const std::string& cause) {
+void PartitionReplica::report_back_pressure(const std::string& source, const std::string& cause) {
   const auto members = std::span(get_route().keepers).first(get_route().member_count);
   if (std::ranges::count(members, partition_.keeper.node.self.name, &NodeEndpoint::name) == 0) return;
-  apply_back_pressure(cause);
+  apply_back_pressure(source, cause);
   if (const NodeEndpoint* leader = find_remote_leader()) {
-    partition_.keeper.session.get_rpc_client().notify(leader->address, BackPressureNotice{partition_.id, cause});
+    partition_.keeper.session.get_rpc_client().notify(leader->address,
+                                                      BackPressureNotice{partition_.id, cause, source});
   }
 }
 
 void PartitionReplica::run_maintenance(Duration interval) {
+  partition_.back_pressure.remove_expired_causes(partition_.keeper.node.runtime.get_monotonic_time());
   if (const auto snapshot_index = partition_.state.take_trimmable_snapshot()) {
     partition_.log.trim_prefix(*snapshot_index);
   }

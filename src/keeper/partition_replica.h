@@ -54,10 +54,10 @@ class PartitionReplica final : public StateMachine {
     if constexpr (std::is_same_v<Request, RestoreShardRequest>) leadership_->handoffs.resume_handoff(request.shard.id);
   }
 
-  // Makes this replica, if it leads, reject new events for a short time.
-  void apply_back_pressure(const std::string& cause);
+  // Makes this replica, if it leads, reject new events for a short time. See BackPressureNotice.
+  void apply_back_pressure(const std::string& source, const std::string& cause);
   // Calls apply_back_pressure here and on the leader, if this keeper is a member of the active epoch.
-  void report_back_pressure(const std::string& cause);
+  void report_back_pressure(const std::string& source, const std::string& cause);
   // Trims the log, and does a leader's periodic work. `interval` is the time since the previous call.
   void run_maintenance(Duration interval);
   // Answers every waiting request, without calling the log, before the replica is removed.
@@ -65,7 +65,11 @@ class PartitionReplica final : public StateMachine {
 
   FeedIndex& get_feed_index() { return feed_index_; }
   size_t get_index_bytes() const { return partition_.state.get_index_bytes(); }
+  const PartitionState& get_state() const { return partition_.state; }
   PartitionLoad make_load_report() const;
+  void add_chronicle_loads(ChronicleLoads& loads) const {
+    if (leadership_) leadership_->load_meter.add_chronicle_loads(partition_.state, loads);
+  }
 
  private:
   struct Leadership {
@@ -97,7 +101,6 @@ class PartitionReplica final : public StateMachine {
   ShardReader reader_;
   FeedIndex feed_index_;
   std::unique_ptr<Leadership> leadership_;
-  std::unique_ptr<Timer> back_pressure_timer_;
 };
 
 }  // namespace storylog::keeper

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/logging.h"
+#include "core/resource_share.h"
 
 namespace storylog::keeper {
 
@@ -51,6 +52,18 @@ bool ResourceMonitor::needs_back_pressure() const {
   // The probe of a new epoch may wait for one failover_timeout. The reserves cover the events of this period.
   constexpr Duration kExclusionTimeout = 500ms;
   return !exhaustion_cause_.empty() && sample_time_ - exhaustion_start_time_ >= kExclusionTimeout;
+}
+
+std::vector<ResourceUsage> ResourceMonitor::list_resource_usage(uint64_t index_bytes, uint64_t wal_bytes) const {
+  std::vector<ResourceUsage> usage = {{Resource::kIndexMemory, index_bytes,
+                                       compute_free_amount(options_.index_bytes, index_bytes),
+                                       std::max(options_.index_bytes / 16, 4 * kMiB)}};
+  if (disk_space_) {
+    usage.push_back({Resource::kDisk, wal_bytes,
+                     compute_free_amount(disk_space_->available_bytes, get_disk_reserve_bytes()),
+                     std::min(disk_space_->capacity_bytes / 16, 2 * kGiB)});
+  }
+  return usage;
 }
 
 // The default reserve would leave nothing of a very small disk.

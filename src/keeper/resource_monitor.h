@@ -3,7 +3,9 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "keeper/admission/resource_holders.h"
 #include "keeper/cpu_meter.h"
 #include "keeper/keeper_options.h"
 #include "replication/hold_down_timer.h"
@@ -31,6 +33,8 @@ class ResourceMonitor {
   const std::string& get_exhaustion_cause() const { return exhaustion_cause_; }
   // Returns whether the partitions that have not excluded this keeper in time must refuse events.
   bool needs_back_pressure() const;
+
+  std::vector<ResourceUsage> list_resource_usage(uint64_t index_bytes, uint64_t wal_bytes) const;
 
  private:
   void refresh_disk_space();

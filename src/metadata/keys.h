@@ -1,6 +1,8 @@
 // The metadata keys that several roles share. Values are encoded with serialize_versioned.
 #pragma once
 
+#include <charconv>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -14,6 +16,7 @@ constexpr std::string_view kStoryPrefix = "stories/";
 constexpr std::string_view kStoryPathPrefix = "story_paths/";
 constexpr std::string_view kNodeStatePrefix = "node_states/";
 constexpr std::string_view kTokenPrefix = "tokens/";
+constexpr std::string_view kQuotaPrefix = "quotas/";
 
 // The value is the TokenRecord that was revoked last.
 constexpr std::string_view kLastRevocationKey = "last_revocation";
@@ -53,6 +56,19 @@ inline std::string make_story_path_key(StoryId story) { return fmt::format("{}{:
 
 // The value is a sealed CatalogHead. The keys of its chunks have it as a prefix.
 inline std::string make_catalog_key(StoryId story) { return fmt::format("catalog/{:016x}", story); }
+
+// The inverse of make_catalog_key. Returns nullopt for any other key.
+inline std::optional<StoryId> parse_catalog_key(std::string_view key) {
+  constexpr std::string_view kPrefix = "catalog/";
+  StoryId story;
+  if (!key.starts_with(kPrefix) ||
+      std::from_chars(key.begin() + kPrefix.size(), key.end(), story.value, 16).ptr != key.end())
+    return std::nullopt;
+  return story;
+}
+
+// The value is a QuotaRecord.
+inline std::string make_quota_key(std::string_view chronicle) { return fmt::format("{}{}", kQuotaPrefix, chronicle); }
 
 // The value is a TokenRecord.
 inline std::string make_token_key(std::string_view token_id) { return fmt::format("{}{}", kTokenPrefix, token_id); }

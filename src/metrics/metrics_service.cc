@@ -43,7 +43,9 @@ void MetricsService::collect_metrics(const Responder<GetMetricsReply>& responder
       case NodeRole::kMerger:
         return add_report<GetMergerStatusRequest>(metrics, responder, send_metrics);
       case NodeRole::kCoordinator:
-        return add_report<GetClusterStatusRequest>(metrics, responder, send_metrics);
+        return add_report<GetUsageReportRequest>(metrics, responder, [=, this](const MetricSet& usage_metrics) {
+          add_report<GetClusterStatusRequest>(usage_metrics, responder, send_metrics);
+        });
     }
   });
 }

@@ -90,6 +90,12 @@ void add_report_metrics(MetricSet& metrics, const KeeperLoad& load) {
   metrics.add_sample("storylog_keeper_index_bytes", "Memory for the event and id indexes.", load.index_bytes);
   metrics.add_sample("storylog_keeper_refusing_appends", "1 while disk space or memory is lacking.",
                      !load.back_pressure_cause.empty());
+  constexpr std::string_view kRefusalName = "storylog_keeper_share_exceeded";
+  constexpr std::string_view kRefusalHelp =
+      "1 for each chronicle or story that holds too much memory or disk, or a single 0.";
+  if (load.refused_sources.empty()) metrics.add_sample(kRefusalName, kRefusalHelp, 0);
+  for (const std::string& source : load.refused_sources)
+    metrics.add_sample(kRefusalName, kRefusalHelp, 1, {{"source", source}});
   for (const PartitionLoad& replica : load.partitions) add_partition_metrics(metrics, replica);
 }
 
@@ -111,6 +117,30 @@ void add_report_metrics(MetricSet& metrics, const MergerStatus& status) {
                         {"story", range.story_path},
                         {"start", fmt::format("{}", range.start)},
                         {"end", fmt::format("{}", range.end)}});
+  }
+}
+
+void add_report_metrics(MetricSet& metrics, const UsageReport& usage) {
+  for (const ChronicleDescription& chronicle : usage.chronicles) {
+    const auto add_sample = [&](std::string_view name, std::string_view help, uint64_t value) {
+      metrics.add_sample(name, help, static_cast<double>(value), {{"chronicle", chronicle.name}});
+    };
+    add_sample("storylog_chronicle_stories", "Stories.", chronicle.story_count);
+    add_sample("storylog_chronicle_events", "Events in the merged tier and the archive.", chronicle.event_count);
+    add_sample("storylog_chronicle_stored_bytes", "Uncompressed size of the merged and archived events.",
+               chronicle.stored_bytes);
+    add_sample("storylog_chronicle_events_per_second", "Events that the chronicle stores.",
+               chronicle.events_per_second);
+    add_sample("storylog_chronicle_quota_stories", "The quota story_count.", chronicle.quota.story_count);
+    add_sample("storylog_chronicle_quota_stored_bytes", "The quota stored_bytes.", chronicle.quota.stored_bytes);
+    add_sample("storylog_chronicle_quota_events_per_second", "The quota events_per_second.",
+               chronicle.quota.events_per_second);
+  }
+  for (const auto& [path, totals] : usage.stories) {
+    metrics.add_sample("storylog_story_events", "Events in the merged tier and the archive.", totals.event_count,
+                       {{"story", path}});
+    metrics.add_sample("storylog_story_stored_bytes", "Uncompressed size of the merged and archived events.",
+                       totals.record_bytes, {{"story", path}});
   }
 }
 

@@ -6,6 +6,7 @@
 #include "schema/keeper_control_messages.h"
 #include "schema/merger_messages.h"
 #include "schema/process_messages.h"
+#include "schema/quota_messages.h"
 #include "storylog/admin_types.h"
 
 namespace storylog {
@@ -17,5 +18,6 @@ void add_report_metrics(MetricSet& metrics, const KeeperStatistics& statistics);
 void add_report_metrics(MetricSet& metrics, const KeeperLoad& load);
 void add_report_metrics(MetricSet& metrics, const MergerStatus& status);
 void add_report_metrics(MetricSet& metrics, const ClusterStatus& status);
+void add_report_metrics(MetricSet& metrics, const UsageReport& usage);
 
 }  // namespace storylog

@@ -259,7 +259,12 @@ void Node::start_role() {
   time_recorder_.emplace(runtime_, *clock_, options_.data_directory);
   STORYLOG_LOG(kInfo, "{} {} serves address={} in cluster={:016x}", get_role_name(self_.role), self_.name,
                self_.address, identity_.cluster);
-  local_mirror_.emplace(runtime_, server_, metadata_, options_.data_directory, self_.incarnation);
+  const auto catalog_heads = std::make_shared<std::map<StoryId, std::string>>();
+  const auto keep_catalog_head = [catalog_heads](const std::string& key, const std::string& value) {
+    if (const std::optional<StoryId> story = parse_catalog_key(key)) (*catalog_heads)[*story] = value;
+  };
+  local_mirror_.emplace(runtime_, server_, metadata_, options_.data_directory, self_.incarnation,
+                        self_.role == NodeRole::kCoordinator ? keep_catalog_head : ValueObserver());
   // Without an archive, the mergers' mirrors stand in for the archive's.
   if (self_.role == NodeRole::kCoordinator || (self_.role == NodeRole::kMerger && archive_ == nullptr))
     local_mirror_->start_mirror();
@@ -268,6 +273,7 @@ void Node::start_role() {
   context_ = std::make_unique<NodeContext>(NodeContext{runtime_, server_, metadata, *clock_, identity_.cluster, self_,
                                                        options_.data_directory, clock_->list_references()});
   if (unknown_ranges_) context_->unknown_ranges = *unknown_ranges_;
+  context_->new_catalog_heads = catalog_heads;
   health_service_.emplace(*context_);
   context_->health->add_check(std::bind_front(&LocalMirror::report_problems, &*local_mirror_));
   role_ = create_role(*context_, options_, archive_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -37,6 +38,9 @@ struct NodeContext {
   std::shared_ptr<HealthChecks> health = std::make_shared<HealthChecks>();
   std::shared_ptr<KeeperStatistics> keeper_statistics = std::make_shared<KeeperStatistics>();
   std::vector<TimeRange> unknown_ranges;  // Only on a coordinator: those of the UnknownTimeRecord.
+  // Only on a coordinator: the sealed CatalogHeads that the node's mirror has received since the role last took them.
+  std::shared_ptr<std::map<StoryId, std::string>> new_catalog_heads =
+      std::make_shared<std::map<StoryId, std::string>>();
 };
 
 // A keeper, merger or coordinator. It starts in its constructor, and is destroyed only when its event loop will

@@ -4,10 +4,12 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "core/fields.h"
 #include "core/identifiers.h"
+#include "schema/event_totals.h"
 
 namespace storylog {
 
@@ -36,12 +38,22 @@ struct Extent {
   // The range may lack events, so reading it is kDataLoss. The segment, if `file` is set, has those that survived.
   bool is_lost = false;
   bool excludes_loss = false;  // It is a manifest, and none of the extents at any level below it is lost.
+  // Of its events. Both are 0 if an earlier version wrote it.
+  uint64_t event_count = 0;
+  uint64_t record_bytes = 0;
 
   bool is_archived() const { return holders.empty(); }
-  bool operator==(const Extent&) const = default;
+  // Equality decides whether a file is deleted, so it ignores the totals, which one copy of an extent may lack.
+  bool operator==(const Extent& other) const {
+    const auto tie_fields = [](const Extent& extent) {
+      return std::tie(extent.start, extent.end, extent.empty_through, extent.file, extent.bytes,
+                      extent.index_size_bytes, extent.level, extent.holders, extent.is_lost, extent.excludes_loss);
+    };
+    return tie_fields(*this) == tie_fields(other);
+  }
 
   STORYLOG_FIELDS((1, start), (2, end), (3, empty_through), (4, file), (5, bytes), (6, index_size_bytes), (7, level),
-                  (8, holders), (10, is_lost), (11, excludes_loss))
+                  (8, holders), (10, is_lost), (11, excludes_loss), (20, event_count), (21, record_bytes))
 };
 
 // Returns the extent of a range of which no event survived.
@@ -92,9 +104,19 @@ struct CatalogHead {
   std::vector<CatalogChunkReference> chunks;
   Timestamp lost_through;
   uint8_t id_slice_bits = 0;
+  EventTotals totals;  // Of [expired_through, merged_through).
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (4, chunks), (10, lost_through),
-                  (11, id_slice_bits))
+                  (11, id_slice_bits), (20, totals))
+};
+
+// Decodes one field of a CatalogHead.
+struct CatalogHeadTotals {
+  static constexpr uint8_t kFormatVersion = CatalogHead::kFormatVersion;
+
+  EventTotals totals;
+
+  STORYLOG_FIELDS((20, totals))
 };
 
 }  // namespace storylog

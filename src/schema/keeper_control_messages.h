@@ -12,6 +12,7 @@
 
 #include "core/fields.h"
 #include "rpc/message.h"
+#include "schema/event_totals.h"
 #include "schema/rejection.h"
 
 namespace storylog {
@@ -72,8 +73,9 @@ struct ShardDescription {
 struct DescribeShardReply {
   std::optional<Rejection> rejection;
   ShardDescription description;  // Committed state.
+  EventTotals totals;            // Of the shard's untrimmed events at or above `counted_from`.
 
-  STORYLOG_FIELDS((1, rejection), (2, description))
+  STORYLOG_FIELDS((1, rejection), (2, description), (3, totals))
 };
 
 struct DescribeShardRequest {
@@ -82,8 +84,9 @@ struct DescribeShardRequest {
 
   PartitionId partition;
   ShardId shard;
+  std::optional<Timestamp> counted_from;  // If absent, the reply has no totals.
 
-  STORYLOG_FIELDS((1, partition), (2, shard))
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, counted_from))
 };
 
 // Splits or moves an open shard. Once accepted, the handoff continues under every later leader, and only
@@ -244,6 +247,14 @@ struct PartitionLoad {
                   (11, is_table_nearly_full), (20, loss_cause))
 };
 
+struct ChronicleLoad {
+  std::string chronicle;
+  double events_per_second = 0;            // Stored.
+  double throttled_events_per_second = 0;  // In the requests, repeated ones too, that the rate quota rejected.
+
+  STORYLOG_FIELDS((1, chronicle), (2, events_per_second), (3, throttled_events_per_second))
+};
+
 struct KeeperLoad {
   // A stolen millisecond delays every request, whereas a busy one delays only those that need its core.
   static constexpr double kStolenTimeWeight = 2;
@@ -260,14 +271,32 @@ struct KeeperLoad {
   std::string back_pressure_cause;  // Not empty while appends are rejected for lack of disk space or memory.
   std::vector<PartitionLoad> partitions;
   Duration clock_error{};
+  std::vector<ChronicleLoad> chronicles;     // Those with recent appends to this leader, sorted by name.
+  std::vector<std::string> refused_sources;  // The chronicles and stories that exceed their share of memory or disk.
 
   STORYLOG_FIELDS((1, loop_utilization), (2, wal_bytes), (3, index_bytes), (4, back_pressure_cause), (5, partitions),
-                  (6, clock_error), (10, cpu_utilization), (11, stolen_share), (12, timer_delay), (13, own_utilization))
+                  (6, clock_error), (10, cpu_utilization), (11, stolen_share), (12, timer_delay), (13, own_utilization),
+                  (20, chronicles), (21, refused_sources))
+};
+
+// What one keeper enforces of a chronicle's quota.
+struct QuotaAllowance {
+  std::string chronicle;
+  double events_per_second = 0;  // The keeper's part of the next field.
+  uint64_t quota_events_per_second = 0;
+  std::string refusal_cause;  // Not empty if the chronicle has reached its quota of stored bytes.
+
+  STORYLOG_FIELDS((1, chronicle), (2, events_per_second), (3, quota_events_per_second), (4, refusal_cause))
 };
 
 struct GetKeeperLoadRequest {
   static constexpr MethodId kMethod = 57;
   using Reply = KeeperLoad;
+
+  bool has_allowances = false;             // Set by the balancer. `allowances` then replaces the keeper's list.
+  std::vector<QuotaAllowance> allowances;  // Any other chronicle is far below its quota.
+
+  STORYLOG_FIELDS((1, has_allowances), (2, allowances))
 };
 
 }  // namespace storylog

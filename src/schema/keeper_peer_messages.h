@@ -83,8 +83,9 @@ struct BackPressureNotice {
 
   PartitionId partition;
   std::string cause;
+  std::string source;  // The chronicle or story path that exceeds its share. If empty, the notice applies to all.
 
-  STORYLOG_FIELDS((1, partition), (2, cause))
+  STORYLOG_FIELDS((1, partition), (2, cause), (3, source))
 };
 
 }  // namespace storylog

@@ -66,8 +66,9 @@ struct ReadTierRequest {
 struct TierWatermarks {
   Timestamp merged_through;    // Every event below it is in the merged tier or the archive.
   Timestamp archived_through;  // Every event below it is in the archive. The epoch if no archive is configured.
+  EventTotals totals;          // Of the retained events below `merged_through`.
 
-  STORYLOG_FIELDS((1, merged_through), (2, archived_through))
+  STORYLOG_FIELDS((1, merged_through), (2, archived_through), (10, totals))
 };
 
 // The watermarks include the closed range without events that follows an idle story's last segment.
@@ -76,8 +77,9 @@ struct GetWatermarksRequest {
   using Reply = TierWatermarks;
 
   StoryDescriptor story;
+  Timestamp expired_through;  // That of the story's layout, which the catalog follows with a delay.
 
-  STORYLOG_FIELDS((1, story))
+  STORYLOG_FIELDS((1, story), (10, expired_through))
 };
 
 // The events of a story in [start, end), whose only copy was in a missing or damaged archive object.

@@ -18,6 +18,7 @@ from fault.fault_cluster import run_fault_cluster
 from fault.file_damage import LOG_END_DAMAGES, flip_bit, list_data_files, list_wal_files, truncate_file
 from fault.mechanism_counter import MechanismCounter
 from fault.network import PrivateNetwork, can_filter_packets
+from fault.noisy_chronicle import keep_flooded, keep_memory_held
 from fault.recorded_load import run_checked_load
 
 SETTING_CHOICES = {
@@ -27,6 +28,7 @@ SETTING_CHOICES = {
     "tiers.repair_after": ["2s", "30s"],
     "tiers.scrub_interval": ["5s", "1h"],
     "merger.read_slice_bytes": ["16KiB", "1MiB"],
+    "keeper.memory_bytes": ["160MiB", "2688MiB"],
     "keeper.snapshot_interval": ["500ms", "10s"],
     "balancer.replace_after": ["3s", "45s"],
     "replication.leader_return_delay": ["1s", "5s"],
@@ -54,6 +56,7 @@ class RandomFaults:
         weights = {
             self.overlap_faults: 10,
             self.degrade_node: 3,
+            self.overload_chronicle: 2,
             self.damage_disk: 3,
             self.damage_log_end: 2,
             self.fail_machine: 4 if self.cluster.machines else 0,
@@ -132,6 +135,22 @@ class RandomFaults:
                 keep_other_fault = self.generator.choice(self.list_faults(other_name))
                 print_step(keep_other_fault.__name__, other_name)
                 with keep_other_fault(other_name):
+                    self.sleep_randomly()
+
+    def overload_chronicle(self):
+        """Another chronicle floods the cluster or holds the keepers' memory. A node may fail meanwhile."""
+        keep_fault, *arguments = self.generator.choice(
+            [(keep_memory_held, 2), (keep_flooded, 1), (keep_flooded, 900), (keep_flooded, 10, 5000)]
+        )
+        self.cluster.wait_until_healthy()
+        print_step(keep_fault.__name__, *arguments)
+        with keep_fault(self.cluster, *arguments):
+            self.load.wait_for_progress()
+            if self.generator.random() < 0.5:
+                name = self.generator.choice(self.storage_nodes)
+                keep_other_fault = self.generator.choice(self.list_faults(name))
+                print_step(keep_other_fault.__name__, name)
+                with keep_other_fault(name):
                     self.sleep_randomly()
 
     def fail_id_owner(self):

@@ -62,6 +62,7 @@ def test_local_recover_keeps_every_confirmed_change(start_cluster, archive_setti
         secure.run_admin_command("node", "remove", "keeper-3", "--timeout=60s")
         new_events = append_events(client, "c/new")
         secure.run_admin_command("story", "delete", "c/deleted")
+        secure.run_admin_command("chronicle", "set-quota", "c", "--story-count=77")
         secure.run_admin_command("token", "revoke", revoked_token["id"])
         kill_all_nodes(cluster)
     cluster.wipe_node("etcd-0")
@@ -74,6 +75,8 @@ def test_local_recover_keeps_every_confirmed_change(start_cluster, archive_setti
     with secure.connect_client(secure.admin_token) as client:
         assert replay_events(client, "c/kept") == events
         assert replay_events(client, "c/new") == new_events
+        assert client.admin().describe_chronicle("c").quota.story_count == 77
+        wait_until(lambda: client.admin().describe_story("c/kept").event_count == len(events))
         claim = client.story("c/kept").claim("launch", "second", timeout=60)
         assert (claim.won, claim.owner) == (False, "first")
         with pytest.raises(storylog.ExpiredError):

@@ -2,6 +2,7 @@
 
 #include "client/admin_operations.h"
 #include "client/threaded/client_thread.h"
+#include "schema/quota_messages.h"
 #include "schema/token_messages.h"
 #include "tls/token_secret.h"
 
@@ -63,6 +64,14 @@ Result<uint64_t> Admin::delete_chronicle(const std::string& chronicle) const {
   }
   if (story_count == 0) return make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", chronicle);
   return story_count;
+}
+
+Result<ChronicleDescription> Admin::describe_chronicle(std::string chronicle) const {
+  return call_coordinator(*thread_, DescribeChronicleRequest{std::move(chronicle)}, timeout_);
+}
+
+Result<ChronicleDescription> Admin::set_quota(std::string chronicle, const QuotaSettings& settings) const {
+  return call_coordinator(*thread_, SetQuotaRequest{std::move(chronicle), settings}, timeout_);
 }
 
 Result<Page<StorySummary>> Admin::list_stories(std::optional<std::string> chronicle, std::string page_token) const {

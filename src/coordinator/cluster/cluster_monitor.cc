@@ -86,7 +86,7 @@ void ClusterMonitor::apply_partition_record(const PartitionRecord* previous, con
   load_model_.reset();
 }
 
-void ClusterMonitor::poll_nodes(Duration keeper_interval) {
+void ClusterMonitor::poll_nodes(Duration keeper_interval, KeeperAllowances allowances) {
   const MonotonicTime now = runtime_.get_monotonic_time();
   const Duration elapsed_time = now - std::exchange(last_poll_time_, now);
   update_load_averages(view_, elapsed_time);
@@ -95,24 +95,26 @@ void ClusterMonitor::poll_nodes(Duration keeper_interval) {
     node.status.absent_for = now - poll.first_failure_time.value_or(now);
     node.excluded_for = node.is_excluded() ? node.excluded_for + std::min(elapsed_time, kPollInterval) : 0s;
     const Duration interval = node.status.node.role == NodeRole::kKeeper ? keeper_interval : kPollInterval;
-    if (!poll.is_pending && (!node.status.is_live || now - poll.send_time >= interval)) poll_node(node, poll);
+    if (poll.is_pending || (node.status.is_live && now - poll.send_time < interval)) continue;
+    const bool has_allowances = allowances.contains(name);
+    poll_node(node, poll, {has_allowances, std::move(allowances[name])});
   }
   discard_derived_state();
 }
 
 template <typename Request>
-void ClusterMonitor::send_poll(NodeView& node, PollState& poll) {
+void ClusterMonitor::send_poll(NodeView& node, PollState& poll, const Request& request) {
   poll.is_pending = true;
   poll.send_time = runtime_.get_monotonic_time();
   const auto on_reply = [this, &node, &poll](Result<typename Request::Reply> reply) {
     finish_poll(node, poll, apply_reply(node, std::move(reply)) && !view_.has_stalled_disk(node));
   };
-  session_.get_rpc_client().call(node.status.node.address, Request{}, kPollTimeout, poll.scope.bind(on_reply));
+  session_.get_rpc_client().call(node.status.node.address, request, kPollTimeout, poll.scope.bind(on_reply));
 }
 
-void ClusterMonitor::poll_node(NodeView& node, PollState& poll) {
+void ClusterMonitor::poll_node(NodeView& node, PollState& poll, const GetKeeperLoadRequest& keeper_request) {
   const NodeRole role = node.status.node.role;
-  if (role == NodeRole::kKeeper) return send_poll<GetKeeperLoadRequest>(node, poll);
+  if (role == NodeRole::kKeeper) return send_poll(node, poll, keeper_request);
   if (role == NodeRole::kMerger) return send_poll<GetMergerStatusRequest>(node, poll);
   send_poll<GetTimeRequest>(node, poll);
 }

@@ -13,6 +13,8 @@
 
 namespace storylog {
 
+using KeeperAllowances = std::map<std::string, std::vector<QuotaAllowance>>;  // By keeper name.
+
 // Keeps a ClusterView, and the routes of `session`, up to date: watches the node and partition records, and polls
 // every registered node. A node is live if it answered its last poll, unless it is a merger with a stalled disk.
 class ClusterMonitor {
@@ -20,7 +22,8 @@ class ClusterMonitor {
   ClusterMonitor(const NodeContext& node, Session& session);
 
   // Polls the nodes that are not live, or were last polled at least their interval ago. Call it several times a second.
-  void poll_nodes(Duration keeper_interval);
+  // The poll of a keeper delivers its element of `allowances`, if there is one.
+  void poll_nodes(Duration keeper_interval, KeeperAllowances allowances);
 
   // Returns whether the records are loaded, and the first poll of every node has ended.
   bool is_loaded() const;
@@ -46,9 +49,9 @@ class ClusterMonitor {
   void apply_node_record(const NodeRecord* previous, const NodeRecord* current);
   void apply_node_state(const std::string& name);
   void apply_partition_record(const PartitionRecord* previous, const PartitionRecord* current);
-  void poll_node(NodeView& node, PollState& poll);
+  void poll_node(NodeView& node, PollState& poll, const GetKeeperLoadRequest& keeper_request = {});
   template <typename Request>
-  void send_poll(NodeView& node, PollState& poll);
+  void send_poll(NodeView& node, PollState& poll, const Request& request = {});
   void finish_poll(NodeView& node, PollState& poll, bool is_live);
   const std::vector<NodeStatus>& list_nodes(NodeRole role);
   void discard_derived_state();

@@ -42,7 +42,9 @@ void CreationDelegator::send_request(const DelegateCreationRequest& request, con
     } else {
       STORYLOG_COVER("coordinator.delegation_failed");
     }
-    if (const auto pending = creator.pending_callbacks.extract(number)) pending.mapped()({});
+    const bool exceeds_quota = !reply && reply.error().code == ErrorCode::kQuotaExceeded;
+    if (const auto pending = creator.pending_callbacks.extract(number))
+      pending.mapped()(exceeds_quota ? reply.error() : Result<void>());
   };
   context_.session.get_rpc_client().call(address, request, kDelegationTimeout, scope_.bind(on_reply));
 }
@@ -62,9 +64,9 @@ void CreationDelegator::schedule_probe(const Address& address) {
   }));
 }
 
-void CreationDelegator::delegate_creation(const DelegateCreationRequest& request, Task on_finished) {
+void CreationDelegator::delegate_creation(const DelegateCreationRequest& request, Callback<void> on_finished) {
   requests_.join_request(request.path, std::bind_front(&CreationDelegator::send_request, this, request),
-                         [on_finished = std::move(on_finished)](const Result<void>& /*result*/) { on_finished(); });
+                         std::move(on_finished));
 }
 
 }  // namespace storylog

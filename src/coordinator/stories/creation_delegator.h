@@ -21,7 +21,8 @@ class CreationDelegator {
   // Returns whether the creator of the story is another coordinator.
   bool should_delegate(std::string_view path) { return find_creator(path).name != context_.node.self.name; }
   // Runs `on_finished` once the creator's record is in the story cache, or the creator has failed or timed out.
-  void delegate_creation(const DelegateCreationRequest& request, Task on_finished);
+  // Its only error is kQuotaExceeded.
+  void delegate_creation(const DelegateCreationRequest& request, Callback<void> on_finished);
 
  private:
   struct Creator {

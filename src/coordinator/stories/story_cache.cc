@@ -30,6 +30,12 @@ void check_transition(const StoryRecord& previous, const StoryRecord& next) {
   }
 }
 
+template <typename Map>
+typename Map::mapped_type get_value_or_zero(const Map& map, const typename Map::key_type& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? typename Map::mapped_type() : entry->second;
+}
+
 }  // namespace
 
 StoryCache::StoryCache(Runtime& runtime, MetadataStore& store)
@@ -71,19 +77,56 @@ const StoryRecord* StoryCache::find_story(StoryId story) const {
   return entry == records_by_id_.end() ? nullptr : entry->second;
 }
 
+uint64_t StoryCache::get_story_count(const std::string& chronicle) const {
+  return get_value_or_zero(story_counts_, chronicle);
+}
+
+void StoryCache::set_story_totals(StoryId story, const EventTotals& totals) {
+  const EventTotals previous = std::exchange(story_totals_[story], totals);
+  if (totals.record_bytes == 0 && totals.event_count == 0) story_totals_.erase(story);
+  const StoryRecord* record = find_story(story);
+  if (record == nullptr || !is_listed(*record)) return;
+  (chronicle_totals_[std::string(get_chronicle_name(record->story.path))] -= previous) += totals;
+}
+
+EventTotals StoryCache::get_chronicle_totals(const std::string& chronicle) const {
+  return get_value_or_zero(chronicle_totals_, chronicle);
+}
+
+std::vector<StoryUsage> StoryCache::list_largest_stories(size_t max_count) const {
+  std::vector<std::pair<uint64_t, StoryId>> sizes;
+  for (const auto& [story, record] : records_by_id_) {
+    if (is_listed(*record)) sizes.emplace_back(get_value_or_zero(story_totals_, story).record_bytes, story);
+  }
+  std::vector<StoryUsage> stories;
+  for (std::ranges::make_heap(sizes); !sizes.empty() && stories.size() < max_count; sizes.pop_back()) {
+    std::ranges::pop_heap(sizes);
+    const StoryId story = sizes.back().second;
+    stories.push_back({find_story(story)->story.path, get_value_or_zero(story_totals_, story)});
+  }
+  return stories;
+}
+
 void StoryCache::add_to_indexes(const StoryRecord& record) {
   records_by_id_[record.story.id] = &record;
   if (!is_settled(record)) unsettled_stories_.insert(record.story.id);
   if (is_active(record) && record.shards.size() > 1) split_stories_.insert(record.story.id);
-  if (is_listed(record)) ++story_counts_[std::string(get_chronicle_name(record.story.path))];
+  if (!is_listed(record)) return;
+  const std::string chronicle(get_chronicle_name(record.story.path));
+  ++story_counts_[chronicle];
+  chronicle_totals_[chronicle] += get_value_or_zero(story_totals_, record.story.id);
 }
 
 void StoryCache::remove_from_indexes(const StoryRecord& record) {
   records_by_id_.erase(record.story.id);
   unsettled_stories_.erase(record.story.id);
   split_stories_.erase(record.story.id);
+  if (!is_listed(record)) return;
   const std::string chronicle(get_chronicle_name(record.story.path));
-  if (is_listed(record) && --story_counts_[chronicle] == 0) story_counts_.erase(chronicle);
+  chronicle_totals_[chronicle] -= get_value_or_zero(story_totals_, record.story.id);
+  if (--story_counts_[chronicle] > 0) return;
+  story_counts_.erase(chronicle);
+  chronicle_totals_.erase(chronicle);
 }
 
 }  // namespace storylog

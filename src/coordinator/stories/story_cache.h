@@ -8,6 +8,7 @@
 
 #include "metadata/batching_store.h"
 #include "metadata/record_cache.h"
+#include "schema/quota_messages.h"
 #include "schema/story.h"
 
 namespace storylog {
@@ -34,6 +35,13 @@ class StoryCache {
   const std::set<StoryId>& get_split_stories() const { return split_stories_; }
   // Counts each chronicle's stories, except for the registry and deleted stories. No count is zero.
   const std::map<std::string, uint64_t>& get_story_counts() const { return story_counts_; }
+  uint64_t get_story_count(const std::string& chronicle) const;
+
+  // Records what the catalog holds of a story, which need not be cached yet.
+  void set_story_totals(StoryId story, const EventTotals& totals);
+  // These two cover the stories that get_story_counts counts.
+  EventTotals get_chronicle_totals(const std::string& chronicle) const;
+  std::vector<StoryUsage> list_largest_stories(size_t max_count) const;
 
  private:
   void add_to_indexes(const StoryRecord& record);
@@ -44,6 +52,8 @@ class StoryCache {
   std::set<StoryId> unsettled_stories_;
   std::set<StoryId> split_stories_;
   std::map<std::string, uint64_t> story_counts_;
+  std::unordered_map<StoryId, EventTotals> story_totals_;
+  std::map<std::string, EventTotals> chronicle_totals_;
   RecordCache<StoryRecord> records_;
 };
 

@@ -7,18 +7,19 @@
 #include "coordinator/stories/new_shards.h"
 #include "coordinator/stories/open_shard_calls.h"
 #include "coordinator/stories/story_record.h"
+#include "core/resource_share.h"
 #include "metadata/keys.h"
 #include "metadata/unknown_time.h"
 
 namespace storylog {
 namespace {
 
-constexpr size_t kMaxPendingCallCount = 8192;
+constexpr size_t kMaxPendingCallCount = 12288;
 
 }  // namespace
 
 bool StoryDriver::Waiter::is_satisfied(const StoryRecord& record) const {
-  return wait == Wait::kUntilSettled ? is_settled(record) : record.state != StoryState::kCreating;
+  return wait == Wait::kUntilCreated ? record.state != StoryState::kCreating : is_settled(record);
 }
 
 StoryRecord StoryDriver::make_story_record(const std::string& path, const StorySettings& settings) {
@@ -54,10 +55,23 @@ Error StoryDriver::make_creation_error(const std::string& path) {
 
 void StoryDriver::create_story(const std::string& path, const std::optional<StorySettings>& settings,
                                bool supplies_timestamps, Callback<StoryRecord> callback) {
+  const std::string chronicle(get_chronicle_name(path));
+  size_t& pending_count = pending_creation_counts_[chronicle];
+  if (!is_registry_path(path) &&
+      exceeds_chronicle_share(pending_count, compute_free_amount(kMaxPendingCallCount, pending_call_count_))) {
+    const Error error =
+        make_error(ErrorCode::kOverloaded, "chronicle {:?} has {} pending story creations", chronicle, pending_count);
+    return context_.node.runtime.post_task(scope_.bind(std::bind_front(std::move(callback), error)));
+  }
+  ++pending_count;
+  const auto reservation = std::make_shared<Result<void>>();
   const auto mutation = [=, this](bool may_repeat_claims, std::optional<StoryRecord>& record,
                                   Transaction& transaction) {
+    *reservation = {};
     const bool is_path_free = !record || (settings && record->state == StoryState::kDeleted);
     if (!is_path_free || context_.cluster.get_load_model().count_partitions_with_table_space() == 0) return false;
+    *reservation = story_limiter_.reserve_story(path);
+    if (!*reservation) return false;
     const Timestamp deleted_at = record ? record->deleted_at : Timestamp();
     record = make_story_record(path, settings.value_or(StorySettings()));
     record->expired_through = deleted_at;
@@ -68,7 +82,10 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
     transaction.writes.push_back({std::string(kLastCreationKey), ""});
     return true;
   };
-  const auto on_created = [this, path, callback = std::move(callback)](Result<StoryRecord> record) {
+  const auto on_created = [=, this, callback = std::move(callback)](Result<StoryRecord> record) {
+    if (--pending_creation_counts_[chronicle] == 0) pending_creation_counts_.erase(chronicle);
+    story_limiter_.release_story(path);
+    if (!*reservation) return callback(reservation->error());
     if (record || record.error().code != ErrorCode::kNotFound) return callback(std::move(record));
     callback(make_creation_error(path));
   };
@@ -91,7 +108,8 @@ void StoryDriver::create_story_locally(const DelegateCreationRequest& request, C
 void StoryDriver::delegate_or_create_story(const DelegateCreationRequest& request,
                                            const Callback<StoryRecord>& callback) {
   if (!delegator_.should_delegate(request.path)) return create_story_locally(request, callback);
-  delegator_.delegate_creation(request, [=, this] {
+  delegator_.delegate_creation(request, [=, this](const Result<void>& within_quota) {
+    if (!within_quota) return callback(within_quota.error());
     const StoryRecord* record = context_.stories.find_story(request.path);
     record != nullptr&& is_active(*record) ? callback(*record) : create_story_locally(request, callback);
   });
@@ -145,13 +163,15 @@ void StoryDriver::update_and_wait(const std::string& path, RecordMutation<StoryR
 void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waiter waiter) {
   if (std::exchange(waiter.may_delegate, false) && context_.stories.find_story(path)->state == StoryState::kCreating &&
       !operations_.contains(path) && delegator_.should_delegate(path)) {
-    return delegator_.delegate_creation({path}, [=, this] {
+    return delegator_.delegate_creation({path}, [=, this](const Result<void>& /*within_quota*/) {
       const StoryRecord* record = context_.stories.find_story(path);
       if (record == nullptr) return waiter.callback(make_missing_story_error(path, nullptr));
       waiter.is_satisfied(*record) ? waiter.callback(*record) : add_waiter(path, read_time, waiter);
     });
   }
   RunningOperation& running = operations_[path];
+  if (waiter.wait == Wait::kUntilEnded && running.operation && running.operation->is_tombstone_deferred())
+    return waiter.callback(*context_.stories.find_story(path));
   running.waiters.push_back(std::move(waiter));
   if (running.operation) return;
   running.operation = std::make_shared<StoryOperation>(
@@ -164,7 +184,9 @@ void StoryDriver::notify_waiters(const std::string& path, const Result<void>& pr
       progress ? Result<StoryRecord>(*context_.stories.find_story(path)) : progress.error();
   RunningOperation& running = operations_.at(path);
   for (Waiter& waiter : std::exchange(running.waiters, {})) {
-    !record || waiter.is_satisfied(*record) ? waiter.callback(record) : running.waiters.push_back(std::move(waiter));
+    const bool has_ended = waiter.wait == Wait::kUntilEnded && running.operation->is_tombstone_deferred();
+    !record || has_ended || waiter.is_satisfied(*record) ? waiter.callback(record)
+                                                         : running.waiters.push_back(std::move(waiter));
   }
   if (record && !is_settled(*record)) return;
   // The operation is on the stack, so its destruction is deferred.

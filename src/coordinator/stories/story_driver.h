@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/quotas/story_count_limiter.h"
 #include "coordinator/stories/creation_delegator.h"
 #include "coordinator/stories/story_operation.h"
 #include "storylog/admin_types.h"
@@ -12,10 +13,14 @@
 namespace storylog {
 
 // Changes story records, and runs at most one StoryOperation per story to carry the changes out. The number of
-// pending calls is bounded; further ones fail with kOverloaded.
+// pending calls is bounded; further ones fail with kOverloaded. One chronicle's creations get only a share of them.
 class StoryDriver {
  public:
-  enum class Wait : uint8_t { kUntilCreated, kUntilSettled };
+  enum class Wait : uint8_t {
+    kUntilCreated,
+    kUntilSettled,
+    kUntilEnded,  // Or settled. See StoryOperation::is_tombstone_deferred.
+  };
   // Returns false, leaving the record unchanged, if nothing must be written. May run several times.
   using StoryChange = std::function<bool(StoryRecord&)>;
 
@@ -62,6 +67,8 @@ class StoryDriver {
   RequestCoalescer<std::string, StoryRecord> creations_;  // By path.
   std::map<std::string, RunningOperation> operations_;
   size_t pending_call_count_ = 0;
+  std::map<std::string, size_t> pending_creation_counts_;  // By chronicle.
+  StoryCountLimiter story_limiter_{context_};
   CallbackScope scope_;
 };
 

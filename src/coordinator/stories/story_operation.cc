@@ -13,6 +13,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kStepTimeout = 10s;
+constexpr Duration kMaxTombstoneWait = 5s;
 
 // A keeper removes a shard only long after the shard has ended and its successors have opened.
 bool is_tombstone_expired(const Error& error) { return error.code == ErrorCode::kExpired; }
@@ -91,6 +92,8 @@ void StoryOperation::end_shards() {
     // A supplied timestamp can be a whole acceptance window ahead, which is longer than a keeper holds an append.
     const Duration delay = std::max<Duration>(end_time_ - context_.node.clock.get_time(), 0ms);
     context_.session.schedule_task(delay, scope_.bind([this] { register_tombstone(); }));
+    is_tombstone_deferred_ = delay > kMaxTombstoneWait;
+    if (is_tombstone_deferred_) on_progress_({});
   });
   const auto on_ended = scope_.bind([this, on_reply](const Result<DescribeShardReply>& reply) {
     if (!reply) return on_reply(reply.error());

@@ -28,6 +28,8 @@ class StoryOperation {
 
   // Requires that the cached record is not settled.
   void run_next_step();
+  // Returns whether all shards have ended, and the tombstone waits for a supplied timestamp far in the future.
+  bool is_tombstone_deferred() const { return is_tombstone_deferred_; }
 
  private:
   using RecordChange = std::function<bool(StoryRecord&)>;
@@ -53,6 +55,7 @@ class StoryOperation {
   StoryRecord record_;  // As of the start of the current step.
   size_t pending_request_count_ = 0;
   Timestamp end_time_;  // No event or closed range of the ended shards is later.
+  bool is_tombstone_deferred_ = false;
   std::unique_ptr<StoryWriter> registry_writer_;
   CallbackScope scope_;
 };

@@ -13,6 +13,7 @@ Status get_error_status(ErrorCode code) {
     case ErrorCode::kUnauthenticated:
       return Status::kUnauthorized;
     case ErrorCode::kPermissionDenied:
+    case ErrorCode::kQuotaExceeded:
       return Status::kForbidden;
     case ErrorCode::kNotFound:
       return Status::kNotFound;

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <string>
 #include <vector>
 
 #include "core/zstd_dictionary.h"
@@ -48,14 +49,15 @@ enum class Admission {
 // Admission control for all appends of a keeper.
 //
 // A call is processed at once unless the event loop's budget or its partition's commit backlog is exhausted. It then
-// waits in its story's queue. The queues are served by deficit round robin, and a low-rate story bypasses them.
+// waits in its story's queue. The chronicle that was served least goes first, and its stories take turns by deficit
+// round robin. A registry, a chronicle that uses less than another one, and a low-rate story bypass the queues.
 // Only a story whose own queue is too long or too old has its calls shed. Calls of one story keep their order.
 class AppendScheduler {
  public:
   AppendScheduler(Runtime& runtime, const KeeperOptions& options);
 
   // Moves from `call`, unless the result is kShed.
-  Admission submit_call(AppendSink& sink, StoryId story, AppendCall& call);
+  Admission submit_call(AppendSink& sink, const StoryDescriptor& story, AppendCall& call);
   // Removes the calls that wait for a partition. Required before its sink is destroyed.
   std::vector<AppendCall> take_calls(PartitionId partition);
 
@@ -75,12 +77,25 @@ class AppendScheduler {
   };
   using FlowMap = std::map<std::pair<PartitionId, StoryId>, Flow>;
 
+  // Exists while the chronicle has flows, or has lately submitted a call to a congested keeper.
+  struct Chronicle {
+    std::deque<FlowMap::iterator> service_order;
+    size_t queued_cost = 0;
+    size_t served_cost = 0;    // Decays in each interval.
+    size_t low_rate_cost = 0;  // What its low-rate stories have submitted in the current interval.
+    MonotonicTime submit_time;
+  };
+
   void start_interval(MonotonicTime now);
   bool has_capacity(const AppendSink& sink) const;
-  bool try_bypass_queues(const AppendSink& sink, StoryId story, size_t cost);
-  bool has_queue_space(size_t flow_cost, size_t call_cost) const;
+  Chronicle& get_chronicle(std::string_view name);
+  bool try_bypass_queues(const AppendSink& sink, Chronicle& chronicle, StoryId story, size_t cost);
+  bool has_queue_space(const Chronicle& chronicle, size_t flow_cost, size_t call_cost) const;
   void process_call(AppendSink& sink, AppendCall call);
-  void serve_flow(Flow& flow);
+  void charge_chronicle(Chronicle& chronicle, size_t cost);
+  void serve_flow(Chronicle& chronicle, Flow& flow);
+  // Returns false if the partitions of all of the chronicle's flows are backlogged.
+  bool serve_next_flow(Chronicle& chronicle);
   void serve_flows();
 
   Runtime& runtime_;
@@ -88,7 +103,8 @@ class AppendScheduler {
   WorkBudget budget_;
   BacklogLimit backlog_limit_;
   FlowMap flows_;  // None is empty.
-  std::deque<FlowMap::iterator> service_order_;
+  std::map<std::string, Chronicle, std::less<>> chronicles_;
+  size_t max_served_cost_ = 0;  // Over `chronicles_`.
   size_t queued_cost_ = 0;
   // What each story has submitted in the current interval while the keeper was congested.
   boost::unordered_flat_map<StoryId, size_t> interval_costs_;

@@ -1,8 +1,10 @@
 #include "keeper/append/appender.h"
 
 #include "core/coverage.h"
+#include "core/hash.h"
 #include "core/logging.h"
 #include "core/names.h"
+#include "core/resource_share.h"
 #include "keeper/rejections.h"
 #include "keeper/shards/window_widening.h"
 
@@ -47,8 +49,14 @@ Appender::Appender(PartitionContext& partition, Proposer& proposer, LoadMeter& l
 void Appender::submit_append(AppendCall call) {
   const StoredShard* shard = require_open_shard(call);
   if (shard == nullptr) return;
+  const ChronicleLimiter* limiter = partition_.keeper.quotas.find_limiter(shard->record.story.path);
+  if (limiter != nullptr && limiter->is_throttling(partition_.keeper.node.runtime.get_monotonic_time())) {
+    // The balancer must not add shards for events that wait for a quota.
+    call.request.backlog_event_count = 0;
+    call.request.offered_event_count = std::min<size_t>(call.request.offered_event_count, call.event_count);
+  }
   load_meter_.count_request(call.request);
-  const Admission admission = partition_.keeper.append_scheduler.submit_call(*this, shard->record.story.id, call);
+  const Admission admission = partition_.keeper.append_scheduler.submit_call(*this, shard->record.story, call);
   if (admission == Admission::kDelayed) load_meter_.count_delayed_request(shard->record.shard.id);
   if (admission != Admission::kShed) return;
   load_meter_.count_shed_request(call.request.shard);
@@ -69,6 +77,7 @@ void Appender::reject_waiting_appends(const Rejection& rejection) {
     for (const HeldAppend& held : stream.appends) send_rejection(held.append.get_call().responder, rejection);
   }
   held_cost_ = 0;
+  chronicle_held_costs_ = {};
   for (const AppendCall& call : partition_.keeper.append_scheduler.take_calls(partition_.id)) {
     send_rejection(call.responder, rejection);
   }
@@ -84,6 +93,31 @@ const StoredShard* Appender::require_open_shard(const AppendCall& call) {
   if (shard != nullptr && shard->record.is_open() && proposed_record != nullptr) return shard;
   send_rejection(call.responder, make_not_open_rejection(call.request.shard));
   return nullptr;
+}
+
+bool Appender::require_rate_quota(const AppendCall& call, const StoredShard& shard) {
+  ChronicleLimiter* limiter = partition_.keeper.quotas.find_limiter(shard.record.story.path);
+  if (limiter == nullptr) return true;
+  std::optional<Rejection> rejection =
+      limiter->admit_events(call.event_count, partition_.keeper.node.runtime.get_monotonic_time());
+  if (!rejection) return true;
+  load_meter_.count_throttled_events(call.request.shard, call.event_count);
+  send_rejection(call.responder, std::move(*rejection));
+  return false;
+}
+
+bool Appender::require_storage(const CheckedAppend& append, const StoredShard& shard) {
+  const std::string* cause = partition_.back_pressure.find_cause(shard.record.story.path);
+  const ChronicleLimiter* limiter = partition_.keeper.quotas.find_limiter(shard.record.story.path);
+  const bool exceeds_quota = limiter != nullptr && !limiter->get_refusal_cause().empty();
+  if ((cause == nullptr && !exceeds_quota) || !append.has_new_event(shard)) return true;
+  if (exceeds_quota) {
+    append.get_call().responder.send_error({ErrorCode::kQuotaExceeded, limiter->get_refusal_cause()});
+  } else {
+    STORYLOG_COVER("keeper.append_back_pressure");
+    send_rejection(append.get_call().responder, make_back_pressure_rejection(*cause));
+  }
+  return false;
 }
 
 bool Appender::require_sequence(const AppendCall& call, uint64_t last_sequence) {
@@ -123,7 +157,7 @@ void Appender::process_append(AppendCall call) {
   const bool is_behind_held_append = stream != held_streams_.end();
   const uint64_t last_sequence =
       is_behind_held_append ? stream->second.appends.back().append.get_call().request.sequence : get_last_sequence(key);
-  if (!require_sequence(call, last_sequence)) return;
+  if (!require_sequence(call, last_sequence) || !require_rate_quota(call, *shard)) return;
 
   CheckedAppend append(std::move(call));
   if (auto valid = append.validate_events(*shard); !valid) return append.get_call().responder.send_error(valid.error());
@@ -138,11 +172,18 @@ void Appender::hold_append(CheckedAppend append, const StoredShard& shard, IdSte
   const AppendCall& call = append.get_call();
   // Above half of the limit, a stream holds one request at a time, which leaves room for the other stories.
   const StreamKey key(call.request.shard, call.request.writer);
-  if (held_cost_ > partition_.keeper.options.append_queue_bytes / (held_streams_.contains(key) ? 2 : 1)) {
+  const size_t max_cost = partition_.keeper.options.append_queue_bytes;
+  size_t& chronicle_cost =
+      chronicle_held_costs_[compute_hash64(get_chronicle_name(shard.record.story.path)) % chronicle_held_costs_.size()];
+  if (held_cost_ > max_cost / (held_streams_.contains(key) ? 2 : 1) ||
+      exceeds_chronicle_share(chronicle_cost, max_cost - held_cost_)) {
     return send_rejection(call.responder, make_overload_rejection("too many appends wait for id lookups or the clock"));
   }
   held_cost_ += call.get_cost();
-  std::list<HeldAppend>& appends = held_streams_[key].appends;
+  chronicle_cost += call.get_cost();
+  HeldStream& stream = held_streams_[key];
+  stream.chronicle_cost = &chronicle_cost;
+  std::list<HeldAppend>& appends = stream.appends;
   start_step(appends.emplace_back(std::move(append)), shard, step);
   if (appends.size() == 1 && appends.front().state == HoldState::kChecked) resume_stream(key);
 }
@@ -218,7 +259,9 @@ void Appender::resume_stream(StreamKey key) {
   const auto stream = held_streams_.find(key);
   for (std::list<HeldAppend>& appends = stream->second.appends; !appends.empty(); appends.pop_front()) {
     if (!try_finish_first_append(stream->second)) return;
-    held_cost_ -= appends.front().append.get_call().get_cost();
+    const size_t cost = appends.front().append.get_call().get_cost();
+    held_cost_ -= cost;
+    *stream->second.chronicle_cost -= cost;
   }
   held_streams_.erase(stream);
 }
@@ -269,9 +312,8 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
     known.error().code == ErrorCode::kDataLoss
         ? call.responder.send_error(known.error())
         : send_rejection(call.responder, make_unavailable_rejection(known.error().message));
-  } else if (may_store && !partition_.back_pressure_cause.empty() && append.has_new_event(shard)) {
-    STORYLOG_COVER("keeper.append_back_pressure");
-    send_rejection(call.responder, make_back_pressure_rejection(partition_.back_pressure_cause));
+  } else if (may_store && !require_storage(append, shard)) {
+    return 0ns;
   } else if (!may_store || partition_clock >= required_clock || !append.needs_stamp(shard)) {
     store_events(append, shard, partition_clock);
   } else if (required_clock <= partition_clock + cluster_clock.get_max_offset()) {

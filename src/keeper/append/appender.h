@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered_map.hpp>
 
+#include <array>
 #include <list>
 #include <memory>
 
@@ -63,11 +64,14 @@ class Appender final : public AppendSink {
   struct HeldStream {
     std::list<HeldAppend> appends;
     std::unique_ptr<Timer> clock_timer;
+    size_t* chronicle_cost = nullptr;  // In `chronicle_held_costs_`.
   };
 
-  // These two reject the call if they return null or false.
+  // These reject the call if they return null or false.
   const StoredShard* require_open_shard(const AppendCall& call);
   static bool require_sequence(const AppendCall& call, uint64_t last_sequence);
+  bool require_rate_quota(const AppendCall& call, const StoredShard& shard);
+  bool require_storage(const CheckedAppend& append, const StoredShard& shard);
   bool require_id_horizon(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) const;
 
   uint64_t get_last_sequence(const StreamKey& key) const;
@@ -97,6 +101,7 @@ class Appender final : public AppendSink {
   DictionaryProvider dictionaries_{partition_};
   boost::unordered_map<StreamKey, HeldStream> held_streams_;
   size_t held_cost_ = 0;
+  std::array<size_t, 1024> chronicle_held_costs_{};  // By the hash of the chronicle's name.
   // The last processed request of each stream, in two generations. Removing a stream causes at most a retry.
   SequenceMap recent_sequences_;
   SequenceMap older_sequences_;

@@ -101,7 +101,8 @@ void IdOwner::start_lookup(Call call, const StoredShard& owner, IdStep step) {
 
 std::optional<Rejection> IdOwner::check_new_ids(const Call& call, const StoredShard& owner) const {
   if (call.check.may_miss_lost_events(owner)) return make_unpublished_loss_rejection();
-  if (!partition_.back_pressure_cause.empty()) return make_back_pressure_rejection(partition_.back_pressure_cause);
+  if (const std::string* cause = partition_.back_pressure.find_cause(owner.record.story.path))
+    return make_back_pressure_rejection(*cause);
   const Timestamp max_bound = owner.record.get_window_end(partition_.log.advance_clock()) + kMaxBoundLead;
   if (call.request.range.end <= max_bound) return std::nullopt;
   return make_unavailable_rejection(

@@ -6,6 +6,7 @@
 
 #include "core/bytes.h"
 #include "core/hash.h"
+#include "core/names.h"
 
 namespace storylog::keeper {
 namespace {
@@ -81,6 +82,17 @@ AppendLoad LoadMeter::make_append_load(const Quantities& rates, uint64_t backlog
           .requests_per_second = get_rate(kRequests),
           .backlog_event_count = backlog_event_count,
           .shed_requests_per_second = get_rate(kShedRequests)};
+}
+
+void LoadMeter::add_chronicle_loads(const PartitionState& state, ChronicleLoads& loads) const {
+  for (const auto& [shard_id, meter] : shards_) {
+    const StoredShard* shard = state.find_shard(shard_id);
+    if (shard == nullptr || is_registry_path(shard->record.story.path)) continue;
+    const auto [entry, is_new] = loads.try_emplace(get_chronicle_name(shard->record.story.path));
+    if (is_new) entry->second.chronicle = entry->first;
+    entry->second.events_per_second += meter.rates[kEvents];
+    entry->second.throttled_events_per_second += meter.rates[kThrottledEvents];
+  }
 }
 
 void LoadMeter::fill_report(const PartitionState& state, PartitionLoad& report) const {

@@ -10,12 +10,17 @@
 
 namespace storylog::keeper {
 
+using ChronicleLoads = std::map<std::string_view, ChronicleLoad>;
+
 // Measures the append traffic of a leader's shards. Shards without recent traffic cost nothing.
 class LoadMeter {
  public:
   void count_request(const AppendRequest& request);
   void count_delayed_request(ShardId shard) { ++shards_[shard].counts[kDelayedRequests]; }
   void count_shed_request(ShardId shard) { ++shards_[shard].counts[kShedRequests]; }
+  void count_throttled_events(ShardId shard, size_t event_count) {
+    shards_[shard].counts[kThrottledEvents] += static_cast<double>(event_count);
+  }
   void count_stored_events(ShardId shard, size_t event_count, size_t size_bytes);
   void count_commit(Duration latency);
 
@@ -24,9 +29,19 @@ class LoadMeter {
 
   // Sets the `load` and `busiest_shards` of `report`.
   void fill_report(const PartitionState& state, PartitionLoad& report) const;
+  void add_chronicle_loads(const PartitionState& state, ChronicleLoads& loads) const;
 
  private:
-  enum Quantity { kEvents, kBytes, kRequests, kOfferedEvents, kDelayedRequests, kShedRequests, kQuantityCount };
+  enum Quantity {
+    kEvents,
+    kBytes,
+    kRequests,
+    kOfferedEvents,
+    kDelayedRequests,
+    kShedRequests,
+    kThrottledEvents,
+    kQuantityCount
+  };
   using Quantities = std::array<double, kQuantityCount>;
 
   struct ShardMeter {

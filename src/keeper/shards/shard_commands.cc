@@ -101,7 +101,10 @@ ShardDescription ShardCommands::describe_shard(const ShardRecord& record) const 
 Result<DescribeShardReply> ShardCommands::execute_request(const DescribeShardRequest& request) const {
   const ShardRecord* record = proposer_.find_shard(request.shard);
   if (record == nullptr) return DescribeShardReply{make_not_open_rejection(request.shard)};
-  return DescribeShardReply{.description = describe_shard(*record)};
+  DescribeShardReply reply{.description = describe_shard(*record)};
+  if (const StoredShard* shard = partition_.state.find_shard(request.shard); shard != nullptr && request.counted_from)
+    reply.totals = shard->index.count_events_from(std::max(*request.counted_from, record->trimmed_through));
+  return reply;
 }
 
 Result<ListUnpublishedShardsReply> ShardCommands::execute_request(const ListUnpublishedShardsRequest& request) const {

@@ -127,6 +127,19 @@ size_t EventIndex::release_trimmed_events(Timestamp trimmed_through, size_t max_
   return count;
 }
 
+EventTotals EventIndex::count_events_from(Timestamp start) const {
+  EventTotals totals{get_event_count(), record_bytes_};
+  for (const IndexEntry& entry : ascending_events_) {
+    if (entry.timestamp >= start) break;
+    totals -= {1, entry.size};
+  }
+  for (const auto& [position, entry] : reordered_events_) {
+    if (entry.timestamp >= start) break;
+    totals -= {1, entry.size};
+  }
+  return totals;
+}
+
 template <typename Visitor>
 void EventIndex::scan_events(const PageQuery& query, Visitor visit) const {
   // Most readers are near the end, which an exponential search reaches without touching old entries.

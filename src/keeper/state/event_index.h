@@ -10,6 +10,7 @@
 #include "core/time_set.h"
 #include "keeper/state/block_deque.h"
 #include "replication/replicated_log.h"
+#include "schema/event_totals.h"
 #include "schema/read_messages.h"
 
 namespace storylog::keeper {
@@ -89,6 +90,8 @@ class EventIndex {
   // Returns a lower bound on the timestamps of the last `count` events below `end`. Requires count > 0.
   Timestamp find_start_of_last_events(Timestamp end, size_t count) const;
 
+  // Takes time in proportion to the events below `start`.
+  EventTotals count_events_from(Timestamp start) const;
   size_t get_event_count() const { return ascending_events_.size() + reordered_events_.size(); }
   uint64_t get_record_bytes() const { return record_bytes_; }
   size_t get_memory_bytes() const { return ascending_events_.size() * sizeof(IndexEntry) + reordered_memory_bytes_; }

@@ -60,6 +60,21 @@ Timestamp get_archived_through(const CatalogRecord& record) {
   return record.merged_through;
 }
 
+EventTotals count_retained_events(const CatalogRecord& record, Timestamp expired_through) {
+  expired_through = std::max(expired_through, record.expired_through);
+  EventTotals totals;
+  for (const Extent& extent : record.extents) {
+    if (extent.empty_through >= expired_through) {
+      totals += {extent.event_count, extent.record_bytes};
+    } else if (extent.end > expired_through) {
+      const double fraction = 1.0 * (extent.end - expired_through) / (extent.end - extent.empty_through);
+      totals += {static_cast<uint64_t>(fraction * static_cast<double>(extent.event_count)),
+                 static_cast<uint64_t>(fraction * static_cast<double>(extent.record_bytes))};
+    }
+  }
+  return totals;
+}
+
 void check_catalog_edit(const CatalogRecord& previous, const CatalogRecord& record) {
   if (!is_contiguous(previous)) return;  // The metadata store has supplied it, and reads report its gaps.
   STORYLOG_CHECK(is_contiguous(record), "the extents do not cover [{}, {})", record.expired_through,

@@ -25,6 +25,9 @@ Timestamp get_edit_limit(const CatalogRecord& record, Timestamp start);
 // Returns the timestamp below which all published events are in the archive.
 Timestamp get_archived_through(const CatalogRecord& record);
 
+// Assumes that the events of a partly expired extent are spread evenly over time.
+EventTotals count_retained_events(const CatalogRecord& record, Timestamp expired_through = {});
+
 // Aborts if the edit from `previous` to `record` breaks an invariant of Catalog.
 void check_catalog_edit(const CatalogRecord& previous, const CatalogRecord& record);
 

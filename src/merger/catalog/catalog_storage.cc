@@ -131,6 +131,7 @@ CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, C
   CatalogHead head{record.expired_through, record.merged_through};
   head.lost_through = record.lost_through;
   head.id_slice_bits = record.id_slice_bits;
+  head.totals = count_retained_events(record);
   CatalogWrite write{.transaction = {.conditions = {{make_catalog_key(story), previous.revision}}},
                      .version = {std::make_shared<CatalogRecord>(std::move(record))}};
   Extents previous_extents = previous.record->extents;

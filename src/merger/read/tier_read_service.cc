@@ -74,14 +74,16 @@ void TierReadService::report_watermarks(const GetWatermarksRequest& request,
   tiers_.catalog.read_record(
       request.story.id, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
         if (!record) return responder.send_error(record.error());
-        const TierWatermarks published = get_watermarks(**record);
+        TierWatermarks published = get_watermarks(**record);
+        published.totals = count_retained_events(**record, request.expired_through);
         const Timestamp now = tiers_.clock.get_time();
         if (now <= published.merged_through) return responder.send_reply(published);
         const auto on_probed = [=, this](const Result<Timestamp>& empty_through) {
           if (!empty_through) return responder.send_reply(published);
           const bool is_fully_archived =
               tiers_.archive.is_configured() && published.archived_through == published.merged_through;
-          responder.send_reply({*empty_through, is_fully_archived ? *empty_through : published.archived_through});
+          responder.send_reply(
+              {*empty_through, is_fully_archived ? *empty_through : published.archived_through, published.totals});
         };
         tail_probe_.find_empty_through(request.story, published.merged_through, now, 0s, on_probed);
       });

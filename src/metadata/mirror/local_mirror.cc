@@ -10,8 +10,11 @@ std::unique_ptr<ObjectStore> open_local_mirror(Runtime& runtime, const std::stri
 }
 
 LocalMirror::LocalMirror(Runtime& runtime, RpcServer& server, MetadataStore& store, const std::string& data_directory,
-                         IncarnationId incarnation)
-    : runtime_(runtime), store_(store), destination_(open_local_mirror(runtime, data_directory)) {
+                         IncarnationId incarnation, ValueObserver on_value)
+    : runtime_(runtime),
+      store_(store),
+      on_value_(std::move(on_value)),
+      destination_(open_local_mirror(runtime, data_directory)) {
   server.register_handler<WaitForMirrorRequest>(
       [this, incarnation](const WaitForMirrorRequest& request, const Responder<EmptyReply>& responder) {
         if (request.incarnation != incarnation)
@@ -27,7 +30,7 @@ LocalMirror::LocalMirror(Runtime& runtime, RpcServer& server, MetadataStore& sto
 
 void LocalMirror::start_mirror() {
   constexpr MirrorTiming kTiming{.urgent_delay = 0s, .deferred_delay = 250ms, .grace_period = 0s};
-  if (!mirror_) mirror_.emplace(runtime_, store_, *destination_, kTiming);
+  if (!mirror_) mirror_.emplace(runtime_, store_, *destination_, kTiming, on_value_);
 }
 
 }  // namespace storylog

@@ -16,7 +16,7 @@ class LocalMirror {
  public:
   // The references must outlive the mirror.
   LocalMirror(Runtime& runtime, RpcServer& server, MetadataStore& store, const std::string& data_directory,
-              IncarnationId incarnation);
+              IncarnationId incarnation, ValueObserver on_value = {});
 
   // Idempotent. The mirror then runs until the node stops.
   void start_mirror();
@@ -28,6 +28,7 @@ class LocalMirror {
  private:
   Runtime& runtime_;
   MetadataStore& store_;
+  const ValueObserver on_value_;
   const std::unique_ptr<ObjectStore> destination_;
   std::optional<MetadataMirror> mirror_;
 };

@@ -38,11 +38,13 @@ bool is_earlier_state(const MirrorObject& copy, const MirrorObject& current) {
 
 }  // namespace
 
-MetadataMirror::MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectStore& destination, MirrorTiming timing)
+MetadataMirror::MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectStore& destination, MirrorTiming timing,
+                               ValueObserver on_value)
     : runtime_(runtime),
       store_(store),
       destination_(destination),
       timing_(timing),
+      on_value_(std::move(on_value)),
       timer_(runtime.create_timer()),
       workers_(runtime.create_worker_pool("mirror", 2)) {  // A snapshot does not delay the changes.
   workers_->compute_result([this] { return load_mirror(destination_); },
@@ -54,8 +56,8 @@ void MetadataMirror::resume_copy(Result<std::optional<MirrorObject>> stored) {
   const auto copy = std::make_shared<MirrorObject>(std::move(**stored));
   store_.list_keys(kClusterKey, scope_.bind([this, copy](const Result<KeyListing>& cluster) {
     if (!cluster || !is_earlier_state(*copy, make_snapshot(*cluster))) return start_watcher({});
-    pending_ = std::move(*copy);
-    schedule_write(0s);  // The process that wrote those objects may have ended before they were durable.
+    // The process that wrote those objects may have ended before they were durable.
+    replace_copy(std::move(*copy));
     start_watcher(pending_.position.revision);
   }));
 }
@@ -78,10 +80,14 @@ void MetadataMirror::wait_for_revision(Revision revision, bool is_urgent, Callba
   if (is_urgent && write_time_) schedule_write(0s);
 }
 
-void MetadataMirror::handle_listing(const KeyListing& listing) {
-  pending_ = make_snapshot(listing);
+void MetadataMirror::replace_copy(MirrorObject snapshot) {
+  pending_ = std::move(snapshot);
   schedule_write(0s);
+  if (!on_value_) return;
+  for (const auto& [key, value] : pending_.values) on_value_(key, value);
 }
+
+void MetadataMirror::handle_listing(const KeyListing& listing) { replace_copy(make_snapshot(listing)); }
 
 void MetadataMirror::handle_changes(const std::vector<KeyChange>& changes) {
   for (const KeyChange& change : changes) {
@@ -89,6 +95,7 @@ void MetadataMirror::handle_changes(const std::vector<KeyChange>& changes) {
     const KeyClass key_class = classify_key(change.key);
     if (key_class == KeyClass::kTransient) continue;
     pending_.set_value(change.key, change.value);
+    if (on_value_ && change.value) on_value_(change.key, *change.value);
     schedule_write(key_class == KeyClass::kUrgent ? timing_.urgent_delay : timing_.deferred_delay);
   }
   advance_state();

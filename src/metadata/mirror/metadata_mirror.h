@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -16,6 +17,8 @@ struct MirrorTiming {
   Duration grace_period;    // For which the destination may still lose an object after confirming it.
 };
 
+using ValueObserver = std::function<void(const std::string& key, const std::string& value)>;
+
 // Copies every metadata key to an object store: a snapshot, then the changes that a watch reports. Several mirrors may
 // share a destination. A new snapshot follows once the changes outweigh the last one, or after a few minutes, which
 // also repairs a destination that has lost objects. It is computed from a copy in memory, without a request to etcd.
@@ -29,8 +32,9 @@ struct MirrorTiming {
 //   because the destination may lose a younger one.
 class MetadataMirror {
  public:
-  // The references must outlive the mirror.
-  MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectStore& destination, MirrorTiming timing);
+  // The references must outlive the mirror. `on_value` gets each key's initial value, and every later one.
+  MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectStore& destination, MirrorTiming timing,
+                 ValueObserver on_value = {});
 
   // Succeeds when the destination durably has all changes through `revision`. `is_urgent` cuts the delay of deferred
   // keys short.
@@ -56,6 +60,7 @@ class MetadataMirror {
 
   void resume_copy(Result<std::optional<MirrorObject>> stored);
   void start_watcher(Revision known_revision);
+  void replace_copy(MirrorObject snapshot);
   void handle_listing(const KeyListing& listing);
   void handle_changes(const std::vector<KeyChange>& changes);
   void schedule_write(Duration delay);
@@ -69,6 +74,7 @@ class MetadataMirror {
   MetadataStore& store_;
   ObjectStore& destination_;
   const MirrorTiming timing_;
+  const ValueObserver on_value_;
   MirrorObject pending_;                     // What the watch has reported since the start of the last write.
   std::optional<MonotonicTime> write_time_;  // Set while `pending_` has content.
   bool is_writing_ = false;

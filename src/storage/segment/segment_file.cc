@@ -10,25 +10,35 @@
 namespace storylog {
 
 void SegmentFileDraft::add_segment(const EncodedSegment& segment, SegmentFileId source_file) {
-  const Extent extent{.start = segment.index.start,
-                      .end = segment.index.end,
-                      .empty_through = segment.index.empty_through,
-                      .bytes = {content.size(), segment.bytes.size()},
-                      .index_size_bytes = segment.index_size_bytes};
+  Extent extent{.start = segment.index.start,
+                .end = segment.index.end,
+                .empty_through = segment.index.empty_through,
+                .bytes = {content.size(), segment.bytes.size()},
+                .index_size_bytes = segment.index_size_bytes};
+  for (const RowGroup& row_group : segment.index.row_groups) {
+    for (const SegmentBlock& block : row_group.blocks) {
+      extent.event_count += block.event_count;
+      extent.record_bytes += block.record_bytes;
+    }
+  }
   table.entries.push_back({segment.index.story, extent, source_file});
   content.append(segment.bytes);
 }
 
 void SegmentFileDraft::add_manifest(const Manifest& manifest) {
   const std::string sealed_manifest = seal_record(manifest);
-  const Extent extent{.start = manifest.extents.front().start,
-                      .end = manifest.extents.back().end,
-                      .empty_through = manifest.extents.front().start,
-                      .bytes = {content.size(), sealed_manifest.size()},
-                      .level = static_cast<uint8_t>(std::ranges::max(manifest.extents, {}, &Extent::level).level + 1),
-                      .excludes_loss = std::ranges::all_of(manifest.extents, [](const Extent& part) {
-                        return part.level > 0 ? part.excludes_loss : !part.is_lost;
-                      })};
+  Extent extent{.start = manifest.extents.front().start,
+                .end = manifest.extents.back().end,
+                .empty_through = manifest.extents.front().start,
+                .bytes = {content.size(), sealed_manifest.size()},
+                .level = static_cast<uint8_t>(std::ranges::max(manifest.extents, {}, &Extent::level).level + 1),
+                .excludes_loss = std::ranges::all_of(manifest.extents, [](const Extent& part) {
+                  return part.level > 0 ? part.excludes_loss : !part.is_lost;
+                })};
+  for (const Extent& part : manifest.extents) {
+    extent.event_count += part.event_count;
+    extent.record_bytes += part.record_bytes;
+  }
   table.entries.push_back({manifest.story, extent});
   content.append(sealed_manifest);
 }

@@ -47,10 +47,11 @@ def test_appends_lists_and_replays(run_session, story, chronicle_name):
     async def use_session(session):
         names = {tool.name for tool in (await session.list_tools()).tools}
         claim_names = {"claim", "renew_claim", "release_claim", "finish_claim", "list_claims"}
-        assert names == {"list_stories", "append", "replay"} | claim_names
+        assert names == {"list_stories", "get_usage", "append", "replay"} | claim_names
         for is_duplicate in [False, True]:
             ack = await call_tool(session, "append", story=story.path, payload=payload, operation_id="null")
             assert (ack["duplicate"], ack["operation_id"]) == (is_duplicate, "null")
+        assert (await call_tool(session, "get_usage", source=chronicle_name))["story_count"] == 1
         listing = await call_tool(session, "list_stories", chronicle=chronicle_name)
         assert listing == {"truncated": False, "stories": [story.path]}
         reply = await call_tool(session, "replay", path=chronicle_name)

@@ -30,6 +30,7 @@ CHRONICLE_COMMANDS = {
     "replay {}": "read",
     "story describe {}/story": "read",
     "story list {}": "read",
+    "chronicle describe {}": "read",
     "append {}/story payload": "write",
     "append {}/new payload": "write",
     "story create {}/created": "admin",
@@ -41,6 +42,7 @@ CLUSTER_COMMANDS = {
     "status": "read",
     "node list": "read",
     "node drain keeper-0 --cancel": "admin",
+    "chronicle set-quota {} --story-count=100": "admin",
     "token list": "admin",
     "token create other --read={}": "admin",
 }

@@ -30,9 +30,9 @@ class ThrottledSink final : public AppendSink {
 
 class AppendSchedulerTest : public testing::Test {
  protected:
-  bool submit_call(uint64_t story, size_t size_bytes) {
+  bool submit_call(uint64_t story, size_t size_bytes, const std::string& path = "c/story") {
     AppendCall call{{.shard = ShardId{story}, .sequence = ++last_sequence_}, bytes_.substr(0, size_bytes), 1};
-    return scheduler_.submit_call(sink_, StoryId{story}, call) != Admission::kShed;
+    return scheduler_.submit_call(sink_, {StoryId{story}, path}, call) != Admission::kShed;
   }
 
   Simulator simulator_;
@@ -57,6 +57,28 @@ TEST_F(AppendSchedulerTest, SharesCapacityEquallyAndNeverDelaysALowRateStory) {
   const double fair_share_bytes = 0.5 * kDurationMs * ThrottledSink::kBytesPerMillisecond;
   EXPECT_NEAR(sink_.get_processed_bytes(1), fair_share_bytes, 0.1 * fair_share_bytes);
   EXPECT_NEAR(sink_.get_processed_bytes(2), fair_share_bytes, 0.1 * fair_share_bytes);
+}
+
+TEST_F(AppendSchedulerTest, SharesCapacityByChronicleBeforeStory) {
+  constexpr size_t kDurationMs = 3000;
+  constexpr uint64_t kFloodStoryCount = 900;
+  uint64_t flood_call_count = 0;
+  for (size_t elapsed_ms = 1; elapsed_ms <= kDurationMs; ++elapsed_ms) {
+    for (int count = 0; count < 25; ++count) submit_call(10 + flood_call_count++ % kFloodStoryCount, 20'000, "flood/s");
+    submit_call(1, 100'000, "busy/s");
+    submit_call(2, 20'000, "moderate/s");
+    simulator_.run_for(1ms);
+    ASSERT_EQ(sink_.get_processed_bytes(2), elapsed_ms * 20'000);
+  }
+  const double fair_share_bytes = 0.4 * kDurationMs * ThrottledSink::kBytesPerMillisecond;
+  EXPECT_NEAR(sink_.get_processed_bytes(1), fair_share_bytes, 0.1 * fair_share_bytes);
+}
+
+TEST_F(AppendSchedulerTest, KeepsQueueSpaceForOtherChroniclesAndNeverQueuesARegistry) {
+  for (uint64_t story = 10; story < 10'000; ++story) submit_call(story, 10 * kMiB / story, "flood/s");
+  EXPECT_TRUE(submit_call(1, kMiB, "other/s"));
+  submit_call(2, 100'000, "flood/");
+  EXPECT_EQ(sink_.get_processed_bytes(2), 100'000);
 }
 
 TEST_F(AppendSchedulerTest, ShortensTheBacklogOnlyForLowRateStoriesOnASaturatedLoop) {

@@ -1,0 +1,162 @@
+#include "coordinator/quotas/quota_service.h"
+
+#include <cmath>
+
+#include "coordinator/quotas/rate_division.h"
+#include "core/names.h"
+#include "schema/catalog.h"
+#include "storage/segment/sealed_record.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxReportedChronicleCount = 100;
+constexpr size_t kMaxReportedStoryCount = 100;
+
+// Returns the largest fraction that the chronicle uses of any quota.
+double compute_quota_usage(const ChronicleDescription& chronicle) {
+  const auto divide = [](uint64_t used, uint64_t limit) {
+    return static_cast<double>(used) / std::max(static_cast<double>(limit), 1.0);
+  };
+  return std::max({divide(chronicle.events_per_second, chronicle.quota.events_per_second),
+                   divide(chronicle.stored_bytes, chronicle.quota.stored_bytes),
+                   divide(chronicle.story_count, chronicle.quota.story_count)});
+}
+
+double estimate_demand(const KeeperLoad& keeper, const std::string& chronicle) {
+  constexpr double kHeadroom = 1.1;
+  const auto load = std::ranges::lower_bound(keeper.chronicles, chronicle, {}, &ChronicleLoad::chronicle);
+  if (load == keeper.chronicles.end() || load->chronicle != chronicle) return 0;
+  // Throttled writers wait, so their requests do not show their demand.
+  return load->throttled_events_per_second >= 0.5 ? HUGE_VAL : kHeadroom * load->events_per_second;
+}
+
+std::string find_refusal_cause(const ChronicleDescription& chronicle) {
+  if (chronicle.stored_bytes < chronicle.quota.stored_bytes) return {};
+  return fmt::format(
+      "chronicle {:?} has reached its quota stored_bytes={}; delete stories, shorten their retention or raise the "
+      "quota",
+      chronicle.name, chronicle.quota.stored_bytes);
+}
+
+Result<void> validate_request(const SetQuotaRequest& request) {
+  const auto& [events_per_second, stored_bytes, story_count] = request.settings;
+  if (!events_per_second && !stored_bytes && !story_count)
+    return Error{ErrorCode::kInvalidArgument, "set at least one of events_per_second, stored_bytes and story_count"};
+  if (events_per_second == 0U)
+    return Error{ErrorCode::kInvalidArgument,
+                 "events_per_second=0 is below the minimum of 1; stored_bytes=0 refuses all events"};
+  return validate_name("chronicle name", request.chronicle);
+}
+
+}  // namespace
+
+QuotaService::QuotaService(CoordinatorContext& context) : context_(context) {
+  RpcServer& server = context.node.server;
+  server.register_handler<SetQuotaRequest>(std::bind_front(&QuotaService::set_quota, this));
+  server.register_handler<DescribeChronicleRequest>(
+      [this](const DescribeChronicleRequest& request, const Responder<ChronicleDescription>& responder) {
+        responder.send_result(describe_chronicle(request.chronicle));
+      });
+  server.register_handler<GetUsageReportRequest>(
+      [this](GetUsageReportRequest, const Responder<UsageReport>& responder) {
+        responder.send_reply(make_usage_report());
+      });
+}
+
+void QuotaService::update_totals() {
+  for (const auto& [story, sealed_head] : std::exchange(*context_.node.new_catalog_heads, {})) {
+    // Mergers report a damaged head.
+    if (const auto head = unseal_record<CatalogHeadTotals>(sealed_head))
+      context_.stories.set_story_totals(story, head->totals);
+  }
+}
+
+KeeperAllowances QuotaService::compute_allowances() const {
+  KeeperAllowances allowances;
+  std::vector<const NodeView*> keepers;
+  for (const auto& [name, node] : context_.cluster.get_view().nodes) {
+    if (node.status.node.role != NodeRole::kKeeper || !node.status.is_live) continue;
+    keepers.push_back(&node);
+    allowances.try_emplace(name);
+  }
+  const ChronicleRates rates = compute_rates();
+  std::set<std::string> names;
+  for (const auto& [name, rate] : rates) names.insert(name);
+  for (const auto& [key, entry] : context_.quotas.get_entries()) names.insert(entry.record.chronicle);
+  for (const std::string& name : names) {
+    const ChronicleDescription chronicle = make_description(name, rates);
+    const uint64_t max_rate = chronicle.quota.events_per_second;
+    const std::string refusal_cause = find_refusal_cause(chronicle);
+    if (refusal_cause.empty() && max_rate >= ChronicleQuota().events_per_second &&
+        chronicle.events_per_second < max_rate / 2)
+      continue;
+    std::vector<double> demands;
+    demands.reserve(keepers.size());
+    for (const NodeView* keeper : keepers) demands.push_back(estimate_demand(keeper->load, name));
+    const std::vector<double> parts = divide_rate(static_cast<double>(max_rate), std::move(demands));
+    for (size_t index = 0; index < keepers.size(); ++index)
+      allowances[keepers[index]->status.node.name].push_back({name, parts[index], max_rate, refusal_cause});
+  }
+  return allowances;
+}
+
+QuotaService::ChronicleRates QuotaService::compute_rates() const {
+  ChronicleRates rates;
+  for (const auto& [name, node] : context_.cluster.get_view().nodes) {
+    for (const ChronicleLoad& load : node.load.chronicles) rates[load.chronicle] += load.events_per_second;
+  }
+  return rates;
+}
+
+ChronicleDescription QuotaService::make_description(const std::string& chronicle, const ChronicleRates& rates) const {
+  const EventTotals totals = context_.stories.get_chronicle_totals(chronicle);
+  const auto rate = rates.find(chronicle);
+  return {.name = chronicle,
+          .story_count = context_.stories.get_story_count(chronicle),
+          .event_count = totals.event_count,
+          .stored_bytes = totals.record_bytes,
+          .events_per_second = rate == rates.end() ? 0 : static_cast<uint64_t>(std::llround(rate->second)),
+          .quota = context_.get_quota(chronicle)};
+}
+
+Result<ChronicleDescription> QuotaService::describe_chronicle(const std::string& chronicle) const {
+  if (auto valid = validate_name("chronicle name", chronicle); !valid) return valid.error();
+  if (context_.stories.get_story_count(chronicle) == 0 &&
+      context_.quotas.find_record(make_quota_key(chronicle)) == nullptr)
+    return make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", chronicle);
+  return make_description(chronicle, compute_rates());
+}
+
+void QuotaService::set_quota(const SetQuotaRequest& request, const Responder<ChronicleDescription>& responder) {
+  if (auto valid = validate_request(request); !valid) return responder.send_error(valid.error());
+  const auto mutation = [request](std::optional<QuotaRecord>& record, Transaction& /*transaction*/) {
+    if (!record) record = QuotaRecord{request.chronicle};
+    bool is_changed = false;
+    for (const auto field :
+         {&QuotaSettings::events_per_second, &QuotaSettings::stored_bytes, &QuotaSettings::story_count}) {
+      if (const std::optional<uint64_t>& value = request.settings.*field)
+        is_changed |= std::exchange(record->settings.*field, value) != value;
+    }
+    return is_changed;
+  };
+  const std::string key = make_quota_key(request.chronicle);
+  update_record<QuotaRecord>(context_.node.metadata, scope_, key, mutation,
+                             [=, this](const Result<StoredRecord<QuotaRecord>>& stored) {
+                               if (!stored) return responder.send_error(stored.error());
+                               context_.quotas.observe_record(key, *stored);
+                               responder.send_reply(make_description(request.chronicle, compute_rates()));
+                             });
+}
+
+UsageReport QuotaService::make_usage_report() const {
+  UsageReport report{.stories = context_.stories.list_largest_stories(kMaxReportedStoryCount)};
+  const ChronicleRates rates = compute_rates();
+  for (const auto& [name, story_count] : context_.stories.get_story_counts())
+    report.chronicles.push_back(make_description(name, rates));
+  std::ranges::stable_sort(report.chronicles, std::greater(), compute_quota_usage);
+  report.chronicles.resize(std::min(report.chronicles.size(), kMaxReportedChronicleCount));
+  return report;
+}
+
+}  // namespace storylog

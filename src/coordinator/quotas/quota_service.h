@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "coordinator/coordinator_context.h"
+#include "schema/quota_messages.h"
+
+namespace storylog {
+
+// Serves the quotas and the usage of chronicles, and computes what each keeper enforces. It sends no request of its
+// own: the totals come from the node's mirror of the catalog, and rates and allowances travel with the keepers' polls.
+class QuotaService {
+ public:
+  // Registers the handlers.
+  explicit QuotaService(CoordinatorContext& context);
+
+  // Applies the changes of the catalog. Call it several times a second.
+  void update_totals();
+  KeeperAllowances compute_allowances() const;
+
+ private:
+  using ChronicleRates = std::map<std::string, double>;
+
+  ChronicleRates compute_rates() const;
+  ChronicleDescription make_description(const std::string& chronicle, const ChronicleRates& rates) const;
+  Result<ChronicleDescription> describe_chronicle(const std::string& chronicle) const;
+  void set_quota(const SetQuotaRequest& request, const Responder<ChronicleDescription>& responder);
+  UsageReport make_usage_report() const;
+
+  CoordinatorContext& context_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

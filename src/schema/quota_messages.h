@@ -1,0 +1,61 @@
+// The quotas and the usage of chronicles. The requests go to any coordinator.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/public_fields.h"
+#include "rpc/message.h"
+#include "schema/event_totals.h"
+
+namespace storylog {
+
+struct QuotaRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::string chronicle;
+  QuotaSettings settings;  // An absent field has its default.
+
+  STORYLOG_FIELDS((1, chronicle), (2, settings))
+};
+
+struct DescribeChronicleRequest {
+  static constexpr MethodId kMethod = 106;
+  using Reply = ChronicleDescription;
+
+  std::string chronicle;
+
+  STORYLOG_FIELDS((1, chronicle))
+};
+
+struct SetQuotaRequest {
+  static constexpr MethodId kMethod = 107;
+  using Reply = ChronicleDescription;
+
+  std::string chronicle;
+  QuotaSettings settings;
+
+  STORYLOG_FIELDS((1, chronicle), (2, settings))
+};
+
+struct StoryUsage {
+  std::string path;
+  EventTotals totals;
+
+  STORYLOG_FIELDS((1, path), (2, totals))
+};
+
+// Each list has a bounded length.
+struct UsageReport {
+  std::vector<ChronicleDescription> chronicles;  // Those that use the largest part of a quota.
+  std::vector<StoryUsage> stories;               // The largest ones.
+
+  STORYLOG_FIELDS((1, chronicles), (2, stories))
+};
+
+struct GetUsageReportRequest {
+  static constexpr MethodId kMethod = 108;
+  using Reply = UsageReport;
+};
+
+}  // namespace storylog
