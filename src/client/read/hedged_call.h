@@ -71,7 +71,9 @@ class HedgedCall : public RetriedCall {
     } else if (const std::optional<Rejection>& rejection = reply->rejection) {
       if (rejection->route) session_.update_route(*rejection->route);
       if (!rejection->route && rejection->reason == RejectionReason::kWrongKeeper) session_.refresh_route(partition);
-      report_failure(node_name, {ErrorCode::kUnavailable, rejection->message}, rejection->retry_delay);
+      const bool is_overloaded = rejection->reason == RejectionReason::kOverloaded;
+      report_failure(node_name, {is_overloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable, rejection->message},
+                     rejection->retry_delay);
     } else {
       observe_reply(partition, *reply);
       return true;

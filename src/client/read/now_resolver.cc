@@ -150,6 +150,7 @@ void NowResolver::start_listing_stories() {
 }
 
 void NowResolver::advance_listing() {
+  listing_context_->get_allowance().start_update(true);
   for (const auto& registry : registries_) {
     registry->advance_registry();
     registry->request_pages();

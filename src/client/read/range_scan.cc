@@ -43,7 +43,7 @@ void RangeScan::report_expiry(const StoryLayout& layout, StoryRole role) {
 
 std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   const std::optional<Error>& error = context_.get_error();
-  if (takes_batch) context_.get_allowance().record_batch_request();
+  context_.get_allowance().start_update(takes_batch);
   for (const auto& registry : registries_) {
     if (!error) registry->advance_registry();
   }

@@ -35,7 +35,6 @@ ReadAllowance::ReadAllowance(Runtime& runtime, ReadBudget& budget, Queue& queue,
       timer_(runtime.create_timer()) {
   usage_.max_buffered_bytes = kBaseBytes;
   usage_.request_memory = [this](size_t min_bytes) { request_memory(min_bytes); };
-  finish_update();
 }
 
 ReadAllowance::~ReadAllowance() {
@@ -44,7 +43,10 @@ ReadAllowance::~ReadAllowance() {
   if (is_fetching_) --budget_.fetching_read_count;
 }
 
-void ReadAllowance::record_batch_request() {
+void ReadAllowance::start_update(bool is_consumer_waiting) {
+  usage_.max_request_count =
+      std::clamp<size_t>(ReadBudget::kRequestCapacity / (budget_.fetching_read_count + 1), 1, request_window_);
+  if (!is_consumer_waiting) return;
   is_consumer_waiting_ = true;
   usage_.is_suspended = is_linked();
 }
@@ -66,8 +68,6 @@ void ReadAllowance::finish_update() {
   const bool is_fetching = usage_.request_count > 0;
   if (std::exchange(is_fetching_, is_fetching) != is_fetching)
     is_fetching ? ++budget_.fetching_read_count : --budget_.fetching_read_count;
-  usage_.max_request_count =
-      std::clamp<size_t>(ReadBudget::kRequestCapacity / (budget_.fetching_read_count + 1), 1, request_window_);
   if (grant_bytes_ == 0) return;
   if (!is_fetching && usage_.deferred_stories.empty() && usage_.buffered_bytes <= kBaseBytes / 4)
     return release_grant();

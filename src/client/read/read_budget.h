@@ -41,7 +41,8 @@ class ReadAllowance : public boost::intrusive::list_base_hook<> {
   ReadAllowance& operator=(const ReadAllowance&) = delete;
   ~ReadAllowance();
 
-  void record_batch_request();
+  // Must be called at the start of each update.
+  void start_update(bool is_consumer_waiting);
   void record_batch_delivery();
   // A server's overload lowers the number of concurrent requests, and each answer raises it again.
   void record_reply(bool is_overloaded);

@@ -180,14 +180,17 @@ void ShardSource::decode_reply(PageRequest& page) {
     // A successor is expected to be unknown at first. Any other shard may have been removed.
     if (!std::exchange(is_reported_unknown_, true) && buffer_.get_floor() == Timestamp()) story_.refresh_layout();
   }
+  if (reply)
+    context_.get_allowance().record_reply(reply->rejection && reply->rejection->reason == RejectionReason::kOverloaded);
   if (!call_.check_reply(shard_.partition, page.node.name, reply)) return;
+  Session& session = context_.get_session();
+  session.get_read_state().last_page_times[shard_.partition] = session.get_runtime().get_monotonic_time();
   const DictionaryList dictionaries =
       dictionary_cache_.add_dictionaries(page.dictionaries, std::exchange(reply->dictionaries, {}));
   if (!is_large_page(*reply, page.attachment))
     return handle_reply(page.node.name, *reply,
                         decode_page(page.request, *reply, std::move(page.attachment), dictionaries));
 
-  Session& session = context_.get_session();
   context_.get_usage().last_large_page_time = session.get_runtime().get_monotonic_time();
   is_decoding_ = true;
   // A follow may change replicas after each page.
@@ -286,6 +289,12 @@ void ShardSource::handle_call_delay() {
 
 void ShardSource::handle_call_failure(const Error& error) {
   end_request();
+  // The replicas are busy with the session's other requests, so the update sends this one again.
+  Session& session = context_.get_session();
+  if (error.code == ErrorCode::kUnavailable && call_.get_last_failure().code == ErrorCode::kOverloaded &&
+      session.get_time_until(session.get_read_state().last_page_times[shard_.partition] +
+                             context_.get_parameters().timeout) > 0ns)
+    return;
   if (phase_ == Phase::kLeaderless && is_caught_up_ && error.code == ErrorCode::kUnavailable) {
     STORYLOG_COVER("read.open_range_unreachable");
     phase_ = Phase::kAbandoned;

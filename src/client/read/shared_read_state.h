@@ -25,6 +25,7 @@ struct SharedReadState {
   uint64_t last_id = 0;             // Of a read or a feed.
   std::map<Address, FollowStream> streams;
   std::map<PartitionId, PartitionFeed> feeds;
+  std::map<PartitionId, MonotonicTime> last_page_times;
   LoadSample load_sample;
   ReadBudget own_budget;
   ReadBudget* budget = &own_budget;  // It may be replaced before the first read.

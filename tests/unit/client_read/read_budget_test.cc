@@ -61,6 +61,16 @@ TEST_F(ReadBudgetTest, LongReadGivesItsGrantToAQueuedReadAfterATimeSlice) {
   expect_complete(*long_read, "wide");
 }
 
+TEST_F(ReadBudgetTest, ReadsThatStartTogetherDivideTheRequests) {
+  const ReplayOptions options{.start = Timestamp(), .end = simulator.get_time() - 50ms};
+  for (FakeNode& keeper : cluster.keepers) keeper.page_delay = 90ms;
+  std::vector<std::unique_ptr<RecordedRead>> reads(200);
+  for (auto& read : reads) read = start_read(options, {"wide"});
+  simulator.run_for(170ms);
+  EXPECT_THAT(cluster.count_keeper_requests(),
+              testing::AllOf(testing::Gt(400), testing::Lt(5 * ReadBudget::kRequestCapacity)));
+}
+
 TEST_F(ReadBudgetTest, FollowHoldsNoGrantOnceItHasCaughtUp) {
   const auto read = start_read(FollowOptions{}, {"wide"});
   simulator.run_for(200ms);
