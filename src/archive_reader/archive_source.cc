@@ -107,6 +107,28 @@ void ArchiveSource::apply_run_table(Step& step, std::string_view run_table) cons
                                                               : ReadTargets{.runs = std::move(*runs)});
 }
 
+void ArchiveSource::target_latest_events(size_t thread_count) {
+  RunTable runs;
+  std::vector<Step*> listed_steps;
+  for (auto step = steps_.begin(); step != steps_.end();) {
+    std::vector<std::pair<Step*, std::future<Result<Steps>>>> openings;
+    for (; step != steps_.end() && openings.size() < thread_count; ++step) {
+      if (!step->status || !can_use_run_table(*step)) continue;
+      openings.emplace_back(
+          &*step, std::async(choose_launch_policy(openings.size()), [this, step] { return open_extent(*step); }));
+    }
+    for (auto& [opened, opening] : openings) {
+      opening.wait();
+      if (!opened->targets) continue;
+      runs.merge_table(std::exchange(opened->targets, nullptr)->runs);
+      listed_steps.push_back(opened);
+    }
+    runs = *decode_run_table(encode_run_table(runs));  // Frees the text of the merged tables.
+  }
+  const auto targets = std::make_shared<const ReadTargets>(make_latest_targets(std::move(runs)));
+  for (Step* step : listed_steps) step->targets = targets;
+}
+
 void ArchiveSource::skip_to_last_events() {
   auto first_counted = steps_.end();
   for (uint64_t event_count = 0; event_count < query_.selection.last_count && first_counted != steps_.begin();) {
@@ -151,7 +173,10 @@ Result<RecordBuffer> ArchiveSource::read_blocks(Step& step) const {
 }
 
 void ArchiveSource::fetch_pages(size_t max_bytes, size_t thread_count) {
-  if (!std::exchange(has_fetched_, true) && query_.selection.mode == SelectionMode::kLast) skip_to_last_events();
+  if (!std::exchange(has_fetched_, true)) {
+    if (query_.selection.mode == SelectionMode::kLast) skip_to_last_events();
+    if (query_.selection.mode == SelectionMode::kLatest) target_latest_events(thread_count);
+  }
   open_first_extents(thread_count);
   std::vector<std::future<Result<RecordBuffer>>> reads;
   size_t size_bytes = 0;

@@ -55,6 +55,8 @@ class ArchiveSource : public PageBuffer {
   bool can_use_run_table(const Step& step) const;
   // Removes the steps before the last events that the query selects, except those that may report a loss.
   void skip_to_last_events();
+  // Merges the run tables of the steps, so that each reads only the runs that end in it.
+  void target_latest_events(size_t thread_count);
   void open_first_extents(size_t step_count);
   Result<RecordBuffer> read_blocks(Step& step) const;
   Error describe_error(const Step& step, const Error& cause) const;

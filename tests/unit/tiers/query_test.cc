@@ -167,6 +167,22 @@ TEST_F(Query, SelectsExactlyAcrossManifests) {
   expect_exact_selections();
 }
 
+TEST_F(Query, SelectsExactlyWhenSlowDisksDivideThePlan) {
+  scenario_.has_archive = false;
+  start_cluster();
+  for (int round = 0; round < 70; ++round) {
+    append_round(20, 100);
+    simulator_.run_for(1s);
+  }
+  ASSERT_GT(get_catalog_record().extents.size(), 64);
+  for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().job_latency = {100ms, 150ms};
+  for (const ReplayOptions& options : {ReplayOptions{.last = 1000}, ReplayOptions{.latest = true}}) {
+    const Timestamp start_time = simulator_.get_time();
+    EXPECT_EQ(run_replay(options).operation_ids, list_expected_ids(options));
+    EXPECT_GT(simulator_.get_time() - start_time, 2s);
+  }
+}
+
 TEST_F(Query, ReadsLittleOfALongStory) {
   start_cluster();
   archive_rounds(50, 400, kKiB);
