@@ -9,6 +9,8 @@ namespace storylog {
 namespace {
 
 constexpr size_t kRoundExtentCount = 32;
+// A scan fetches such a segment with one request, which its table would also take.
+constexpr uint64_t kMaxScannedSegmentBytes = 16 * kKiB;
 
 // Visits the extents in rounds, earliest first. A manifest whose run table does not suffice is replaced by its extents.
 class Surveyor : public std::enable_shared_from_this<Surveyor> {
@@ -44,6 +46,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
   bool selects_latest() const { return request_.selection.mode == SelectionMode::kLatest; }
   // Otherwise the scan itself reads the tables of the segments that it reaches.
   bool needs_segment_table(const Extent& extent) const {
+    if (extent.bytes.size_bytes <= kMaxScannedSegmentBytes) return false;
     return selects_latest() || (request_.selection.mode == SelectionMode::kLast && !request_.filter.run_ids.empty() &&
                                 extent.end <= survey_.end);
   }

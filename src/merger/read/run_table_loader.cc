@@ -10,7 +10,9 @@ namespace {
 
 constexpr size_t kCapacityBytes = 64 * kMiB;
 constexpr size_t kEntryOverheadBytes = 200;
-constexpr size_t kMaxRunningLoadCount = 32;
+constexpr size_t kMaxArchiveLoadCount = 32;
+// More would only queue at a holder's disk, ahead of the reads of repairs.
+constexpr size_t kMaxMergedLoadCount = 4;
 constexpr size_t kDerivationConcurrency = 2;
 constexpr size_t kMergeThreadCount = 2;
 // This much is fetched together with the index, which is often the table or the whole segment.
@@ -48,7 +50,8 @@ RunTableLoader::RunTableLoader(Runtime& runtime, SegmentFetcher& fetcher)
     : runtime_(runtime),
       fetcher_(fetcher),
       tables_(kCapacityBytes),
-      loads_(kMaxRunningLoadCount),
+      archive_loads_(kMaxArchiveLoadCount),
+      merged_loads_(kMaxMergedLoadCount),
       merge_pool_(runtime.create_worker_pool("run-table", kMergeThreadCount)) {}
 
 void RunTableLoader::load_table(StoryId story, const Extent& extent, Timestamp end, Callback<std::string> callback) {
@@ -63,7 +66,7 @@ void RunTableLoader::load_table(StoryId story, const Extent& extent, Timestamp e
       on_loaded(table);
     });
   };
-  loads_.join_request(key, send_request, std::move(callback));
+  (extent.is_archived() ? archive_loads_ : merged_loads_).join_request(key, send_request, std::move(callback));
 }
 
 void RunTableLoader::fetch_table(StoryId story, const Extent& extent, Timestamp end,

@@ -32,7 +32,8 @@ class RunTableLoader {
   Runtime& runtime_;
   SegmentFetcher& fetcher_;
   LruCache<Key, std::string> tables_;
-  RequestCoalescer<Key, std::string> loads_;
+  RequestCoalescer<Key, std::string> archive_loads_;
+  RequestCoalescer<Key, std::string> merged_loads_;
   std::unique_ptr<WorkerPool> merge_pool_;
 };
 
