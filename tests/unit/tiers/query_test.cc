@@ -171,7 +171,7 @@ TEST_F(Query, SelectsExactlyWhenSlowDisksDivideThePlan) {
   scenario_.has_archive = false;
   start_cluster();
   for (int round = 0; round < 70; ++round) {
-    append_round(20, 100);
+    append_round(20, 2 * kKiB);
     simulator_.run_for(1s);
   }
   ASSERT_GT(get_catalog_record().extents.size(), 64);
