@@ -130,14 +130,16 @@ def measure_outages(arguments: argparse.Namespace, pids: dict[str, int]) -> None
 
 
 def run_writers(name: str, files: list[Path], story_count: int) -> list[list[Any]]:
-    """Appends each file to each story at once. The writers have a low priority, since they share the servers' CPUs."""
+    """Appends each file to each story at once. The writers get half of the CPUs, at a low priority."""
+    cpus = sorted(os.sched_getaffinity(0))
+    prefix = ["taskset", "--cpu-list", ",".join(map(str, cpus[len(cpus) // 2 :])), "nice", "-n19"]
     start_time = time.monotonic()
     writers = []
     for story_index in range(story_count):
         for file in files:
             output_path = file.with_suffix(f".{story_index}")
             with output_path.open("w") as output:
-                command = ["nice", "-n19", str(BINARY), "append", f"resent/{story_index}", f"--file={file}"]
+                command = [*prefix, str(BINARY), "append", f"resent/{story_index}", f"--file={file}"]
                 writers.append((subprocess.Popen([*command, "--timeout=2m"], stdout=output), output_path))
     if failure_count := sum(process.wait() != 0 for process, _ in writers):
         raise AssertionError(f"{failure_count} writers failed")

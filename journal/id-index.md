@@ -60,10 +60,26 @@ failure discarded a step. A merger now has at most 16 reads of other mergers' id
 
 Unit tests found that a periodic sweep read every story's catalog record. Expiry now uses the coordinators' cached statuses.
 
+## Other appends during outages and resends
+
+These are p99 times-to-final in ms of 20,000 events/s on 4 keepers, on an otherwise idle machine with 32 cores. Each figure is one run.
+
+| Case | Before | During | Duration |
+|---|---|---|---|
+| A merger is paused | 18 | 17 | 15 s |
+| The archive is missing | 18 | 18, and 26 while the mergers catch up | 3 minutes |
+| The same at 5,000 events/s, on a busy machine | 37 | 30 | 10 minutes |
+| 1,000 processes resend 3 million events, on all cores | 22, 16 | 119, 56 | 3.5 s, 1.8 s |
+| The same on half of the cores | 17, 18 | 28, 30 | 3.4 s, 2.6 s |
+| The same, with each keeper returning at most 100,000 originals a second | 18, 17 | 30, 29 | 9.1 s, 7.8 s |
+
+No append failed. A resend's p99 covers the 10 s from its start, so that of the burst alone is higher. The guess after the first resend
+was that duplicates saturate the keepers' event loops. But the writers had taken the servers' cores. The limit only made the resend three
+times longer, and was not kept.
+
 ## Not measured
 
-The p99 during outages: other jobs moved it between 60 and 975 ms, whatever the phase. For the same reason, `run_id_index.py resend`
-ran only with 20 of its 1,000 writers. Lookups in an index that exceeds the mergers' memory were not measured either.
+Lookups in an index that exceeds the mergers' memory were not measured.
 
 Each holder of a slice also reads the story's whole id sections, which costs
 6.4 MB/s per merger at 200,000 ids/s.

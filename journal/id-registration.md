@@ -99,4 +99,49 @@ These are nanoseconds per lookup and insertion, as medians of seven runs of the 
 | Both, with buckets in blocks of 4 KiB | 251 (214-334) | 186 | Not kept: every replica of every story would take 3.5 KiB more |
 
 The chosen change saves a calculated 8% of the owner's time while its table grows, which cannot reach the goal of 80%. The rates were not
-measured again. Giving the owner's shard fewer writers is the next thing to try.
+measured again.
+
+## A table with open addressing
+
+The chained table was still 29% of the owner's profile. These are three runs of each table alone on a busy machine, in ns per id.
+
+| Table | Leader: growing; steady | Follower, steady | Generated ids, steady |
+|---|---|---|---|
+| Chains | 218-255; 150-223 | 82-120 | 75-111 |
+| Segments with linear probing (two runs) | 153-162; 177-179 | 197-201 | 183-188 |
+| **Segments with buckets of one cache line** | 88-157; 101-146 | 105-138 | 101-136 |
+
+Followers and generated ids lose about 25 ns, because segments are rebuilt and consecutive ids no longer share a cache line. In one
+pair of profiles of the owner, the table fell from 2,300 samples for 2.5 million events to 920 for 2.3 million. That includes the removal
+of a second lookup of each registered id.
+
+With one duplicate in 1,000 events, a calculated 87% of a bulk writer's pipelines contain one, and its deferral added a commit. The owner now
+waits for the lookups of such a request. That change and the prefetch of filter blocks were not timed alone.
+
+## Registrations at the tick
+
+At full size, the owner logged each request at once, and sent four times as many `Replicate` messages as other leaders. On 30 machines, an
+append arrived 4 ms (p90: 7) after the tick, a hop took 2 ms (6), and a commit 5 ms (10). All shards now send at fixed times, and the owner
+logs at its slots. A slow owner gets one request per shard, 11.5 ms after the tick, since a third of the appends would miss an earlier one.
+
+On 8 saturated two-core keepers, the hot story then had a time-to-final of 75 ms (p99: 120-156), and two requests per tick changed nothing.
+The skeleton had 29 ms (79). No run compared this with the earlier code on the same machines. The two commits and two hops remain.
+
+`bench/run_split_story.py` alternated the kinds of id on an idle machine. In variant A, shards send 1.25-2.5 ms before a slot, at which
+the owner logs. In variant B, which was kept, they send 4 ms after the short tick, and the owner logs 1 ms later. Both treat bulk appends alike.
+
+| Load | Generated | UUIDs |
+|---|---|---|
+| 16 bulk writers, 1 shard: thousand events/s | 355, 559, 546 | 436, 405, 571 |
+| 6 shards | 859, 1,447, 1,638 | 1,144, 1,156, 1,089 |
+| 64 shards | 1,265, 1,638, 1,783 | 1,114, 1,353, 1,040 |
+| The same with 8,192 pending events per writer | 1,095, 1,638, 1,576 | 1,118, 869, 933 |
+| A: 6,000 writers, 6 shards: p99 time-to-final in ms | 22, 21, 21 | 33, 31, 32 |
+| A: 64 shards | 25, 23, 23 | 36, 35, 33 |
+| B: 6 shards | 29, 23, 33 | 29, 28, 67 |
+| B: 64 shards | 22, 23, 32 | 38, 34, 62 |
+
+The machine was slower for both kinds in the last round of B. In the other two, B gained 3 ms on 6 shards and nothing on 64.
+**64 shards still miss both goals,** at 75% of the mean rate and 10-16 ms more. 6 shards reach 86% (79% of the median). The guess that the
+writers' pipelines limit UUIDs was wrong, since deeper ones did not help. With 64 shards on 8 keepers, the owner's keeper also leads seven other shards.
+Several owners would divide its CPU time, but add packets and a wait for the slowest commit, and were not built.
