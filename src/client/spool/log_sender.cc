@@ -6,12 +6,15 @@ namespace {
 constexpr Duration kAttemptTimeout = 2min;
 constexpr Duration kRetryDelay = 250ms;
 constexpr uint64_t kMaxPendingBytes = 8 * kMiB;
+// Until the cluster answers, more would only occupy memory.
+constexpr uint64_t kMaxProbeBytes = 64 * kKiB;
 
-// Other credentials may be accepted, so a refusal of these is not a refusal of the event.
+// A user can replace credentials and raise a quota, after which the same events are accepted in order.
 bool is_final(const AppendResult& result) {
   if (result) return true;
   const ErrorCode code = result.error().code;
-  return !is_retryable(code) && code != ErrorCode::kUnauthenticated && code != ErrorCode::kPermissionDenied;
+  return !is_retryable(code) && code != ErrorCode::kUnauthenticated && code != ErrorCode::kPermissionDenied &&
+         code != ErrorCode::kQuotaExceeded;
 }
 
 }  // namespace
@@ -27,7 +30,8 @@ LogSender::LogSender(Session& session, SpoolLog& log, SpoolObserver& observer)
 void LogSender::send_events() {
   if (retry_timer_->is_pending()) return;
   // A fixed end keeps a fast writer from occupying the loop with small reads.
-  const uint64_t end_offset = std::min(log_.get_end_offset(), log_.get_sent_offset() + kMaxPendingBytes);
+  const uint64_t end_offset =
+      std::min(log_.get_end_offset(), log_.get_sent_offset() + (has_result_ ? kMaxPendingBytes : kMaxProbeBytes));
   while (read_offset_ < end_offset) {
     const auto deadline = deadline_group_.try_join(session_.get_runtime().get_monotonic_time(), !chunks_.empty());
     if (!deadline) return;
@@ -101,6 +105,7 @@ Result<void> LogSender::report_chunk_results(PendingChunk& pending) {
     }
     if (!result) append_refusal_line(refusal_lines, log_.get_story_path(), events[end_index].view, result.error());
   }
+  if (end_index > pending.reported_count) has_result_ = true;
   if (!refusal_lines.empty()) {
     if (auto saved = log_.save_refusals(refusal_lines); !saved) return saved;
   }
@@ -117,6 +122,7 @@ Result<void> LogSender::report_chunk_results(PendingChunk& pending) {
 void LogSender::schedule_retry(const Error& error) {
   writer_.reset();
   chunks_.clear();
+  has_result_ = false;
   read_offset_ = log_.get_sent_offset();
   retry_timer_->start(kRetryDelay, [this] { send_events(); });
   observer_.handle_retry(error);

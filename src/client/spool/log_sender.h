@@ -57,6 +57,7 @@ class LogSender {
   uint64_t read_offset_;
   DeadlineGroup deadline_group_;
   const std::unique_ptr<Timer> retry_timer_;
+  bool has_result_ = false;  // `writer_` has obtained a final result.
   bool is_report_scheduled_ = false;
   CallbackScope scope_;
 };

@@ -114,7 +114,7 @@ Result<void> SpoolLog::create_segment() {
     if (auto created = create_header(); !created) return created;
   }
   const std::string path = get_segment_path(end_offset_);
-  open_segment_ = FileDescriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  open_segment_ = FileDescriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!open_segment_) return make_errno_error("create", path);
   segments_[end_offset_] = end_offset_;
   return {};
@@ -146,11 +146,14 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
   STORYLOG_CHECK(segment != segments_.end(), "offset={} is not below end_offset={}", offset, end_offset_.load());
   const auto [start_offset, end_offset] = *segment;
   const std::string path = get_segment_path(start_offset);
+  // The open segment stays readable even if the directory was removed.
+  const bool is_open = open_segment_ && std::next(segment) == segments_.end();
+  const FileDescriptor file(is_open ? ::fcntl(open_segment_.get(), F_DUPFD_CLOEXEC, 0)
+                                    : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  if (!file && errno != ENOENT) return make_errno_error("open", path);
   lock.unlock();
 
   const uint64_t read_offset = std::max(offset, start_offset);
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
-  if (!file && errno != ENOENT) return make_errno_error("open", path);
   std::string bytes(file ? end_offset - read_offset : 0, '\0');
   if (!read_bytes(file.get(), bytes, read_offset - start_offset)) return make_errno_error("read", path);
   SpoolChunk chunk = decode_spool_frames(SharedBytes(std::move(bytes)), read_offset);

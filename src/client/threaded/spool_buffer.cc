@@ -125,6 +125,7 @@ FlushResult SpoolBuffer::take_failures() {
   failure_bytes_ = 0;
   if (FlushResult result = loop_->get_failure_log().take_failures(id_); !result) return result;
   const std::lock_guard lock(mutex_);
+  if (damage_error_) return WriterError{std::exchange(damage_error_, std::nullopt).value()};
   return blocking_error_ ? WriterError{*blocking_error_} : FlushResult();
 }
 
@@ -335,6 +336,7 @@ void SpoolBuffer::handle_progress() {
   }
   if (std::exchange(has_new_acknowledgement_, false)) observe_story();
   if (!sender_) send_events();
+  take_receiver(log_->get_sent_offset() + 1);  // No event ends there, so this only fails the damaged ones.
   for (FlushWaiter& waiter : flush_waiters_) waiter.remaining_time = kOutageTimeout;
   run_waiters();
 }
@@ -361,6 +363,10 @@ void SpoolBuffer::handle_retry(const Error& error) {
   if (!std::exchange(blocking_error_, described_error)) print_notice(fmt::format("{}", described_error));
 }
 
-void SpoolBuffer::handle_skipped_data(const Error& error) { print_notice(fmt::format("{}", error)); }
+void SpoolBuffer::handle_skipped_data(const Error& error) {
+  print_notice(fmt::format("{}", error));
+  const std::lock_guard lock(mutex_);
+  if (sender_) damage_error_ = error;
+}
 
 }  // namespace storylog

@@ -94,6 +94,7 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   uint32_t generated_id_count_ = 0;
   bool is_send_posted_ = false;
   std::optional<Error> blocking_error_;  // Prevents all sending, and is not an outage.
+  std::optional<Error> damage_error_;    // Of this buffer's own log. take_failures returns it once.
 
   // Only the loop uses these.
   std::shared_ptr<SpoolBuffer> active_self_;

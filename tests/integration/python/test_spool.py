@@ -4,6 +4,7 @@ import asyncio
 import json
 import logging
 import os
+import shutil
 import signal
 import socket
 import stat
@@ -270,6 +271,27 @@ def test_a_failed_disk_write_refuses_only_its_event(start_job, shared_cluster, s
     refused_values = set(map(int, job.communicate()[0].split()))
     assert refused_values and job.returncode == 0
     assert read_values(story) == [index for index in range(100) if index not in refused_values]
+
+
+def test_a_writer_outlasts_the_removal_of_its_directory(story, spool):
+    with story.writer(spool_directory=spool) as writer:
+        writer.append(0)
+        shutil.rmtree(spool)
+        writer.append(1)
+    assert read_values(story) == [0, 1]
+
+
+def test_events_that_exceed_a_quota_are_sent_once_it_is_raised(client, chronicle_name, story, spool):
+    client.admin().set_quota(chronicle_name, story_count=1)
+    client.story(f"{chronicle_name}/other").append(0)
+    writer = story.writer(spool_directory=spool)
+    future = writer.append(0)
+    with pytest.raises(storylog.QuotaExceededError, match="stay in the spool"):
+        writer.flush()
+    client.admin().set_quota(chronicle_name, story_count=2)
+    future.result()
+    writer.flush()
+    assert read_values(story) == [0]
 
 
 def test_an_unusable_directory_is_an_error(story, spool):
