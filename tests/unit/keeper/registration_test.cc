@@ -234,15 +234,17 @@ TEST_F(RegistrationTest, LargeRequestWaitsOnlyBrieflyForALookup) {
     request.id_counts = {1, 99};
     return request;
   };
-  append_to(kRemote, {{"stored"}, {"refused", simulator_.get_time() - 1s}});
+  trim_story(kFirstPartition, publish_events());
+  id_files_.lookup_delay = 1s;
+  append_to(kRemote, {{"stored"}});
   Result<RegisterIdsReply> reply = call_leader(kFirstPartition, make_large_request("stored", "a"));
   EXPECT_THAT(reply->deferred_appends, IsEmpty());
   EXPECT_THAT(reply->originals, ElementsAre(Pair(0, _)));
 
-  const auto response = send_request(get_leader_index(kFirstPartition), make_large_request("refused", "b"));
+  const auto response = send_request(get_leader_index(kFirstPartition), make_large_request("early-0", "b"));
   EXPECT_THAT(append_to(kOwner, {{"b"}}), ElementsAre(Pair(kStored, _)));
   reply = wait_for_reply(response);
-  EXPECT_THAT(reply->deferred_appends, ElementsAre(Pair(0, Deferral::kSeparately)));
+  EXPECT_THAT(reply->deferred_appends, ElementsAre(Pair(0, Deferral::kTogether)));
   EXPECT_EQ(reply->originals.size(), 99);
 }
 
