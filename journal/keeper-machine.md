@@ -77,3 +77,18 @@ after two late replies, so that a single slow commit does not add a tick to p99.
 
 So near saturation, fewer packets and longer waits cancel out. The tail of the other stories followed one load host, which lost up to 1.4
 cores to its hypervisor.
+
+## At full size
+
+One run on 256 machines at 1.2 M events/s, with eight seconds for each variant.
+
+| Variant | Cores | All events | Hot story | Its filtered followers | Other stories |
+|---|---|---|---|---|---|
+| **As built** | 1.09 | 136 | 99 | 160 | 89 |
+| No writer skips | 1.15 | 160 | 143 | 203 | 108 |
+| Every writer skips | 0.99 | 140 | 114 | 174 | 88 |
+| Only one slot per tick | 0.88 | 162 | 109 | 179 | 94 |
+| Polls three times as far apart | 1.10 | 146 | 107 | 172 | 92 |
+
+One slot reaches the skeleton's CPU time, for 5-25 ms more latency. The filtered followers set the overall p99, probably because one shard
+that closed after 40 ms slowed their pages to 80 ms. That now takes a delay of 80 ms.

@@ -75,3 +75,13 @@ where it used to take its partition back after two minutes. In 24 seeds of the m
 |---|---|
 | A keeper stops being slow after 20 s, since one was marked for the first accesses to its memory | On saturated machines, the mark moved between keepers three times in 90 s, and each move overloaded a follower. p99 was 900 ms |
 | Growth counts only above the earlier mean rate, since a recovery from a stall had once split a story into 7 shards | 3 of 24 seeds of the model failed, with delays of up to 7 s |
+
+## Early splits and joins at full size
+
+| Observation in one run | Change |
+|---|---|
+| The hot story was split at 3,400 events/s, when its measured growth was a third of the truth. Its 7 shards saturated 4 s later, with a p99 of 980 ms. At the load's start, stories of 3,000 events/s got up to 7 shards | No split below a cost of 0.24, and the longer forecast for a story of up to a second |
+| A move of one hot shard delayed that story's second split by a second. Later ones raised its p99 from 100 to about 200 ms for a second | A shard of a split story leaves only a slow or urgently overloaded keeper |
+| 33 of 55 handoffs in the steady minute were joins, because cheaper appends no longer counted as a busy cluster | A lower limit for that |
+
+In 24 seeds of the model, the worst steady minute then had 5 handoffs. One seed had 2.2% of its events delayed, against at most 1.7% before.

@@ -19,6 +19,7 @@ constexpr double kTargetShardShare = 0.55;
 constexpr double kMinTargetPartitionShare = 0.8;
 // These are relative to that cost. The gap between them keeps a story from being split and joined in turn.
 constexpr double kLargeStoryFactor = 2;  // The first split adds a registration to each append.
+constexpr double kMinGrowingStoryFactor = 0.8;
 constexpr double kLargeShardFactor = 1.6;
 constexpr double kJoinedShardFactor = 0.8;
 
@@ -45,7 +46,6 @@ constexpr double kSlowKeeperExcess = 0.05;
 // Above these, a keeper is saturated, and moves would only add load.
 constexpr double kMaxDestinationUtilization = 0.8;
 constexpr double kMaxUrgentDestinationUtilization = 0.95;
-constexpr double kMinSplitStoryExcess = 0.15;  // A handoff stalls the readers of all of the story's shards.
 
 size_t count_successors(double cost, double target_cost) {
   return std::lround(std::clamp<double>(cost / target_cost, 2, kMaxShardCount));
@@ -102,7 +102,7 @@ uint32_t OverloadPlanner::count_required_shards(StoryId story) const {
 }
 
 bool OverloadPlanner::is_cluster_busy() const {
-  constexpr double kBusyShare = 0.35;
+  constexpr double kBusyShare = 0.2;
   return model_.get_mean_cost() > kBusyShare * options_.max_utilization;
 }
 
@@ -160,10 +160,12 @@ const StoryRecord* OverloadPlanner::find_changeable_story(const ShardLoad& sourc
 
 void OverloadPlanner::split_whole_story(const ShardLoad& shard, bool is_load_steady) {
   // In a steady cluster, all but the steepest growth is more likely the recovery from a stall.
-  const bool is_starting = shard.offered_rate_growth > 2 * shard.offered_events_per_second;
-  const bool is_growing = is_starting || !is_load_steady;
+  const bool is_growing = shard.offered_rate_growth > 2 * shard.offered_events_per_second || !is_load_steady;
+  const bool is_starting = shard.offered_rate_growth > shard.offered_events_per_second;
   const double target_cost = get_target_shard_cost();
   const double current_cost = model_.estimate_cost(shard, 0s);
+  // The first measurements of growth are unreliable: writers that connect one by one look like a ramp.
+  if (current_cost < kMinGrowingStoryFactor * target_cost) return;
   if ((is_growing ? model_.estimate_cost(shard) : current_cost) <= kLargeStoryFactor * target_cost) return;
   const double cost =
       std::min(model_.estimate_cost(shard, is_starting ? kStartingStoryForecastTime : kGrowingStoryForecastTime),
@@ -238,7 +240,7 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
   const double max_utilization = std::min(
       std::max(is_slow ? limit + kNormalDeviation : limit - kLimitMargin, get_utilization(keeper) - kMinUtilizationGap),
       std::clamp(is_urgent ? limit : 0, kMaxDestinationUtilization, kMaxUrgentDestinationUtilization));
-  const bool may_change_split_story = is_slow || compute_excess(keeper) >= kMinSplitStoryExcess;
+  const bool may_change_split_story = is_slow || is_urgent;  // A handoff stalls the readers of all of its shards.
   const double sufficient_cost = is_slow ? 1 : compute_excess(keeper) + 2 * kLimitMargin;
   // Chooses the smallest shard that removes the excess, or else the largest that fits.
   std::optional<std::pair<const ShardLoad*, PartitionId>> move;

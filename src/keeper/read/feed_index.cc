@@ -95,7 +95,7 @@ void FeedIndex::erase_subscription(Subscription& subscription) {
 }
 
 Duration FeedIndex::compute_page_interval(ShardId shard) const {
-  constexpr Duration kOverloadedCloseDelay = 2 * kLongTick;
+  constexpr Duration kOverloadedCloseDelay = kMaxPageInterval;
   const size_t reader_count = shards_.at(shard).subscription_count;
   if (reader_count >= kMinSlowlyPacedReaderCount)
     return close_delay_ > kOverloadedCloseDelay ? kMaxPageInterval : 2 * kLongTick;

@@ -82,6 +82,12 @@ TEST_F(OverloadPlannerTest, SizesTheSplitOfAStartingStoryForItsGrowthAndMovesIts
   EXPECT_NE(handoff.successors.front().partition, handoff.sources.front().partition);
 }
 
+TEST_F(OverloadPlannerTest, DoesNotSplitASmallStoryForItsGrowthAlone) {
+  add_story(3000, 3000);
+  get_led_partition().busiest_shards.front().offered_rate_growth = 30'000;
+  for (const HandoffIntent& handoff : plan_handoffs(0.15)) EXPECT_THAT(handoff.successors, SizeIs(1));
+}
+
 TEST_F(OverloadPlannerTest, DoesNotSplitAStoryThatFitsOneKeeper) {
   add_story(20'000, 20'000);
   for (const HandoffIntent& handoff : plan_handoffs(0.6)) EXPECT_THAT(handoff.successors, SizeIs(1));
