@@ -25,6 +25,8 @@ the leader.
 Idle progress alone takes 1,125 packets a second here, and would take 2,700 with 900 readers and 20,000 stories. That floor
 remains as long as idle stories advance every 100 ms and are placed without regard to their readers.
 
+[Pushed feeds](pushed-feeds.md) later replaced both protocols.
+
 **Not built: one long poll that carries the pages of all shards of a partition.** It would leave one follow protocol instead of
 two. But at the target size it turns 22 polls into 19, and a follow of thousands of stories would have to list every position
 in every request, or keep state on the keeper.

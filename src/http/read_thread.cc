@@ -8,6 +8,9 @@ constexpr uint32_t kMaxBatchBytes = 128 * kKiB;
 // Costs are in bytes of a chunk that take as long to send.
 constexpr size_t kCostPerIteration = 128 * kKiB;
 constexpr size_t kCostPerChunk = 16 * kKiB;
+// The kernel tends to wake a local peer on the core of the sender, where it would wait for the end of a burst.
+constexpr size_t kMinBurstChunkCount = 64;
+constexpr Duration kBurstPause = 50us;
 
 }  // namespace
 
@@ -53,7 +56,9 @@ void ReadThread::post_chunk(uint64_t read_id, Result<Chunk> chunk) {
 
 void ReadThread::deliver_chunks() {
   for (size_t cost = 0; !undelivered_chunks_.empty(); undelivered_chunks_.pop_front()) {
-    if (cost >= kCostPerIteration) return service_runtime_.post_task([this] { deliver_chunks(); });
+    if (cost >= kCostPerIteration)
+      return delivery_timer_->start(undelivered_chunks_.size() >= kMinBurstChunkCount ? kBurstPause : 0us,
+                                    [this] { deliver_chunks(); });
     auto& [read_id, chunk] = undelivered_chunks_.front();
     cost += kCostPerChunk + (chunk ? chunk->text.size() : 0);
     if (const auto handler = chunk_handlers_.find(read_id); handler != chunk_handlers_.end())

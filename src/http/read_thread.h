@@ -56,6 +56,7 @@ class ReadThread {
   LinuxRuntime& service_runtime_;
   std::map<uint64_t, Callback<Chunk>> chunk_handlers_;
   std::deque<std::pair<uint64_t, Result<Chunk>>> undelivered_chunks_;
+  std::unique_ptr<Timer> delivery_timer_ = service_runtime_.create_timer();
   uint64_t last_read_id_ = 0;
 
   // These three belong to the read thread.
