@@ -29,7 +29,7 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
   const Timestamp previous_clock = partition_.state.get_clock();
   if (auto applied = partition_.state.apply_entry(entry, feed_index_); !applied) {
     return partition_.keeper.node.runtime.terminate_process(
-        make_error(ErrorCode::kDataLoss, "partition={} cannot apply the entry at index={}: {}", partition_.id,
+        make_error(ErrorCode::kUnavailable, "partition={} cannot apply the entry at index={}: {}", partition_.id,
                    entry.index, applied.error().message));
   }
   if (leadership_) leadership_->load_meter.count_commit(partition_.keeper.node.clock.get_time() - entry.clock);

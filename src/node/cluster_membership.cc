@@ -9,7 +9,8 @@ namespace {
 
 Result<void> check_cluster_id(const std::string& directory, ClusterId stored, const NodeIdentity& identity) {
   if (!identity.cluster || identity.cluster == stored) return {};
-  return make_error(ErrorCode::kInvalidArgument,
+  // An empty etcd is no permanent refusal: a node that is restarted joins the recovery.
+  return make_error(stored ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
                     "data directory {:?} belongs to cluster {:016x}, but etcd holds {}; check the etcd endpoints and "
                     "key prefix, or rebuild a lost etcd with `storylog recover` (`storylog local recover`)",
                     directory, identity.cluster, stored ? fmt::format("cluster {:016x}", stored) : "no cluster");

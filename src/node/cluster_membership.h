@@ -11,8 +11,8 @@
 
 namespace storylog {
 
-// `stored` has no pending recovery, and a zero id if etcd is empty. Returns kInvalidArgument if etcd is not the
-// directory's, and kDataLoss if a recovery has finished without the directory.
+// `stored` has no pending recovery, and a zero id if etcd is empty, which is kUnavailable. Returns kInvalidArgument if
+// etcd is not the directory's, and kDataLoss if a recovery has finished without the directory.
 Result<void> join_cluster(FileSystem& file_system, const std::string& directory, const ClusterRecord& stored,
                           NodeIdentity& identity);
 

@@ -188,10 +188,12 @@ void Node::check_previous_registration() {
     const Error conflict = make_error(ErrorCode::kInvalidArgument, "node.name={:?} is in use by the {} at {}",
                                       self_.name, get_role_name(previous.role), previous.address);
     if (previous.role != self_.role) return runtime_.terminate_process(conflict);
-    if (previous.address == self_.address) return start_clock();
+    // A clone advertises the original's address too, but cannot listen on it. After a restart, this process answers.
+    if (previous.address == options_.listen_address) return start_clock();
     client_.call(previous.address, GetTimeRequest{}, kProbeTimeout,
-                 startup_scope_.bind([this, previous, conflict](const Result<GetTimeReply>& reply) {
-                   const bool is_running = reply && reply->incarnation == previous.incarnation;
+                 startup_scope_.bind([this, conflict](const Result<GetTimeReply>& reply) {
+                   const bool is_running =
+                       reply && reply->cluster == identity_.cluster && reply->node_name == self_.name;
                    is_running ? runtime_.terminate_process(conflict) : start_clock();
                  }));
   });
@@ -225,16 +227,25 @@ void Node::start_clock() {
 // The conditions make a concurrent removal, which changes both keys, win.
 void Node::register_node() {
   check_admission(&Node::register_node, [this](const StoredRecord<NodeRecord>& stored, Revision state_revision) {
-    if (stored.record && stored.record->incarnation == self_.incarnation) return start_role();
+    if (stored.record && stored.record->incarnation == self_.incarnation) return finish_registration(stored.revision);
     const std::string key = make_node_key(self_.name);
     metadata_.commit_transaction(
         {.conditions = {{key, stored.revision}, {make_node_state_key(self_.name), state_revision}},
          .writes = {{key, serialize_versioned(self_)}}},
         startup_scope_.bind([this](const Result<std::optional<Revision>>& revision) {
           if (!revision) return retry_step(&Node::register_node, {ErrorCode::kUnavailable, revision.error().message});
-          *revision ? start_role() : register_node();
+          *revision ? finish_registration(**revision) : register_node();
         }));
   });
+}
+
+void Node::finish_registration(Revision revision) {
+  is_registered_ = true;
+  if (restart_node_) {
+    registration_monitor_.emplace(runtime_, metadata_, self_, revision,
+                                  std::bind_front(&Node::handle_replacement, this));
+  }
+  start_role();
 }
 
 // A recovery has no cluster time, so the first coordinator ends the range that it has added.
@@ -253,7 +264,6 @@ void Node::load_unknown_ranges() {
 }
 
 void Node::start_role() {
-  is_registered_ = true;
   if (!clock_) return start_clock();
   if (self_.role == NodeRole::kCoordinator && !unknown_ranges_) return load_unknown_ranges();
   time_recorder_.emplace(runtime_, *clock_, options_.data_directory);
@@ -278,6 +288,18 @@ void Node::start_role() {
   context_->health->add_check(std::bind_front(&LocalMirror::report_problems, &*local_mirror_));
   role_ = create_role(*context_, options_, archive_);
   if (on_started_) runtime_.post_task(startup_scope_.bind(on_started_));
+}
+
+// Of two processes that advertise one address, start-up admits only the one that answers there.
+void Node::handle_replacement(const NodeRecord& replacement) {
+  if (replacement.address != self_.address) {
+    return runtime_.terminate_process(make_error(ErrorCode::kInvalidArgument,
+                                                 "node.name={:?} was taken over by the {} at {}", self_.name,
+                                                 get_role_name(replacement.role), replacement.address));
+  }
+  STORYLOG_LOG(kWarning, "restarting, because another process has registered with node.name={:?} and address={}",
+               self_.name, self_.address);
+  restart_node_();
 }
 
 void Node::handle_guard_violation(const Error& error) {

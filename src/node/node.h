@@ -10,6 +10,7 @@
 #include "node/data_directory.h"
 #include "node/health_service.h"
 #include "node/node_options.h"
+#include "node/registration_monitor.h"
 #include "node/rollback_detector.h"
 #include "recovery/recovery_driver.h"
 #include "recovery/report_sender.h"
@@ -38,7 +39,8 @@ class Node {
 
   // Makes the node refuse metadata that is empty, rolled back or another cluster's: during start-up by ending the
   // process, and later by treating it as unavailable. `store` is the node's store. Call it before the event loop runs.
-  // If a recovery has begun there, a running node calls `restart_node`, which must replace it by a new one.
+  // If a recovery has begun there, or a clone has registered with the node's address, a running node calls
+  // `restart_node`, which must replace it by a new one.
   void guard_metadata(GuardedStore& store, Task restart_node) {
     guarded_store_ = &store;
     restart_node_ = std::move(restart_node);
@@ -65,6 +67,7 @@ class Node {
   void check_previous_registration();
   void start_clock();
   void register_node();
+  void finish_registration(Revision revision);
   void load_unknown_ranges();
   void start_role();
 
@@ -72,6 +75,7 @@ class Node {
   // Repeats `step` if the metadata store fails.
   void check_admission(void (Node::*step)(),
                        std::function<void(const StoredRecord<NodeRecord>&, Revision)> on_admitted);
+  void handle_replacement(const NodeRecord& replacement);
   void handle_guard_violation(const Error& error);
   void check_for_recovery();
   void retry_step(void (Node::*step)(), const Error& error);
@@ -94,6 +98,7 @@ class Node {
   MonotonicTime next_violation_log_time_;
   NodeRecord self_;
   bool is_registered_ = false;
+  std::optional<RegistrationMonitor> registration_monitor_;
   std::optional<std::vector<TimeRange>> unknown_ranges_;
   std::unique_ptr<Timer> retry_timer_;
   RpcServer server_;

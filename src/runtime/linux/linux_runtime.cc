@@ -92,7 +92,10 @@ uint64_t LinuxRuntime::get_socket_send_count() const { return state_->loop.get_s
 
 void LinuxRuntime::terminate_process(const Error& error) {
   write_log(LogLevel::kError, fmt::format("terminating: {}", error));
-  std::_Exit(EXIT_FAILURE);
+  // A restart would meet the same configuration or data. The systemd unit does not restart a node after this status.
+  constexpr int kPermanentFailureStatus = 2;
+  const bool is_permanent = error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kDataLoss;
+  std::_Exit(is_permanent ? kPermanentFailureStatus : EXIT_FAILURE);
 }
 
 }  // namespace storylog
