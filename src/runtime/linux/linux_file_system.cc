@@ -1,7 +1,10 @@
 #include "runtime/linux/linux_file_system.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -22,6 +25,8 @@ namespace {
 // Data is private to the user, whatever the umask.
 constexpr mode_t kFilePermissions = 0600;
 constexpr mode_t kDirectoryPermissions = 0700;
+
+constexpr size_t kSectorBytes = 512;
 
 std::span<iovec> skip_bytes(std::span<iovec> buffers, size_t size_bytes) {
   while (!buffers.empty() && size_bytes >= buffers.front().iov_len) {
@@ -51,14 +56,31 @@ bool request_short_time_slice() {
   return ::syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
 }
 
+// Returns whether the file system has yet to allocate the block at `offset`, so that the disk cannot hold its content.
+bool is_allocation_delayed(const FileDescriptor& descriptor, uint64_t offset) {
+  alignas(fiemap) std::array<char, sizeof(fiemap) + sizeof(fiemap_extent)> buffer{};
+  auto* const map = reinterpret_cast<fiemap*>(buffer.data());
+  map->fm_start = offset;
+  map->fm_length = 1;
+  map->fm_extent_count = 1;
+  return ::ioctl(descriptor.get(), FS_IOC_FIEMAP, map) == 0 &&
+         (map->fm_extents[0].fe_flags & FIEMAP_EXTENT_DELALLOC) != 0;
+}
+
 class LinuxFile final : public File {
  public:
   LinuxFile(FileDescriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
   Result<void> read(uint64_t offset, std::span<char> output) override {
     while (!output.empty()) {
-      const ssize_t size_bytes = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), output.data(), output.size(), offset));
-      if (size_bytes < 0) return make_errno_error("read", path_);
+      ssize_t size_bytes = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), output.data(), output.size(), offset));
+      if (size_bytes < 0) {
+        const Error error = make_errno_error("read", path_);
+        if (errno != EIO || !is_allocation_delayed(descriptor_, offset)) return error;
+        // ext4 fails every read of a block whose first write failed, until it is remounted and has a hole there.
+        size_bytes = std::min<size_t>(output.size(), kSectorBytes - offset % kSectorBytes);
+        std::ranges::fill(output.first(size_bytes), '\0');
+      }
       if (size_bytes == 0) return make_error(ErrorCode::kDataLoss, "{} has no data at offset={}", path_, offset);
       output = output.subspan(size_bytes);
       offset += size_bytes;
