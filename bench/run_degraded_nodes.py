@@ -81,7 +81,7 @@ def run_case(case: Case, bench_arguments: list[str]) -> dict[str, int]:
     ):
         network.attach_cluster(cluster)
         cluster.wait_until_healthy()
-        time.sleep(6)  # The restarted keepers lead again after replication.leader_return_delay.
+        time.sleep(6)  # The restarted keepers lead again after 5 s.
         initial_epoch_count = count_epochs(cluster)
         command = [*BENCH_COMMAND, "--json", f"--endpoint={cluster.endpoint}", "--chronicle=bench"]
         command += [f"--duration={case.duration_seconds}s", *bench_arguments, *case.bench_arguments]

@@ -19,8 +19,8 @@ struct KeeperOptions {
   uint64_t id_filter_bytes = 512 * kMiB;
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t append_queue_bytes = 64 * kMiB;
-  uint64_t commit_backlog_bytes = 4 * kMiB;  // Of a partition's uncommitted log. Appends are queued above it.
-  uint64_t min_commit_backlog_bytes = 512 * kKiB;
+  uint64_t commit_backlog_bytes = 4 * kMiB;        // Of a partition's uncommitted log. Appends are queued above it.
+  uint64_t min_commit_backlog_bytes = 512 * kKiB;  // More raises throughput, and low-rate stories' latency.
   Duration max_queue_delay = 400ms;  // Writers slow down by themselves at 100 ms, which is cheaper than shedding.
   uint64_t dictionary_bytes = 16 * kKiB;
   Duration dictionary_lifetime = kDictionaryLifetime;
@@ -30,15 +30,8 @@ struct KeeperOptions {
 
   std::vector<Setting> list_settings() {
     std::vector<Setting> settings = {
-        {"keeper.min_commit_backlog_bytes", &min_commit_backlog_bytes,
-         "Lowest limit of a saturated keeper's uncommitted log; more raises throughput and low-rate stories' latency",
-         "8KiB..1GiB"},
-        {"keeper.max_queue_delay", &max_queue_delay, "Queueing delay above which a story's appends are rejected",
-         "1ms..1m"},
         {"keeper.snapshot_interval", &snapshot_interval, "Time between snapshots of a partition with little traffic",
          "100ms..1d"},
-        {"keeper.snapshot_interval_bytes", &snapshot_interval_bytes, "Log size between snapshots of a busy partition",
-         "16KiB..1TiB"},
     };
     for (const Setting& setting : replication.list_settings()) settings.push_back(setting);
     return settings;

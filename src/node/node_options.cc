@@ -17,7 +17,7 @@ std::vector<Setting> NodeOptions::list_settings() {
        "Free space below which a node refuses new data; a merger archives early below four times as much", "0..1TiB"},
   };
   for (const std::vector<Setting>& group :
-       {clock.list_settings(), keeper.list_settings(), merger.list_settings(), coordinator.list_settings()}) {
+       {keeper.list_settings(), merger.list_settings(), coordinator.list_settings()}) {
     settings.insert(settings.end(), group.begin(), group.end());
   }
   return settings;

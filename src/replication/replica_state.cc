@@ -12,7 +12,8 @@ namespace storylog {
 ReplicationContext::ReplicationContext(NodeContext node_context, const ReplicationOptions& replication_options)
     : node(std::move(node_context)),
       options(replication_options),
-      wal(node.runtime, node.data_directory + "/wal", node.cluster, node.self.incarnation, options.wal_file_bytes),
+      wal(node.runtime, node.data_directory + "/wal", node.cluster, node.self.incarnation, options.wal_file_bytes,
+          options.max_wal_file_age),
       cache(options.cache_bytes),
       readers(node.runtime.create_worker_pool("wal-read", 2)),
       control_rpc(node.runtime),

@@ -54,7 +54,7 @@ struct AcceptClockJumpReply {
   STORYLOG_FIELDS((1, offset))
 };
 
-// Makes the cluster follow its references' wall clocks after a jump beyond `clock.max_reference_offset`.
+// Makes the cluster follow its references' wall clocks after a jump beyond ClockOptions::max_reference_offset.
 // Only a coordinator accepts it.
 struct AcceptClockJumpRequest {
   static constexpr MethodId kMethod = 2;

@@ -69,6 +69,8 @@ void set_derived_options(ServerOptions& options) {
   options.node.merger.disk_reserve_bytes = keeper.disk_reserve_bytes;
   keeper.replication.follower_timeout =
       std::max(keeper.replication.follower_timeout, 10 * keeper.replication.failover_timeout);
+  // Only a snapshot frees a WAL file, so shorter files would not be erased sooner.
+  keeper.replication.max_wal_file_age = 3 * keeper.snapshot_interval;
   // Appends need the queues and a minimum of index. The entry cache and the id filters are only caches.
   constexpr uint64_t kMinIndexBytes = 64 * kMiB;
   const uint64_t share_bytes = (options.keeper_memory_bytes - keeper.append_queue_bytes - kMinIndexBytes) / 5;

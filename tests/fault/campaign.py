@@ -31,7 +31,6 @@ SETTING_CHOICES = {
     "keeper.memory_bytes": ["160MiB", "2688MiB"],
     "keeper.snapshot_interval": ["500ms", "10s"],
     "balancer.replace_after": ["3s", "45s"],
-    "replication.leader_return_delay": ["1s", "5s"],
 }
 
 

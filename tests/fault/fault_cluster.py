@@ -26,7 +26,6 @@ FAST_SETTINGS = {
     "tiers.archive_grace": f"{ARCHIVE_UNSYNCED_SECONDS + 1}s",
     "tiers.collect_interval": "2s",
     "keeper.snapshot_interval": "1s",
-    "replication.wal_file_bytes": "4MiB",
 }
 
 

@@ -9,7 +9,6 @@ FAST_MAINTENANCE = {
     "tiers.collect_interval": "1s",
     "tiers.scrub_interval": "1s",
     "keeper.snapshot_interval": "500ms",
-    "replication.wal_file_bytes": "256KiB",
     "keeper.memory_bytes": "131112KiB",  # Leaves 16 KiB for recent log entries.
 }
 LOAD = ["--rate=300", "--writers=10", "--readers=3", "--replayers=2", "--stories=3", "--threads=2", "--ids=mixed"]

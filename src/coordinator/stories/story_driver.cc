@@ -36,7 +36,8 @@ StoryRecord StoryDriver::make_story_record(const std::string& path, const StoryS
   }
   LoadModel& model = context_.cluster.get_load_model();
   const uint64_t expected_rate = std::max<uint64_t>(settings.expected_events_per_second.value_or(0), 1);
-  const uint64_t required_count = (expected_rate - 1) / std::max<uint64_t>(options.expected_rate_per_shard, 1) + 1;
+  constexpr uint64_t kExpectedRatePerShard = 20'000;
+  const uint64_t required_count = (expected_rate - 1) / kExpectedRatePerShard + 1;
   record.target_shard_count =
       std::min<uint64_t>({required_count, model.count_partitions_with_table_space(), kMaxShardCount});
   record.min_shard_count = record.target_shard_count;

@@ -32,13 +32,14 @@ Result<RecoveredFile> open_and_scan(FileSystem& file_system, WalFile& wal_file, 
 }  // namespace
 
 Wal::Wal(Runtime& runtime, std::string directory, ClusterId cluster, IncarnationId incarnation,
-         uint64_t file_size_bytes)
+         uint64_t file_size_bytes, Duration max_file_age)
     : runtime_(runtime),
       file_system_(runtime.get_file_system()),
       directory_(std::move(directory)),
       cluster_(cluster),
       incarnation_(incarnation),
       file_size_bytes_(file_size_bytes),
+      max_file_age_(max_file_age),
       files_(runtime, directory_),
       progress_(runtime, directory_ + "_progress", cluster),
       retry_timer_(runtime.create_timer()),
@@ -114,7 +115,10 @@ void Wal::start_next_file() {
 // Each write starts only after the file's previous one is synced.
 void Wal::start_file_write() {
   queued_batch_.writes.push_back({current_file_, current_file_->size_bytes});
-  if (current_file_->size_bytes == 0) return append_bytes(SharedBytes(encode_wal_file_header()));
+  if (current_file_->size_bytes == 0) {
+    file_end_time_ = runtime_.get_monotonic_time() + max_file_age_;
+    return append_bytes(SharedBytes(encode_wal_file_header()));
+  }
   append_header(
       {.index = incarnation_.value, .payload_checksum = compute_hash64(""), .type = WalRecordType::kSyncMark});
 }
@@ -138,6 +142,14 @@ void Wal::verify_files(Callback<void> callback) {
   wait_for_sync([this, sizes = files_.get_file_sizes(), callback = std::move(callback)] {
     files_.verify_file_sizes(sizes, callback);
   });
+}
+
+void Wal::collect_unreferenced_files() {
+  if (runtime_.get_monotonic_time() >= file_end_time_ && get_sync_delay() < max_file_age_) {
+    start_next_file();
+    schedule_batch();
+  }
+  files_.collect_unreferenced_files();
 }
 
 void Wal::schedule_batch() {

@@ -29,7 +29,9 @@ class Wal {
  public:
   using RecordHandler = std::function<void(const WalRecord&, WalLocation)>;
 
-  Wal(Runtime& runtime, std::string directory, ClusterId cluster, IncarnationId incarnation, uint64_t file_size_bytes);
+  // A file ends at `file_size_bytes`, or after `max_file_age`.
+  Wal(Runtime& runtime, std::string directory, ClusterId cluster, IncarnationId incarnation, uint64_t file_size_bytes,
+      Duration max_file_age);
 
   // Syncs the existing files and reports their intact records in order, then calls `on_recovered`. No other method
   // may be called before that.
@@ -55,8 +57,9 @@ class Wal {
   Duration get_peak_sync_duration() const { return std::max(peak_sync_durations_[0], peak_sync_durations_[1]); }
   uint64_t get_size_bytes() const { return files_.get_size_bytes(); }
 
-  // Recycles or deletes the files that no location refers to, except the one being written.
-  void collect_unreferenced_files() { files_.collect_unreferenced_files(); }
+  // Recycles or deletes the files that no location refers to, except the one being written, which it ends if that is
+  // too old. Periodic calls therefore erase every unreferenced record, even if nothing is appended.
+  void collect_unreferenced_files();
 
  private:
   struct FileWrite {
@@ -92,12 +95,14 @@ class Wal {
   const ClusterId cluster_;
   const IncarnationId incarnation_;
   const uint64_t file_size_bytes_;
+  const Duration max_file_age_;
   WalFilePool files_;
   WalProgress progress_;
   std::vector<std::shared_ptr<WalFile>> recovering_files_;
   std::map<IncarnationId, std::pair<uint64_t, uint64_t>> corruption_ends_;  // File number and offset, by writer.
   std::shared_ptr<WalFile> current_file_;
-  uint64_t file_sync_count_ = 0;  // Of the file that was written last.
+  MonotonicTime file_end_time_ = MonotonicTime::max();  // The maximum while the current file is empty.
+  uint64_t file_sync_count_ = 0;                        // Of the file that was written last.
   Batch queued_batch_;
   Batch active_batch_;  // Read by the writer thread while a job is submitted.
   bool is_batch_scheduled_ = false;

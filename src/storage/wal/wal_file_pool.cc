@@ -23,6 +23,14 @@ Result<void> write_zeros(FileSystem& file_system, WalFile& wal_file, uint64_t si
   return wal_file.file->write_paced(wal_file.size_bytes, std::string(size_bytes, '\0'));
 }
 
+Result<void> erase_previous_records(const WalFile& wal_file) {
+  for (uint64_t offset = wal_file.size_bytes; offset < wal_file.previous_size_bytes; offset += kExtensionBytes) {
+    const std::string zeros(std::min(kExtensionBytes, wal_file.previous_size_bytes - offset), '\0');
+    if (auto written = wal_file.file->write_paced(offset, zeros); !written) return written;
+  }
+  return {};
+}
+
 }  // namespace
 
 WalFilePool::WalFilePool(Runtime& runtime, std::string directory)
@@ -42,6 +50,7 @@ Result<std::vector<std::shared_ptr<WalFile>>> WalFilePool::list_existing_files()
     if (error != std::errc() || std::string_view(suffix, name.end()) != kFileSuffix) continue;
     last_file_number_ = std::max(last_file_number_, file_number);
     files_.push_back(std::make_shared<WalFile>(WalFile{file_number, fmt::format("{}/{}", directory_, name)}));
+    files_.back()->is_recovered = true;
   }
   return files_;
 }
@@ -60,8 +69,13 @@ void WalFilePool::collect_unreferenced_files() {
   const MonotonicTime now = runtime_.get_monotonic_time();
   for (std::shared_ptr<WalFile>& file : files_) {
     // A read in progress refers to the open file only.
-    if (file.use_count() == 1 && file->file.use_count() == 1)
+    if (file.use_count() != 1 || file->file.use_count() != 1) continue;
+    // A recovered file has bytes of unknown age, and possibly blocks that a failed sync has left unusable.
+    if (file->is_recovered) {
+      delete_file(std::exchange(file, nullptr));
+    } else {
       spare_files_.push_back({std::exchange(file, nullptr), now + kSpareLifetime});
+    }
   }
   std::erase(files_, nullptr);
   if (!spare_files_.empty() && !recycled_file_ && !is_renaming_) {
@@ -98,18 +112,24 @@ void WalFilePool::recycle_file(std::shared_ptr<WalFile> spare) {
   STORYLOG_COVER("wal.file_recycled");
   is_renaming_ = true;
   recycled_file_ = allocate_file_name();
-  recycled_file_->file = std::move(spare->file);
   recycled_file_->is_recycled = true;
+  recycled_file_->previous_size_bytes = spare->size_bytes;
   worker_->compute_result(
-      [this, source_path = spare->path, target_path = recycled_file_->path] {
-        const Result<void> renamed = file_system_.rename_file(source_path, target_path);
-        return renamed ? file_system_.sync_directory(directory_) : renamed;
+      [this, spare, target_path = recycled_file_->path] {
+        if (auto erased = erase_previous_records(*spare); !erased) return erased;
+        if (auto renamed = file_system_.rename_file(spare->path, target_path); !renamed) return renamed;
+        spare->path = target_path;
+        return file_system_.sync_directory(directory_);
       },
-      [this](const Result<void>& renamed) {
+      [this, spare](const Result<void>& renamed) {
         is_renaming_ = false;
-        if (renamed) return;
+        if (renamed) {
+          recycled_file_->file = std::move(spare->file);
+          return;
+        }
         STORYLOG_LOG(kWarning, "cannot recycle a WAL file: {}", renamed.error());
         recycled_file_.reset();
+        delete_file(spare);
       });
 }
 

@@ -13,13 +13,18 @@ namespace storylog {
 struct WalFile {
   uint64_t number = 0;
   std::string path;
-  uint64_t size_bytes = 0;     // Of its records, including those that are not written yet.
-  std::shared_ptr<File> file;  // Set by the writer thread. The event loop may use it once a record is synced.
-  bool is_recycled = false;    // It exists already, with a durable name.
+  uint64_t size_bytes = 0;           // Of its records, including those that are not written yet.
+  std::shared_ptr<File> file;        // Set by the writer thread. The event loop may use it once a record is synced.
+  bool is_recycled = false;          // It exists already, with a durable name.
+  bool is_recovered = false;         // An earlier process wrote it.
+  uint64_t previous_size_bytes = 0;  // Of the records of its previous use. Only zeros follow them.
 };
 
 // Names, recycles and deletes the files of a WAL. Overwriting a recycled file changes no file system metadata, so
 // its syncs do not wait for the file system's journal.
+//
+// Invariant: a file holds only records of its current use and of the previous one, which bounds the time for which
+// deleted events stay on the disk.
 class WalFilePool {
  public:
   WalFilePool(Runtime& runtime, std::string directory);

@@ -26,6 +26,7 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, replication.catch_up_bytes_per_second, {kMiB});
   vary_setting(random, options.keeper.append_queue_bytes, {64 * kKiB});
   vary_setting(random, options.keeper.snapshot_interval, {200ms, 2s});
+  replication.max_wal_file_age = options.keeper.snapshot_interval * 3;
   options.keeper.dictionary_bytes = 64;
   options.keeper.dictionary_lifetime = options.keeper.snapshot_interval * 5;
   vary_setting(random, options.keeper.snapshot_interval_bytes, {16 * kKiB});

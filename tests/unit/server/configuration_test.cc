@@ -57,7 +57,7 @@ TEST(ServerOptionsTest, KeysAreUniqueAndEveryListedDefaultIsAccepted) {
 
 TEST(ServerOptionsTest, RejectsValuesOutsideTheirRange) {
   for (const std::string assignment :
-       {"replication.leader_return_delay=0s", "keeper.memory_bytes=127MiB", "merger.thread_count=65",
+       {"keeper.snapshot_interval=0s", "keeper.memory_bytes=127MiB", "merger.thread_count=65",
         "stories.acceptance_window=61m", "balancer.max_utilization=-1", "replication.failover_timeout=50ms"}) {
     const Result<ServerOptions> options = load_server_options(std::nullopt, {assignment});
     ASSERT_FALSE(options) << assignment;

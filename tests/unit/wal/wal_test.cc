@@ -65,7 +65,7 @@ class WalTest : public testing::Test {
  protected:
   void start_process() {
     process_ = &machine_.start_process();
-    wal_ = &process_->emplace<Wal>(*process_, "/data/wal", kCluster, IncarnationId{++start_count_}, file_bytes_);
+    wal_ = &process_->emplace<Wal>(*process_, "/data/wal", kCluster, IncarnationId{++start_count_}, file_bytes_, 30s);
     locations_.clear();
     bool is_recovered = false;
     wal_->recover_records(
@@ -74,8 +74,8 @@ class WalTest : public testing::Test {
     ASSERT_TRUE(simulator_.run_until([&] { return is_recovered; }));
   }
 
-  void append_record() {
-    const std::string payload(1000, 'x');
+  void append_record(char payload_byte = 'x') {
+    const std::string payload(1000, payload_byte);
     const LogIndex index = ++last_index_;
     locations_[index] = wal_->append_record(make_record(index, payload), SharedBytes(payload));
     wal_->wait_for_sync([this, index] { synced_indexes_.push_back(index); });
@@ -207,6 +207,36 @@ TEST_F(WalTest, WritesTheNextFileInAdvanceIfNoneCanBeRecycled) {
   start_process();
   EXPECT_EQ(locations_.size(), 100);
   EXPECT_FALSE(wal_->has_corruption_after({1}, {}));
+}
+
+TEST_F(WalTest, ErasesUnreferencedRecordsAtAnyAppendRate) {
+  const auto has_deleted_payload = [&] {
+    return std::ranges::any_of(machine_.get_disk().take_snapshot().files, [](const auto& file) {
+      return file.second.find(std::string(16, 'd')) != std::string::npos;
+    });
+  };
+  const auto run_seconds = [&](int second_count, double append_probability, char payload_byte) {
+    for (int step = 0; step < 10 * second_count; ++step) {
+      if (simulator_.get_random().draw_bool(append_probability)) append_record(payload_byte);
+      simulator_.run_for(100ms);
+      locations_.clear();
+      wal_->collect_unreferenced_files();
+    }
+  };
+  file_bytes_ = 40'000;
+  start_process();
+  for (const bool restarts : {false, true}) {
+    for (const double append_probability : {0.0, 0.02, 1.0}) {
+      run_seconds(20, 1, 'd');
+      ASSERT_TRUE(has_deleted_payload());
+      if (restarts) {
+        machine_.cut_power();
+        start_process();
+      }
+      run_seconds(3 * 30 + 2 * 15, append_probability, 'x');
+      EXPECT_FALSE(has_deleted_payload()) << restarts << " " << append_probability;
+    }
+  }
 }
 
 TEST_F(WalTest, LocatesCorruptionAtTheEndOfAFullFile) {
