@@ -41,6 +41,12 @@ without an error, and read all 57,000 bytes. After `POSIX_FADV_DONTNEED` it read
 then reads. Writing the tail again was rejected: it needs space on a copy-on-write file system, and relies on how each
 file system treats blocks whose first write failed. The cost is that a restart reads the WAL from the disk, as after a reboot.
 
+The eviction had a cost that this first test missed. When whole blocks of an extending write fail, ext4 keeps them as delayed
+allocations, and every read of them returns `EIO` until a remount, also with `O_DIRECT`. The keeper exited at each start. Treating
+every unreadable block as zeros was rejected, because a transient read error would then discard an intact log. Truncating the
+file before the exit was rejected, because a killed process does not do it. A read now returns zeros only where `FIEMAP` shows
+that the block was never allocated, and recovered files are deleted instead of recycled.
+
 | Other file | After a failed fsync |
 |---|---|
 | A merger's segment file | The part was refused, but the temporary file stayed and could be continued. It is now removed, and start-up syncs the directory |
