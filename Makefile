@@ -84,7 +84,9 @@ test-python: fault-tools
 test-extras: build tools build/oldest-extras/bin/pytest
 	"$(TOOLS_DIRECTORY)/bin/pytest" $(EXPORT_TESTS) $(patsubst %,tests/integration/python/test_%.py,labelled_payloads mcp_server)
 	build/oldest-extras/bin/pytest $(EXPORT_TESTS) tests/integration/python/test_termination.py
-test-extras: EXPORT_TESTS := tests/integration/python/test_export.py tests/integration/test_archive_replay.py::test_exports_to_parquet
+test-extras: EXPORT_TESTS := tests/integration/python/test_export.py tests/integration/test_archive_replay.py::test_exports_to_parquet \
+  tests/integration/test_backups.py::test_parquet_backup_continues_after_a_restore \
+  tests/integration/python/test_queries.py::test_a_backup_advances_past_a_lost_range
 
 # The oldest pyarrow that pyproject.toml allows, and PyTorch for its DataLoader.
 build/oldest-extras/bin/pytest:

@@ -56,7 +56,8 @@ def steer_search(story: storylog.Story, agent_name: str) -> None:
             continue
         run_index = CLAIM_IDS.index(candidate.operation_id)
         run_id = f"run-{run_index}"
-        view = story.replay(latest=True, kinds=["checkpoint", "evaluation"])
+        # After a restore from a backup, the search repeats the steps whose events are lost.
+        view = story.replay(latest=True, kinds=["checkpoint", "evaluation"], skip_lost=True)
         if candidate.payload:  # The run of an expired claim continues with its own configuration.
             learning_rate = json.loads(candidate.payload)["learning_rate"]
         else:

@@ -54,7 +54,7 @@ This is the load of 1,000 nodes with tokens and 20,000 active stories.
 |---|---|---|
 | Catalog writes | 44, with 700 records | [Simulated](../docs/internals/simulation.md#large-clusters); the busier of two minutes |
 | Catalog reads | 23-39 | Simulated |
-| [Rollback detection](../docs/operator/operations.md#recovering-etcd) | 55 | Calculated from its intervals |
+| [Rollback detection](../docs/operator/runbook.md#recover-etcd) | 55 | Calculated from its intervals |
 | Checks of watches | 190 | Calculated from their intervals |
 
 Three real members, each limited to two cores of a busy 32-core machine, received that load for three minutes:

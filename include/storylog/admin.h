@@ -28,7 +28,7 @@ class Admin {
   // Afterwards reads are kExpired, and appends and further deletions are kNotFound.
   Result<void> delete_story(std::string path) const;
   // Gives up the story's segments that have no readable copy, and lets it store new claims again, although a claim in
-  // a lost range can then be won a second time.
+  // a lost range can then be won a second time. `path` may also be a chronicle, or "*" for the whole cluster.
   Result<void> accept_story_loss(std::string path) const;
   // Deletes the chronicle's stories, and returns their number. The timeout applies to each story.
   Result<uint64_t> delete_chronicle(const std::string& chronicle) const;
@@ -55,7 +55,9 @@ class Admin {
   // Lets a removed node join again when it is started.
   Result<void> readmit_node(std::string name) const;
   // Lets a partition that has lost data go on without it. Its stories get a range that reads as kDataLoss.
-  Result<void> reopen_partition(uint64_t partition) const;
+  // Returns an empty list once they accept appends. If that first needs the reopening of other partitions, returns
+  // those.
+  Result<std::vector<uint64_t>> reopen_partition(uint64_t partition) const;
 
   // Unlike the other calls, each call has an effect of its own: it creates another token.
   Result<CreatedToken> create_token(std::string name, std::vector<Grant> grants) const;

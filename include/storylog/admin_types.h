@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "storylog/result.h"
 #include "storylog/timestamp.h"
 
 namespace storylog {
@@ -48,6 +49,7 @@ struct StoryDescription {
   // The retained events, and their size without compression or replicas. Absent if a node did not answer.
   std::optional<uint64_t> event_count;
   std::optional<uint64_t> stored_bytes;
+  std::optional<std::vector<LostRange>> lost_ranges;  // Since `retained_from`. Absent if the story cannot be read.
 };
 
 struct ChronicleSummary {

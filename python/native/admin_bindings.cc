@@ -13,6 +13,7 @@ namespace {
 using serialization::kIsInstance;
 
 // The class in storylog.admin that has the fields of a struct, in the same order.
+const char* get_class_name(const LostRange& /*value*/) { return "LostRange"; }
 const char* get_class_name(const StorySummary& /*value*/) { return "StorySummary"; }
 const char* get_class_name(const ShardLocation& /*value*/) { return "ShardLocation"; }
 const char* get_class_name(const StoryDescription& /*value*/) { return "StoryDescription"; }

@@ -11,6 +11,7 @@ from . import _native
 from ._arguments import Duration, convert_duration, convert_optional_duration
 from ._connection import Connection
 from .errors import InvalidArgumentError
+from .results import LostRange
 
 _Item = TypeVar("_Item")
 
@@ -51,6 +52,7 @@ class StoryDescription:
     archived_through: int | None
     event_count: int | None
     stored_bytes: int | None
+    lost_ranges: list[LostRange] | None
 
 
 @dataclass(frozen=True)
@@ -215,12 +217,15 @@ class Admin:
         return _collect_pages(self._admin.list_chronicles)
 
     def accept_story_loss(self, path: str) -> None:
-        """Give up the story's unreadable segments, and allow new claims, although a lost one can then be won again."""
+        """Give up unreadable segments, and allow claims that may repeat lost ones, in a story, a chronicle or "*"."""
         self._admin.accept_story_loss(path)
 
-    def reopen_partition(self, partition: int) -> None:
-        """Let a partition that has lost data go on without it. Its stories get a range that reads as DATA_LOSS."""
-        self._admin.reopen_partition(partition)
+    def reopen_partition(self, partition: int) -> list[int]:
+        """Let a partition that has lost data go on without it. Its stories get a range that reads as DATA_LOSS.
+
+        Return an empty list once they accept appends, or else the other partitions that must be reopened first.
+        """
+        return self._admin.reopen_partition(partition)
 
     def get_status(self, *, wait: Duration = 0) -> ClusterStatus:
         """Return the first healthy status, or the last status once `wait` has passed."""

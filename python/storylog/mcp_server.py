@@ -77,13 +77,14 @@ class _Tools:
         return encode_json({"truncated": len(paths) > _MAX_STORY_COUNT, "stories": paths[:_MAX_STORY_COUNT]})
 
     async def get_usage(self, source: str) -> str:
-        """Return the event count and stored bytes of CHRONICLE/STORY, or the usage and quota of CHRONICLE."""
+        """Return the event count, bytes and lost ranges of CHRONICLE/STORY, or the usage and quota of CHRONICLE."""
         admin = self._client.admin()
         with convert_errors():
             if "/" not in source:
                 return encode_json(dataclasses.asdict(await admin.describe_chronicle(source)))
             story = await admin.describe_story(source)
-        return encode_json({"story": source, "event_count": story.event_count, "stored_bytes": story.stored_bytes})
+        usage = {"story": source, "event_count": story.event_count, "stored_bytes": story.stored_bytes}
+        return encode_json(usage | {"lost_ranges": story.lost_ranges} | encode_lost_ranges(story.lost_ranges or []))
 
     async def append(self, story: str, payload: str, kind: str = "", run_id: str = "", operation_id: str = "") -> str:
         """Append one event durably to the story CHRONICLE/STORY, which is created if needed.

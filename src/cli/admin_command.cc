@@ -52,21 +52,24 @@ void write_objects(Output& output, const json::array& objects) {
 void write_object(Output& output, const json::object& object) {
   if (output.is_json()) return output.write_json(object);
   Table table;
-  json::array nested_objects;
+  std::vector<std::pair<std::string, const json::array*>> nested_tables;
   for (const auto& member : object) {
     std::string title(member.key());
     const json::array* elements = member.value().if_array();
     if (elements == nullptr || elements->empty()) {
       table.push_back({title, format_cell(member.value())});
     } else if (elements->front().is_object()) {
-      nested_objects = *elements;
+      nested_tables.emplace_back(title, elements);
     } else {
       for (const json::value& element : *elements) table.push_back({std::exchange(title, ""), format_cell(element)});
     }
   }
   output.write_table(std::move(table));
-  if (!nested_objects.empty()) output.write_line("");
-  write_objects(output, nested_objects);
+  for (const auto& [title, objects] : nested_tables) {
+    output.write_line("");
+    if (nested_tables.size() > 1) output.write_line(title);
+    write_objects(output, *objects);
+  }
 }
 
 }  // namespace storylog::cli

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "client/loss_operations.h"
 #include "schema/keeper_control_messages.h"
 #include "schema/merger_messages.h"
 
@@ -148,9 +149,18 @@ class BulkDeletion {
 }  // namespace
 
 void describe_story(Session& session, const std::string& path, Duration timeout, Callback<StoryDescription> callback) {
-  const auto on_reply = [&session, callback = std::move(callback)](Result<DescribeStoryReply> reply) {
+  const auto on_reply = [&session, path, callback = std::move(callback)](Result<DescribeStoryReply> reply) {
     if (!reply) return callback(reply.error());
-    session.get_scheduler().create_task<StoryDescriber>(session, std::move(*reply), callback).query_merger(0);
+    const auto on_described = [&session, path, callback](const Result<StoryDescription>& description) {
+      // A keeper that has not answered may hold a lost range.
+      if (!description || !description->complete_through) return callback(description);
+      list_lost_ranges(session, path, kWatermarkTimeout, [=](const Result<std::vector<LostRange>>& ranges) {
+        StoryDescription extended = *description;
+        if (ranges) extended.lost_ranges = *ranges;
+        callback(std::move(extended));
+      });
+    };
+    session.get_scheduler().create_task<StoryDescriber>(session, std::move(*reply), on_described).query_merger(0);
   };
   session.call_coordinator(DescribeStoryRequest{path}, timeout, on_reply);
 }

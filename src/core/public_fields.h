@@ -37,7 +37,7 @@ struct FieldTable<ShardLocation> {
 template <>
 struct FieldTable<StoryDescription> {
   STORYLOG_FIELDS((1, summary), (2, shards), (3, retained_from), (4, complete_through), (5, merged_through),
-                  (6, archived_through), (10, event_count), (11, stored_bytes))
+                  (6, archived_through), (10, event_count), (11, stored_bytes), (20, lost_ranges))
 };
 
 template <>

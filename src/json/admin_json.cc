@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "core/units.h"
+#include "json/json_forms.h"
 
 namespace storylog {
 namespace {
@@ -46,6 +47,7 @@ json::object convert_to_json(const StoryDescription& story) {
   object["event_count"] = story.event_count ? json::value(*story.event_count) : json::value();
   object["stored_bytes"] = story.stored_bytes ? json::value(*story.stored_bytes) : json::value();
   object["shards"] = convert_to_json(story.shards);
+  object["lost_ranges"] = story.lost_ranges ? json::value(encode_lost_ranges(*story.lost_ranges)) : json::value();
   return object;
 }
 

@@ -60,6 +60,13 @@ Result<std::optional<NodeIdentity>> read_node_identity(FileSystem& file_system, 
   return std::move(*identity);
 }
 
+Result<void> validate_directory_owner(const std::string& directory, const NodeIdentity& identity,
+                                      const std::string& name, NodeRole role) {
+  if (identity.name == name && identity.role == role) return {};
+  return make_error(ErrorCode::kInvalidArgument, "data directory {:?} belongs to {} {:?}, not to {} {:?}", directory,
+                    get_role_name(identity.role), identity.name, get_role_name(role), name);
+}
+
 Result<void> write_node_identity(FileSystem& file_system, const std::string& directory, const NodeIdentity& identity) {
   const std::string content = prepend_checksum(serialize_versioned(identity));
   const Result<std::string> stored = read_file(file_system, make_identity_path(directory));

@@ -37,6 +37,10 @@ inline std::string make_removal_notice_path(const std::string& directory) { retu
 // Returns nullopt for an uninitialized directory, and kDataLoss for a damaged file.
 Result<std::optional<NodeIdentity>> read_node_identity(FileSystem& file_system, const std::string& directory);
 
+// Returns kInvalidArgument unless `identity`, which is that of `directory`, has this name and role.
+Result<void> validate_directory_owner(const std::string& directory, const NodeIdentity& identity,
+                                      const std::string& name, NodeRole role);
+
 // The identity is durable, in the current version, on success. Needs no disk space if the file is up to date.
 Result<void> write_node_identity(FileSystem& file_system, const std::string& directory, const NodeIdentity& identity);
 

@@ -66,11 +66,7 @@ Result<void> Node::open_data_directory() {
   if (!stored) return stored.error();
   identity_ = stored->value_or(
       NodeIdentity{.name = options_.name, .role = options_.role, .disk = {runtime_.generate_random()}});
-  if (identity_.name != options_.name || identity_.role != options_.role) {
-    return make_error(ErrorCode::kInvalidArgument, "data directory {:?} belongs to {} {:?}, not to {} {:?}", directory,
-                      get_role_name(identity_.role), identity_.name, get_role_name(options_.role), options_.name);
-  }
-  return {};
+  return validate_directory_owner(directory, identity_, options_.name, options_.role);
 }
 
 // A record in the current version excludes the nodes of earlier releases, even those with empty disks.
@@ -174,12 +170,7 @@ Result<void> Node::start_listening() {
            .disk = identity_.disk,
            .boot_id = options_.boot_id,
            .is_single_machine = is_single_machine};
-  if (self_.address.starts_with("0.0.0.0:") || self_.address.starts_with("[::]:")) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "other nodes cannot connect to the wildcard address {}; set node.advertise_address",
-                      self_.address);
-  }
-  return {};
+  return validate_advertised_address(self_.address);
 }
 
 void Node::check_previous_registration() {

@@ -1,5 +1,7 @@
 #include "node/node_options.h"
 
+#include "core/format.h"
+
 namespace storylog {
 
 std::vector<Setting> NodeOptions::list_settings() {
@@ -21,6 +23,12 @@ std::vector<Setting> NodeOptions::list_settings() {
     settings.insert(settings.end(), group.begin(), group.end());
   }
   return settings;
+}
+
+Result<void> validate_advertised_address(const Address& address) {
+  if (!address.starts_with("0.0.0.0:") && !address.starts_with("[::]:")) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "other nodes cannot connect to the wildcard address {}; set node.advertise_address", address);
 }
 
 }  // namespace storylog

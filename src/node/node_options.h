@@ -30,4 +30,7 @@ struct NodeOptions {
   std::vector<Setting> list_settings();
 };
 
+// Returns kInvalidArgument for a wildcard address.
+Result<void> validate_advertised_address(const Address& address);
+
 }  // namespace storylog

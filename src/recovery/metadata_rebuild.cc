@@ -138,6 +138,8 @@ class MetadataRebuild {
       STORYLOG_LOG(kWarning, "node {:?} is removed as lost", node.name);
       const std::string state_key = make_node_state_key(node.name);
       NodeStateRecord state{node.name, NodeState::kLost};
+      // No coordinator may remain to readmit the name. join_cluster still refuses the old data directory.
+      state.is_readmitted = std::ranges::count(input_.lost_nodes.names, node.name) == 0;
       state.removed_disks = image_.find_record<NodeStateRecord>(state_key).value_or(state).removed_disks;
       state.removed_disks.push_back(node.disk);
       image_.put_record(state_key, state);

@@ -91,7 +91,10 @@ Result<void> FrameDecoder::consume_header(std::string_view& input) {
                       "frame has the wrong magic number; the sender does not use the storylog protocol");
   }
   if (header_size_bytes_ < sizeof(FrameHeader)) return {};
-  return validate_header(load_value<FrameHeader>(header_bytes_.data()));
+  const auto header = load_value<FrameHeader>(header_bytes_.data());
+  Result<void> valid = validate_header(header);
+  if (!valid && valid.error().code == ErrorCode::kUnauthenticated) peer_version_ = header.version;
+  return valid;
 }
 
 void FrameDecoder::consume_payload(std::string_view& input, size_t payload_size_bytes) {

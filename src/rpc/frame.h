@@ -15,7 +15,7 @@
 namespace storylog::rpc {
 
 constexpr std::array<char, 4> kFrameMagic = {'S', 'L', 'O', 'G'};
-constexpr uint8_t kProtocolVersion = 3;
+constexpr uint8_t kProtocolVersion = 4;
 
 // The call id of a one-way request, and of an error that concerns the whole connection.
 constexpr uint64_t kNoCallId = 0;
@@ -73,6 +73,9 @@ class FrameDecoder {
   // nullopt. After an error the decoder must not be used again. The alert of a TLS server is kUnauthenticated.
   Result<std::optional<Frame>> decode_frame(std::string_view& input);
 
+  // Returns the protocol version for which decode_frame has refused a header, or else kProtocolVersion.
+  uint8_t get_peer_version() const { return peer_version_; }
+
  private:
   Result<void> consume_header(std::string_view& input);
   void consume_payload(std::string_view& input, size_t payload_size_bytes);
@@ -80,6 +83,7 @@ class FrameDecoder {
   std::array<char, sizeof(FrameHeader)> header_bytes_{};
   size_t header_size_bytes_ = 0;
   std::string payload_;
+  uint8_t peer_version_ = kProtocolVersion;
 };
 
 }  // namespace storylog::rpc

@@ -83,7 +83,9 @@ void ServerConnection::send_frame(const rpc::FrameHeader& header, std::string_vi
 void ServerConnection::reject_stream(const Error& error) {
   const CallbackScope::Observer lifetime = scope_.create_observer();
   STORYLOG_LOG(kDebug, "closing a connection: {}", error.message);
-  send_error(rpc::kNoCallId, error);
+  // A peer decodes only frames of its own version, and learns from this one that no request has run.
+  send_frame({.version = decoder_.get_peer_version(), .type = rpc::FrameType::kError},
+             serialize(rpc::ErrorBody{error.code, error.message}), {});
   if (lifetime.expired()) return;
   close_timer_ = runtime_.create_timer();
   close_timer_->start(kCloseDelay, [this] { close_connection(); });

@@ -133,24 +133,32 @@ struct ChangeNodeRequest {
   STORYLOG_FIELDS((1, name), (2, change))
 };
 
+struct ReopenPartitionReply {
+  bool is_open = false;                       // It has a leader, and its shards are restored.
+  std::vector<uint64_t> blocking_partitions;  // They have lost data too, and no shard is restored until they reopen.
+
+  STORYLOG_FIELDS((1, is_open), (2, blocking_partitions))
+};
+
 // Lets a partition that has lost committed entries start a new epoch without them.
 struct ReopenPartitionRequest {
   static constexpr MethodId kMethod = 118;
-  using Reply = EmptyReply;
+  using Reply = ReopenPartitionReply;
 
   PartitionId partition;
+  bool is_poll = false;  // Reports the progress of an earlier request, and accepts no further loss.
 
-  STORYLOG_FIELDS((1, partition))
+  STORYLOG_FIELDS((1, partition), (2, is_poll))
 };
 
 // Turns a story's segments without a readable copy into lost ranges, and lets it store new claims again, although its
 // lost ranges may have held their ids.
 struct AcceptStoryLossRequest {
   static constexpr MethodId kMethod = 119;
-  static constexpr std::string_view kAllStories = "*";  // As `path`, it includes those that are created later.
+  static constexpr std::string_view kAllStories = "*";
   using Reply = EmptyReply;
 
-  std::string path;
+  std::string path;  // A story, a chronicle or kAllStories. The last two include stories that are created later.
 
   STORYLOG_FIELDS((1, path))
 };

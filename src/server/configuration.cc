@@ -49,18 +49,17 @@ Result<std::string> convert_to_text(const toml::node& node) {
   return format_value(elements);
 }
 
-Result<void> apply_table(std::span<const Setting> settings, const toml::table& table, const std::string& key_prefix,
-                         std::string_view path) {
+// Appends a message to `problems` for each setting that is invalid.
+void apply_table(std::span<const Setting> settings, const toml::table& table, const std::string& key_prefix,
+                 std::string_view path, std::vector<std::string>& problems) {
   for (const auto& [name, node] : table) {
     const std::string key = key_prefix + std::string(name.str());
     if (node.is_table()) {
-      if (auto result = apply_table(settings, *node.as_table(), key + '.', path); !result) return result;
+      apply_table(settings, *node.as_table(), key + '.', path, problems);
     } else if (auto result = assign_setting(settings, key, convert_to_text(node)); !result) {
-      return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path, node.source().begin.line,
-                        result.error().message);
+      problems.push_back(fmt::format("{}:{}: {}", path, node.source().begin.line, result.error().message));
     }
   }
-  return {};
 }
 
 }  // namespace
@@ -76,7 +75,10 @@ Result<void> apply_assignment(std::span<const Setting> settings, std::string_vie
 
 Result<void> apply_toml(std::span<const Setting> settings, std::string_view document, std::string_view path) {
   try {
-    return apply_table(settings, toml::parse(document), "", path);
+    std::vector<std::string> problems;
+    apply_table(settings, toml::parse(document), "", path, problems);
+    if (problems.empty()) return {};
+    return make_error(ErrorCode::kInvalidArgument, "{}", fmt::join(problems, "; "));
   } catch (const toml::parse_error& error) {
     return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path, error.source().begin.line, error.description());
   }

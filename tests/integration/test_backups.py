@@ -277,3 +277,51 @@ def test_gap_in_the_archive_is_a_loss_only_if_it_was_once_archived(start_cluster
     start_backup(cluster, backup)
     run_storylog("archive", "verify", f"--set=archive.directory={backup}", expected_status=1)
     assert replay_archive(backup, "c/s", expected_status=1).records[-1]["error"] == "DATA_LOSS"
+
+
+def test_accepting_a_chronicles_loss_covers_its_old_and_future_stories_only(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        for chronicle in ("c", "c2"):
+            wait_until_chronicle_archived(cluster, chronicle, append_events(client, f"{chronicle}/old")[-1][0] + 1)
+        assert wait_until(lambda: client.admin().describe_story("c/old").lost_ranges == [])
+        with pytest.raises(storylog.NotFoundError):
+            client.admin().accept_story_loss("absent")
+    restore_archive(cluster)
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        client.admin(timeout=60).accept_story_loss("c")
+        for name in ("old", "new"):
+            assert client.story(f"c/{name}").claim("launch", "agent", timeout=60).won
+            with pytest.raises(storylog.DataLossError, match="accept-loss"):
+                client.story(f"c2/{name}").claim("launch", "agent", timeout=60)
+        with pytest.raises(storylog.DataLossError) as refusal:
+            replay_events(client, "c/old")
+        assert wait_until(lambda: client.admin().describe_story("c/old").lost_ranges) == list(refusal.value.lost_ranges)
+        assert wait_until(lambda: client.admin().describe_story("c/new").lost_ranges == [])
+
+
+def test_parquet_backup_continues_after_a_restore(start_cluster, tmp_path):
+    export = pytest.importorskip("storylog.export", reason="`make test-extras` provides pyarrow")
+    cluster = start_cluster(settings=SETTINGS)
+    sources = {"c": tmp_path / "chronicle", "c/s": tmp_path / "story"}
+
+    def write_backups(client, last_timestamp):
+        verdicts = [export.write_backup(client, source, directory) for source, directory in sources.items()]
+        return all(verdict.complete_through > last_timestamp for verdict in verdicts)
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        events = append_events(client, "c/s")
+        wait_until_chronicle_archived(cluster, "c", events[-1][0] + 1)
+        start_backup(cluster, tmp_path / "backup")
+        finish_backup(cluster, tmp_path / "backup")
+        events += append_events(client, "c/s")
+        wait_until(lambda: write_backups(client, events[-1][0]))
+    restore_archive(cluster, tmp_path / "backup")
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        events += append_events(client, "c/s")
+        wait_until(lambda: write_backups(client, events[-1][0]))
+    for directory in sources.values():
+        saved_ids = export.pyarrow.parquet.read_table(directory)["operation_id"].to_pylist()
+        assert saved_ids == [operation_id for _, operation_id in events]

@@ -4,6 +4,7 @@ import subprocess
 import pytest
 
 from support.cli import REPOSITORY_ROOT
+from support.shell_machines import UNSHARE, run_site
 
 
 @pytest.fixture(scope="session")
@@ -15,3 +16,11 @@ def find_package(tmp_path_factory):
     command = [REPOSITORY_ROOT / "scripts/build-packages", REPOSITORY_ROOT / "build/portable", directory]
     subprocess.check_output(command, env=os.environ | {"PATH": "/usr/bin:/usr/sbin", "PYTHONPATH": ""}, cwd="/")
     return lambda suffix: next(directory.glob(f"*{suffix}"))
+
+
+@pytest.fixture
+def site(find_package, tmp_path):
+    if subprocess.call([*UNSHARE, "true"]) != 0:
+        pytest.skip("namespaces need root")
+    with run_site(tmp_path, find_package(".deb")) as site:
+        yield site

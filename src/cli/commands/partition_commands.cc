@@ -8,9 +8,12 @@ struct ReopenArguments : AdminArguments {
 };
 
 Result<void> reopen_partition(const Admin& admin, const ReopenArguments& arguments, Output& output) {
-  Result<void> result = admin.reopen_partition(arguments.partition);
-  if (result) write_object(output, {{"partition", arguments.partition}, {"state", "reopening"}});
-  return result;
+  const Result<std::vector<uint64_t>> blocking = admin.reopen_partition(arguments.partition);
+  if (!blocking) return blocking.error();
+  write_object(output, {{"partition", arguments.partition},
+                        {"state", blocking->empty() ? "open" : "reopening"},
+                        {"partitions_to_reopen", json::array(blocking->begin(), blocking->end())}});
+  return {};
 }
 
 void declare_partition_commands(Command& root) {

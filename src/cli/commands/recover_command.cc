@@ -54,7 +54,8 @@ void declare_recover_command(Command& root) {
   command.add_option("--config", arguments.config_path, "A merger's TOML file; etcd.*, archive.* and tls.* are used");
   command.add_option("--set", arguments.assignments, "KEY=VALUE; overrides the file");
   command.add_option("--lost", arguments.lost_nodes.names, "A node that will never return; it is removed");
-  command.add_flag("--archive-only", arguments.lost_nodes.includes_all, "No node will return; all are removed");
+  command.add_flag("--archive-only", arguments.lost_nodes.includes_all,
+                   "No disk will return; nodes may join with empty ones");
   command.add_flag("--insecure", arguments.is_insecure, "Allow plaintext beyond loopback, as for a server");
 }
 

@@ -3,6 +3,7 @@
 #include "core/names.h"
 #include "server/boot_id.h"
 #include "server/configuration.h"
+#include "server/configuration_check.h"
 #include "server/server.h"
 
 namespace storylog::cli {
@@ -13,6 +14,7 @@ struct ServerArguments {
   std::optional<std::string> config_path;
   std::vector<std::string> assignments;
   bool is_insecure = false;
+  bool should_check = false;
   bool should_list_settings = false;
 };
 
@@ -49,11 +51,19 @@ Result<ServerOptions> resolve_options(const ServerArguments& arguments) {
   return options;
 }
 
+ExitStatus report_check(const ServerOptions& options, Output& output) {
+  if (auto valid = check_configuration(options); !valid) return output.report_usage_error(valid.error().message);
+  output.write_result({{"node", options.node.name}, {"valid", true}},
+                      fmt::format("The configuration of {} is valid.", options.node.name));
+  return ExitStatus::kSuccess;
+}
+
 // An invalid configuration has the usage status, after which the systemd unit does not restart the node.
 ExitStatus run_server_command(const ServerArguments& arguments, Output& output) {
   if (arguments.should_list_settings) return list_settings(output);
   const Result<ServerOptions> options = resolve_options(arguments);
   if (!options) return output.report_usage_error(options.error().message);
+  if (arguments.should_check) return report_check(*options, output);
   install_huge_page_allocator();
   if (options->node.role == NodeRole::kCoordinator) start_releasing_free_memory();
   const Result<void> result = run_server(*options);
@@ -70,6 +80,7 @@ void declare_server_command(Command& root) {
   command.add_option("--config", arguments.config_path, "TOML file with settings");
   command.add_option("--set", arguments.assignments, "KEY=VALUE; overrides the file");
   command.add_flag("--insecure", arguments.is_insecure, "Allow plaintext beyond loopback: to clients, S3 and etcd");
+  command.add_flag("--check", arguments.should_check, "Validate the configuration for this version, and exit");
   command.add_flag("--list-settings", arguments.should_list_settings, "Print every setting with its default, and exit");
 }
 

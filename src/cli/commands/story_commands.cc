@@ -96,10 +96,10 @@ void declare_story_commands(Command& root) {
   retention.add_required_option("retention", set_story_action(retention, set_retention).retention,
                                 "0s keeps events forever");
 
-  set_story_action(
-      story.add_subcommand("accept-loss",
-                           "Give up lost events, and allow claims that may repeat lost ones; '*' means all stories"),
-      accept_story_loss);
+  Command& accept =
+      story.add_subcommand("accept-loss", "Give up lost events, and allow claims that may repeat lost ones");
+  accept.add_required_option("story", set_admin_action(accept, accept_story_loss).name,
+                             "CHRONICLE/STORY, CHRONICLE, or '*' for the whole cluster");
 
   set_story_action(story.add_subcommand("delete", "Delete a story and all of its events"), delete_story);
 }

@@ -1,6 +1,7 @@
 #include "storylog/admin.h"
 
 #include "client/admin_operations.h"
+#include "client/loss_operations.h"
 #include "client/threaded/client_thread.h"
 #include "schema/quota_messages.h"
 #include "schema/token_messages.h"
@@ -118,9 +119,8 @@ Result<void> Admin::readmit_node(std::string name) const {
   return run_operation(*thread_, change_node, {std::move(name), NodeChange::kReadmit}, timeout_);
 }
 
-Result<void> Admin::reopen_partition(uint64_t partition) const {
-  const Result<EmptyReply> reply = call_coordinator(*thread_, ReopenPartitionRequest{{partition}}, timeout_);
-  return reply ? Result<void>() : reply.error();
+Result<std::vector<uint64_t>> Admin::reopen_partition(uint64_t partition) const {
+  return run_operation(*thread_, storylog::reopen_partition, {partition}, timeout_);
 }
 
 Result<void> Admin::accept_story_loss(std::string path) const {

@@ -45,6 +45,20 @@ std::set<std::string> list_awaited_keepers(const ClusterView& view, const Partit
   return names;
 }
 
+bool has_working_epoch(const ClusterView& view, const PartitionRecord& partition) {
+  return view.has_live_leader(partition) && find_loss_cause(view, partition).empty();
+}
+
+// LossRepair needs the answer of every partition.
+std::vector<uint64_t> list_blocking_partitions(const ClusterView& view, PartitionId reopened_partition) {
+  std::vector<uint64_t> partitions;
+  for (const auto& [id, partition] : view.partitions) {
+    if (id == reopened_partition || partition.epochs.empty() || is_loss_accepted(partition)) continue;
+    if (!find_loss_cause(view, partition).empty()) partitions.push_back(id.value);
+  }
+  return partitions;
+}
+
 }  // namespace
 
 void add_operator_actions(const ClusterView& view, ClusterStatus& status) {
@@ -74,14 +88,20 @@ LossAdminService::LossAdminService(CoordinatorContext& context, StoryDriver& dri
   server.register_handler<AcceptStoryLossRequest>(std::bind_front(&LossAdminService::accept_story_loss, this));
 }
 
-void LossAdminService::reopen_partition(const ReopenPartitionRequest& request, const Responder<EmptyReply>& responder) {
+void LossAdminService::reopen_partition(const ReopenPartitionRequest& request,
+                                        const Responder<ReopenPartitionReply>& responder) {
   const ClusterView& view = context_.cluster.get_view();
   const auto entry = view.partitions.find(request.partition);
   if (entry == view.partitions.end())
     return responder.send_error(make_error(ErrorCode::kNotFound, "partition {} does not exist", request.partition));
   const PartitionRecord& partition = entry->second;
+  const bool is_working = has_working_epoch(view, partition);
+  if (request.is_poll && is_working && !partition.unrepaired_epoch) return responder.send_reply({.is_open = true});
+  if (request.is_poll)
+    return responder.send_reply({.blocking_partitions = list_blocking_partitions(view, partition.id)});
   // The permission lasts for the whole epoch, so it is not given in advance.
-  if (partition.epochs.empty() || (view.has_live_leader(partition) && find_loss_cause(view, partition).empty())) {
+  if (partition.epochs.empty() || is_working) {
+    if (partition.unrepaired_epoch) return responder.send_reply({});
     return responder.send_error(
         make_error(ErrorCode::kInvalidArgument, "partition {} is open, and reports no lost data", request.partition));
   }
@@ -101,12 +121,19 @@ void LossAdminService::accept_story_loss(const AcceptStoryLossRequest& request,
   const auto send_reply = [responder](const Result<void>& result) {
     result ? responder.send_reply({}) : responder.send_error(result.error());
   };
-  if (request.path == AcceptStoryLossRequest::kAllStories) return accept_every_loss(send_reply);
+  if (request.path == AcceptStoryLossRequest::kAllStories) return accept_every_loss(std::nullopt, send_reply);
+  if (get_chronicle_name(request.path) == request.path) {
+    if (auto valid = validate_name("chronicle", request.path); !valid) return responder.send_error(valid.error());
+    return accept_every_loss(request.path, send_reply);
+  }
   if (auto valid = validate_story_path(request.path); !valid) return responder.send_error(valid.error());
   accept_loss(request.path, send_reply);
 }
 
-void LossAdminService::accept_every_loss(const Callback<void>& callback) {
+void LossAdminService::accept_every_loss(const std::optional<std::string>& chronicle, const Callback<void>& callback) {
+  // After a restore, an unknown chronicle may be one that the backup lacks.
+  if (chronicle && context_.node.unknown_ranges.empty() && context_.stories.find_story(*chronicle + '/') == nullptr)
+    return callback(make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", *chronicle));
   const auto accept_stories = [this, callback](const Result<std::vector<StoryRecord>>& records) {
     if (!records) return callback(records.error());
     std::vector<std::string> paths;
@@ -118,14 +145,18 @@ void LossAdminService::accept_every_loss(const Callback<void>& callback) {
         context_.node.runtime, paths.size(), kConcurrentStoryCount,
         [this, paths](size_t index, const Callback<void>& on_done) { accept_loss(paths[index], on_done); }, callback);
   };
-  const auto accept_unknown_time = [](std::optional<UnknownTimeRecord>& record, Transaction&) {
-    return record && !std::exchange(record->is_accepted, true);
+  const auto accept_unknown_time = [chronicle](std::optional<UnknownTimeRecord>& record, Transaction&) {
+    if (!chronicle) return record && !std::exchange(record->is_accepted, true);
+    if (!record || record->allows_claims(*chronicle)) return false;
+    record->accepted_chronicles.push_back(*chronicle);
+    return true;
   };
-  update_record<UnknownTimeRecord>(
-      context_.node.metadata, scope_, kUnknownTimeKey, accept_unknown_time, [=, this](const auto& stored) {
-        if (!stored) return callback(stored.error());
-        list_records<StoryRecord>(context_.node.metadata, std::string(kStoryPrefix), accept_stories);
-      });
+  const std::string key_prefix = chronicle ? make_story_key(*chronicle + '/') : std::string(kStoryPrefix);
+  update_record<UnknownTimeRecord>(context_.node.metadata, scope_, kUnknownTimeKey, accept_unknown_time,
+                                   [=, this](const auto& stored) {
+                                     if (!stored) return callback(stored.error());
+                                     list_records<StoryRecord>(context_.node.metadata, key_prefix, accept_stories);
+                                   });
 }
 
 void LossAdminService::accept_loss(const std::string& path, const Callback<void>& callback) {

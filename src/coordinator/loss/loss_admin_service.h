@@ -15,9 +15,10 @@ class LossAdminService {
   LossAdminService(CoordinatorContext& context, StoryDriver& driver);
 
  private:
-  void reopen_partition(const ReopenPartitionRequest& request, const Responder<EmptyReply>& responder);
+  void reopen_partition(const ReopenPartitionRequest& request, const Responder<ReopenPartitionReply>& responder);
   void accept_story_loss(const AcceptStoryLossRequest& request, const Responder<EmptyReply>& responder);
-  void accept_every_loss(const Callback<void>& callback);
+  // Without `chronicle`, it applies to the whole cluster.
+  void accept_every_loss(const std::optional<std::string>& chronicle, const Callback<void>& callback);
   void accept_loss(const std::string& path, const Callback<void>& callback);
   // Does nothing if there is no such story, or no merger.
   void abandon_segments(const std::string& path, const Callback<void>& callback);

@@ -92,7 +92,8 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
   };
   const auto create_record = [=, this](const Result<StoredRecord<UnknownTimeRecord>>& unknown_time) {
     if (!unknown_time) return on_created(unknown_time.error());
-    const bool may_repeat_claims = unknown_time->record && !unknown_time->record->is_accepted;
+    const bool may_repeat_claims =
+        unknown_time->record && !unknown_time->record->allows_claims(get_chronicle_name(path));
     update_and_wait(path, std::bind_front(mutation, may_repeat_claims), {Wait::kUntilCreated, on_created});
   };
   if (context_.node.unknown_ranges.empty()) return create_record(StoredRecord<UnknownTimeRecord>{});

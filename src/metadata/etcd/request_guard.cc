@@ -66,7 +66,7 @@ void RequestGuard::report_violation(Callback<json::object> callback) {
   operations.push_back(encode_put(codec_.encode_key(guard_.rollback_key), guard_.revision_marker_key));
   const Error error = make_error(ErrorCode::kUnavailable,
                                  "refusing etcd at {}: it is empty, rolled back or another cluster's; this node last "
-                                 "wrote revision={}; see \"Recovering etcd\" in docs/operator/operations.md",
+                                 "wrote revision={}; see docs/operator/runbook.md#recover-etcd",
                                  client_.get_last_endpoint(), guard_.revisions.written);
   client_.send_request(kTransactionOperation.target,
                        serialize_request({{"compare", encode_conditions(false)}, {"success", std::move(operations)}}),

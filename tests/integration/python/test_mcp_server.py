@@ -52,6 +52,7 @@ def test_appends_lists_and_replays(run_session, story, chronicle_name):
             ack = await call_tool(session, "append", story=story.path, payload=payload, operation_id="null")
             assert (ack["duplicate"], ack["operation_id"]) == (is_duplicate, "null")
         assert (await call_tool(session, "get_usage", source=chronicle_name))["story_count"] == 1
+        assert (await call_tool(session, "get_usage", source=story.path))["lost_ranges"] == []
         listing = await call_tool(session, "list_stories", chronicle=chronicle_name)
         assert listing == {"truncated": False, "stories": [story.path]}
         reply = await call_tool(session, "replay", path=chronicle_name)

@@ -152,7 +152,8 @@ Result<void> ClusterOperator::wait_for_repair(Duration timeout, Duration archive
 }
 
 void ClusterOperator::reopen_partition(PartitionId partition) {
-  session_.call_coordinator(ReopenPartitionRequest{partition}, kRequestTimeout, [](const Result<EmptyReply>&) {});
+  session_.call_coordinator(ReopenPartitionRequest{partition}, kRequestTimeout,
+                            [](const Result<ReopenPartitionReply>&) {});
 }
 
 void ClusterOperator::restore_archive_marker() {

@@ -1,0 +1,76 @@
+#include "client/loss_operations.h"
+
+#include "client/read/range_reader.h"
+#include "schema/admin_messages.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kReopenPollInterval = 100ms;
+
+class LostRangeLister {
+ public:
+  LostRangeLister(client::TaskId id, Session& session, const std::string& path, Duration timeout,
+                  Callback<std::vector<LostRange>> callback)
+      : id_(id),
+        session_(session),
+        reader_(session, std::vector{path},
+                ReplayOptions{.wait = 0s,
+                              .skip_expired = true,
+                              .timeout = timeout,
+                              .skip_lost = true,
+                              .operation_ids = std::vector<std::string>()}),
+        callback_(std::move(callback)) {}
+
+  void read_until_verdict() {
+    reader_.read_batch([this](const Result<EventBatch>& batch) {
+      if (!batch) return report_ranges(batch.error());
+      batch->verdict ? report_ranges(batch->verdict->lost_ranges) : read_until_verdict();
+    });
+  }
+
+ private:
+  void report_ranges(Result<std::vector<LostRange>> ranges) {
+    const auto self = session_.get_scheduler().release_task(id_);
+    callback_(std::move(ranges));
+  }
+
+  client::TaskId id_;
+  Session& session_;
+  RangeReader reader_;
+  Callback<std::vector<LostRange>> callback_;
+};
+
+void wait_until_reopened(Session& session, const ReopenPartitionRequest& request, MonotonicTime deadline,
+                         Callback<std::vector<uint64_t>> callback) {
+  const auto on_reply = [&session, partition = request.partition, deadline,
+                         callback = std::move(callback)](const Result<ReopenPartitionReply>& reply) {
+    if (!reply) return callback(reply.error());
+    if (reply->is_open || !reply->blocking_partitions.empty()) return callback(reply->blocking_partitions);
+    if (session.get_time_until(deadline) < 2 * kReopenPollInterval) {
+      return callback(make_error(ErrorCode::kUnavailable,
+                                 "partition {} is still reopening; `storylog status` names what it waits for",
+                                 partition));
+    }
+    session.schedule_task(kReopenPollInterval, [&session, partition, deadline, callback] {
+      wait_until_reopened(session, {.partition = partition, .is_poll = true}, deadline, callback);
+    });
+  };
+  session.call_coordinator(request, session.get_time_until(deadline), on_reply);
+}
+
+}  // namespace
+
+void list_lost_ranges(Session& session, const std::string& path, Duration timeout,
+                      Callback<std::vector<LostRange>> callback) {
+  session.get_scheduler()
+      .create_task<LostRangeLister>(session, path, timeout, std::move(callback))
+      .read_until_verdict();
+}
+
+void reopen_partition(Session& session, PartitionId partition, Duration timeout,
+                      Callback<std::vector<uint64_t>> callback) {
+  wait_until_reopened(session, {partition}, session.get_runtime().get_monotonic_time() + timeout, std::move(callback));
+}
+
+}  // namespace storylog

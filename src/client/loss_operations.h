@@ -1,0 +1,16 @@
+// The administrative operations that concern lost data. Each runs until its callback, or until the session ends.
+#pragma once
+
+#include "client/session.h"
+
+namespace storylog {
+
+// Yields the recorded lost ranges of a story's retained time, and reads no event.
+void list_lost_ranges(Session& session, const std::string& path, Duration timeout,
+                      Callback<std::vector<LostRange>> callback);
+
+// See Admin::reopen_partition.
+void reopen_partition(Session& session, PartitionId partition, Duration timeout,
+                      Callback<std::vector<uint64_t>> callback);
+
+}  // namespace storylog

@@ -1,0 +1,48 @@
+#include "server/configuration_check.h"
+
+#include <algorithm>
+
+#include "core/format.h"
+#include "node/data_directory.h"
+#include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/socket_address.h"
+
+namespace storylog {
+namespace {
+
+Result<void> check_data_directory(FileSystem& file_system, const NodeOptions& options) {
+  const Result<std::optional<NodeIdentity>> identity = read_node_identity(file_system, options.data_directory);
+  if (!identity) return identity.error();
+  if (!*identity) return {};
+  return validate_directory_owner(options.data_directory, **identity, options.name, options.role);
+}
+
+}  // namespace
+
+Result<void> check_configuration(const ServerOptions& options) {
+  std::vector<std::string> problems;
+  const auto add_result = [&problems](const auto& result) {
+    if (result) return;
+    const auto is_repeated = [&](const std::string& problem) { return result.error().message.ends_with(problem); };
+    if (std::ranges::none_of(problems, is_repeated)) problems.push_back(result.error().message);
+  };
+  const NodeOptions& node = options.node;
+  add_result(check_listener_security(options, "node.listen_address", node.listen_address));
+  if (options.http.is_enabled && !options.http.listen_address.empty()) {
+    add_result(io::split_address(options.http.listen_address));
+    add_result(check_listener_security(options, "http.listen_address", options.http.listen_address));
+  }
+  add_result(
+      validate_advertised_address(node.advertise_address.empty() ? node.listen_address : node.advertise_address));
+  add_result(check_outgoing_security(options));
+  add_result(create_tls_decorator(options.tls));
+  LinuxRuntime runtime;
+  add_result(create_etcd_store(runtime, runtime.get_tcp_network(), options.etcd));
+  // With any cluster id, the creation of the store reads no marker.
+  if (node.role == NodeRole::kMerger) add_result(create_archive_store(options.archive, runtime, ClusterId{1}));
+  add_result(check_data_directory(runtime.get_file_system(), node));
+  if (problems.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{}", fmt::join(problems, "; "));
+}
+
+}  // namespace storylog
