@@ -43,3 +43,6 @@ this, but a TLS connection cannot move between event loops.
 
 The first version computed a read's share of the requests at the end of its update. Reads that started together all saw an idle process,
 filled the keepers' queues, and 143 of 900 timed out. The share is now computed at the start, and halves when a server is overloaded.
+
+A read that started its registry at the cached time did not count the registry as closed through it. With a leaderless replica,
+`complete_through` could then end below events that had been returned as final. Some hundred seeds passed, and a larger run found it in five.
