@@ -42,6 +42,21 @@ divide that by three, but cost 13% more storage for every story, so the size sta
 The copy is made for at most 1 MiB, which is a story of about 4 events/s of 1 KB. It doubles that story's size in the archive. With
 20,000 stories at Zipf rates that total 300,000 events/s, it adds a calculated 10% to the archive.
 
+## Timings
+
+`bench/run_queries.py`: 100 M events of 20 bytes, 6,000 runs, one machine with other load, and an archive in memory. Medians of five, in ms:
+
+| Query | C++ | Python | asyncio | CLI | HTTP | MCP |
+|---|---|---|---|---|---|---|
+| `latest` | 69 | 74 | 76 | 116 | 100 | 742, for all pages |
+| `last=100` | 1.4 | 1.8 | 2.2 | 12 | 2.8 | 6.3 |
+| An absent id | 1.6 | 1.4 | 1.2 | 11 | 2.0 | 4.2 |
+| A caller-chosen id | 2.7 | 3.0 | 2.9 | 13 | 4.5 | 7.2 |
+| A generated id | 15 | 14 | 16 | 23 | 9.0 | 15 |
+
+An earlier run at three times the machine's load took about 2.5 times as long. With 10 M events of 1 KB, the first `latest` after a restart
+took 0.25 s. If 3ddcf28 had written them, it took 2.8 s, and 0.4 s once the derived tables were cached.
+
 ## Wrong guesses
 
 - The first timings of a lookup were 20 or 40 ms at any size of story. The time was spent waiting for ticks: a follower learns of the
@@ -49,4 +64,8 @@ The copy is made for at most 1 MiB, which is a story of about 4 events/s of 1 KB
   other partitions for a second entry at once, brought an absent id from 40 ms to 2 ms.
 - The keepers were assumed to hold only about a second of a hot story. They hold 5 s, and their index has only 16-bit hashes of kinds
   and run ids, so they cannot omit anything for `latest` or a filtered `last`. At 100,000 events/s those took 1.4 s and 1.0 s.
-  A wider hash would add 8 bytes to every event in the log, so it was not built.
+  Trying short suffixes first brought the filtered `last` to 22-54 ms at 200,000 events/s. `latest` takes 2.2-2.9 s at that rate, mostly
+  to decompress 1.1 GB. A wider hash would add 8 bytes to every event in the log. Publishing full ranges without waiting for
+  `tiers.merge_after` would shorten that part instead. Neither was built.
+- `archive replay --latest` first used each segment's table by itself, and so decoded an event of every run in every segment: 7.7 s for
+  10 M events. Merging the tables first takes 0.5 s.
