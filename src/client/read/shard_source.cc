@@ -251,6 +251,9 @@ void ShardSource::accept_page(const ReadShardReply& reply) {
   is_caught_up_ = buffer_.get_fetch_position() >= closed_position;
   can_subscribe_ = true;
   open_duration_ = reply.open_duration;
+  // The next replica must have the events in favour of which this one has omitted earlier ones.
+  if (includes_provisional() && story_.selection.mode == SelectionMode::kLast)
+    barrier_index_ = std::max(barrier_index_, reply.applied_index);
   if (includes_provisional() && buffer_.get_fetch_position() > closed_position && buffer_.freeze_progress()) {
     estimate_closing_time(reply.close_delay, phase_ == Phase::kLeaderless || is_overdue(reply));
   }
@@ -287,6 +290,15 @@ void ShardSource::handle_call_delay() {
   if (is_reported_unknown_) story_.refresh_layout();
 }
 
+bool ShardSource::can_abandon_remainder() const {
+  // The earlier pages may have omitted events because the remainder has later ones.
+  const SelectionMode mode = story_.selection.mode;
+  if (mode == SelectionMode::kLast || mode == SelectionMode::kLatest) return false;
+  // The last page may be from a replica that lacks final events which another one has reported.
+  return phase_ == Phase::kLeaderless && is_caught_up_ &&
+         buffer_.get_fetch_position().timestamp >= buffer_.get_closed_through();
+}
+
 void ShardSource::handle_call_failure(const Error& error) {
   end_request();
   // The replicas are busy with the session's other requests, so the update sends this one again.
@@ -295,7 +307,7 @@ void ShardSource::handle_call_failure(const Error& error) {
       session.get_time_until(session.get_read_state().last_page_times[shard_.partition] +
                              context_.get_parameters().timeout) > 0ns)
     return;
-  if (phase_ == Phase::kLeaderless && is_caught_up_ && error.code == ErrorCode::kUnavailable) {
+  if (can_abandon_remainder() && error.code == ErrorCode::kUnavailable) {
     STORYLOG_COVER("read.open_range_unreachable");
     phase_ = Phase::kAbandoned;
     buffer_.abandon_remainder();

@@ -14,6 +14,7 @@ VerdictTracker::Source::Source(VerdictTracker& tracker, std::string story_path, 
       story_path_(std::move(story_path)),
       is_registry_(is_registry),
       fetch_position_(std::move(position)),
+      initial_final_through_(fetch_position_.timestamp > tracker.start_ ? fetch_position_.timestamp : Timestamp()),
       end_(end) {
   STORYLOG_CHECK(end <= tracker.end_);
   update_indexes();
@@ -48,7 +49,9 @@ void VerdictTracker::Source::share_progress(const Source* other) {
 
 bool VerdictTracker::Source::freeze_progress() {
   STORYLOG_CHECK(shared_progress_ == nullptr);
-  tracker_.frozen_through_ = std::min(tracker_.frozen_through_, std::max(get_final_through(), floor_));
+  // The other sources' events below the initial position may have been returned as final.
+  const Timestamp final_through = std::max({get_final_through(), floor_, initial_final_through_});
+  tracker_.frozen_through_ = std::min(tracker_.frozen_through_, final_through);
   const bool was_frozen = std::exchange(is_frozen_, true);
   update_indexes();
   return !was_frozen;

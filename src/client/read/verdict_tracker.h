@@ -33,7 +33,7 @@ class VerdictTracker {
   class Source {
    public:
     // A registry's events announce stories and are not returned, so they hold back the frontier while they are
-    // buffered.
+    // buffered. If `position` is after the read's start, the source must be final below it, or the read frozen.
     Source(VerdictTracker& tracker, std::string story_path, bool is_registry, StoryPosition position, Timestamp end);
     Source(const Source&) = delete;
     Source& operator=(const Source&) = delete;
@@ -86,6 +86,7 @@ class VerdictTracker {
     bool is_abandoned_ = false;
     const Source* shared_progress_ = nullptr;
     StoryPosition fetch_position_;
+    Timestamp initial_final_through_;  // A lagging replica may report a lower closed time.
     Timestamp closed_through_;
     Timestamp floor_;
     Timestamp end_;

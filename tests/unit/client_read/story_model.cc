@@ -29,6 +29,18 @@ StoryPosition select_page(const std::map<ModelEvent, Timestamp>& events, const R
   return std::max(request.position, {end, {}});
 }
 
+// Like a keeper, omits the events that a kLast selection would not return for the range up to `end`.
+ReadShardRequest skip_to_last_events(const std::map<ModelEvent, Timestamp>& events, ReadShardRequest request,
+                                     Timestamp end, Timestamp view_time) {
+  if (request.selection.mode != SelectionMode::kLast || !is_empty_filter(request.filter)) return request;
+  uint64_t event_count = 0;
+  for (auto entry = std::reverse_iterator(events.lower_bound({end})); entry != events.rend(); ++entry) {
+    if (entry->second < view_time && ++event_count == request.selection.last_count)
+      request.position = std::max(request.position, {entry->first.timestamp, {}});
+  }
+  return request;
+}
+
 }  // namespace
 
 Timestamp StoryModel::Shard::get_highest_timestamp(Timestamp view_time) const {
@@ -165,7 +177,8 @@ ReadShardReply StoryModel::read_shard(const ReadShardRequest& request, Timestamp
     if (predecessor.highest_timestamp >= request.position.timestamp) reply.predecessors.push_back(predecessor);
   }
   const Timestamp end = request.includes_provisional ? request.end : std::min(request.end, reply.closed_through);
-  reply.next_position = select_page(shard.events, request, end, view_time, records);
+  reply.next_position =
+      select_page(shard.events, skip_to_last_events(shard.events, request, end, view_time), end, view_time, records);
   return reply;
 }
 
