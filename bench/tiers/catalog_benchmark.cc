@@ -26,6 +26,9 @@ constexpr size_t kLookupCount = 1000;
 class MemoryMetadataStore final : public MetadataStore {
  public:
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override { callback(entries_[key]); }
+  void get_keys(const std::vector<std::string>& /*keys*/, Callback<KeyLookups> /*callback*/) override {
+    STORYLOG_CHECK(false);
+  }
   void list_keys(const std::string& /*prefix*/, Callback<KeyListing> /*callback*/) override { STORYLOG_CHECK(false); }
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
     for (const auto& [key, value] : transaction.writes) put_key(key, value.value());

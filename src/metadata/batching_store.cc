@@ -9,19 +9,30 @@
 namespace storylog {
 namespace {
 
-constexpr Duration kMaxDelay = 20ms;
+constexpr Duration kBatchDelay = 20ms;       // Applies only while another batch is pending.
+constexpr size_t kMaxPendingBatchCount = 8;  // Of transactions, and of reads.
+constexpr Duration kQueueTimeout = 1s;
+
+// Lets queued requests share the error of `batch`. During an outage, each would otherwise wait for the timeouts of all
+// batches before it.
+template <typename Entry>
+void take_expired_entries(std::deque<Entry>& queue, MonotonicTime now, std::vector<Entry>& batch) {
+  for (; !queue.empty() && now - queue.front().queue_time >= kQueueTimeout; queue.pop_front()) {
+    batch.push_back(std::move(queue.front()));
+  }
+}
 
 }  // namespace
 
 void BatchingStore::commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) {
-  queued_requests_.push_back({std::move(transaction), std::move(callback)});
-  if (pending_batch_count_ == 0) return send_queued_requests();
-  if (!timer_->is_pending()) timer_->start(kMaxDelay, [this] { send_queued_requests(); });
+  queued_requests_.push_back({std::move(transaction), std::move(callback), runtime_.get_monotonic_time()});
+  if (queued_requests_.size() == 1)
+    batch_timer_->start(pending_batch_count_ == 0 ? 0ms : kBatchDelay, [this] { send_queued_requests(); });
 }
 
 void BatchingStore::send_queued_requests() {
-  timer_->cancel();
-  while (!queued_requests_.empty()) send_batch(take_batch());
+  batch_timer_->cancel();
+  while (!queued_requests_.empty() && pending_batch_count_ < kMaxPendingBatchCount) send_batch(take_batch());
 }
 
 std::vector<BatchingStore::Request> BatchingStore::take_batch() {
@@ -58,21 +69,77 @@ void BatchingStore::send_batch(std::vector<Request> batch) {
       if (written_keys.insert(write.key).second) combined.writes.push_back(write);
     }
   }
-  auto on_result = [this, batch = std::move(batch)](const Result<std::optional<Revision>>& result) {
-    if (result && !*result && batch.size() > 1) {
-      STORYLOG_COVER("metadata.batch_repeated");
-      for (const Request& request : batch) send_batch({request});
-    } else {
-      const auto observer = scope_.create_observer();
-      for (const Request& request : batch) {
-        request.callback(result);
-        if (observer.expired()) return;
-      }
-    }
-    if (--pending_batch_count_ == 0) send_queued_requests();
+  auto on_result = [this, batch = std::move(batch)](const Result<std::optional<Revision>>& result) mutable {
+    result && !*result && batch.size() > 1 ? resolve_conflicts(std::move(batch))
+                                           : finish_batch(std::move(batch), result);
   };
   ++pending_batch_count_;
   store_.commit_transaction(std::move(combined), scope_.bind(std::move(on_result)));
+}
+
+void BatchingStore::resolve_conflicts(std::vector<Request> batch) {
+  STORYLOG_COVER("metadata.batch_repeated");
+  std::vector<std::string> keys;
+  for (const Request& request : batch) {
+    for (const auto& [key, revision] : request.transaction.conditions) keys.push_back(key);
+  }
+  auto on_read = [this, batch = std::move(batch)](const Result<KeyLookups>& entries) mutable {
+    if (!entries) return finish_batch(std::move(batch), entries.error());
+    std::vector<Request> failed_requests;
+    auto entry = entries->begin();
+    auto queue_position = queued_requests_.begin();
+    for (Request& request : batch) {
+      bool has_failed = false;
+      for (const auto& [key, revision] : request.transaction.conditions)
+        has_failed |= (entry++)->value_or(KeyValue()).revision != revision;
+      if (has_failed) {
+        failed_requests.push_back(std::move(request));
+      } else {
+        queue_position = std::next(queued_requests_.insert(queue_position, std::move(request)));
+      }
+    }
+    finish_batch(std::move(failed_requests), std::optional<Revision>());
+  };
+  store_.get_keys(keys, scope_.bind(std::move(on_read)));
+}
+
+void BatchingStore::finish_batch(std::vector<Request> batch, const Result<std::optional<Revision>>& result) {
+  if (!result) take_expired_entries(queued_requests_, runtime_.get_monotonic_time(), batch);
+  const auto observer = scope_.create_observer();
+  for (const Request& request : batch) {
+    request.callback(result);
+    if (observer.expired()) return;
+  }
+  if (--pending_batch_count_ == 0 || !batch_timer_->is_pending()) send_queued_requests();
+}
+
+void BatchingStore::get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) {
+  queued_reads_.push_back({key, std::move(callback), runtime_.get_monotonic_time()});
+  if (queued_reads_.size() == 1) read_timer_->start(0ms, [this] { send_queued_reads(); });
+}
+
+void BatchingStore::send_queued_reads() {
+  for (; !queued_reads_.empty() && pending_read_batch_count_ < kMaxPendingBatchCount; ++pending_read_batch_count_) {
+    std::vector<Read> reads;
+    std::vector<std::string> keys;
+    for (; !queued_reads_.empty() && keys.size() < Transaction::kMaxOperationCount; queued_reads_.pop_front()) {
+      keys.push_back(reads.emplace_back(std::move(queued_reads_.front())).key);
+    }
+    store_.get_keys(keys, scope_.bind([this, reads = std::move(reads)](Result<KeyLookups> entries) mutable {
+      finish_reads(std::move(reads), std::move(entries));
+    }));
+  }
+}
+
+void BatchingStore::finish_reads(std::vector<Read> reads, Result<KeyLookups> entries) {
+  if (!entries) take_expired_entries(queued_reads_, runtime_.get_monotonic_time(), reads);
+  const auto observer = scope_.create_observer();
+  for (size_t index = 0; index < reads.size(); ++index) {
+    entries ? reads[index].callback(std::move((*entries)[index])) : reads[index].callback(entries.error());
+    if (observer.expired()) return;
+  }
+  --pending_read_batch_count_;
+  send_queued_reads();
 }
 
 }  // namespace storylog

@@ -10,18 +10,20 @@
 namespace storylog {
 
 // Commits concurrent transactions that do not conflict as one, since a transaction costs etcd and the mirrors much more
-// than a key does. If a condition of such a batch fails, each transaction is repeated alone.
+// than a key does. If a condition of such a batch fails, one read finds the transactions that it concerns, and the
+// others join the next batch. Concurrent calls of get_key share a request too.
 //
-// A transaction waits only while an earlier one is pending, and then for a bounded time.
+// The number of pending requests is bounded, so a slower store gets larger batches instead of more requests.
 class BatchingStore final : public MetadataStore {
  public:
   // `store` must outlive this object.
-  BatchingStore(Runtime& runtime, MetadataStore& store) : store_(store), timer_(runtime.create_timer()) {}
+  BatchingStore(Runtime& runtime, MetadataStore& store) : runtime_(runtime), store_(store) {}
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override;
+  void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override;
 
-  void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
-    store_.get_key(key, std::move(callback));
+  void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override {
+    store_.get_keys(keys, std::move(callback));
   }
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     store_.list_keys(prefix, std::move(callback));
@@ -35,17 +37,33 @@ class BatchingStore final : public MetadataStore {
   struct Request {
     Transaction transaction;
     Callback<std::optional<Revision>> callback;
+    MonotonicTime queue_time;
+  };
+  struct Read {
+    std::string key;
+    Callback<std::optional<KeyValue>> callback;
+    MonotonicTime queue_time;
   };
 
   void send_queued_requests();
   // Takes the longest prefix of the queue that can be one transaction.
   std::vector<Request> take_batch();
   void send_batch(std::vector<Request> batch);
+  // Reports the transactions whose conditions do not hold, and queues the others again.
+  void resolve_conflicts(std::vector<Request> batch);
+  void finish_batch(std::vector<Request> batch, const Result<std::optional<Revision>>& result);
 
+  void send_queued_reads();
+  void finish_reads(std::vector<Read> reads, Result<KeyLookups> entries);
+
+  Runtime& runtime_;
   MetadataStore& store_;
   std::deque<Request> queued_requests_;
   size_t pending_batch_count_ = 0;
-  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> batch_timer_ = runtime_.create_timer();
+  std::deque<Read> queued_reads_;
+  size_t pending_read_batch_count_ = 0;
+  std::unique_ptr<Timer> read_timer_ = runtime_.create_timer();
   CallbackScope scope_;
 };
 

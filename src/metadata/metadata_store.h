@@ -23,6 +23,9 @@ struct KeyListing {
   std::vector<KeyValue> entries;
 };
 
+// One element for each requested key, in the order of the request. It is nullopt if the key is absent.
+using KeyLookups = std::vector<std::optional<KeyValue>>;
+
 struct KeyChange {
   std::string key;
   std::optional<std::string> value;  // Absent if the key was deleted.
@@ -62,6 +65,8 @@ class MetadataStore {
   virtual ~MetadataStore() = default;
 
   virtual void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) = 0;
+  // Reads at most Transaction::kMaxOperationCount keys with one request.
+  virtual void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) = 0;
   virtual void list_keys(const std::string& prefix, Callback<KeyListing> callback) = 0;
 
   // Yields the revision of the commit, or nullopt if a condition did not hold. Neither nullopt nor an error

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/logging.h"
 #include "runtime/callback_scope.h"
 
 namespace storylog {
@@ -87,6 +88,19 @@ class SimulatedMetadata::Client final : public GuardedStore {
       std::optional<KeyValue> entry = store_.get_key(key);
       if (entry) store_.get_key_traffic(key).sent_bytes += entry->value.size();
       return entry;
+    });
+  }
+
+  void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override {
+    STORYLOG_CHECK(keys.size() <= Transaction::kMaxOperationCount, "key_count={}", keys.size());
+    ++store_.get_key_traffic(keys.at(0)).read_count;
+    send_read(std::move(callback), [this, keys] {
+      KeyLookups entries;
+      for (const std::string& key : keys) {
+        const std::optional<KeyValue>& entry = entries.emplace_back(store_.get_key(key));
+        if (entry) store_.get_key_traffic(key).sent_bytes += entry->value.size();
+      }
+      return entries;
     });
   }
 

@@ -5,6 +5,7 @@
 
 #include "coordinator/coordinator_context.h"
 #include "runtime/request_coalescer.h"
+#include "runtime/silence_timeout.h"
 #include "schema/clock_messages.h"
 #include "schema/creation_messages.h"
 
@@ -12,6 +13,9 @@ namespace storylog {
 
 // Leaves the creation of a chronicle's stories to one coordinator, its creator. A new story's writers and readers ask
 // all coordinators at once, which would otherwise repeat each other's steps and make each other's batches fail.
+//
+// A bounded number of a chronicle's requests are in flight, and the others wait here. So a burst does not overload the
+// creator, and the next creator repeats little work if the first one was only slow.
 //
 // This only saves work. Coordinators need not agree on the creator, and any of them may create any story.
 class CreationDelegator {
@@ -21,24 +25,31 @@ class CreationDelegator {
   // Returns whether the creator of the story is another coordinator.
   bool should_delegate(std::string_view path) { return find_creator(path).name != context_.node.self.name; }
   // Runs `on_finished` once the creator's record is in the story cache, or the creator has failed or timed out.
-  // Its only error is kQuotaExceeded.
+  // Its only errors are kQuotaExceeded and kOverloaded.
   void delegate_creation(const DelegateCreationRequest& request, Callback<void> on_finished);
 
  private:
+  struct Delegation {
+    DelegateCreationRequest request;
+    Callback<void> callback;
+  };
   struct Creator {
-    std::map<uint64_t, Callback<void>> pending_callbacks;  // By request number.
+    std::map<uint64_t, Delegation> pending_delegations;  // By request number.
     bool is_probing = false;
-    MonotonicTime reply_time;
+    SilenceTimeout probe_timeout{150ms};
+    MonotonicTime reply_time;  // Of the last successful delegation.
     MonotonicTime excluded_until;
   };
 
   const NodeRecord& find_creator(std::string_view path);
   void send_request(const DelegateCreationRequest& request, const Callback<void>& callback);
+  void handle_reply(Creator& creator, uint64_t request_number, MonotonicTime send_time,
+                    const Result<DelegateCreationReply>& reply);
   // Probes the creator at `address` for as long as it has pending requests.
   void schedule_probe(const Address& address);
 
   CoordinatorContext& context_;
-  RequestCoalescer<std::string, void> requests_;  // By path.
+  std::map<std::string, RequestCoalescer<std::string, void>> queues_;  // By chronicle or registry, then by path.
   std::map<Address, Creator> creators_;
   uint64_t last_request_number_ = 0;
   CallbackScope scope_;

@@ -110,8 +110,8 @@ void StoryDriver::create_story_locally(const DelegateCreationRequest& request, C
 void StoryDriver::delegate_or_create_story(const DelegateCreationRequest& request,
                                            const Callback<StoryRecord>& callback) {
   if (!delegator_.should_delegate(request.path)) return create_story_locally(request, callback);
-  delegator_.delegate_creation(request, [=, this](const Result<void>& within_quota) {
-    if (!within_quota) return callback(within_quota.error());
+  delegator_.delegate_creation(request, [=, this](const Result<void>& admission) {
+    if (!admission) return callback(admission.error());
     const StoryRecord* record = context_.stories.find_story(request.path);
     record != nullptr&& is_active(*record) ? callback(*record) : create_story_locally(request, callback);
   });
@@ -165,7 +165,7 @@ void StoryDriver::update_and_wait(const std::string& path, RecordMutation<StoryR
 void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waiter waiter) {
   if (std::exchange(waiter.may_delegate, false) && context_.stories.find_story(path)->state == StoryState::kCreating &&
       !operations_.contains(path) && delegator_.should_delegate(path)) {
-    return delegator_.delegate_creation({path}, [=, this](const Result<void>& /*within_quota*/) {
+    return delegator_.delegate_creation({path}, [=, this](const Result<void>& /*admission*/) {
       const StoryRecord* record = context_.stories.find_story(path);
       if (record == nullptr) return waiter.callback(make_missing_story_error(path, nullptr));
       waiter.is_satisfied(*record) ? waiter.callback(*record) : add_waiter(path, read_time, waiter);

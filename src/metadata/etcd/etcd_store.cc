@@ -33,6 +33,21 @@ class EtcdStore final : public GuardedStore {
     });
   }
 
+  void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override {
+    json::array reads;
+    for (const std::string& key : keys)
+      reads.emplace_back(json::object{}).as_object()[etcd::kRangeOperation.request_field] =
+          codec_.encode_get_request(key);
+    const auto on_reply = [this, key_count = keys.size(),
+                           callback = std::move(callback)](const Result<json::object>& reply) {
+      callback(reply ? codec_.decode_lookups_reply(*reply, key_count) : reply.error());
+    };
+    if (guard_) return guard_->send_operations(std::move(reads), on_reply);
+    json::object request;
+    request["success"] = std::move(reads);
+    client_.send_request(etcd::kTransactionOperation.target, etcd::serialize_request(request), on_reply);
+  }
+
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     extend_listing(prefix.size(), prefix, prefix, std::make_shared<KeyListing>(), std::move(callback));
   }

@@ -39,9 +39,14 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
   bool is_authentication() const { return target == kAuthenticationTarget; }
 
+  Duration get_hedge_delay() const {
+    if (is_urgent_probe) return client.silence_timeout_.get_timeout(client.runtime_.get_monotonic_time());
+    return is_authentication() ? kAuthenticationHedgeDelay : kHedgeDelay;
+  }
+
   void start_call() {
     call.start_call({.timeout = deadline - client.runtime_.get_monotonic_time(),
-                     .hedge_delay = is_authentication() ? kAuthenticationHedgeDelay : kHedgeDelay,
+                     .hedge_delay = get_hedge_delay(),
                      .repeats_pending_attempts = true,
                      .max_base_delay = kRetryDelay});
   }
@@ -60,6 +65,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   }
 
   void send_attempt(const NodeEndpoint& member) override {
+    last_member = member.address;
     attempts.push_back(client.acquire_connection(member.address));
     attempts.back()->post_request(
         target, client.token_, body,
@@ -78,6 +84,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
         response ? parse_reply(response->status, response->body) : GatewayError{response.error()};
     if (reply) {
       client.observe_term(*reply);
+      client.reply_times_[member] = client.runtime_.get_monotonic_time();
       if (is_urgent_probe && member == first_member) return finish_request(std::move(*reply));
       if (is_urgent_probe && attempts.front()) {
         client.runtime_.post_task(
@@ -128,6 +135,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   MonotonicTime deadline = client.runtime_.get_monotonic_time() + timeout;
   Address first_member;                                   // Empty to start with the preferred one.
   std::vector<std::unique_ptr<HttpConnection>> attempts;  // An attempt that has ended is null.
+  Address last_member;                                    // Of the newest attempt.
   bool is_urgent_probe = false;
   RetriedCall call{client.runtime_, *this, &client.health_};
 };
@@ -136,6 +144,7 @@ GatewayClient::GatewayClient(Runtime& runtime, Network& network, EtcdOptions opt
     : runtime_(runtime),
       network_(network),
       options_(std::move(options)),
+      silence_timeout_(kHedgeDelay),
       connection_timer_(runtime, kConnectionCheckInterval,
                         [this] {
                           recent_hedge_count_ -= std::min(recent_hedge_count_, kHedgesPerCheck);
@@ -207,8 +216,12 @@ void GatewayClient::probe_used_members() {
 }
 
 void GatewayClient::handle_silence(const Address& member) {
-  STORYLOG_LOG(kInfo, "etcd member {} has not answered within {}", member, kHedgeDelay);
-  restart_active_requests();
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const Duration timeout = silence_timeout_.get_timeout(now);
+  if (now - reply_times_[member] < timeout) return;  // It is busy with other requests.
+  STORYLOG_LOG(kInfo, "etcd member {} has not answered within {}", member, timeout);
+  silence_timeout_.record_failover(now);
+  restart_active_requests(member);
   // A callback may add an observer, or destroy this client and all of its observers.
   for (const auto& entry : std::vector(observers_)) {
     if (const std::shared_ptr observer = entry.lock(); observer && observer->member == member) observer->on_silence();
@@ -222,9 +235,9 @@ void GatewayClient::observe_term(const json::object& reply) {
     runtime_.post_task(scope_.bind([this] { restart_active_requests(); }));
 }
 
-void GatewayClient::restart_active_requests() {
+void GatewayClient::restart_active_requests(const Address& member) {
   for (Request& request : active_requests_) {
-    if (request.is_authentication()) continue;
+    if (request.is_authentication() || (!member.empty() && request.last_member != member)) continue;
     request.attempts.clear();
     request.start_call();
   }

@@ -12,6 +12,7 @@
 #include "metadata/etcd/http_connection.h"
 #include "runtime/periodic_timer.h"
 #include "runtime/retried_call.h"
+#include "runtime/silence_timeout.h"
 
 namespace storylog::etcd {
 
@@ -26,7 +27,7 @@ class GatewayClient {
   struct MemberObserver {
     Address member;
     bool is_urgent = false;  // Makes the client probe each member in use many times a second.
-    Task on_silence;         // Runs if another member has answered such a probe first.
+    Task on_silence;         // Runs if the member answers nothing while another one answers such a probe.
   };
 
   // `network` already provides TLS. `options.key_prefix` ends with '/'.
@@ -59,7 +60,8 @@ class GatewayClient {
   void probe_used_members();
   void handle_silence(const Address& member);
   void observe_term(const json::object& reply);
-  void restart_active_requests();
+  // Restarts the requests that wait for `member`, or all if it is empty.
+  void restart_active_requests(const Address& member = {});
 
   Runtime& runtime_;
   Network& network_;
@@ -79,6 +81,8 @@ class GatewayClient {
   std::string authentication_failure_;  // Empty if the last authentication succeeded.
   std::vector<std::weak_ptr<MemberObserver>> observers_;
   std::set<Address> probed_members_;  // Those with a pending urgent probe.
+  std::map<Address, MonotonicTime> reply_times_;
+  SilenceTimeout silence_timeout_;
   uint64_t raft_term_ = 0;
   std::optional<PeriodicTimer> observer_timer_;
   PeriodicTimer connection_timer_;

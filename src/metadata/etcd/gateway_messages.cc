@@ -153,6 +153,17 @@ Result<RangePage> MessageCodec::decode_range_reply(const json::object& reply) co
   return make_malformed_reply_error(exception);
 }
 
+Result<KeyLookups> MessageCodec::decode_lookups_reply(const json::object& reply, size_t key_count) const try {
+  KeyLookups entries(key_count);
+  for (size_t index = 0; index < key_count; ++index) {
+    const json::object& range = reply.at("responses").at(index).at(kRangeOperation.response_field).as_object();
+    for (const json::value& entry : get_elements(range, "kvs")) entries[index] = decode_entry(entry.as_object());
+  }
+  return entries;
+} catch (const std::exception& exception) {
+  return make_malformed_reply_error(exception);
+}
+
 Result<std::optional<Revision>> MessageCodec::decode_transaction_reply(const json::object& reply) try {
   const Revision revision = get_header_revision(reply);
   return get_flag(reply, "succeeded") ? std::optional(revision) : std::nullopt;

@@ -64,6 +64,8 @@ class MessageCodec {
   SharedBytes encode_watch_request(std::string_view prefix, Revision first_revision) const;
 
   Result<RangePage> decode_range_reply(const json::object& reply) const;
+  // `reply` is that of a transaction of `key_count` get requests.
+  Result<KeyLookups> decode_lookups_reply(const json::object& reply, size_t key_count) const;
   static Result<std::optional<Revision>> decode_transaction_reply(const json::object& reply);
   // Returns an error if the reply ends the watch.
   Result<std::vector<KeyChange>> decode_watch_reply(const json::object& reply) const;

@@ -21,11 +21,19 @@ void RequestGuard::send_request(const Operation& operation, json::object request
   json::array operations;
   operations.emplace_back(json::object{}).as_object()[operation.request_field] = std::move(request);
   if (operation.is_write) operations.push_back(encode_put(codec_.encode_key(guard_.revision_marker_key), ""));
-  const auto on_reply = [this, operation, callback = std::move(callback)](Result<json::object> reply) {
+  send_operations(std::move(operations), [this, operation, callback = std::move(callback)](Result<json::object> reply) {
+    callback(reply ? unwrap_reply(operation, *reply) : reply.error());
+  });
+}
+
+void RequestGuard::send_operations(json::array operations, Callback<json::object> callback) {
+  const auto on_reply = [this, callback = std::move(callback)](Result<json::object> reply) {
     const Result<std::optional<Revision>> revision =
         reply ? MessageCodec::decode_transaction_reply(*reply) : reply.error();
     if (!revision) return callback(revision.error());
-    *revision ? callback(unwrap_reply(operation, *reply, **revision)) : report_violation(callback);
+    if (!*revision) return report_violation(callback);
+    observe_revision(**revision);
+    callback(std::move(reply));
   };
   client_.send_request(kTransactionOperation.target,
                        serialize_request({{"compare", encode_conditions(true)}, {"success", std::move(operations)}}),
@@ -48,9 +56,8 @@ json::array RequestGuard::encode_conditions(bool is_revision_marker_current) con
                                      : encode_revision_condition(revision_marker_key, "LESS", written)};
 }
 
-Result<json::object> RequestGuard::unwrap_reply(const Operation& operation, json::object& reply,
-                                                Revision revision) try {
-  observe_revision(revision);
+Result<json::object> RequestGuard::unwrap_reply(const Operation& operation, json::object& reply) try {
+  const Revision revision = MessageCodec::decode_transaction_reply(reply)->value();
   if (operation.is_write) guard_.revisions.written = std::max(guard_.revisions.written, revision);
   json::value& response = reply.at("responses").as_array().at(0);
   json::object nested_reply = std::move(response.as_object().at(operation.response_field).as_object());

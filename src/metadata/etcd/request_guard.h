@@ -17,13 +17,15 @@ class RequestGuard {
 
   // `operation` is kRangeOperation or kTransactionOperation. Yields the reply that it would get by itself.
   void send_request(const Operation& operation, json::object request, Callback<json::object> callback);
+  // Yields the reply of a transaction of `operations`.
+  void send_operations(json::array operations, Callback<json::object> callback);
 
   void observe_revision(Revision revision);
   const KnownRevisions& get_revisions() const { return guard_.revisions; }
 
  private:
   json::array encode_conditions(bool is_revision_marker_current) const;
-  Result<json::object> unwrap_reply(const Operation& operation, json::object& reply, Revision revision);
+  Result<json::object> unwrap_reply(const Operation& operation, json::object& reply);
   void report_violation(Callback<json::object> callback);
 
   GatewayClient& client_;

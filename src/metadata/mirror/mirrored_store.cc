@@ -199,6 +199,17 @@ void MirroredStore::get_key(const std::string& key, Callback<std::optional<KeyVa
   });
 }
 
+void MirroredStore::get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) {
+  store_.get_keys(keys, [this, callback = std::move(callback)](Result<KeyLookups> entries) {
+    if (!entries) return callback(entries.error());
+    Revision revision;
+    for (const std::optional<KeyValue>& entry : *entries) {
+      if (entry && !is_exempt(entry->key)) revision = std::max(revision, entry->revision);
+    }
+    deliver_when_protected(revision, std::move(entries), callback);
+  });
+}
+
 void MirroredStore::list_keys(const std::string& prefix, Callback<KeyListing> callback) {
   if (is_exempt(prefix)) return store_.list_keys(prefix, std::move(callback));
   store_.list_keys(prefix, [this, callback = std::move(callback)](Result<KeyListing> listing) {

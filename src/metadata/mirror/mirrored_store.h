@@ -23,6 +23,7 @@ class MirroredStore final : public MetadataStore {
   MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store, NodeRecord self);
 
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override;
+  void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override;
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override;
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override;
   std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,

@@ -81,6 +81,28 @@ TEST_F(StoryLifecycleTest, BurstOfCreationsOnAllCoordinatorsNeedsFewTransactions
   EXPECT_LT(traffic.read_count + traffic.transaction_count, 100U);
 }
 
+TEST_F(StoryLifecycleTest, BurstOfCreationsNeedsFewRequestsWithSlowEtcdAndSlowCoordinators) {
+  start_cluster(4, 5);
+  simulator_.run_for(2s);
+  simulator_.get_metadata().get_faults() = {.latency = {10ms, 80ms}, .lost_reply_probability = 0.2};
+  std::vector<std::string> paths(3000);
+  for (size_t index = 0; index < paths.size(); ++index) {
+    paths[index] = fmt::format("lab/story-{}", index);
+    send_to_all_coordinators(ResolveStoryRequest{paths[index], true});
+  }
+  for (size_t pause_index = 0; pause_index < 15; ++pause_index) {
+    SimulatedProcess& process = *cluster_->get_host(fmt::format("coordinator-{}", pause_index % 5)).process;
+    process.pause();
+    simulator_.run_for(300ms);
+    process.resume();
+  }
+  const auto is_created = [this](const std::string& path) { return is_active(read_story_record(path)); };
+  EXPECT_EQ(std::ranges::count_if(paths, is_created), std::ssize(paths));
+  const MetadataTraffic& traffic = simulator_.get_metadata().get_traffic().at("stories");
+  EXPECT_LT(traffic.transaction_count, paths.size() / 10);
+  EXPECT_LT(traffic.read_count, paths.size() / 10);
+}
+
 TEST_F(StoryLifecycleTest, LookupsOfMissingStoriesShareTheirReads) {
   start_cluster(3);
   for (int index = 0; index < 1000; ++index) send_request(0, ResolveStoryRequest{fmt::format("lab/story-{}", index)});

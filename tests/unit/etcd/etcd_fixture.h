@@ -88,7 +88,7 @@ struct EtcdTest : testing::Test {
   local::ClusterDefinition definition;
   std::vector<Address> endpoints;
   LinuxRuntime runtime;
-  std::unique_ptr<MetadataStore> store;
+  std::unique_ptr<GuardedStore> store;
   std::unique_ptr<MetadataWatch> watch;
   std::vector<KeyChange> changes;
   std::string watch_error;

@@ -33,6 +33,21 @@ TEST_F(EtcdTest, AcceptsTheLargestTransactionAndRefusesTooManyOperations) {
   EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument);
 }
 
+TEST_F(EtcdTest, ReadsTheLargestBatchOfKeysWithAndWithoutAGuard) {
+  start_members(1);
+  const Revision revision = write_keys({{"cluster", "id"}, {"key", "value"}});
+  std::vector<std::string> keys(Transaction::kMaxOperationCount, "absent");
+  keys[7] = "key";
+  for (const bool is_guarded : {false, true}) {
+    if (is_guarded) store->set_guard({"cluster", "id", "marker", "rollback"});
+    const auto entries = wait_for_result<KeyLookups>([&](auto callback) { store->get_keys(keys, callback); });
+    ASSERT_EQ(entries->size(), keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) EXPECT_EQ((*entries)[index].has_value(), index == 7);
+    EXPECT_EQ((*entries)[7].value().value, "value");
+    EXPECT_EQ((*entries)[7].value().revision, revision);
+  }
+}
+
 TEST_F(EtcdTest, ListsSeveralPagesWithinThePrefixAndTheCluster) {
   start_members(1);
   std::vector<std::string> expected_keys;

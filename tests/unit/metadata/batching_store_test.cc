@@ -48,6 +48,32 @@ TEST_F(BatchingStoreTest, FailedConditionAffectsOnlyItsOwnTransaction) {
   EXPECT_EQ(simulator_.get_metadata().get_key("existing").value().value, "old");
 }
 
+TEST_F(BatchingStoreTest, BatchWithFailedConditionsCostsOneReadAndOneFurtherTransaction) {
+  std::vector<std::string> keys(100);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    keys[index] = "keys/" + std::to_string(index);
+    if (index % 3 == 0) simulator_.get_metadata().put_key(keys[index], "old");
+  }
+  const std::vector<std::optional<Revision>> revisions = create_keys(keys);
+  for (size_t index = 0; index < keys.size(); ++index) EXPECT_EQ(revisions[index].has_value(), index % 3 != 0);
+  const MetadataTraffic& traffic = simulator_.get_metadata().get_traffic().at("keys");
+  EXPECT_EQ(traffic.transaction_count, 2U);
+  EXPECT_EQ(traffic.read_count, 1U);
+}
+
+TEST_F(BatchingStoreTest, QueuedRequestsFailWithinOneTimeoutOfAStalledStore) {
+  constexpr size_t kKeyCount = 5000;
+  simulator_.get_metadata().get_faults().is_stalled = true;
+  size_t error_count = 0;
+  const auto count_error = [&](const auto& result) { error_count += result ? 0 : 1; };
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    store_.commit_transaction({.writes = {{std::to_string(index), "value"}}}, count_error);
+    store_.get_key(std::to_string(index), count_error);
+  }
+  simulator_.run_for(simulator_.get_metadata().get_faults().request_timeout + 100ms);
+  EXPECT_EQ(error_count, 2 * kKeyCount);
+}
+
 TEST_F(BatchingStoreTest, OneOfTwoTransactionsOnAKeyWins) {
   const std::vector<std::optional<Revision>> revisions = create_keys({"first", "shared", "shared"});
   ASSERT_NE(revisions[1].has_value(), revisions[2].has_value());
