@@ -55,4 +55,4 @@ median keeper sends 6,900 packets a second and the busiest 10,900. An event of a
 slowest of 18 shards, which gives the hot story a median of 115 ms against the skeleton's 50 ms.
 
 These were not tried: placing stories so that a reader's lie in fewer partitions, logging registrations at the tick, and writing WAL
-files in advance, whose first use costs a commit of the file system's journal at each fsync.
+files in advance, whose first use costs a commit of the file system's journal at each fsync. [Later work](keeper-machine.md) continues from here.

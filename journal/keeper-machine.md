@@ -92,3 +92,15 @@ One run on 256 machines at 1.2 M events/s, with eight seconds for each variant.
 
 One slot reaches the skeleton's CPU time, for 5-25 ms more latency. The filtered followers set the overall p99, probably because one shard
 that closed after 40 ms slowed their pages to 80 ms. That now takes a delay of 80 ms.
+
+Over the whole minute, p99 was 352 ms because of one event. The hot story's id owner stopped for over 230 ms, for an unknown reason, and was
+replaced. That story's appends then took up to 930 ms. Other freezes of 200-365 ms were probably those of load hosts, some of which lost over one
+core and started appends up to 197 ms late. The keepers' 900 TCP retransmissions to their open connections in 8 s were all spurious, so a shorter
+retransmission timeout would not help.
+
+## A rehearsal with all faults
+
+On 40 machines with 11 keepers, 200 s at 165,000 events/s had no failed append or violation, and the history checker passed. Steady p99 was
+125 ms on machines with much stolen time, with 8 handoffs a minute. The longest freezes were 263 ms for a keeper's pause, 262 for its power loss, 175 for
+an empty disk, 247 for a killed merger, 191 for an archive server's power loss, 386 for the pause of etcd's leader, and 198 for clock steps.
+The hot story was first split at 34,000 events/s, into 3 of the 7 shards that it needed, and its p99 in the ramp was 1.7 s.
