@@ -236,6 +236,7 @@ PartitionLoad PartitionReplica::make_load_report() const {
   report.commit_lag = std::max<Duration>(partition_.keeper.node.clock.get_time() - report.committed_through, 0s);
   if (const Result<void> intact = partition_.log.check_intact(); !intact) report.loss_cause = intact.error().message;
   report.is_table_nearly_full = leadership_ && leadership_->proposer.is_table_nearly_full();
+  if (leadership_) report.free_shard_count = leadership_->proposer.estimate_free_shard_count();
   if (leadership_) leadership_->load_meter.fill_report(partition_.state, report);
   return report;
 }

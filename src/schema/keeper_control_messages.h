@@ -241,10 +241,11 @@ struct PartitionLoad {
   Duration commit_latency{};  // The mean time from the creation of a recent entry to its commit. Zero unless leading.
   bool is_table_nearly_full = false;  // No more shards should be placed in the partition. False unless leading.
   std::string loss_cause;             // Not empty while committed entries are lost on every keeper.
+  uint64_t free_shard_count = 0;      // An estimate of the shards that can still be placed. Zero unless leading.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, is_leader), (4, is_caught_up), (5, shard_count), (6, load),
                   (7, busiest_shards), (8, committed_through), (9, commit_lag), (10, commit_latency),
-                  (11, is_table_nearly_full), (20, loss_cause))
+                  (11, is_table_nearly_full), (20, loss_cause), (30, free_shard_count))
 };
 
 struct ChronicleLoad {

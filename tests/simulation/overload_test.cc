@@ -1,8 +1,12 @@
 // Saturates a simulated cluster with default settings, and checks that its goodput does not collapse.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <list>
 
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
+#include "schema/admin_messages.h"
+#include "schema/quota_messages.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {
@@ -11,17 +15,20 @@ namespace {
 // Keeps a fixed number of appends pending.
 class ClosedLoopWriter {
  public:
-  ClosedLoopWriter(Session& session, size_t pipeline_depth) : writer_(session, "c/hot", {}) {
+  ClosedLoopWriter(Session& session, size_t pipeline_depth, const std::string& path = "c/hot")
+      : writer_(session, path, {}) {
     for (size_t index = 0; index < pipeline_depth; ++index) append_event();
   }
 
   size_t take_acknowledged_count() { return std::exchange(acknowledged_count_, 0); }
   size_t get_error_count() const { return error_count_; }
+  const std::string& get_last_error() const { return last_error_; }
 
  private:
   void append_event() {
     writer_.append_event({.payload = payload_}, [this](const AppendResult& result) {
       ++(result ? acknowledged_count_ : error_count_);
+      if (!result) last_error_ = result.error().message;
       append_event();
     });
   }
@@ -30,16 +37,29 @@ class ClosedLoopWriter {
   StoryWriter writer_;
   size_t acknowledged_count_ = 0;
   size_t error_count_ = 0;
+  std::string last_error_;
 };
 
 class SaturatedClusterTest : public testing::Test {
  protected:
-  SaturatedClusterTest() { simulator_.run_for(10s); }
+  explicit SaturatedClusterTest(const KeeperOptions& keeper = {})
+      : scenario_{.keeper_count = 3,
+                  .coordinator_count = 1,
+                  .merger_count = 2,
+                  .node_options = {.data_directory = "/data", .keeper = keeper}} {
+    simulator_.run_for(10s);
+  }
 
   void set_sync_latency(DurationRange latency) {
     for (Host& host : cluster_.get_hosts()) {
       if (host.role == NodeRole::kKeeper) host.machine.get_disk().get_faults().job_latency = latency;
     }
+  }
+
+  template <typename Request>
+  void call_coordinator(const Request& request) {
+    session_.call_coordinator(request, 1s, [](const Result<typename Request::Reply>& reply) { EXPECT_TRUE(reply); });
+    simulator_.run_for(2s);
   }
 
   uint64_t count_claimed_epochs() {
@@ -52,8 +72,7 @@ class SaturatedClusterTest : public testing::Test {
   }
 
   Simulator simulator_{1};
-  const Scenario scenario_{
-      .keeper_count = 3, .coordinator_count = 1, .merger_count = 2, .node_options = {.data_directory = "/data"}};
+  const Scenario scenario_;
   WorkloadState workload_;
   SimulatedCluster cluster_{simulator_, scenario_, workload_};
   Session session_{simulator_.start_process("writer"), cluster_.get_coordinators()};
@@ -90,6 +109,51 @@ TEST_F(SaturatedClusterTest, ReplacesPausedLeaderWhileAllDisksAreSlow) {
     cluster_.get_host(name).process->resume();
   }
   EXPECT_EQ(writer.get_error_count(), 0);
+}
+
+TEST_F(SaturatedClusterTest, HoldsARateQuotaOverAllKeepersThroughAFailover) {
+  call_coordinator(SetQuotaRequest{"c", {.events_per_second = 500}});
+  std::list<ClosedLoopWriter> writers;
+  const auto measure_rate = [&] {
+    simulator_.run_for(3s);
+    for (ClosedLoopWriter& writer : writers) writer.take_acknowledged_count();
+    simulator_.run_for(10s);
+    size_t event_count = 0;
+    for (ClosedLoopWriter& writer : writers) event_count += writer.take_acknowledged_count();
+    return event_count / 10;
+  };
+  writers.emplace_back(session_, 100);
+  EXPECT_NEAR(measure_rate(), 500, 50);
+  for (int index = 0; index < 6; ++index) writers.emplace_back(session_, 20, fmt::format("c/{}", index));
+  EXPECT_NEAR(measure_rate(), 500, 50);
+  cluster_.get_host("keeper-0").process->pause();
+  EXPECT_NEAR(measure_rate(), 500, 50);
+  for (const ClosedLoopWriter& writer : writers) EXPECT_EQ(writer.get_last_error(), "");
+}
+
+class SmallDiskTest : public SaturatedClusterTest {
+ protected:
+  SmallDiskTest() : SaturatedClusterTest({.replication = {.wal_file_bytes = 256 * kKiB}}) {}
+};
+
+TEST_F(SmallDiskTest, RefusesOnlyTheChronicleWhoseLongWindowRetainsTheLog) {
+  for (Host& host : cluster_.get_hosts()) {
+    if (host.role == NodeRole::kKeeper) host.machine.get_disk().get_faults().capacity_bytes = 16 * kMiB;
+  }
+  const uint64_t initial_epoch_count = count_claimed_epochs();
+  call_coordinator(CreateStoryRequest{"c/window", {.acceptance_window = 1h, .expected_events_per_second = 1'000'000}});
+  for (int index = 0; index < 20; ++index) {
+    StoryWriter window_writer(session_, "c/window", {});
+    window_writer.append_event({.payload = "x"}, [](const AppendResult& result) { EXPECT_TRUE(result); });
+    simulator_.run_for(100ms);
+  }
+  ClosedLoopWriter writer(session_, 50);
+  ASSERT_TRUE(simulator_.run_until([&] { return writer.get_error_count() > 0; }, 10min));
+  EXPECT_THAT(writer.get_last_error(), testing::HasSubstr(R"(chronicle "c" exceeds its share of the disk)"));
+  ClosedLoopWriter other_writer(session_, 1, "other/story");
+  simulator_.run_for(5s);
+  EXPECT_GT(other_writer.take_acknowledged_count(), 100);
+  EXPECT_EQ(count_claimed_epochs(), initial_epoch_count);
 }
 
 }  // namespace

@@ -14,11 +14,14 @@ class StoryCountLimiter {
  public:
   explicit StoryCountLimiter(const CoordinatorContext& context) : context_(context) {}
 
-  // Returns kQuotaExceeded, or counts `path` until it is released. Both calls are idempotent.
+  // Counts `path` until it is released. Returns kQuotaExceeded instead, or kOverloaded if the chronicle exceeds its
+  // share of the partitions' shard tables. Both calls are idempotent.
   Result<void> reserve_story(const std::string& path);
   void release_story(const std::string& path);
 
  private:
+  Result<void> check_table_share(const std::string& chronicle) const;
+
   const CoordinatorContext& context_;
   std::map<std::string, std::set<std::string>> reserved_paths_;  // By chronicle.
 };

@@ -27,6 +27,24 @@ Holdings measure_story_holdings(Resource resource, std::span<const PartitionStat
   return stories;
 }
 
+// The log is deleted only from its start, so a story with a long window also holds the published events of others.
+void add_retained_log(uint64_t wal_bytes, std::span<const PartitionState* const> partitions, Holdings& stories,
+                      Holdings& chronicles) {
+  constexpr Duration kMinRetainingWindow = 1min;
+  uint64_t published_bytes = wal_bytes;
+  for (const auto& [name, held_bytes] : chronicles) published_bytes -= std::min(published_bytes, held_bytes);
+  boost::unordered_flat_set<std::string_view> charged_sources;
+  for (const PartitionState* partition : partitions) {
+    for (const ShardId shard_id : partition->get_unpublished_shards()) {
+      const StoryDescriptor& story = partition->find_shard(shard_id)->record.story;
+      if (story.get_open_duration() < kMinRetainingWindow) continue;
+      const std::string_view chronicle = get_chronicle_name(story.path);
+      if (charged_sources.insert(story.path).second) stories[story.path] += published_bytes;
+      if (charged_sources.insert(chronicle).second) chronicles[chronicle] += published_bytes;
+    }
+  }
+}
+
 }  // namespace
 
 std::map<std::string, std::string> find_excess_holders(const ResourceUsage& usage,
@@ -41,14 +59,15 @@ std::map<std::string, std::string> find_excess_holders(const ResourceUsage& usag
       if (held_bytes < usage.min_refused_bytes || !exceeds_share(held_bytes, usage.free_bytes)) continue;
       causes.emplace(
           name,
-          fmt::format("{} {:?} exceeds its share of {} on {}: its unpublished events take {} bytes, and {} are free",
+          fmt::format("{} {:?} exceeds its share of {} on {}: its unpublished events retain {} bytes, and {} are free",
                       kind, name, usage.resource == Resource::kDisk ? "the disk" : "keeper.memory_bytes", keeper_name,
                       held_bytes, usage.free_bytes));
     }
   };
-  const Holdings stories = measure_story_holdings(usage.resource, partitions);
+  Holdings stories = measure_story_holdings(usage.resource, partitions);
   Holdings chronicles;
   for (const auto& [path, held_bytes] : stories) chronicles[get_chronicle_name(path)] += held_bytes;
+  if (usage.resource == Resource::kDisk) add_retained_log(usage.used_bytes, partitions, stories, chronicles);
   add_causes("story", stories, exceeds_story_share);
   add_causes("chronicle", chronicles, exceeds_chronicle_share);
   return causes;

@@ -8,6 +8,7 @@ namespace {
 
 // Leaves room for every shard to gain a predecessor or a successor.
 constexpr size_t kMaxTableBytes = 12 * kMiB;
+constexpr size_t kNearlyFullTableBytes = kMaxTableBytes - kMaxTableBytes / 6;
 constexpr size_t kFlushThresholdBytes = kMiB;
 
 size_t estimate_section_bytes(const ShardRecord& record) {
@@ -45,7 +46,13 @@ void Proposer::update_shard(ShardRecord record) {
 
 bool Proposer::can_add_shard() const { return table_bytes_ < kMaxTableBytes; }
 
-bool Proposer::is_table_nearly_full() const { return table_bytes_ >= kMaxTableBytes - kMaxTableBytes / 6; }
+bool Proposer::is_table_nearly_full() const { return table_bytes_ >= kNearlyFullTableBytes; }
+
+uint64_t Proposer::estimate_free_shard_count() const {
+  if (is_table_nearly_full()) return 0;
+  const size_t mean_bytes = (table_bytes_ + estimate_section_bytes({})) / (state_.get_shards().size() + 1);
+  return (kNearlyFullTableBytes - table_bytes_) / std::max<size_t>(mean_bytes, 1);
+}
 
 Timestamp Proposer::allocate_stamp() {
   const Timestamp stamp = log_.allocate_timestamp();

@@ -30,6 +30,8 @@ class Proposer {
   bool can_add_shard() const;
   // The remaining space is for the shards that coordinators place before they learn of this, and for handoffs.
   bool is_table_nearly_full() const;
+  // Returns how many more shards of the present mean size would make it so.
+  uint64_t estimate_free_shard_count() const;
 
   // Returns the stamp for the next record with kUnstamped in the next call of add_events.
   Timestamp allocate_stamp();
