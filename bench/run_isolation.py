@@ -2,6 +2,7 @@
 """Measures what one chronicle's overload costs two other chronicles, on three keepers with one core each.
 
 Every phase gets a new cluster. `storylog bench` verifies all answers, including those of the overloading chronicle.
+The latencies include the load generator's own delay, so a high send_delay_p99_us means that the machine is too busy.
 """
 
 import argparse
@@ -43,7 +44,7 @@ def run_phase(arguments: argparse.Namespace, phase: str, loads: dict[str, str]) 
     for chronicle, summary in summaries.items():
         if summary.get("violation_count") != 0:
             sys.exit(f"phase={phase} failed for chronicle={chronicle}: {summary}")
-        figures = {name: summary.get(name) for name in [*FIGURES, "error_count"]}
+        figures = {name: summary.get(name) for name in [*FIGURES, "send_delay_p99_us", "error_count"]}
         print(json.dumps({"phase": phase, "chronicle": chronicle, **figures, "new_epoch_count": new_epoch_count}))
     return summaries
 
@@ -66,7 +67,7 @@ def main() -> int:
     peak = arguments.peak or run_phase(arguments, "peak", peak_load)["flood"]["goodput_per_second"]
     other_loads = {
         "quiet": "--rate=1000 --writers=20 --stories=20 --readers=10 --threads=1",
-        "busy": f"--rate={round(peak * arguments.busy_share)} --writers=60 --stories=30 --readers=10 --threads=2",
+        "busy": f"--rate={round(peak * arguments.busy_share)} --writers=60 --stories=30 --readers=10 --threads=4",
     }
     baseline = run_phase(arguments, "baseline", other_loads)
     has_missed_target = False

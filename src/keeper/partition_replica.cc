@@ -32,7 +32,11 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
         make_error(ErrorCode::kUnavailable, "partition={} cannot apply the entry at index={}: {}", partition_.id,
                    entry.index, applied.error().message));
   }
-  if (leadership_) leadership_->load_meter.count_commit(partition_.keeper.node.clock.get_time() - entry.clock);
+  if (leadership_) {
+    const Duration commit_latency = partition_.keeper.node.clock.get_time() - entry.clock;
+    leadership_->load_meter.count_commit(commit_latency);
+    partition_.keeper.append_scheduler.count_commit(commit_latency);
+  }
   reader_.handle_applied_entry(previous_clock);
   feed_index_.handle_applied_entry(reader_.get_close_delay());
   if (leadership_) leadership_->proposer.handle_applied_entry(entry.index);

@@ -15,8 +15,9 @@ namespace {
 // Keeps a fixed number of appends pending.
 class ClosedLoopWriter {
  public:
-  ClosedLoopWriter(Session& session, size_t pipeline_depth, const std::string& path = "c/hot")
-      : writer_(session, path, {}) {
+  ClosedLoopWriter(Session& session, size_t pipeline_depth, const std::string& path = "c/hot",
+                   bool is_compressible = true)
+      : runtime_(session.get_runtime()), is_compressible_(is_compressible), writer_(session, path, {}) {
     for (size_t index = 0; index < pipeline_depth; ++index) append_event();
   }
 
@@ -26,6 +27,7 @@ class ClosedLoopWriter {
 
  private:
   void append_event() {
+    if (!is_compressible_) std::ranges::generate(payload_, [this] { return runtime_.generate_random(); });
     writer_.append_event({.payload = payload_}, [this](const AppendResult& result) {
       ++(result ? acknowledged_count_ : error_count_);
       if (!result) last_error_ = result.error().message;
@@ -33,7 +35,9 @@ class ClosedLoopWriter {
     });
   }
 
-  const std::string payload_ = std::string(1000, 'x');
+  Runtime& runtime_;
+  const bool is_compressible_;
+  std::string payload_ = std::string(1000, 'x');
   StoryWriter writer_;
   size_t acknowledged_count_ = 0;
   size_t error_count_ = 0;
@@ -129,6 +133,20 @@ TEST_F(SaturatedClusterTest, HoldsARateQuotaOverAllKeepersThroughAFailover) {
   cluster_.get_host("keeper-0").process->pause();
   EXPECT_NEAR(measure_rate(), 500, 50);
   for (const ClosedLoopWriter& writer : writers) EXPECT_EQ(writer.get_last_error(), "");
+}
+
+TEST_F(SaturatedClusterTest, KeepsAnotherChroniclesCommitsShortWhileAFloodSaturatesTheLinks) {
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"})
+    simulator_.get_network().set_link_faults(name, {.sent_bytes_per_second = 30'000'000});
+  ClosedLoopWriter other_writer(session_, 1, "other/story");
+  simulator_.run_for(1s);
+  std::list<ClosedLoopWriter> flood_writers;
+  for (int index = 0; index < 90; ++index) flood_writers.emplace_back(session_, 200, fmt::format("c/{}", index), false);
+  simulator_.run_for(2s);
+  other_writer.take_acknowledged_count();
+  simulator_.run_for(2s);
+  // A backlog of 4 MiB occupies the link for 280 ms, and both the entry and the reply would wait behind one.
+  EXPECT_GE(other_writer.take_acknowledged_count(), 7);
 }
 
 class SmallDiskTest : public SaturatedClusterTest {

@@ -19,6 +19,7 @@ constexpr size_t kBypassCostPerInterval = 32 * kKiB;
 constexpr size_t kChronicleBypassCostPerInterval = 512 * kKiB;
 constexpr Duration kBypassInterval = 50ms;
 constexpr Duration kChronicleRetention = 1s;
+constexpr double kSaturatedUtilization = 0.85;
 constexpr Duration kBacklogPollInterval = 500us;
 
 }  // namespace
@@ -37,7 +38,10 @@ void AppendScheduler::start_interval(MonotonicTime now) {
   const auto has_standing_queue = [now](const auto& entry) { return entry.second.get_delay(now) > kOverloadDelay / 2; };
   const bool delays_low_rate_stories = std::ranges::any_of(flows_, has_standing_queue) &&
                                        (chronicles_.size() > 1 || std::ranges::any_of(interval_costs_, is_low_rate));
-  backlog_limit_.adjust_limit(1.0 * busy_time / elapsed_time, delays_low_rate_stories);
+  const bool is_loop_saturated = 1.0 * busy_time / elapsed_time >= kSaturatedUtilization;
+  commit_delay_.finish_interval(!flows_.empty());
+  backlog_limit_.adjust_limit((is_loop_saturated && delays_low_rate_stories) ||
+                              (commit_delay_.is_delayed() && chronicles_.size() > 1));
   interval_costs_.clear();
   std::erase_if(chronicles_, [now](const auto& entry) {
     return entry.second.service_order.empty() && now - entry.second.submit_time > kChronicleRetention;
@@ -59,10 +63,12 @@ AppendScheduler::Chronicle& AppendScheduler::get_chronicle(std::string_view name
 }
 
 bool AppendScheduler::try_bypass_queues(const AppendSink& sink, Chronicle& chronicle, StoryId story, size_t cost) {
+  bool is_low_rate = (interval_costs_[story] += cost) <= kBypassCostPerInterval;
   // A flood over many stories consists of low-rate ones, so their total is limited if it delays another chronicle.
-  const bool is_low_rate =
-      (interval_costs_[story] += cost) <= kBypassCostPerInterval &&
-      ((chronicle.low_rate_cost += cost) <= kChronicleBypassCostPerInterval || chronicles_.size() == 1);
+  if (is_low_rate && chronicles_.size() > 1) {
+    is_low_rate = (chronicle.low_rate_cost += cost) <= kChronicleBypassCostPerInterval &&
+                  sink.get_backlog_bytes() < 2 * backlog_limit_.get_size_bytes();
+  }
   const bool is_below_share = chronicle.service_order.empty() && chronicle.served_cost + cost <= max_served_cost_;
   // Busy stories keep both limits exhausted, so these calls may exceed them.
   return (is_low_rate || is_below_share) && budget_.is_available(kLowRateBudgetFactor) &&
@@ -80,8 +86,9 @@ bool AppendScheduler::has_queue_space(const Chronicle& chronicle, size_t flow_co
 Admission AppendScheduler::submit_call(AppendSink& sink, const StoryDescriptor& story, AppendCall& call) {
   const MonotonicTime now = runtime_.get_monotonic_time();
   if (now - interval_start_ >= kBypassInterval) start_interval(now);
+  const bool can_process = flows_.empty() && has_capacity(sink);
   // Only coordinators append to registries, and they bound their pending operations.
-  if ((flows_.empty() && has_capacity(sink)) || is_registry_path(story.path)) {
+  if ((can_process && !commit_delay_.is_delayed()) || is_registry_path(story.path)) {
     process_call(sink, std::move(call));
     return Admission::kAccepted;
   }
@@ -92,7 +99,7 @@ Admission AppendScheduler::submit_call(AppendSink& sink, const StoryDescriptor& 
   const FlowMap::key_type key(sink.get_partition(), story.id);
   auto flow = flows_.find(key);
   const bool is_new = flow == flows_.end();
-  if (try_bypass_queues(sink, chronicle, story.id, cost) && is_new) {
+  if (can_process || (try_bypass_queues(sink, chronicle, story.id, cost) && is_new)) {
     charge_chronicle(chronicle, cost);
     process_call(sink, std::move(call));
     return Admission::kAccepted;

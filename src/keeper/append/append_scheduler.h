@@ -58,6 +58,8 @@ class AppendScheduler {
 
   // Moves from `call`, unless the result is kShed.
   Admission submit_call(AppendSink& sink, const StoryDescriptor& story, AppendCall& call);
+  // `latency` is that of an entry of a partition that the keeper leads.
+  void count_commit(Duration latency) { commit_delay_.count_commit(latency); }
   // Removes the calls that wait for a partition. Required before its sink is destroyed.
   std::vector<AppendCall> take_calls(PartitionId partition);
 
@@ -102,6 +104,7 @@ class AppendScheduler {
   const KeeperOptions& options_;
   WorkBudget budget_;
   BacklogLimit backlog_limit_;
+  CommitDelayDetector commit_delay_;
   FlowMap flows_;  // None is empty.
   std::map<std::string, Chronicle, std::less<>> chronicles_;
   size_t max_served_cost_ = 0;  // Over `chronicles_`.
