@@ -60,3 +60,8 @@ The p99 of a first append is 1.0 to 1.9 s on the busy machine, as before, agains
 but the three etcd members 6 to 8. The writes are well batched, in about 230 proposals. A story causes 18 watch events, which
 etcd's gateway converts to JSON: three for each of four mirrors, and two for each coordinator's cache. Sharing one watch per
 process would save a third of them. The target probably needs etcd's gRPC interface.
+
+## Needless changes of the leader
+
+A needless failover costs more than it saves, so a keeper does not count the time during which it was itself paused or its own disk
+stalled. A degraded keeper looks healthy once it has no work, so it returns only after a hold-down time that doubles with each relapse.

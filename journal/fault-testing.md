@@ -42,3 +42,19 @@ The 8-hour clock test restarted the busiest story's leader under libfaketime, an
 average of 100 it timed out twice. A follower had won the partition's first epoch, because candidates were only 50 ms apart, so
 the restarted keeper was not the preferred leader and rightly never led again. Candidates for a first epoch are now 400 ms
 apart. The test was also wrong, since any failover has the same effect: it now restarts all keepers first and then steps the leader.
+
+## Failures reported in other systems
+
+| Source | Scenario | Tests (`test_...`) |
+|---|---|---|
+| nats-server #7564, #7567 | Power loss on all nodes, or on one between pauses | `survives_power_loss_on_every_node`, `events_on_two_keepers_survive_power_loss_of_one_while_other_is_paused` |
+| nats-server #7549, #7556 | One damaged copy of data or metadata | `other_copy_answers_when_every_data_file_of_node_is_damaged`, `node_with_damaged_identity_deletes_nothing_and_rejoins_once_wiped` |
+| nats-server #6888, #7545 | Kills during recovery and membership changes | `survives_repeated_kills_during_startup`, `membership_changes_during_kills_and_partitions` |
+| nats-server #6415; pulsar #5218, #6273 | An id without its event; duplicates and new events in one batch | All: the recorder reuses refused ids and sends such batches |
+| bookkeeper #2614, #2612 | A lost fence request; a wiped node denies entries | `old_leader_resumes_after_fence_requests_were_lost`, `wiped_keeper_does_not_deny_events_while_other_copy_is_paused` |
+| redpanda #3039, #3036 | Lost acknowledgements; a failed write is read | `retries_after_lost_acknowledgements_add_nothing` |
+| redpanda #7502, #9815 | Overlapping uploads; reads at a moving tier boundary | `merger_resumes_handoff_that_another_has_taken_over`, `replays_across_moving_boundaries_while_nodes_fail` |
+| cockroach #62570, #74909 | A shard join races a leader change; a clock jumps | `reshards_back_and_forth_while_node_is_killed`, `ignores_8_hour_clock_step_while_running_and_across_restart` |
+| tiflow #8678; ticdc #5096 | Only fsync hangs; lag stays high afterwards | `serves_while_fsync_hangs_and_lag_recovers` |
+| beam #20908 | An unwritten shard delays the verdict | `shards_without_events_do_not_delay_verdict` |
+| ChronoLog #700, #685 | The next tier is down; tiers differ in fields or tie order | `events_wait_on_keepers_while_all_mergers_are_down`, `events_wait_on_mergers_while_archive_is_unmounted` |

@@ -83,3 +83,9 @@ Lookups in an index that exceeds the mergers' memory were not measured.
 
 Each holder of a slice also reads the story's whole id sections, which costs
 6.4 MB/s per merger at 200,000 ids/s.
+
+## Isolation between stories
+
+Searches that wait on a keeper are ordered by their story's number of waiting ids, so a burst of retries delays only its own stories. A
+search that must read events, or build the index, becomes a `ReadIds` request of its own, so it delays only its own writer. A former
+holder keeps its files until both new ones are complete, which is why a leader may ask the other mergers.

@@ -145,3 +145,8 @@ The machine was slower for both kinds in the last round of B. In the other two, 
 **64 shards still miss both goals,** at 75% of the mean rate and 10-16 ms more. 6 shards reach 86% (79% of the median). The guess that the
 writers' pipelines limit UUIDs was wrong, since deeper ones did not help. With 64 shards on 8 keepers, the owner's keeper also leads seven other shards.
 Several owners would divide its CPU time, but add packets and a wait for the slowest commit, and were not built.
+
+## Protecting the owner
+
+A story has at most about 50,000 ids in flight, so that a backlog cannot stall the owner. Two leaders that have not reached each other for
+400 ms send their requests through each other's followers, so that one cut link does not stop the story.

@@ -85,3 +85,8 @@ where it used to take its partition back after two minutes. In 24 seeds of the m
 | 33 of 55 handoffs in the steady minute were joins, because cheaper appends no longer counted as a busy cluster | A lower limit for that |
 
 In 24 seeds of the model, the worst steady minute then had 5 handoffs. One seed had 2.2% of its events delayed, against at most 1.7% before.
+
+## The id owner
+
+Every append with a caller-chosen id waits for the story's id owner. In a large story, that shard therefore gets almost no writers, and its
+keeper gets fewer other shards. It stays in its partition, because a move would copy its registrations.

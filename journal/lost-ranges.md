@@ -39,3 +39,15 @@ After its id owner was lost, a split story refused new caller-chosen ids until t
 The limit of 30 s assumed that a merger has by then dropped what it read before the loss. That was false for an upload with one copy, which
 waits for its grace period, so its events could be stored again in any story. Dropping such an upload would discard the last copy of
 acknowledged events. The merger now publishes it at once. The intact shards' events in it then depend on one machine for the rest of the period.
+
+## The state of a restored shard
+
+| The story record has the shard as | It becomes |
+|---|---|
+| A current shard | Open, or ended if the story is being deleted |
+| A source of a handoff | Ended, because a successor may have opened. If one has, it knows the source's last event, and the range ends there |
+| A successor whose sources have ended | Open. Otherwise its source starts the transfer again |
+| Absent, but a successor still names it as a predecessor | Ended, with a range up to the last event that the successor knows |
+| A first shard of an unfinished creation | Replaced by a new one |
+
+If a range of a registry is lost, the chronicle's story records in etcd replace it. That is safe because each record is written before its registry event.

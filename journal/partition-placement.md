@@ -16,3 +16,6 @@ dropped the absent keeper from the epoch.
 **Measurements.** In the simulator, 500 keepers and 3 coordinators that started within 200 ms were ready after 1.5 s,
 with every keeper the leader of one partition and a home of three. That took 1,532 metadata transactions; afterwards
 there were under 2 a second. A planning round for 500 keepers takes 2.3 ms, and runs four times a second.
+
+**Reasons for the rules.** An optional move must lower the total cost, so moves come to an end. About three partitions per keeper spread
+the work and keep its number of peers small.

@@ -45,3 +45,11 @@ and only `decode_large_page` takes a callback.
 The real runs used `fault.benchmark` with 4 keepers and 5,000 events/s, built with `-O1`, both versions side by side on a
 busy machine. The median acknowledgement latency was 0.3 to 0.8 ms higher afterwards in all six pairs with faults, and
 lower in five of six pairs without faults. No cause for the difference was found.
+
+## Reasons for the rules
+
+- `NodeHealth` asks a suspect node last but never excludes it, so a wrong suspicion costs time and cannot fail a request. Among equals,
+  the node that answered last comes first, so that its connection and caches stay warm.
+- `RetryBackoff` adds a random part, so that clients that failed together do not retry together.
+- Only the etcd client hedges repeatedly, because etcd drops proposals silently.
+- A callback never runs inside its call, so that the caller can finish updating its state afterwards.

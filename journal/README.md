@@ -1,0 +1,128 @@
+# Journal
+
+Each entry records one design decision or set of measurements: the problem, the options, their numbers, and the wrong guesses.
+An entry describes the code of its time. The [manual](../docs/README.md) describes today's.
+
+## Replication and durability
+
+- [replication](replication.md): Why failover uses epochs in etcd
+- [machines](machines.md): Why two copies count only on two machines
+- [corrupted-log-end](corrupted-log-end.md): Telling corruption from a torn write
+- [missing-log-end](missing-log-end.md): Detecting a truncated log, and surviving a failed fsync
+- [lost-ranges](lost-ranges.md): Reopening a partition that has lost its logs
+- [degraded-nodes](degraded-nodes.md): Routing around full and slow nodes
+- [cloned-nodes](cloned-nodes.md): Refusing a clone of a running node
+
+## Time
+
+- [cluster-clock](cluster-clock.md): A shared clock that one wrong host cannot move
+- [narrow-window](narrow-window.md): Why keeper stamps need no acceptance window
+- [running-time](running-time.md): Why retention counts only running time
+
+## Operation ids and claims
+
+- [keeper-state](keeper-state.md): The keeper's index, id table and snapshots
+- [id-registration](id-registration.md): Order and deduplication on a split story
+- [id-index](id-index.md): Finding the ids of events that have left the keepers
+- [id-runs](id-runs.md): The design that the id index replaced
+- [expiring-ids](expiring-ids.md): Ids that expire during a call
+- [leases](leases.md): Leases and conditional claims without server state
+
+## Speed of appends
+
+- [tick](tick.md): One batching interval for writers, entries and pages
+- [bulk-path](bulk-path.md): Logging compressed batches unchanged
+- [small-request-compression](small-request-compression.md): Dictionaries for small requests
+- [keeper-speed](keeper-speed.md): The first profile of the keeper
+- [keeper-machine](keeper-machine.md): The keeper's machine against its roofline
+- [fleet-speed](fleet-speed.md): Thousands of writers of single events
+- [data-path-trade-offs](data-path-trade-offs.md): Five choices of which both sides were built
+- [scaling](scaling.md): Why messages decide the cost on small machines
+
+## Load and placement
+
+- [admission-control](admission-control.md): Keeping a busy story from delaying others
+- [congestion-collapse](congestion-collapse.md): Why saturated disks stopped all progress
+- [flow-control](flow-control.md): Which flow-control mechanisms are needed
+- [partition-placement](partition-placement.md): Placing partitions by one cost function
+- [load-balancing](load-balancing.md): Splitting and moving shards by machine utilization
+- [automatic-sharding](automatic-sharding.md): The balancer of releases 0.1.0 and 0.2.0
+- [story-operations](story-operations.md): Resumable creation, resharding and deletion
+
+## Reads
+
+- [reads](reads.md): One set of sources per story
+- [verdict-tracker](verdict-tracker.md): One class for the verdict
+- [queries](queries.md): Reads that cost what they return
+- [pushed-feeds](pushed-feeds.md): Pushing new events instead of long polls
+- [follower-packets](follower-packets.md): The packets of followers, and catching up
+- [read-budget](read-budget.md): One memory budget for a process's reads
+- [tier-reads](tier-reads.md): Reading from several mergers at once
+
+## Tiers and the archive
+
+- [segment-format](segment-format.md): Block size, compression and filters
+- [tier-catalog](tier-catalog.md): The catalog, and the handoff between tiers
+- [merger-cost](merger-cost.md): What an event costs a merger
+- [archive-grace](archive-grace.md): An archive that loses confirmed uploads
+- [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
+- [archive-replay](archive-replay.md): Reading an archive without a cluster
+- [real-object-stores](real-object-stores.md): libcurl, credentials, throttling and NFS
+- [scrub-pace](scrub-pace.md): How fast to scrub the archive
+
+## etcd
+
+- [etcd-gateway](etcd-gateway.md): Requests and watches through the JSON gateway
+- [etcd-versions](etcd-versions.md): Versions 3.4 to 3.6, and authentication
+- [etcd-load](etcd-load.md): The load of 1,000 nodes and 20,000 stories
+- [long-history](long-history.md): Starting with the metadata of a long history
+- [etcd-rollback](etcd-rollback.md): Detecting an outdated etcd
+- [etcd-recovery](etcd-recovery.md): Rebuilding a lost etcd
+- [unknown-time](unknown-time.md): What a recovery can prove complete
+
+## Clients and packages
+
+- [client-writer](client-writer.md): Deadlines, retries and routing in the writer
+- [client-cost](client-cost.md): What an event costs a client
+- [spool](spool.md): Keeping events on disk through an outage
+- [process-exit](process-exit.md): Flushing writers at exit and on signals
+- [http-api](http-api.md): Rights, statuses and speed of the HTTP API
+- [name-resolution](name-resolution.md): Several addresses, and a silent name server
+- [packages-and-payloads](packages-and-payloads.md): Portable packages, NaN and export columns
+
+## Operation and security
+
+- [cluster-health](cluster-health.md): What a healthy status proves
+- [dependency-checks](dependency-checks.md): Checking etcd and the archive
+- [runbook](runbook.md): Tested procedures, and work after a restore
+- [access-control](access-control.md): TLS and revocable tokens
+- [node-certificates](node-certificates.md): Which certificates are nodes, and who may claim
+- [foreign-clusters](foreign-clusters.md): Requests that reach another cluster
+
+## Structure of the code
+
+- [event-loop](event-loop.md): epoll instead of Boost.Asio
+- [serialization](serialization.md): Message encoding and field numbers
+- [retries-and-callbacks](retries-and-callbacks.md): One mechanism for retries, and one rule for callbacks
+- [shared-requests](shared-requests.md): One request coalescer and one cache
+- [simplification](simplification.md): What removing duplicate mechanisms cost and gained
+
+## Testing
+
+- [simulation](simulation.md): The design of the simulation, and the bugs that it found
+- [fault-testing](fault-testing.md): Recording and checking real clusters
+- [fuzzing-and-sanitizers](fuzzing-and-sanitizers.md): Fuzzing behind checksums
+- [promise-checks](promise-checks.md): An independent check of the promises
+- [code-review](code-review.md): The code, read against the guarantees
+- [service-contracts](service-contracts.md): The etcd and S3 clients, read against those services' documentation
+- [test-runs](test-runs.md): Results of long simulations and fault campaigns
+
+## Measurements
+
+- [benchmark-method](benchmark-method.md): The benchmark's events, verification and clock
+- [baseline](baseline.md): The first version that was measured
+- [figures-0.1.0](figures-0.1.0.md): The figures of releases 0.1.0 and 0.2.0
+- [targets-0.1.0](targets-0.1.0.md): Release 0.1.0 against its targets
+- [large-cluster-runs](large-cluster-runs.md): Runs on up to 960 machines
+- [one-machine-runs](one-machine-runs.md): The data path of 0.3.0 on one machine
+- [campaign-start](campaign-start.md): The campaign start at full size
