@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a scenario of docs/performance.md on a local cluster, and prints its figures for each second.
+"""Runs a hot story scenario on a local cluster, and prints its figures for each second.
 
 Unrecognized arguments go to `storylog bench` and replace the scenario's own. Write them as --NAME=VALUE.
 """

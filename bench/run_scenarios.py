@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scenarios of docs/performance.md, and prints one line of figures for each.
+"""Runs named benchmark scenarios, and prints one line of figures for each.
 
 Each argument is a scenario's name, optionally followed by more options: 'bulk --incompressible'.
 """

@@ -26,3 +26,16 @@ tab, which parsers ignore and `event.json()` recognizes. Spelling it `"\u004eaN"
 DuckDB casts a binary column to text with escapes, so `payload->>'score'` was NULL. A second column for JSON would have left that
 wrong answer in place, so `payload` itself is text. A reader takes a directory's schema from its first file, so `write_backup` converts
 older files.
+
+## Measurements
+
+These used events of 1 KB on a busy machine.
+
+| Case | Result |
+|---|---|
+| HTTP, 50,000 events, three runs each with and without gzip | JSON Lines 0.19-0.30 s. An array took 0.54-0.61 s while it was copied byte by byte, and takes 0.22-0.35 s |
+| Python's CPU time to encode a payload | 14 µs; 19 µs with a path, 20 µs with a NaN, 53 µs with a path as a key |
+| A short log record | 24 µs of CPU time |
+| `read_table` of 150,000 events | 0.46 s |
+
+Prometheus 2.34 answered every query of the dashboard from a running cluster. The dashboard was not opened in Grafana.

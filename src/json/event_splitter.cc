@@ -1,5 +1,6 @@
 #include "json/event_splitter.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "core/format.h"
@@ -10,13 +11,25 @@ namespace {
 constexpr std::string_view kWhitespace = " \t\r\n";
 constexpr std::string_view kWhitespaceAndByteOrderMark = " \t\r\n\xEF\xBB\xBF";
 constexpr size_t kMaxDetectionBytes = 1024;
+constexpr auto kIsStructuralByte = [](char byte) {
+  return byte == '"' || byte == '\\' || byte == ',' || byte == '[' || byte == ']' || byte == '{' || byte == '}';
+};
 
 }  // namespace
 
 void EventSplitter::add_bytes(std::string_view bytes) {
   for (; state_ == State::kDetecting && !bytes.empty(); bytes.remove_prefix(1)) detect_format(bytes.front());
   if (state_ == State::kLines) return lines_.add_bytes(bytes);
-  for (const char byte : bytes) add_array_byte(byte);
+  while (!bytes.empty()) {
+    if (state_ == State::kString || state_ == State::kArray) {
+      const size_t size_bytes = std::ranges::find_if(bytes, kIsStructuralByte) - bytes.begin();
+      buffer_bytes(bytes.substr(0, size_bytes));
+      bytes.remove_prefix(size_bytes);
+      if (bytes.empty()) return;
+    }
+    add_array_byte(bytes.front());
+    bytes.remove_prefix(1);
+  }
 }
 
 void EventSplitter::finish_input() {
@@ -66,7 +79,12 @@ void EventSplitter::add_array_byte(char byte) {
   } else if (nesting_depth_ > 0 && (byte == '}' || byte == ']')) {
     --nesting_depth_;
   }
-  if (++element_size_bytes_ <= max_event_bytes_) text_ += byte;
+  buffer_bytes({&byte, 1});
+}
+
+void EventSplitter::buffer_bytes(std::string_view bytes) {
+  element_size_bytes_ += bytes.size();
+  if (element_size_bytes_ <= max_event_bytes_) text_ += bytes;
 }
 
 void EventSplitter::finish_element() {

@@ -25,6 +25,7 @@ class EventSplitter {
   void detect_format(char byte);
   void select_format(State state);
   void add_array_byte(char byte);
+  void buffer_bytes(std::string_view bytes);
   void finish_element();
 
   size_t max_event_bytes_;
