@@ -9,8 +9,8 @@
 namespace storylog {
 namespace {
 
-constexpr Duration kBatchDelay = 20ms;       // Applies only while another batch is pending.
-constexpr size_t kMaxPendingBatchCount = 8;  // Of transactions, and of reads.
+constexpr Duration kBatchDelay = 20ms;        // Applies only while another batch is pending.
+constexpr size_t kMaxPendingBatchCount = 16;  // Of transactions, and of reads.
 constexpr Duration kQueueTimeout = 1s;
 
 // Lets queued requests share the error of `batch`. During an outage, each would otherwise wait for the timeouts of all

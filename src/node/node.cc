@@ -264,12 +264,12 @@ void Node::start_role() {
   const auto keep_catalog_head = [catalog_heads](const std::string& key, const std::string& value) {
     if (const std::optional<StoryId> story = parse_catalog_key(key)) (*catalog_heads)[*story] = value;
   };
-  local_mirror_.emplace(runtime_, server_, metadata_, options_.data_directory, self_.incarnation,
+  local_mirror_.emplace(runtime_, server_, shared_watch_store_, options_.data_directory, self_.incarnation,
                         self_.role == NodeRole::kCoordinator ? keep_catalog_head : ValueObserver());
   // Without an archive, the mergers' mirrors stand in for the archive's.
   if (self_.role == NodeRole::kCoordinator || (self_.role == NodeRole::kMerger && archive_ == nullptr))
     local_mirror_->start_mirror();
-  if (self_.role == NodeRole::kCoordinator) mirrored_store_.emplace(runtime_, server_, metadata_, self_);
+  if (self_.role == NodeRole::kCoordinator) mirrored_store_.emplace(runtime_, server_, shared_watch_store_, self_);
   MetadataStore& metadata = mirrored_store_ ? *mirrored_store_ : metadata_;
   context_ = std::make_unique<NodeContext>(NodeContext{runtime_, server_, metadata, *clock_, identity_.cluster, self_,
                                                        options_.data_directory, clock_->list_references()});

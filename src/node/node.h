@@ -4,9 +4,11 @@
 #include <optional>
 
 #include "clock/synchronized_clock.h"
+#include "metadata/keys.h"
 #include "metadata/mirror/local_mirror.h"
 #include "metadata/mirror/mirrored_store.h"
 #include "metadata/records.h"
+#include "metadata/shared_watch_store.h"
 #include "node/data_directory.h"
 #include "node/health_service.h"
 #include "node/node_options.h"
@@ -104,6 +106,7 @@ class Node {
   RpcServer server_;
   RpcClient client_;
   std::unique_ptr<SynchronizedClock> clock_;
+  SharedWatchStore shared_watch_store_{metadata_, kStoryPrefix};  // The mirror's watch feeds the story cache.
   std::optional<LocalMirror> local_mirror_;
   std::optional<TimeRecorder> time_recorder_;
   std::optional<MirroredStore> mirrored_store_;  // Of a coordinator.

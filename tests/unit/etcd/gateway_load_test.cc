@@ -23,8 +23,9 @@ struct FakeMember {
     Duration remaining_cpu_time = 100ms;
   };
 
-  explicit FakeMember(Runtime& runtime) : timer(runtime, kTickInterval, [this] { advance_password_checks(); }) {
-    listener = *runtime.get_network().listen("member:1", [this](std::unique_ptr<Connection> accepted) {
+  explicit FakeMember(Runtime& runtime, const Address& address = "member:1")
+      : timer(runtime, kTickInterval, [this] { advance_password_checks(); }) {
+    listener = *runtime.get_network().listen(address, [this](std::unique_ptr<Connection> accepted) {
       Connection* connection = connections.emplace_back(std::move(accepted)).get();
       const auto on_data = [this, connection, request = std::make_shared<std::string>()](std::string_view bytes) {
         if (request->append(bytes).ends_with('}')) handle_request(*connection, std::exchange(*request, {}));
@@ -123,6 +124,33 @@ TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
                                  [](const KeyValue& entry) { return "/storylog/" + entry.key; }));
   EXPECT_LT(member_.visited_key_count, 20 * member_.keys.size());
   EXPECT_LT(member_.range_request_count, member_.keys.size() / 500);
+}
+
+TEST_F(GatewayLoadTest, LeavesASilentMemberQuicklyButNotEachOfSeveralSlowOnes) {
+  std::map<Address, SimulatedProcess*> processes = {{"member:1", &member_process_}};
+  SimulatedProcess& other_process = *(processes["other:1"] = &simulator_.start_process("other"));
+  other_process.emplace<FakeMember>(other_process, "other:1");
+  SimulatedProcess& process = simulator_.start_process("client");
+  auto& client = process.emplace<etcd::GatewayClient>(process, process.get_network(),
+                                                      EtcdOptions{.endpoints = {"member:1", "other:1"}});
+  size_t failover_count = 0;
+  const auto observer = std::make_shared<etcd::GatewayClient::MemberObserver>();
+  *observer = {client.get_last_endpoint(), true, [&] {
+                 ++failover_count;
+                 observer->member = client.get_last_endpoint();
+               }};
+  client.add_observer(observer);
+  const auto pause_used_member = [&](Duration duration) {
+    simulator_.run_for(100ms);
+    SimulatedProcess& used_process = *processes.at(observer->member);
+    used_process.pause();
+    simulator_.run_for(duration);
+    used_process.resume();
+  };
+  pause_used_member(170ms);
+  EXPECT_EQ(failover_count, 1U);
+  for (int pause_index = 0; pause_index < 12; ++pause_index) pause_used_member(300ms);
+  EXPECT_EQ(failover_count, 2U);
 }
 
 TEST_F(GatewayLoadTest, ClientsThatAuthenticateTogetherCauseOnePasswordCheckEach) {
