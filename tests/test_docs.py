@@ -1,16 +1,20 @@
 """Checks that every link and every mention of a page leads to a file, and to a heading of it."""
 
 import re
-import subprocess
 
 from support.cli import REPOSITORY_ROOT
 
 DOCS_DIRECTORY = REPOSITORY_ROOT / "docs"
+SOURCE_DIRECTORIES = [".ci", "bench", "cmake", "deploy", "docs", "examples", "include", "journal", "python"]
+SOURCE_DIRECTORIES += ["scripts", "src", "tests"]
 
 
-def list_tracked_files(*patterns):
-    output = subprocess.check_output(["git", "ls-files", "-z", *patterns], cwd=REPOSITORY_ROOT, text=True)
-    return [REPOSITORY_ROOT / name for name in output.split("\0") if name]
+def list_source_files(pattern):
+    """Does not use git, because a source archive has no repository."""
+    paths = list(REPOSITORY_ROOT.glob(pattern))
+    for directory in SOURCE_DIRECTORIES:
+        paths += (REPOSITORY_ROOT / directory).rglob(pattern)
+    return [path for path in paths if path.is_file() and path.suffix != ".pyc"]
 
 
 def read_prose(path):
@@ -34,7 +38,7 @@ def is_valid_target(path, anchor):
 
 
 def test_links_lead_to_files_and_headings():
-    links = [(page, *link) for page in list_tracked_files("*.md") for link in list_links(page)]
+    links = [(page, *link) for page in list_source_files("*.md") for link in list_links(page)]
     assert len(links) > 100
     assert [f"{page}: {path}#{anchor}" for page, path, anchor in links if not is_valid_target(path, anchor)] == []
 
@@ -42,7 +46,7 @@ def test_links_lead_to_files_and_headings():
 def test_mentioned_pages_exist():
     mentions = [
         (path, name, anchor)
-        for path in list_tracked_files()
+        for path in list_source_files("*")
         for name, anchor in re.findall(
             r"(?<![\w.]/)\b((?:docs|journal)/[\w/-]+\.(?:md|yaml))#?([\w-]*)", path.read_text(errors="replace")
         )
