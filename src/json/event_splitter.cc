@@ -62,7 +62,7 @@ void EventSplitter::add_array_byte(char byte) {
   if (state_ == State::kString) {
     if (byte == '"') state_ = State::kArray;
     if (byte == '\\') state_ = State::kEscape;
-  } else if (state_ == State::kEscape) {
+  } else if (state_ == State::kEscape || (state_ == State::kArray && byte == '"')) {
     state_ = State::kString;
   } else if (state_ != State::kArray) {
     if (state_ == State::kFailed || kWhitespace.find(byte) != std::string_view::npos) return;
@@ -72,8 +72,6 @@ void EventSplitter::add_array_byte(char byte) {
   } else if (nesting_depth_ == 0 && (byte == ',' || byte == ']')) {
     if (byte == ']') state_ = State::kAfterArray;
     return finish_element();
-  } else if (byte == '"') {
-    state_ = State::kString;
   } else if (byte == '{' || byte == '[') {
     ++nesting_depth_;
   } else if (nesting_depth_ > 0 && (byte == '}' || byte == ']')) {
