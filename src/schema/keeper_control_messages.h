@@ -154,8 +154,10 @@ struct StoryWatermark {
   Timestamp published_through;  // The lower tiers hold all events below it, and their id files.
   bool is_deleted = false;      // Instead, ends all of the story's shards in the partition and discards their events.
   Timestamp lost_through;       // The end of the last lost range below `published_through`.
+  bool has_pending_lost_events = false;  // An upload in its grace period has events that a shard has lost.
 
-  STORYLOG_FIELDS((1, story), (2, published_through), (3, is_deleted), (20, lost_through))
+  STORYLOG_FIELDS((1, story), (2, published_through), (3, is_deleted), (20, lost_through),
+                  (21, has_pending_lost_events))
 };
 
 // Lets the partition's shards of these stories trim. Stories without a shard in the partition are ignored.

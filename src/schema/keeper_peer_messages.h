@@ -24,10 +24,11 @@ struct ShardInheritance {
   std::optional<Duration> min_retention;
   Timestamp highest_bound;
   bool is_window_narrow = false;
+  Timestamp lost_events_pending_at;
 
   STORYLOG_FIELDS((1, predecessor), (2, floor), (3, min_stamp), (4, trimmed_through), (5, highest_future_id_time),
                   (6, ids_expired_through), (7, min_retention), (8, highest_bound), (16, is_window_narrow),
-                  (20, lost_through), (21, accepted_loss_through))
+                  (20, lost_through), (21, accepted_loss_through), (22, lost_events_pending_at))
 };
 
 // Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to

@@ -11,7 +11,7 @@ namespace storylog::keeper {
 
 bool has_publication_wait_ended(const ShardRecord& record, Timestamp partition_clock) {
   constexpr Duration kMaxPublicationWait = 30s;
-  return partition_clock >= record.lost_through + kMaxPublicationWait;
+  return partition_clock >= std::max(record.lost_through, record.lost_events_pending_at) + kMaxPublicationWait;
 }
 
 SurvivingIds::SurvivingIds(Session& session, const ShardRecord& owner) {

@@ -14,7 +14,7 @@ class Session;
 namespace storylog::keeper {
 
 // Returns whether new ids have waited long enough for the publication of the shard's lost range. A merger has by then
-// published or dropped what it read before the loss, and a cluster may have no merger.
+// published, dropped or announced what it read before the loss, and a cluster may have no merger.
 bool has_publication_wait_ended(const ShardRecord& record, Timestamp partition_clock);
 
 // Replaces the registrations that an id owner has lost: it reads the story's unpublished events below the owner's

@@ -325,9 +325,10 @@ void ShardCommands::trim_shard(ShardId shard, const StoryWatermark& watermark) {
     record.lost_through = watermark.lost_through;
     record.highest_timestamp = std::max(record.highest_timestamp, record.lost_through - 1ns);
   }
-  if (record.trim_through(watermark.is_deleted ? Timestamp::max() : watermark.published_through)) {
-    proposer_.update_shard(std::move(record));
-  }
+  const bool is_trimmed = record.trim_through(watermark.is_deleted ? Timestamp::max() : watermark.published_through);
+  const bool extends_wait = watermark.has_pending_lost_events && record.trimmed_through < record.lost_through;
+  if (extends_wait) record.lost_events_pending_at = partition_.log.advance_clock();
+  if (is_trimmed || extends_wait) proposer_.update_shard(std::move(record));
 }
 
 Result<ControlReply> ShardCommands::execute_request(const TrimStoriesRequest& request) {

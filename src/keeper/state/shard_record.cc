@@ -60,7 +60,8 @@ ShardInheritance ShardRecord::get_inheritance() const {
           ids_expired_through,
           min_retention,
           highest_bound,
-          story.is_window_narrow};
+          story.is_window_narrow,
+          lost_events_pending_at};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
@@ -74,6 +75,7 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   highest_future_id_time = std::max(highest_future_id_time, inheritance.highest_future_id_time);
   lost_through = std::max(lost_through, inheritance.lost_through);
   accepted_loss_through = std::max(accepted_loss_through, inheritance.accepted_loss_through);
+  lost_events_pending_at = std::max(lost_events_pending_at, inheritance.lost_events_pending_at);
   ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
   highest_bound = std::max(highest_bound, inheritance.highest_bound);
   predecessors.push_back(inheritance.predecessor);

@@ -41,7 +41,6 @@ void MergeScheduler::handle_report(const ReportShardsRequest& report) {
     if (!stories_.contains(shard.story.id)) new_stories_.insert(shard.story.id);
     StoryPlan& plan = stories_[shard.story.id].plan;
     plan.update_shard(shard, tiers_.get_monotonic_time(), report.merge_delay);
-    if (shard.lost_range.end != Timestamp()) changed_stories_.insert(shard.story.id);
     reported_stories.insert(shard.story.id);
   }
   // Each call visits all shards of the story, of which thousands can accumulate while nothing is published.
@@ -105,9 +104,16 @@ void MergeScheduler::apply_records(const std::set<StoryId>& requested_ids, const
 }
 
 void MergeScheduler::notify_keepers(StoryId id, StoryPlan& plan) {
-  for (const PartitionId partition : plan.take_partitions_to_trim()) {
-    trim_notifier_.add_watermark(partition, id, plan.get_watermark(), plan.get_lost_through());
+  const StoryWatermark watermark{.story = id,
+                                 .published_through = plan.get_watermark(),
+                                 .lost_through = plan.get_lost_through(),
+                                 .has_pending_lost_events = plan.has_pending_lost_events()};
+  std::set<PartitionId> partitions = plan.take_partitions_to_trim();
+  if (watermark.has_pending_lost_events) {
+    STORYLOG_COVER("merger.lost_events_announced");
+    partitions.merge(plan.list_partitions());
   }
+  for (const PartitionId partition : partitions) trim_notifier_.add_watermark(partition, watermark);
 }
 
 void MergeScheduler::start_due_builds() {

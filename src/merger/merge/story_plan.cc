@@ -90,26 +90,32 @@ void StoryPlan::finish_pending_range(Timestamp start, BuildId build, const std::
   }
 }
 
-bool StoryPlan::was_read_before_loss(const Extent& extent) const {
-  return !extent.is_lost && std::ranges::any_of(shards_, [&](const auto& entry) {
-    const TimeRange& lost_range = entry.second.description.lost_range;
-    return extent.start < lost_range.end && lost_range.start < extent.end;
-  });
-}
-
 std::vector<Extent> StoryPlan::list_publishable_extents() const {
   std::vector<Extent> extents;
-  size_t publishable_count = 0;
   for (const auto& [start, pending_range] : pending_ranges_) {
-    const std::optional<Extent>& extent =
-        pending_range.extent ? pending_range.extent : pending_range.unconfirmed_extent;
-    if (!extent || start != (extents.empty() ? merged_through_ : extents.back().end)) break;
-    const bool continues_confirmed_range = pending_range.extent && publishable_count == extents.size();
-    extents.push_back(*extent);
-    if (continues_confirmed_range || was_read_before_loss(*extent)) publishable_count = extents.size();
+    if (!pending_range.extent || start != (extents.empty() ? merged_through_ : extents.back().end)) break;
+    extents.push_back(*pending_range.extent);
   }
-  extents.resize(publishable_count);
   return extents;
+}
+
+bool StoryPlan::has_pending_lost_events() const {
+  for (const auto& [id, shard] : shards_) {
+    const TimeRange& lost_range = shard.description.lost_range;
+    for (const auto& [start, pending_range] : pending_ranges_) {
+      if (start >= lost_range.end) break;
+      const std::optional<Extent>& extent =
+          pending_range.extent ? pending_range.extent : pending_range.unconfirmed_extent;
+      if (extent && !extent->is_lost && extent->end > lost_range.start) return true;
+    }
+  }
+  return false;
+}
+
+std::set<PartitionId> StoryPlan::list_partitions() const {
+  std::set<PartitionId> partitions;
+  for (const auto& [id, shard] : shards_) partitions.insert(shard.description.shard.partition);
+  return partitions;
 }
 
 void StoryPlan::advance_watermark(Timestamp merged_through, Timestamp lost_through) {

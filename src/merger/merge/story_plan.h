@@ -55,9 +55,11 @@ class StoryPlan {
   // was dropped meanwhile.
   void finish_pending_range(Timestamp start, BuildId build, const std::optional<Extent>& extent, MonotonicTime now);
 
-  // Returns the built pending ranges that continue the watermark without a gap. Unconfirmed ones count up to the last
-  // that has events which the keepers have lost since, because the keepers would soon accept their ids again.
+  // Returns the built pending ranges that continue the watermark without a gap.
   std::vector<Extent> list_publishable_extents() const;
+  // Returns whether a built pending range has events that a shard has lost since. It must not accept their ids again.
+  bool has_pending_lost_events() const;
+  std::set<PartitionId> list_partitions() const;
   void advance_watermark(Timestamp merged_through, Timestamp lost_through = {});
   Timestamp get_lost_through() const { return lost_through_; }
   Timestamp get_watermark() const { return merged_through_; }
@@ -78,7 +80,6 @@ class StoryPlan {
     std::optional<Extent> unconfirmed_extent;
   };
 
-  bool was_read_before_loss(const Extent& extent) const;
   Timestamp get_mergeable_through() const;
   Duration get_merge_delay() const;
   Timestamp estimate_oldest_timestamp(Timestamp start) const;

@@ -13,11 +13,10 @@ TrimNotifier::TrimNotifier(Tiers& tiers)
         send_watermarks();
       }) {}
 
-void TrimNotifier::add_watermark(PartitionId partition, StoryId story, Timestamp merged_through,
-                                 Timestamp lost_through) {
-  const bool is_deleted = merged_through == Timestamp::max();
-  unindexed_watermarks_[partition][story] = {story, is_deleted ? Timestamp() : merged_through, is_deleted,
-                                             lost_through};
+void TrimNotifier::add_watermark(PartitionId partition, StoryWatermark watermark) {
+  watermark.is_deleted = watermark.published_through == Timestamp::max();
+  if (watermark.is_deleted) watermark.published_through = {};
+  unindexed_watermarks_[partition][watermark.story] = watermark;
 }
 
 // A slow call may replace a later watermark with an earlier one, which has the effect of a failed request.

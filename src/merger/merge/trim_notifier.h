@@ -19,8 +19,8 @@ class TrimNotifier {
  public:
   explicit TrimNotifier(Tiers& tiers);
 
-  // `merged_through` must come from the catalog. Timestamp::max() means that the story is deleted.
-  void add_watermark(PartitionId partition, StoryId story, Timestamp merged_through, Timestamp lost_through);
+  // `watermark.published_through` must come from the catalog. Timestamp::max() means that the story is deleted.
+  void add_watermark(PartitionId partition, StoryWatermark watermark);
 
  private:
   using Watermarks = std::map<PartitionId, std::map<StoryId, StoryWatermark>>;

@@ -50,6 +50,8 @@ std::vector<StoryTime> list_superseded_events(const History& history) {
   return events;
 }
 
+uint64_t count_lost_event_announcements() { return get_coverage_counts().at("merger.lost_events_announced"); }
+
 }  // namespace
 
 Result<void> Simulation::recover_from_loss(int max_round_count) {
@@ -57,13 +59,17 @@ Result<void> Simulation::recover_from_loss(int max_round_count) {
   operator_.restore_archive_marker();
   if (Result<void> reopened = operator_.reopen_partitions(kRecoveryTimeout); !reopened) return reopened;
   const Timestamp reopening_time = simulator_.get_time();
+  const uint64_t initial_announcement_count = count_lost_event_announcements();
   // Damage that no keeper has read yet can still stop a partition. The events must be so late that the last replays
   // start after the lost ranges.
   const auto has_appended = [&](const Host& host) {
     return host.role || (host.process->is_alive() && host.client->appends.get_progress_time() > reopening_time + 1s);
   };
   while (!simulator_.run_until([&] { return std::ranges::all_of(cluster_.get_hosts(), has_appended); }, 2s)) {
-    if (simulator_.get_time() > reopening_time + kRecoveryTimeout)
+    // New ids wait for an upload that has lost events, which mergers on one machine publish after its grace period.
+    const bool has_delayed_upload = count_lost_event_announcements() > initial_announcement_count;
+    const Duration publication_delay = has_delayed_upload ? scenario_.node_options.merger.archive_grace : 0s;
+    if (simulator_.get_time() > reopening_time + kRecoveryTimeout + publication_delay)
       return Error{ErrorCode::kUnavailable, "a client cannot append to every story after the loss"};
     if (Result<void> reopened = operator_.reopen_partitions(kRecoveryTimeout); !reopened) return reopened;
     // Until then, no claim may be won twice.

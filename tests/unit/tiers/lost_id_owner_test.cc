@@ -83,7 +83,7 @@ TEST_F(LostIdOwner, AcceptsNewIdsAndFindsSurvivingOnesWithoutMergers) {
 
 TEST_F(LostIdOwner, FindsLostEventsInAnUploadThatIsInItsGracePeriod) {
   scenario_.merger_count = 1;
-  options_.archive_grace = 1h;
+  options_.archive_grace = 90s;
   start_split_story();
   const TimestampsById originals = append_ids(kIdCount);
   ASSERT_EQ(originals.size(), kIdCount);
@@ -91,9 +91,34 @@ TEST_F(LostIdOwner, FindsLostEventsInAnUploadThatIsInItsGracePeriod) {
   ASSERT_EQ(get_catalog_record().merged_through, Timestamp());
   lose_owner_partition();
   simulator_.run_for(36s);
+  EXPECT_TRUE(std::ranges::includes(originals, append_ids(3)));
+  ASSERT_EQ(get_catalog_record().merged_through, Timestamp());
+  simulator_.run_for(options_.archive_grace);
   const TimestampsById retries = append_ids(2 * kIdCount);
   EXPECT_EQ(retries.size(), 2 * kIdCount);
   EXPECT_TRUE(std::ranges::includes(retries, originals));
+}
+
+TEST_F(LostIdOwner, IntactShardsSurviveTheLossOfAnUploadWithLostEventsAndOfItsOnlyCopy) {
+  scenario_.merger_count = 1;
+  options_.archive_grace = 1h;
+  start_split_story();
+  ASSERT_EQ(append_ids(kIdCount).size(), kIdCount);
+  simulator_.run_for(3s);
+  lose_owner_partition();
+  simulator_.run_for(36s);
+  SimulatedMachine& machine = list_mergers().front()->machine;
+  machine.cut_power();
+  machine.get_disk().wipe();
+  ASSERT_GT(std::erase_if(simulator_.get_object_store().get_objects(),
+                          [](const auto& object) { return object.first.starts_with("segments/"); }),
+            0);
+  simulator_.run_for(36s);
+  const TimestampsById surviving_events = read_surviving_events();
+  ASSERT_GT(surviving_events.size(), 0);
+  const TimestampsById retries = append_ids(kIdCount);
+  EXPECT_EQ(retries.size(), kIdCount);
+  EXPECT_TRUE(std::ranges::includes(retries, surviving_events));
 }
 
 }  // namespace
