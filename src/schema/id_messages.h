@@ -122,9 +122,15 @@ struct PublishedSlice {
 };
 
 struct IndexIdsReply {
-  bool is_complete = false;  // For all of the slices.
+  bool is_complete = false;                  // For all of the slices.
+  std::optional<Timestamp> incomplete_from;  // The lowest time through which an incomplete slice is indexed.
 
-  STORYLOG_FIELDS((1, is_complete))
+  void add_incomplete_slice(Timestamp indexed_through) {
+    is_complete = false;
+    incomplete_from = std::min(incomplete_from.value_or(indexed_through), indexed_through);
+  }
+
+  STORYLOG_FIELDS((1, is_complete), (2, incomplete_from))
 };
 
 // Makes a holder index each slice through its record's merged_through. The reply waits for the slices that need no

@@ -15,6 +15,15 @@ void replace_extents(CatalogRecord& record, ExtentIterator first, ExtentIterator
   record.extents.insert(record.extents.erase(first, last), replacement);
 }
 
+bool expand_manifest(CatalogRecord& record, const LoadedManifest& manifest) {
+  const auto stored = std::ranges::find(record.extents, manifest.extent);
+  if (stored == record.extents.end()) return false;
+  const std::span<const Extent> retained =
+      find_extents_from(manifest.listed_extents, std::max(manifest.extent.start, record.expired_through));
+  record.extents.insert(record.extents.erase(stored), retained.begin(), retained.end());
+  return true;
+}
+
 bool is_contiguous(const CatalogRecord& record) {
   const std::span<const Extent> extents = find_extents_from(record.extents, record.expired_through);
   if (extents.empty()) return record.extents.empty() && record.expired_through == record.merged_through;
@@ -101,16 +110,23 @@ bool replace_with_copy(CatalogRecord& record, const SegmentFileEntry& copy) {
   return true;
 }
 
-bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> extents) {
-  std::optional<Timestamp> edit_limit;
+bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> extents,
+                               std::span<const LoadedManifest> manifests) {
+  std::optional<Timestamp> edit_start;
   for (const Extent& extent : extents) {
+    if (edit_start && extent.end > get_edit_limit(record, *edit_start)) break;
+    if (extent.end <= record.expired_through) continue;
+    for (const LoadedManifest& manifest : manifests) {
+      const bool contains_extent = manifest.extent.start <= extent.start && extent.end <= manifest.extent.end;
+      if (contains_extent && expand_manifest(record, manifest)) edit_start = edit_start.value_or(extent.start);
+    }
     const auto stored = std::ranges::lower_bound(record.extents, extent.start, {}, &Extent::start);
-    if (stored == record.extents.end() || *stored != extent || (edit_limit && extent.end > *edit_limit)) continue;
-    if (!edit_limit) edit_limit = get_edit_limit(record, extent.start);
+    if (stored == record.extents.end() || *stored != extent) continue;
+    edit_start = edit_start.value_or(extent.start);
     *stored = make_lost_extent(extent.start, extent.end);
     record.lost_through = std::max(record.lost_through, extent.end);
   }
-  return edit_limit.has_value();
+  return edit_start.has_value();
 }
 
 std::vector<Manifest> plan_manifests(StoryId story, const CatalogRecord& record) {

@@ -37,8 +37,15 @@ bool append_extent(CatalogRecord& record, const Extent& extent);
 // Publishes a copy in place of the merged extents with the same range, of which the first is in copy.source_file.
 bool replace_with_copy(CatalogRecord& record, const SegmentFileEntry& copy);
 
-// Gives up those of the ascending `extents` that the record still has, as far as one update can.
-bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> extents);
+struct LoadedManifest {
+  Extent extent;
+  std::vector<Extent> listed_extents;
+};
+
+// Gives up those of the ascending `extents` that the record still has, as far as one update can. Those of
+// `manifests` that contain one are first replaced by their extents; each must precede the manifests that it lists.
+bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> extents,
+                               std::span<const LoadedManifest> manifests);
 
 // Returns disjoint runs of archived extents that are due to become manifests.
 std::vector<Manifest> plan_manifests(StoryId story, const CatalogRecord& record);

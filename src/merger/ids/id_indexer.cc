@@ -34,8 +34,8 @@ void IdIndexer::index_slices(const IndexIdsRequest& request, const Responder<Ind
     const auto& [slice, record] = request.slices[index];
     index_.apply_record(slice.story, record);
     if (index_.get_state(slice).get_indexed_through() >= record.merged_through) return on_done();
-    const auto report_result = [reply, on_done](bool is_complete) {
-      reply->is_complete &= is_complete;
+    const auto report_result = [this, slice = slice, reply, on_done](bool is_complete) {
+      if (!is_complete) reply->add_incomplete_slice(index_.get_state(slice).get_indexed_through());
       on_done();
     };
     const bool is_rebuild = select_segments(slice, record.extents).empty();
@@ -93,7 +93,10 @@ void IdIndexer::index_listed_segments(IdSlice slice, const Callback<void>& callb
   const auto on_listed = [=, this](const Result<SegmentListing>& listing) {
     if (!listing) return callback(listing.error());
     const std::vector<Extent> segments = select_segments(slice, listing->segments);
-    if (!segments.empty()) return index_segments(slice, segments, callback);
+    const auto on_indexed = [this, slice, copy = listing->joined_copy, callback](const Result<void>& indexed) {
+      indexed || !copy ? callback(indexed) : index_segments(slice, {*copy}, callback);
+    };
+    if (!segments.empty()) return index_segments(slice, segments, on_indexed);
     callback(make_error(ErrorCode::kUnavailable, "story {} has no segment to index at {}", slice.story, start));
   };
   tiers_.catalog.read_record(slice.story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {

@@ -136,8 +136,8 @@ void IdMaintainer::repair_story(StoryId story, const CatalogRecordPointer& recor
 
 void IdMaintainer::hand_over_slices(StoryId story, const CatalogRecordPointer& record, const Callback<void>& callback) {
   const std::vector<IdSlice> slices = list_foreign_slices(story);
-  notify_id_holders(tiers_, slices, {{story, record}}, [=, this](bool is_complete) {
-    if (!is_complete || slices != list_foreign_slices(story))
+  notify_id_holders(tiers_, slices, {{story, record}}, [=, this](const IndexIdsReply& reply) {
+    if (!reply.is_complete || slices != list_foreign_slices(story))
       return callback(Error{ErrorCode::kUnavailable, "the holders are not complete"});
     if (!slices.empty()) STORYLOG_COVER("ids.slice_handed_over");
     for (const IdSlice slice : slices) index_.remove_slice(slice);
@@ -151,15 +151,18 @@ void IdMaintainer::divide_story(StoryId story, const CatalogRecordPointer& recor
   const auto mutation = [slice_bits](StoryId /*story*/, CatalogRecord& current) {
     return std::exchange(current.id_slice_bits, std::max(current.id_slice_bits, slice_bits)) < slice_bits;
   };
-  notify_id_holders(tiers_, list_id_slices(story, slice_bits), {{story, record}}, [=, this](bool is_complete) {
-    if (!is_complete) return callback(Error{ErrorCode::kUnavailable, "the new slices are not complete"});
-    tiers_.catalog.update_records({story}, mutation, [=, this](const CatalogRecords& records) {
-      if (records.empty()) return callback(Error{ErrorCode::kUnavailable, "cannot update the catalog"});
-      STORYLOG_COVER("ids.story_divided");
-      STORYLOG_LOG(kInfo, "the ids of story {} have {} slices", story, 1 << slice_bits);
-      notify_id_holders(tiers_, records, [callback] { callback({}); });
-    });
-  });
+  notify_id_holders(tiers_, list_id_slices(story, slice_bits), {{story, record}},
+                    [=, this](const IndexIdsReply& reply) {
+                      if (!reply.is_complete)
+                        return callback(Error{ErrorCode::kUnavailable, "the new slices are not complete"});
+                      tiers_.catalog.update_records({story}, mutation, [=, this](const CatalogRecords& records) {
+                        if (records.empty())
+                          return callback(Error{ErrorCode::kUnavailable, "cannot update the catalog"});
+                        STORYLOG_COVER("ids.story_divided");
+                        STORYLOG_LOG(kInfo, "the ids of story {} have {} slices", story, 1 << slice_bits);
+                        notify_id_holders(tiers_, records, [callback] { callback({}); });
+                      });
+                    });
 }
 
 bool IdMaintainer::is_holder(IdSlice slice) const {

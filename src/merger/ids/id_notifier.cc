@@ -42,7 +42,7 @@ std::vector<IdSlice> list_id_slices(StoryId story, uint8_t bit_count) {
 }
 
 void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
-                       const std::function<void(bool)>& callback) {
+                       const std::function<void(const IndexIdsReply&)>& callback) {
   const std::vector<NodeStatus> eligible = list_eligible_id_holders(tiers);
   std::map<std::string, IndexIdsRequest> requests_by_name;
   for (const IdSlice slice : slices) {
@@ -55,23 +55,26 @@ void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const C
       requests.emplace_back(merger.node.address, std::move(requests_by_name.at(merger.node.name)));
   }
   const size_t request_count = requests.size();
-  const auto is_complete = std::make_shared<bool>(request_count == requests_by_name.size());
-  auto send_request = [&tiers, requests = std::move(requests), is_complete](size_t index, const Task& on_done) {
+  const auto total =
+      std::make_shared<IndexIdsReply>(IndexIdsReply{.is_complete = request_count == requests_by_name.size()});
+  auto send_request = [&tiers, requests = std::move(requests), total](size_t index, const Task& on_done) {
     tiers.get_rpc_client().call(requests[index].first, requests[index].second, kIdRequestTimeout,
-                                [is_complete, on_done](const Result<IndexIdsReply>& reply) {
-                                  *is_complete &= reply && reply->is_complete;
+                                [total, on_done](const Result<IndexIdsReply>& reply) {
+                                  total->is_complete &= reply && reply->is_complete;
+                                  if (reply && reply->incomplete_from)
+                                    total->add_incomplete_slice(*reply->incomplete_from);
                                   on_done();
                                 });
   };
   run_concurrent_loop(tiers.runtime, request_count, SIZE_MAX, std::move(send_request),
-                      [is_complete, callback] { callback(*is_complete); });
+                      [total, callback] { callback(*total); });
 }
 
 void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const Task& on_done) {
   std::vector<IdSlice> slices;
   for (const auto& [story, record] : records)
     std::ranges::copy(list_id_slices(story, record->id_slice_bits), std::back_inserter(slices));
-  notify_id_holders(tiers, slices, records, [on_done](bool /*is_complete*/) { on_done(); });
+  notify_id_holders(tiers, slices, records, [on_done](const IndexIdsReply& /*reply*/) { on_done(); });
 }
 
 }  // namespace storylog

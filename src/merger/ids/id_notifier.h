@@ -21,7 +21,7 @@ std::vector<IdSlice> list_id_slices(StoryId story, uint8_t bit_count);
 // Makes the holders of `slices` index them as far as `records` say that their stories are published. Yields whether
 // all have done so, after at most kIdRequestTimeout.
 void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
-                       const std::function<void(bool)>& callback);
+                       const std::function<void(const IndexIdsReply&)>& callback);
 
 // Does that for all slices of the stories of `records`.
 void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const Task& on_done);

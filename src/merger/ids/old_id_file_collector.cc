@@ -58,8 +58,8 @@ void OldIdFileCollector::collect_story(const std::string& story_key, const Task&
   tiers_.catalog.read_record(story, Freshness::kCached, [=, this](const Result<CatalogRecordPointer>& record) {
     if (!record) return on_done();
     notify_id_holders(tiers_, list_id_slices(story, (*record)->id_slice_bits), {{story, *record}},
-                      [=, this](bool is_complete) {
-                        if (!is_complete) return on_done();
+                      [=, this](const IndexIdsReply& reply) {
+                        if (!reply.is_complete) return on_done();
                         run_job<void>(std::bind_front(delete_id_files, story_key),
                                       [on_done](const Result<void>& /*deleted*/) { on_done(); });
                       });

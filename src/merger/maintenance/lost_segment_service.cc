@@ -1,5 +1,7 @@
 #include "merger/maintenance/lost_segment_service.h"
 
+#include <deque>
+
 #include "core/logging.h"
 #include "merger/catalog/catalog_edits.h"
 #include "merger/ids/id_notifier.h"
@@ -7,6 +9,33 @@
 #include "storage/segment/segment_reader.h"
 
 namespace storylog {
+namespace {
+
+constexpr size_t kCheckConcurrency = 16;
+// These bound a request's duration. A segment that cannot be archived is among the oldest of the merged tier.
+constexpr uint64_t kMaxVerifiedBytes = 1024 * kMiB;
+constexpr size_t kMaxManifestSegmentCount = 256;
+
+bool is_data_loss(const Result<void>& result) { return !result && result.error().code == ErrorCode::kDataLoss; }
+
+}  // namespace
+
+// The state of one request.
+struct LostSegmentService::Search {
+  struct Candidate {
+    Extent extent;
+    std::optional<Extent> joined_copy;  // Of its manifest.
+  };
+
+  StoryId story;
+  Responder<EmptyReply> responder;
+  std::deque<Candidate> unvisited_extents;  // Ascending.
+  std::vector<LoadedManifest> manifests;
+  std::vector<Candidate> segments;
+  size_t manifest_segment_count = 0;
+  uint64_t merged_bytes = 0;
+  std::vector<Extent> lost_extents;
+};
 
 LostSegmentService::LostSegmentService(Tiers& tiers, IdSectionReader& ids) : tiers_(tiers), ids_(ids) {
   tiers.server.register_handler<AbandonLostSegmentsRequest>(
@@ -34,38 +63,78 @@ void LostSegmentService::check_segment(StoryId story, const Extent& extent, bool
 
 void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& request,
                                           const Responder<EmptyReply>& responder) {
-  constexpr size_t kCheckConcurrency = 16;
-  // Bounds the request's duration. A segment that cannot be archived is among the oldest of the merged tier.
-  constexpr uint64_t kMaxVerifiedBytes = 1024 * kMiB;
   const StoryId story = request.story;
   tiers_.catalog.read_record(story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
     if (!record) return responder.send_error(record.error());
-    const auto lost_extents = std::make_shared<std::vector<Extent>>();
-    const auto merged_bytes = std::make_shared<uint64_t>();
-    const auto check_extent = [=, this, record = *record](size_t index, const Task& on_done) {
-      const Extent& extent = record->extents[index];
-      if (extent.level > 0 || !extent.file) return on_done();
-      if (!extent.is_archived()) *merged_bytes += extent.bytes.size_bytes;
-      check_segment(story, extent, *merged_bytes <= kMaxVerifiedBytes, [=](const Result<void>& intact) {
-        if (!intact && intact.error().code == ErrorCode::kDataLoss) lost_extents->push_back(extent);
-        on_done();
-      });
+    const auto search = std::make_shared<Search>(Search{story, responder});
+    for (const Extent& extent : (*record)->extents) {
+      if (extent.level > 0) search->unvisited_extents.push_back({extent});
+      if (extent.level == 0 && extent.file) search->segments.push_back({extent});
+    }
+    // Manifests may list millions of segments, of which a lost one matters only if an id index stops at it.
+    notify_id_holders(tiers_, list_id_slices(story, (*record)->id_slice_bits), {{story, *record}},
+                      [this, search](const IndexIdsReply& reply) {
+                        add_manifest_segments(search, reply.incomplete_from.value_or(Timestamp::max()));
+                      });
+  });
+}
+
+void LostSegmentService::add_manifest_segments(const SearchPointer& search, Timestamp start) {
+  std::deque<Search::Candidate>& unvisited = search->unvisited_extents;
+  while (!unvisited.empty() && search->manifest_segment_count < kMaxManifestSegmentCount) {
+    const Search::Candidate candidate = std::move(unvisited.front());
+    unvisited.pop_front();
+    const Extent& extent = candidate.extent;
+    if (extent.end <= start || !extent.file) continue;
+    if (extent.level == 0) {
+      search->segments.push_back(candidate);
+      ++search->manifest_segment_count;
+      continue;
+    }
+    const auto on_loaded = [this, search, start, extent](const Result<SegmentLocator::ManifestPointer>& loaded) {
+      if (!loaded) return check_segments(search);
+      const Manifest& manifest = **loaded;
+      search->manifests.push_back({extent, manifest.extents});
+      for (size_t index = manifest.extents.size(); index-- > 0;)
+        search->unvisited_extents.push_front({manifest.extents[index], manifest.joined_copy});
+      add_manifest_segments(search, start);
     };
-    run_concurrent_loop(tiers_.runtime, (*record)->extents.size(), kCheckConcurrency, check_extent, [=, this] {
-      std::ranges::sort(*lost_extents, {}, &Extent::start);
-      const auto mutation = [lost_extents](StoryId, CatalogRecord& current) {
-        return replace_with_lost_extents(current, *lost_extents);
-      };
-      tiers_.catalog.update_records({story}, mutation, [=, this](const CatalogRecords& records) {
-        // One update changes a bounded number of extents, and the coordinator repeats the request.
-        CatalogRecord updated = records.contains(story) ? *records.at(story) : CatalogRecord();
-        if (!records.contains(story) || mutation(story, updated))
-          return responder.send_error({ErrorCode::kUnavailable, "the catalog does not name all lost segments yet"});
-        if (!lost_extents->empty())
-          STORYLOG_LOG(kWarning, "gave up {} segments of story {}", lost_extents->size(), story);
-        notify_id_holders(tiers_, records, [responder] { responder.send_reply({}); });
-      });
-    });
+    return tiers_.locator.load_manifest(search->story, extent, on_loaded);
+  }
+  check_segments(search);
+}
+
+void LostSegmentService::check_segments(const SearchPointer& search) {
+  const auto check_candidate = [this, search](size_t index, const Task& on_done) {
+    const Search::Candidate& segment = search->segments[index];
+    const auto record_result = [search, extent = segment.extent, on_done](const Result<void>& intact) {
+      if (is_data_loss(intact)) search->lost_extents.push_back(extent);
+      on_done();
+    };
+    const auto on_checked = [=, this, copy = segment.joined_copy](const Result<void>& intact) {
+      is_data_loss(intact) && copy ? check_segment(search->story, *copy, false, record_result) : record_result(intact);
+    };
+    if (!segment.extent.is_archived()) search->merged_bytes += segment.extent.bytes.size_bytes;
+    check_segment(search->story, segment.extent, search->merged_bytes <= kMaxVerifiedBytes, on_checked);
+  };
+  run_concurrent_loop(tiers_.runtime, search->segments.size(), kCheckConcurrency, check_candidate,
+                      [this, search] { update_catalog(search); });
+}
+
+void LostSegmentService::update_catalog(const SearchPointer& search) {
+  std::ranges::sort(search->lost_extents, {}, &Extent::start);
+  const StoryId story = search->story;
+  const auto mutation = [search](StoryId, CatalogRecord& current) {
+    return replace_with_lost_extents(current, search->lost_extents, search->manifests);
+  };
+  tiers_.catalog.update_records({story}, mutation, [=, this](const CatalogRecords& records) {
+    // One update changes a bounded number of extents, and the coordinator repeats the request.
+    CatalogRecord updated = records.contains(story) ? *records.at(story) : CatalogRecord();
+    if (!records.contains(story) || mutation(story, updated))
+      return search->responder.send_error({ErrorCode::kUnavailable, "the catalog does not name all lost segments yet"});
+    if (!search->lost_extents.empty())
+      STORYLOG_LOG(kWarning, "gave up {} segments of story {}", search->lost_extents.size(), story);
+    notify_id_holders(tiers_, records, [search] { search->responder.send_reply({}); });
   });
 }
 

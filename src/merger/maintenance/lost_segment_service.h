@@ -12,7 +12,14 @@ class LostSegmentService {
   LostSegmentService(Tiers& tiers, IdSectionReader& ids);
 
  private:
+  struct Search;
+  using SearchPointer = std::shared_ptr<Search>;
+
   void abandon_segments(const AbandonLostSegmentsRequest& request, const Responder<EmptyReply>& responder);
+  // Adds a bounded number of the segments inside manifests, from `start` on.
+  void add_manifest_segments(const SearchPointer& search, Timestamp start);
+  void check_segments(const SearchPointer& search);
+  void update_catalog(const SearchPointer& search);
   // Yields kDataLoss if the segment is lost. Without `verifies_events`, it reads only the index and the ids.
   void check_segment(StoryId story, const Extent& extent, bool verifies_events, const Callback<void>& callback);
 

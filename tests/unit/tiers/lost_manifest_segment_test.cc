@@ -1,0 +1,88 @@
+// An id index that must be rebuilt although a segment inside a manifest has lost its object and its summary.
+#include "merger/catalog/catalog_edits.h"
+#include "merger/files/file_summary.h"
+#include "schema/admin_messages.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+class LostManifestSegment : public TierCluster {
+ protected:
+  LostManifestSegment() {
+    options_.archive_after = 500ms;
+    options_.collect_interval = 1h;
+    start_cluster();
+  }
+
+  AppendResult append_id(size_t index) {
+    std::optional<AppendResult> result;
+    writer_->append_event({.operation_id = fmt::format("{}-id", index)},
+                          [&](const AppendResult& appended) { result = appended; });
+    simulator_.run_until([&] { return result.has_value(); }, 10min);
+    return result.value();
+  }
+
+  void archive_segments(size_t segment_count) {
+    for (size_t count = 0; count < segment_count; ++count) {
+      timestamps_.push_back(append_id(timestamps_.size())->timestamp);
+      simulator_.run_for(3s);
+    }
+    simulator_.run_for(30s);
+  }
+
+  void lose_object(const Extent& extent) {
+    for (const std::string& key : {make_archive_key(extent.file), make_summary_key(extent.file)})
+      ASSERT_EQ(simulator_.get_object_store().get_objects().erase(key), 1);
+  }
+
+  void lose_id_indexes() {
+    for (Host* merger : list_mergers()) {
+      merger->machine.cut_power();
+      merger->machine.get_disk().wipe();
+    }
+    simulator_.run_for(10s);
+  }
+
+  void accept_loss() {
+    ASSERT_TRUE(wait_for_result<AcceptStoryLossRequest::Reply>(
+        [&](auto callback) { session_->call_coordinator(AcceptStoryLossRequest{kStoryPath}, 1min, callback); }));
+  }
+
+  void expect_original_timestamp(size_t index) {
+    const AppendResult retry = append_id(index);
+    ASSERT_TRUE(retry) << retry.error().message;
+    EXPECT_EQ(retry->timestamp, timestamps_.at(index));
+  }
+
+  std::vector<Timestamp> timestamps_;
+};
+
+TEST_F(LostManifestSegment, AcceptingTheLossGivesUpOnlyThatSegment) {
+  archive_segments(3);
+  const Extent lost = get_catalog_record().extents.at(1);
+  lose_object(lost);
+  archive_segments(kManifestFanOut);
+  ASSERT_EQ(get_catalog_record().extents.at(0).level, 1);
+  lose_id_indexes();
+  ASSERT_FALSE(append_id(2));
+  accept_loss();
+  expect_original_timestamp(0);
+  expect_original_timestamp(2);
+  EXPECT_TRUE(append_id(timestamps_.size()));
+  EXPECT_EQ(get_catalog_record().lost_through, lost.end);
+}
+
+TEST_F(LostManifestSegment, JoinedCopySuppliesItsIds) {
+  archive_segments(3);
+  const Extent lost = get_catalog_record().extents.at(1);
+  archive_segments(kManifestFanOut);
+  lose_object(lost);
+  lose_id_indexes();
+  expect_original_timestamp(2);
+  accept_loss();
+  EXPECT_EQ(get_catalog_record().lost_through, Timestamp());
+}
+
+}  // namespace
+}  // namespace storylog::simulation
