@@ -38,7 +38,13 @@ After its id owner was lost, a split story refused new caller-chosen ids until t
 
 The limit of 30 s assumed that a merger has by then dropped what it read before the loss. That was false for an upload with one copy, which
 waits for its grace period, so its events could be stored again in any story. Dropping such an upload would discard the last copy of
-acknowledged events. The merger now publishes it at once. The intact shards' events in it then depend on one machine for the rest of the period.
+acknowledged events.
+
+| Option | Result |
+|---|---|
+| Publish the upload at once (bc89f04) | Withdrawn after a second reading. The intact shards trimmed their events, which then depended on one machine for the rest of the period |
+| Publish at once, and delay the intact shards' trim | Not built. One shard's trim point sends readers to the mergers, and a publication cannot be undone, so nobody could read the retained events |
+| The merger reports the upload with each watermark, and the 30 s restart at each report | Chosen. New caller-chosen ids wait for the rest of the grace period, but only if such an upload exists |
 
 ## The state of a restored shard
 

@@ -166,3 +166,28 @@ every point that under 4% of 500 seeds reached.
 Seed 70000151 then gave a **wrong answer** in the new lookups by operation id. An id had been stored again after its expiry, and the id table
 showed a slow read only the later event. The mergers' index had the same flaw, and a merger with an outdated catalog record reported an
 expired id as absent. The tests `ExpiringRead.*` cover all three.
+
+## 32,956 simulation seeds on 819bf56
+
+Seven failed. Each passes on 819bf56 with its fix applied.
+
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 100960041, 101620062, 102740059, 104210025, 104380029 | **Wrong answer.** A read started its registry at the cached final time, and returned events below it as final. A lagging replica then reported an earlier closed time and stopped answering, so `complete_through` ended below those events. They were final in fact | A source never freezes the read below its initial position | `LaggingRegistryKeepsItsCachedRangeFinal` |
+| 101900003 | **Wrong answer.** For `last=20`, a keeper omitted the older events and sent four. The shard then became unreachable, and the replay ended as incomplete with a gap below `complete_through` | Such a replay fails, as does one that lacks final events | `UnreachableShardTest.*` |
+| 100220015 | Three segments had lost their objects and summaries, and were inside a manifest, where `accept-loss` did not look. No id index could pass them | `accept-loss` checks 256 segments from where an index has stopped, and replaces their manifests by the listed extents. An index also uses a joined copy | `LostManifestSegment.*` |
+
+The read budget and the pushed pages were suspected, and had no part. `accept-loss` still does not give up a manifest that has lost both of its
+copies, because that would make its intact segments obsolete.
+
+A second reader compared the tests with those of 3ddcf28. These changes looked like weakenings:
+
+| Change | Finding |
+|---|---|
+| `RefusesNewEventsButAnswersRetriesAtTheIndexLimit` waits 700 ms instead of 200 | A keeper now deliberately accepts events for 500 ms more, while it is being excluded. The margin is the same |
+| `test_etcd_faults.py` also matches the source port | The rule still drops all packets of the intended connections |
+| `ReadsTheOtherCopyOfADamagedFile` uses a large file | A small one is served from the cache, which a new test covers |
+| `AssemblesTheSecondCopy...` waits before the damage | Stricter, since a scrub no longer repairs the damage first |
+| `HandoffStep` stops at `copy_received` instead of `copy_written` | The last write and the fsync are one disk job now, with no step between them |
+| Two process tests no longer set a small WAL file | The files rotate by age there, every three snapshot intervals. Rotation by size remains in the simulation and the unit tests |
+| The checker lets `latest` omit a run before a lost range | It applies only with `skip_lost` beyond the fault model, and is documented |
