@@ -180,6 +180,10 @@ Seven failed. Each passes on 819bf56 with its fix applied.
 The read budget and the pushed pages were suspected, and had no part. `accept-loss` still does not give up a manifest that has lost both of its
 copies, because that would make its intact segments obsolete.
 
+With the read fixes, 700 seeds passed, and 900 with all fixes. So did 500 seeds of a throwaway build that always exceeded the fault model with
+both mergers on one machine; 56 of them had an upload with lost events, which none of 400 ordinary seeds had. On 57ed8a7 the C++ tests alone reach all 187
+coverage points. The deliberate bug `grant_before_commit` still matched the source but no longer compiled, which `test_edits.py` cannot see.
+
 A second reader compared the tests with those of 3ddcf28. These changes looked like weakenings:
 
 | Change | Finding |
