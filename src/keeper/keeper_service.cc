@@ -202,11 +202,21 @@ void KeeperService::update_back_pressure() {
     replica.report_back_pressure({}, resource_monitor_.get_exhaustion_cause());
 }
 
+// New events release trimmed memory too, but they are refused while too much of it is held.
+void KeeperService::release_trimmed_memory() {
+  constexpr Duration kStepInterval = 250us;
+  for (auto& [partition, replica] : replicas_) {
+    if (replica.release_trimmed_memory())
+      return release_timer_->start(kStepInterval, [this] { release_trimmed_memory(); });
+  }
+}
+
 void KeeperService::run_maintenance() {
   const Duration interval = resource_monitor_.take_sample(kMaintenanceInterval);
   context_.tick_selector.update_tick(interval, resource_monitor_.get_cpu_meter().get_tick_utilization());
   context_.node.keeper_statistics->tick = context_.tick_selector.get_writer_tick();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
+  release_trimmed_memory();
   update_back_pressure();
 }
 

@@ -37,6 +37,7 @@ class KeeperService final : public StateMachineHost {
   KeeperLoad make_load_report() const;
   void refuse_excess_holders();
   void update_back_pressure();
+  void release_trimmed_memory();
   void run_maintenance();
 
   KeeperContext context_;
@@ -46,6 +47,7 @@ class KeeperService final : public StateMachineHost {
   std::map<PartitionId, PartitionReplica> replicas_;
   std::map<std::string, std::string> excess_holders_;  // See find_excess_holders.
   FollowService follow_service_{context_.node, [this](PartitionId partition) { return find_feed_index(partition); }};
+  std::unique_ptr<Timer> release_timer_ = context_.node.runtime.create_timer();
   PeriodicTimer maintenance_timer_;
   CallbackScope scope_;
 };

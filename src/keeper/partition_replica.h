@@ -60,6 +60,7 @@ class PartitionReplica final : public StateMachine {
   void report_back_pressure(const std::string& source, const std::string& cause);
   // Trims the log, and does a leader's periodic work. `interval` is the time since the previous call.
   void run_maintenance(Duration interval);
+  bool release_trimmed_memory() { return partition_.state.release_trimmed_memory(); }
   // Answers every waiting request, without calling the log, before the replica is removed.
   void abandon_requests();
 

@@ -49,11 +49,9 @@ Result<void> index_digests(StoredShard& shard, const LogEntry& entry, const Entr
 }  // namespace
 
 Result<void> PartitionState::apply_entry(const LogEntry& entry, ShardObserver& observer) {
-  // Trimmed memory is released in steps, so that a large trim does not stall the event loop. The steps grow with the
-  // entries, so that the release keeps up during a replay of the log.
-  constexpr size_t kMinReleaseCount = 512;
+  // The steps grow with the entries, so that the release keeps up during a replay of the log.
   constexpr size_t kReleasesPerNewId = 4;
-  release_trimmed_memory(kMinReleaseCount + kReleasesPerNewId * std::exchange(new_id_count_, 0));
+  release_trimmed_memory(kReleasesPerNewId * std::exchange(new_id_count_, 0));
 
   STORYLOG_CHECK(entry.index > applied_index_, "index={} applied_index={}", entry.index, applied_index_);
   has_ended_shard_ = false;
@@ -242,13 +240,16 @@ size_t PartitionState::release_shard_memory(StoredShard& shard, size_t max_count
   return std::max(event_count, id_count);
 }
 
-void PartitionState::release_trimmed_memory(size_t max_count) {
+bool PartitionState::release_trimmed_memory(size_t extra_count) {
+  constexpr size_t kMinReleaseCount = 512;
+  size_t max_count = kMinReleaseCount + extra_count;
   for (auto shard = releasing_shards_.begin(); shard != releasing_shards_.end();) {
     StoredShard& stored = shards_.at(*shard);
     max_count -= release_shard_memory(stored, max_count);
-    if (max_count == 0) return;
+    if (max_count == 0) return true;
     shard = stored.ids->has_earlier_pin() ? std::next(shard) : releasing_shards_.erase(shard);
   }
+  return false;
 }
 
 void PartitionState::drop_reservations() {

@@ -48,6 +48,9 @@ class PartitionState {
   // After an error the state is unusable.
   Result<void> apply_entry(const LogEntry& entry, ShardObserver& observer);
   void drop_reservations();
+  // Releases trimmed events and ids in one short step, so that a large trim does not stall the event loop.
+  // `extra_count` enlarges the step. Returns whether another step may release more.
+  bool release_trimmed_memory(size_t extra_count = 0);
 
   // Returns the newest snapshot entry before which all events are trimmed, unless an earlier call returned it.
   std::optional<LogIndex> take_trimmable_snapshot();
@@ -90,7 +93,6 @@ class PartitionState {
   Result<void> apply_registration(StoredShard& shard, std::string_view body);
   void remove_shard(StoredShard& shard);
   size_t release_shard_memory(StoredShard& shard, size_t max_count);
-  void release_trimmed_memory(size_t max_count);
 
   PublishedIdsFactory create_published_ids_;
   LogIndex applied_index_ = 0;

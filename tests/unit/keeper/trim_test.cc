@@ -118,6 +118,23 @@ TEST_F(KeeperTrimTest, RefusesNewEventsButAnswersRetriesAtTheIndexLimit) {
   EXPECT_THAT(try_append({{"b"}}), IsAccepted());
 }
 
+TEST_F(KeeperTrimTest, ReleasesTrimmedMemoryWithoutFurtherEntries) {
+  constexpr size_t kRequestCount = 4;
+  constexpr size_t kEventsPerRequest = 16'000;
+  for (size_t index = 0; index < kRequestCount; ++index)
+    ASSERT_THAT(try_append(make_events(fmt::format("{}-", index), kEventsPerRequest)), IsAccepted());
+  simulator_.run_for(700ms);
+  ASSERT_THAT(try_append({{"b"}}), IsRejected(RejectionReason::kOverloaded));
+  trim_story(kFirstPartition, publish_events());
+  partitions_[kFirstPartition].is_commit_paused = true;
+  simulator_.run_for(200ms);
+  for (const size_t keeper_index : {0, 1})
+    EXPECT_EQ(wait_for_reply(send_request(keeper_index, GetKeeperLoadRequest()))->index_bytes, 0);
+  partitions_[kFirstPartition].is_commit_paused = false;
+  simulator_.run_for(500ms);
+  EXPECT_THAT(try_append({{"b"}}), IsAccepted());
+}
+
 TEST_F(KeeperTrimTest, RefusesNewEventsWhileAFollowersDiskIsNearlyFull) {
   SimulatedMachine& machine = simulator_.get_machine("keeper-1");
   const auto file = *machine.start_process("filler").get_file_system().open_file("/filler", OpenMode::kTruncate);
