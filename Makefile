@@ -120,7 +120,8 @@ soak: tools build-portable fault-tools build-address build-thread
 	scripts/run-fuzzers $(JOBS) build/fuzz/soak -seed=$(SEED) -max_total_time=$(FUZZ_SECONDS)
 	STORYLOG_TEST_BUILD=build/address $(PYTEST) $(SOAK_PYTHON_TESTS)
 	STORYLOG_TEST_BUILD=build/thread $(PYTEST) $(SOAK_PYTHON_TESTS)
-	cd tests && $(PYTHON) -m fault.campaign --seed $(SEED) --duration $(CAMPAIGN_SECONDS)
+	cd tests && PYTHONPATH=../$(BUILD_DIRECTORY)/python $(PYTHON) -m fault.campaign --seed $(SEED) \
+		--duration $(CAMPAIGN_SECONDS)
 
 lint: configure tools
 	@clang-format --dry-run --Werror $(CXX_FILES)

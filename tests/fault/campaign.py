@@ -19,6 +19,12 @@ from fault.file_damage import LOG_END_DAMAGES, flip_bit, list_data_files, list_w
 from fault.mechanism_counter import MechanismCounter
 from fault.network import PrivateNetwork, can_filter_packets
 from fault.noisy_chronicle import keep_flooded, keep_memory_held
+from fault.reader_faults import (
+    keep_connections_idle,
+    keep_http_reads_stalled,
+    replay_recent_range,
+    replay_without_leader_link,
+)
 from fault.recorded_load import run_checked_load
 
 SETTING_CHOICES = {
@@ -56,6 +62,9 @@ class RandomFaults:
             self.overlap_faults: 10,
             self.degrade_node: 3,
             self.overload_chronicle: 2,
+            self.break_reader_link: 1 if self.network else 0,
+            self.read_without_servers: 1,
+            self.overload_http_port: 1,
             self.damage_disk: 3,
             self.damage_log_end: 2,
             self.fail_machine: 4 if self.cluster.machines else 0,
@@ -151,6 +160,25 @@ class RandomFaults:
                 print_step(keep_other_fault.__name__, name)
                 with keep_other_fault(name):
                     self.sleep_randomly()
+
+    def break_reader_link(self):
+        self.cluster.wait_until_healthy()
+        print_step("replay_without_leader_link")
+        replay_without_leader_link(self.cluster, self.network)
+
+    def read_without_servers(self):
+        keep_fault = self.generator.choice([self.cluster.keep_killed, self.cluster.keep_paused])
+        roles = self.generator.sample(["merger", "coordinator"], self.generator.randint(1, 2))
+        self.cluster.wait_until_healthy()
+        print_step("replay_recent_range", keep_fault.__name__, *roles)
+        replay_recent_range(self.cluster, keep_fault, roles, duration_seconds=self.generator.uniform(1, 15))
+
+    def overload_http_port(self):
+        name = self.generator.choice(["coordinator-0", self.generator.choice(self.servers)])
+        self.cluster.wait_until_healthy()
+        print_step("keep_http_reads_stalled, keep_connections_idle", name)
+        with keep_http_reads_stalled(self.cluster), keep_connections_idle(self.cluster, name):
+            self.load.wait_for_progress()
 
     def fail_id_owner(self):
         """Makes the leader of a story's first shard fail, during or after a split or join."""

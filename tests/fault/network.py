@@ -8,6 +8,7 @@ import subprocess
 
 CLONE_NEWNET = 0x40000000
 FIRST_GROUP_ID = 61_000
+CLIENT_GROUP_ID = FIRST_GROUP_ID - 1
 
 
 def can_filter_packets():
@@ -63,6 +64,10 @@ class PrivateNetwork:
         return self.keep_requests_dropped(
             *(link for link in itertools.product(keepers, keepers) if (link[0] in names) != (link[1] in names))
         )
+
+    def keep_client_link_broken(self, name):
+        """Drops what the processes with CLIENT_GROUP_ID send to a node."""
+        return self.keep_packets_dropped([f"meta skgid {CLIENT_GROUP_ID} tcp dport {get_port(self.cluster, name)}"])
 
     def keep_replies_dropped(self, name):
         """Drops the data that a node sends on accepted connections. It still receives requests."""
