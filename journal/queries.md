@@ -57,6 +57,18 @@ The copy is made for at most 1 MiB, which is a story of about 4 events/s of 1 KB
 An earlier run at three times the machine's load took about 2.5 times as long. With 10 M events of 1 KB, the first `latest` after a restart
 took 0.25 s. If 3ddcf28 had written them, it took 2.8 s, and 0.4 s once the derived tables were cached.
 
+## `latest` on a live story
+
+| Option | Result |
+|---|---|
+| Publish full ranges without waiting for `tiers.merge_after` | Not built. Polling, building and indexing would still leave about 2 s on the keepers |
+| Keepers decompress their events | Not built. It moves the reader's CPU time to the keepers |
+| **Log a 64-bit hash of run id and kind, and omit superseded events from each page** | Chosen. It costs 10 bytes of log for each change of run id or kind in a request, and 8 bytes of index for each event |
+
+With 225,000-250,000 events/s of 1 KB and 1,000 active runs, at a load average of 190 on 32 cores, five reads took 5.3-5.9 s before, and
+0.40-1.09 s after (median 0.59 s). The reader's CPU time fell from 0.8 to 0.09 s. A page compares at most 8,192 pairs of run id and kind, so
+a story that cycles through more than that gains nothing.
+
 ## Wrong guesses
 
 - The first timings of a lookup were 20 or 40 ms at any size of story. The time was spent waiting for ticks: a follower learns of the
@@ -64,8 +76,7 @@ took 0.25 s. If 3ddcf28 had written them, it took 2.8 s, and 0.4 s once the deri
   other partitions for a second entry at once, brought an absent id from 40 ms to 2 ms.
 - The keepers were assumed to hold only about a second of a hot story. They hold 5 s, and their index has only 16-bit hashes of kinds
   and run ids, so they cannot omit anything for `latest` or a filtered `last`. At 100,000 events/s those took 1.4 s and 1.0 s.
-  Trying short suffixes first brought the filtered `last` to 22-54 ms at 200,000 events/s. `latest` takes 2.2-2.9 s at that rate, mostly
-  to decompress 1.1 GB. A wider hash would add 8 bytes to every event in the log. Publishing full ranges without waiting for
-  `tiers.merge_after` would shorten that part instead. Neither was built.
+  Trying short suffixes first brought the filtered `last` to 22-54 ms at 200,000 events/s. `latest` took 2.2-2.9 s at that rate, mostly
+  to decompress 1.1 GB, until the keepers got a wider hash.
 - `archive replay --latest` first used each segment's table by itself, and so decoded an event of every run in every segment: 7.7 s for
   10 M events. Merging the tables first takes 0.5 s.

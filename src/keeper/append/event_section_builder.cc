@@ -26,6 +26,10 @@ void EventSectionBuilder::add_event(const EventView& event, const IdEntry& id_en
   digest.needs_id_record = id_entry.needs_id_record ? 1U : 0U;
   digest.kind_hash = compute_field_hash(event.kind);
   digest.run_id_hash = compute_field_hash(event.run_id);
+  const uint64_t run_kind_hash = compute_run_kind_hash(event);
+  if (groups_.empty() || groups_.back().run_kind_hash != run_kind_hash) groups_.push_back({run_kind_hash});
+  static_assert(kMaxAppendEventCount <= UINT16_MAX);
+  ++groups_.back().event_count;
 }
 
 void EventSectionBuilder::skip_event(const EventView& event) {
@@ -47,8 +51,8 @@ void EventSectionBuilder::propose_section() {
   if (uses_frames_) {
     STORYLOG_COVER("keeper.frames_stored");
     if (call_.dictionary) proposer_.add_dictionary(call_.request.shard, *call_.dictionary);
-    proposer_.add_events(call_.request.shard, SectionType::kCompressedEvents,
-                         SharedBytes(encode_compressed_events(digests_, call_.record_frames.view())),
+    proposer_.add_events(call_.request.shard, SectionType::kGroupedEvents,
+                         SharedBytes(encode_grouped_events(groups_, digests_, call_.record_frames.view())),
                          highest_timestamp_);
   } else {
     proposer_.add_events(call_.request.shard, SectionType::kEvents,

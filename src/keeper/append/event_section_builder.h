@@ -26,6 +26,7 @@ class EventSectionBuilder {
   Proposer& proposer_;
   bool uses_frames_;  // Final from the first stored event on.
   std::vector<EventDigest> digests_;
+  std::vector<EventGroup> groups_;
   size_t record_offset_ = 0;  // Of the next event.
   size_t section_bytes_ = 0;  // Of the added records that have not been proposed.
   Timestamp highest_timestamp_;

@@ -82,8 +82,11 @@ void ShardReader::send_page(const std::shared_ptr<const Read>& read) {
   Timestamp end = request.includes_provisional ? request.end : std::min(request.end, reply.closed_through);
   if (!request.includes_lost_range && reply.lost_range.end > request.position.timestamp)
     end = std::min(end, reply.lost_range.start);
-  PageSelection selection = shard->index.select_page({request.position, end, HashedFilter(request.filter),
-                                                      request.max_bytes, find_selected_times(*shard, request, end)});
+  const HashedFilter filter(request.filter);
+  PageQuery query{request.position, end, filter, request.max_bytes, find_selected_times(*shard, request, end)};
+  // The replica that serves the next page may lack a provisional event, so only final ones supersede others.
+  if (request.selection.mode == SelectionMode::kLatest) query.superseding_end = reply.closed_through;
+  PageSelection selection = shard->index.select_page(query);
   reply.next_position = selection.next_position;
   auto charge = partition_.keeper.read_scheduler.charge_page(selection.size_bytes, selection.scanned_count);
   const std::vector<PayloadRange> payload_ranges = std::exchange(selection.payload_ranges, {});

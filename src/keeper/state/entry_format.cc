@@ -1,5 +1,7 @@
 #include "keeper/state/entry_format.h"
 
+#include <algorithm>
+
 #include "core/logging.h"
 
 namespace storylog::keeper {
@@ -10,6 +12,12 @@ constexpr size_t kShardOffset = 1;
 constexpr size_t kBodySizeOffset = 9;
 constexpr size_t kFirstStampOffset = 13;
 constexpr size_t kSectionHeaderBytes = 21;
+constexpr size_t kEventGroupBytes = sizeof(uint64_t) + sizeof(uint16_t);
+
+void append_compressed_events(std::string& body, std::span<const EventDigest> digests, std::string_view record_frames) {
+  body.reserve(body.size() + sizeof(uint32_t) + digests.size_bytes() + record_frames.size());
+  body.append(view_bytes(static_cast<uint32_t>(digests.size()))).append(view_array(digests)).append(record_frames);
+}
 
 }  // namespace
 
@@ -55,8 +63,7 @@ EntryContent EntryBuilder::take_content() {
 
 std::string encode_compressed_events(std::span<const EventDigest> digests, std::string_view record_frames) {
   std::string body;
-  body.reserve(sizeof(uint32_t) + digests.size_bytes() + record_frames.size());
-  body.append(view_bytes(static_cast<uint32_t>(digests.size()))).append(view_array(digests)).append(record_frames);
+  append_compressed_events(body, digests, record_frames);
   return body;
 }
 
@@ -72,6 +79,37 @@ Result<CompressedEvents> parse_compressed_events(std::string_view body) {
   for (const EventDigest& digest : events.digests) {
     if (events.frames[digest.frame_index].empty()) return Error{ErrorCode::kDataLoss, "a digest names an absent frame"};
   }
+  return events;
+}
+
+std::string encode_grouped_events(std::span<const EventGroup> groups, std::span<const EventDigest> digests,
+                                  std::string_view record_frames) {
+  std::string body(view_bytes(static_cast<uint16_t>(groups.size())));
+  body.reserve(body.size() + groups.size() * kEventGroupBytes);
+  for (const EventGroup& group : groups)
+    body.append(view_bytes(group.run_kind_hash)).append(view_bytes(group.event_count));
+  append_compressed_events(body, digests, record_frames);
+  return body;
+}
+
+Result<CompressedEvents> parse_grouped_events(std::string_view body) {
+  const size_t group_count = body.size() < sizeof(uint16_t) ? 0 : load_value<uint16_t>(body.data());
+  const size_t groups_end = sizeof(uint16_t) + group_count * kEventGroupBytes;
+  if (groups_end > body.size())
+    return make_error(ErrorCode::kDataLoss, "event groups are truncated at {} bytes", body.size());
+  Result<CompressedEvents> events = parse_compressed_events(body.substr(groups_end));
+  if (!events) return events;
+  const size_t event_count =
+      std::ranges::count_if(events->digests, [](const EventDigest& digest) { return digest.is_skipped == 0; });
+  std::vector<uint64_t>& hashes = events->run_kind_hashes;
+  hashes.reserve(event_count);
+  for (size_t offset = sizeof(uint16_t); offset < groups_end && hashes.size() <= event_count;
+       offset += kEventGroupBytes) {
+    const char* group = body.data() + offset;
+    hashes.insert(hashes.end(), load_value<uint16_t>(group + sizeof(uint64_t)), load_value<uint64_t>(group));
+  }
+  if (hashes.size() != event_count)
+    return make_error(ErrorCode::kDataLoss, "the event groups do not add up to event_count={}", event_count);
   return events;
 }
 

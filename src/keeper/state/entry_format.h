@@ -23,6 +23,7 @@ enum class SectionType : uint8_t {
   kLogLoss = 6,           // Empty. Committed entries after the previous one are lost, which suspends the shards.
   kRegistration = 7,      // Ids that another shard may store. See encode_registration.
   kDictionary = 8,        // A zstd dictionary, which the shard's frames may use until the next snapshot.
+  kGroupedEvents = 9,     // Event groups, and then the body of kCompressedEvents.
 };
 
 struct EntrySection {
@@ -86,14 +87,25 @@ struct EventDigest {
   uint16_t run_id_hash;
 };
 
+// Consecutive stored events that have the same run id and kind.
+struct EventGroup {
+  uint64_t run_kind_hash = 0;
+  uint16_t event_count = 0;
+};
+
 struct CompressedEvents {
   std::vector<EventDigest> digests;
   RecordFrames frames;
+  std::vector<uint64_t> run_kind_hashes;  // Of the digests that are not skipped. Only kGroupedEvents has them.
 };
 
 // The body of a section of type kCompressedEvents. Parsing returns kDataLoss if it is truncated.
 std::string encode_compressed_events(std::span<const EventDigest> digests, std::string_view record_frames);
 Result<CompressedEvents> parse_compressed_events(std::string_view body);
+// The same for kGroupedEvents.
+std::string encode_grouped_events(std::span<const EventGroup> groups, std::span<const EventDigest> digests,
+                                  std::string_view record_frames);
+Result<CompressedEvents> parse_grouped_events(std::string_view body);
 
 constexpr size_t kIdEntryBytes = sizeof(IdRecord) + 1;
 

@@ -8,6 +8,7 @@ namespace storylog::keeper {
 namespace {
 
 constexpr size_t kMaxScannedCount = 32768;
+constexpr size_t kMaxLatestCount = 8192;  // Bounds the work for a page whose events supersede few others.
 
 std::vector<uint16_t> compute_sorted_hashes(const std::vector<std::string>& values) {
   std::vector<uint16_t> hashes(values.size());
@@ -75,6 +76,10 @@ class PageFiller {
 
 uint16_t compute_field_hash(std::string_view value) { return static_cast<uint16_t>(compute_hash64(value)); }
 
+uint64_t compute_run_kind_hash(const EventView& event) {
+  return compute_hash64(event.run_id, compute_hash64(event.kind));
+}
+
 IndexEntry locate_stored_bytes(const LogEntry& entry, std::string_view stored_bytes) {
   return {.log_index = entry.index,
           .offset = static_cast<uint32_t>(stored_bytes.data() - entry.content.payload.data()),
@@ -88,6 +93,7 @@ IndexEntry make_index_entry(const LogEntry& entry, const EventView& event) {
   result.size = result.stored_size;
   result.kind_hash = compute_field_hash(event.kind);
   result.run_id_hash = compute_field_hash(event.run_id);
+  result.run_kind_hash = compute_run_kind_hash(event);
   return result;
 }
 
@@ -160,11 +166,30 @@ void EventIndex::scan_events(const PageQuery& query, Visitor visit) const {
   }
 }
 
+boost::unordered_flat_map<uint64_t, Timestamp> EventIndex::find_latest_timestamps(const PageQuery& query) const {
+  boost::unordered_flat_map<uint64_t, Timestamp> timestamps;
+  if (!query.superseding_end) return timestamps;
+  size_t scanned_count = 0;
+  scan_events({query.position, std::min(query.end, *query.superseding_end), query.filter},
+              [&](const IndexEntry& entry, std::string_view /*operation_id*/) {
+                if (entry.run_kind_hash != 0 && query.filter.may_match(entry))
+                  timestamps[entry.run_kind_hash] = entry.timestamp;
+                return ++scanned_count < kMaxScannedCount && timestamps.size() < kMaxLatestCount;
+              });
+  return timestamps;
+}
+
 PageSelection EventIndex::select_page(const PageQuery& query) const {
   PageSelection page{.next_position = std::max(query.position, StoryPosition{query.end})};
   PageFiller filler(page, query.max_bytes);
+  const auto latest_timestamps = find_latest_timestamps(query);
+  const auto is_superseded = [&](const IndexEntry& entry) {
+    if (latest_timestamps.empty()) return false;
+    const auto latest = latest_timestamps.find(entry.run_kind_hash);
+    return latest != latest_timestamps.end() && entry.timestamp < latest->second;
+  };
   const auto add_entry = [&](const IndexEntry& entry, std::string_view operation_id) {
-    const bool is_match = query.filter.may_match(entry);
+    const bool is_match = query.filter.may_match(entry) && !is_superseded(entry);
     const bool is_full = is_match && !filler.has_space(entry);
     if (is_full || ++page.scanned_count > kMaxScannedCount) {
       StoryPosition position{entry.timestamp, std::string(operation_id)};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -27,11 +28,14 @@ struct IndexEntry {
   uint32_t size = 0;
   uint16_t kind_hash = 0;
   uint16_t run_id_hash = 0;
+  uint64_t run_kind_hash = 0;  // 0 if the log does not have it.
 };
-static_assert(sizeof(IndexEntry) == 40);
+static_assert(sizeof(IndexEntry) == 48);
 
 // Hashes a kind or run id. Stored on disk.
 uint16_t compute_field_hash(std::string_view value);
+// Identifies the pair of a run id and a kind. Stored on disk.
+uint64_t compute_run_kind_hash(const EventView& event);
 // Returns an entry that has only the PayloadRange of `stored_bytes`, which are part of `entry`'s payload.
 IndexEntry locate_stored_bytes(const LogEntry& entry, std::string_view stored_bytes);
 // `event` must be decoded from `entry`'s payload.
@@ -61,6 +65,8 @@ struct PageQuery {
   const HashedFilter& filter;
   size_t max_bytes = 0;
   std::optional<TimeSet> times;  // If present, select_page skips the events at other times.
+  // If present, select_page may skip an event whose run id and kind recur in a later one below this time and `end`.
+  std::optional<Timestamp> superseding_end;
 };
 
 // A superset of the matching events in [query position, next_position), in timestamp order. Once the records are
@@ -100,6 +106,9 @@ class EventIndex {
   // Calls `visit(entry, operation_id)` in order while it returns true. The id is empty for an ascending event.
   template <typename Visitor>
   void scan_events(const PageQuery& query, Visitor visit) const;
+
+  // Returns the last timestamp for each run_kind_hash in a bounded prefix of the range up to `query.superseding_end`.
+  boost::unordered_flat_map<uint64_t, Timestamp> find_latest_timestamps(const PageQuery& query) const;
 
   // Nearly all events arrive with strictly ascending timestamps and need no operation id. The others keep theirs,
   // so of any events with equal timestamps, all but one have a known order.

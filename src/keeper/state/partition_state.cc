@@ -18,7 +18,9 @@ Result<void> index_records(StoredShard& shard, const LogEntry& entry, const Entr
 
 Result<void> index_digests(StoredShard& shard, const LogEntry& entry, const EntrySection& section,
                            std::vector<IndexEntry>& new_events) {
-  const Result<CompressedEvents> events = parse_compressed_events(section.body);
+  const Result<CompressedEvents> events = section.type == SectionType::kGroupedEvents
+                                              ? parse_grouped_events(section.body)
+                                              : parse_compressed_events(section.body);
   if (!events) return events.error();
   if (!shard.index.is_ascending(section.first_stamp, entry.clock)) {
     return make_error(ErrorCode::kDataLoss, "compressed events with first_stamp={} are out of order",
@@ -37,6 +39,7 @@ Result<void> index_digests(StoredShard& shard, const LogEntry& entry, const Entr
     next.size = digest.record_size;
     next.kind_hash = digest.kind_hash;
     next.run_id_hash = digest.run_id_hash;
+    if (!events->run_kind_hashes.empty()) next.run_kind_hash = events->run_kind_hashes[new_events.size()];
     shard.ids->commit_id([&] {
       return IdEntry{{digest.fingerprint, next.timestamp, digest.content_checksum}, digest.needs_id_record != 0};
     });
@@ -141,6 +144,7 @@ Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySec
   switch (section.type) {
     case SectionType::kEvents:
     case SectionType::kCompressedEvents:
+    case SectionType::kGroupedEvents:
       return apply_events(shard->second, entry, section, observer);
     case SectionType::kImportedIds:
       return apply_imported_ids(shard->second, section.body);

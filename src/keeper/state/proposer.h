@@ -35,7 +35,7 @@ class Proposer {
 
   // Returns the stamp for the next record with kUnstamped in the next call of add_events.
   Timestamp allocate_stamp();
-  // `type` is kEvents or kCompressedEvents.
+  // `type` is kEvents or kGroupedEvents.
   void add_events(ShardId shard, SectionType type, SharedBytes body, Timestamp highest_timestamp);
   // Required before each section whose frames use `dictionary`. Logs it once after each snapshot.
   void add_dictionary(ShardId shard, const ZstdDictionary& dictionary);

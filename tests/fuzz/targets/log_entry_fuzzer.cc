@@ -35,6 +35,8 @@ bool check_input(std::string_view input) {
       const std::string frames = std::string(events->frames[0]).append(events->frames[1]);
       STORYLOG_CHECK(encode_compressed_events(events->digests, frames) == section.body);
     }
+    if (const auto events = keeper::parse_grouped_events(section.body))
+      STORYLOG_CHECK(events->run_kind_hashes.size() <= events->digests.size());
     builder.add_section({section.type, section.shard, SharedBytes(std::string(section.body)), section.first_stamp});
   }
   STORYLOG_CHECK(builder.take_content().payload.view() == input);

@@ -90,6 +90,23 @@ TEST_F(CompressedAppendTest, ServesTheClientsFramesInPagesOfAnySize) {
   EXPECT_LT(received_bytes_, encode_events(stored_events_).size() / 4);
 }
 
+TEST_F(CompressedAppendTest, SendsOnlyTheLastEventOfEachKindForLatest) {
+  std::vector<TestEvent> events = make_batch("first");
+  append_batch({events[0]});  // The next batch thus starts with a duplicate, which is in no event group.
+  append_batch(events);
+  const TestEvent last_rare = stored_events_.at(57);
+  TestEvent last_common{.operation_id = "uncompressed", .kind = "common"};
+  last_common.timestamp = append_events({last_common}).at(0).second;
+  restart_follower(kFirstPartition);
+  simulator_.run_for(4 * kWindow);
+  ReadShardRequest request = make_read_request();
+  request.selection.mode = SelectionMode::kLatest;
+  request.end = last_common.timestamp + 1ns;
+  EXPECT_EQ(read_records(request), encode_events({last_rare, last_common}).view());
+  request.end = last_common.timestamp;
+  EXPECT_EQ(read_records(request), encode_events({last_rare, stored_events_.back()}).view());
+}
+
 TEST_F(CompressedAppendTest, ServesASmallBatchAsTheClientsOneFrame) {
   size_t sent_bytes = 0;
   for (const size_t event_count : {2, 8, 1}) {

@@ -38,6 +38,19 @@ TEST(EntryFormatTest, WritesDigestsInTheDocumentedLayout) {
   for (size_t size = 0; size < body.size(); ++size) EXPECT_FALSE(parse_compressed_events(body.substr(0, size)));
 }
 
+TEST(EntryFormatTest, WritesEventGroupsInTheDocumentedLayout) {
+  const std::array<EventDigest, 4> digests{{{}, {.is_skipped = 1}, {}, {}}};
+  std::string frame;
+  append_zstd_frame(frame, "records");
+  const std::string body = encode_grouped_events(std::array{EventGroup{7, 2}, EventGroup{8, 1}}, digests, frame);
+  EXPECT_EQ(body, std::string("\x02\0\x07\0\0\0\0\0\0\0\x02\0\x08\0\0\0\0\0\0\0\x01\0"sv) +
+                      encode_compressed_events(digests, frame));
+  EXPECT_EQ(parse_grouped_events(body)->run_kind_hashes, (std::vector<uint64_t>{7, 7, 8}));
+  for (size_t size = 0; size < body.size(); ++size) EXPECT_FALSE(parse_grouped_events(body.substr(0, size)));
+  for (const uint16_t event_count : {2, 4})
+    EXPECT_FALSE(parse_grouped_events(encode_grouped_events(std::array{EventGroup{7, event_count}}, digests, frame)));
+}
+
 TEST(EntryFormatTest, RefusesATruncatedPayloadAndAnUnknownVersion) {
   EXPECT_EQ(parse_entry_payload(kPayload)->at(0).shard, ShardId{7});
   for (size_t size = 2; size < kPayload.size(); ++size) EXPECT_FALSE(parse_entry_payload(kPayload.substr(0, size)));

@@ -20,11 +20,13 @@ class EventIndexTest : public testing::Test {
     index_.insert_event(make_index_entry(entry, decode_event_record(entry.content.payload.data())), id, entry.clock);
   }
 
-  std::vector<StoryPosition> read_all_pages(ReadShardRequest request) const {
+  std::vector<StoryPosition> read_all_pages(ReadShardRequest request,
+                                            std::optional<Timestamp> superseding_end = {}) const {
     const HashedFilter filter(request.filter);
     std::vector<StoryPosition> positions;
     while (request.position.timestamp < request.end) {
-      PageSelection selection = index_.select_page({request.position, request.end, filter, request.max_bytes});
+      PageSelection selection =
+          index_.select_page({request.position, request.end, filter, request.max_bytes, {}, superseding_end});
       std::string records;
       for (const PayloadRange& payload_range : selection.payload_ranges)
         records += entries_[payload_range.index - 1].content.payload.view();
@@ -67,6 +69,38 @@ TEST_F(EventIndexTest, PagesThroughTiedAndReorderedTimestampsInStoryOrder) {
     if (iteration % 2 == 0) request.filter.run_ids = {"0", "2"};
     ASSERT_EQ(read_all_pages(request), list_expected_positions(request)) << iteration;
   }
+}
+
+TEST_F(EventIndexTest, OmitsOnlyEventsThatAreSupersededWithinTheBounds) {
+  std::minstd_rand random(1);
+  std::map<StoryPosition, std::string> run_ids;
+  for (size_t number = 0; number < 1000; ++number) {
+    const int64_t time_ns = number / 8 + random() % 5;
+    const std::string id = std::to_string(number);
+    add_event(time_ns, id, run_ids[{make_timestamp(time_ns), id}] = std::to_string(random() % 10), random() % 100);
+  }
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    const ReadShardRequest request{.position = {make_timestamp(random() % 60), std::to_string(random() % 10)},
+                                   .end = make_timestamp(70 + random() % 70),
+                                   .max_bytes = static_cast<uint32_t>(random() % 600)};
+    const Timestamp superseding_end = make_timestamp(random() % 140);
+    std::vector<StoryPosition> expected = list_expected_positions(request);
+    std::map<std::string, Timestamp> latest_timestamps;
+    for (const StoryPosition& position : expected) {
+      if (position.timestamp < superseding_end) latest_timestamps[run_ids.at(position)] = position.timestamp;
+    }
+    std::erase_if(expected, [&](const StoryPosition& position) {
+      return position.timestamp < latest_timestamps[run_ids.at(position)];
+    });
+    ASSERT_EQ(read_all_pages(request, superseding_end), expected) << iteration;
+  }
+}
+
+TEST_F(EventIndexTest, NeverOmitsAnEventWithoutARunKindHash) {
+  for (const int64_t time_ns : {1, 2}) index_.insert_event({make_timestamp(time_ns), 1}, {}, Timestamp::max());
+  const PageSelection page =
+      index_.select_page({{}, Timestamp::max(), HashedFilter(EventFilter()), kMiB, {}, Timestamp::max()});
+  EXPECT_EQ(page.locations.size(), 2);
 }
 
 TEST_F(EventIndexTest, BoundsTheScanAndRemovesHashCollisions) {
