@@ -14,6 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from fault.agents.load import run_checked_agents
 from fault.fault_cluster import run_fault_cluster
 from fault.file_damage import LOG_END_DAMAGES, flip_bit, list_data_files, list_wal_files, truncate_file
 from fault.mechanism_counter import MechanismCounter
@@ -340,7 +341,10 @@ def run_round(directory, seed, duration_seconds, events_per_second, fault_names,
     with run_fault_cluster(directory, settings, machines=machines, **node_counts) as cluster:
         if network:
             network.attach_cluster(cluster)
-        with run_checked_load(cluster, events_per_second, recorder_options=["--extended"]) as load:
+        with (
+            run_checked_load(cluster, events_per_second, recorder_options=["--extended"]) as load,
+            run_checked_agents(cluster) as agent_counts,
+        ):
             faults = RandomFaults(generator, load, network)
             mechanisms = MechanismCounter(cluster)
             deadline = time.monotonic() + duration_seconds
@@ -349,6 +353,7 @@ def run_round(directory, seed, duration_seconds, events_per_second, fault_names,
                 mechanisms.sample_nodes()
     counts = load.outcome_counts
     print_step("counts", json.dumps(counts | mechanisms.get_counts()))
+    print_step("agent counts", json.dumps(agent_counts))
     print_step(f"PASS seed {seed}: {counts['stored_events']} events stored, {counts['read_events']} read")
 
 

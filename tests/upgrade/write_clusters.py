@@ -21,7 +21,7 @@ from upgrade.released_cluster import ARCHIVE_DIRECTORY, RECORD_FILE_NAME, AdminC
 
 STORIES = ["lab/single", "lab/split", "lab/recreated"]
 BUSY_STORY = "lab/split"
-TO_ARCHIVE = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms", "keeper.id_run_interval": "1s"}
+TO_ARCHIVE = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms"}
 
 
 def append_round(cluster, record, name, event_count):
