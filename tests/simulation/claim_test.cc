@@ -166,6 +166,27 @@ TEST_F(ClaimTest, LeaseOutlastsTheRetentionOfItsEarlySteps) {
   EXPECT_TRUE(take_claim(start_session(), "second")->won);
 }
 
+TEST_F(ClaimTest, LateTakeoverOutlastsTheRetentionOfThePreviousSteps) {
+  ASSERT_TRUE(take_claim(first, "first", {.lease = 1s})->won);
+  renew_claim(100, 1ms);
+  simulator.run_for(kRetention - 2s);
+  const Claim takeover = *take_claim(second, "second", {.lease = kRetention / 2, .payload = "configuration"});
+  ASSERT_TRUE(takeover.won);
+  simulator.run_for(kRetention / 2 - 1s);
+  const Claim loser = *take_claim(start_session(), "third");
+  EXPECT_EQ(loser.owner, "second");
+  EXPECT_EQ(loser.expires_at, takeover.expires_at);
+  EXPECT_EQ(loser.payload, "configuration");
+}
+
+TEST_F(ClaimTest, LateRenewalOutlastsTheRetentionOfThePreviousSteps) {
+  ASSERT_TRUE(take_claim(first, "first", {.lease = kRetention / 2})->won);
+  renew_claim(100, 1ms);
+  renew_claim(1, kRetention - 2s);
+  simulator.run_for(kRetention / 2 - 1s);
+  EXPECT_EQ(take_claim(second, "second")->owner, "first");
+}
+
 TEST_F(ClaimTest, FinishOutlastsTheRetentionOfItsTake) {
   ASSERT_TRUE(take_claim(first, "first", {.lease = 1h})->won);
   simulator.run_for(kRetention - 2s);

@@ -198,6 +198,11 @@ void ClaimOperation::append_step(ClaimStep step) {
 }
 
 void ClaimOperation::handle_append_error(const ClaimStep& step, const AppendError& error) {
+  if (is_renewing_) {
+    phase_ = Phase::kConfirming;
+    // Another call's step serves the purpose of the renewal.
+    return error.timestamp ? report_stored_step() : fail_claim(error);
+  }
   conflict_timestamp_ = error.timestamp;
   if (error.timestamp) return start_search(step.number, view_.newest ? view_.newest->take_timestamp : *error.timestamp);
   if (error.code == ErrorCode::kExpired) return start_search(0, std::nullopt);
@@ -212,16 +217,36 @@ void ClaimOperation::handle_stored_step(ClaimStep step) {
   STORYLOG_CHECK(!view_.newest || step.timestamp > view_.newest->timestamp, "stamp={}", step.timestamp);
   phase_ = Phase::kConfirming;
   if (step.action == ClaimAction::kTake) step.take_timestamp = step.timestamp;
+  if (view_.newest) step_interval_ = step.timestamp - view_.newest->timestamp;
   view_.add_step(step);
   view_.is_complete = true;
-  if (!step.unchanged_since) return report_stored_step();
+  if (!step.unchanged_since) return renew_late_step();
   if (is_cancelled_) return fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"});
   condition_check_ = std::make_unique<ConditionCheck>(session_, request_.story_path, step, request_.options.timeout,
                                                       [this](const Result<ConditionCheck::Outcome>& outcome) {
                                                         if (!outcome) return fail_claim(outcome.error());
                                                         view_.is_stale = outcome->is_stale;
-                                                        report_stored_step();
+                                                        renew_late_step();
                                                       });
+}
+
+// A search finds a newest step whose number is a time only while its predecessor is retained. An old predecessor may
+// expire during the new lease, and another call could then win, so a renewal follows such a step.
+void ClaimOperation::renew_late_step() {
+  const ClaimStep& step = view_.newest.value();
+  const bool starts_lease = step.action == ClaimAction::kTake || step.action == ClaimAction::kRenew;
+  const bool is_late = step_interval_ > std::max(client::kLateStepInterval, step.lease.value_or(0ns));
+  if (!starts_lease || !is_late || is_renewing_ || view_.is_stale || step.number <= client::kLastConsecutiveStep)
+    return report_stored_step();
+  if (is_cancelled_) return fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"});
+  ClaimStep renewal = step;
+  renewal.number = step.compute_next_number();
+  renewal.action = ClaimAction::kRenew;
+  renewal.unchanged_since.reset();
+  renewal.kinds.clear();
+  renewal.payload.reset();
+  is_renewing_ = true;
+  append_step(std::move(renewal));
 }
 
 void ClaimOperation::report_stored_step() {

@@ -44,6 +44,7 @@ class ClaimOperation {
   void append_step(client::ClaimStep step);
   void handle_append_error(const client::ClaimStep& step, const AppendError& error);
   void handle_stored_step(client::ClaimStep step);
+  void renew_late_step();
   void report_stored_step();
   void fail_claim(Error error);
   void finish_claim(ClaimResult result);
@@ -53,7 +54,9 @@ class ClaimOperation {
   ClaimCallback callback_;
   Phase phase_ = Phase::kReading;
   bool is_cancelled_ = false;
-  bool is_stale_ = false;  // The condition failed before the call stored a step.
+  bool is_stale_ = false;     // The condition failed before the call stored a step.
+  bool is_renewing_ = false;  // The requested step is stored, and renew_late_step has added another.
+  Duration step_interval_{};  // From the previous step to the stored one.
   MonotonicTime deadline_;
   client::ClaimView view_;
   Timestamp view_time_;  // See ClaimSnapshot::time. The epoch until the claim has been read.

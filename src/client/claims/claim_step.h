@@ -15,6 +15,8 @@ using StepNumber = uint64_t;
 
 // The steps up to this one are numbered consecutively. Each later number is a time in nanoseconds.
 constexpr StepNumber kLastConsecutiveStep = 16;
+// A take or renewal with such a number is renewed at once if its predecessor is older than this, and than its lease.
+constexpr Duration kLateStepInterval = std::chrono::seconds(10);
 
 struct ClaimStep {
   std::string claim_id;

@@ -3,7 +3,7 @@
 import bisect
 import itertools
 
-from fault.agents.recorder import EXPIRING_STORY, LEASE_NS, RETENTION_NS
+from fault.agents.recorder import EXPIRING_STORY, LEASE_NS
 
 
 def may_have_succeeded(record):
@@ -34,13 +34,9 @@ def check_takeovers(records):
     releasers = list_possible_callers(records, "release")
     statuses = [status for status in list_owned_statuses(records) if status["expires_at"]]
     statuses.sort(key=lambda status: (status["timestamp"], status["expires_at"]))
-    step_times = sorted({status["expires_at"] - LEASE_NS for status in statuses})
     for previous, status in itertools.pairwise(statuses):
         last_step_time = previous["expires_at"] - LEASE_NS
         free_time = last_step_time if previous["owner"] in releasers else previous["expires_at"]
-        if records[0]["story"] == EXPIRING_STORY:  # The claim lasts only as long as its last two events.
-            predecessor_time = step_times[max(0, bisect.bisect_left(step_times, last_step_time) - 1)]
-            free_time = min(free_time, predecessor_time + RETENTION_NS)
         if status["owner"] != previous["owner"] and status["timestamp"] < free_time:
             yield "lease_respected", [previous, status]
 

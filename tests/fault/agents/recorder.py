@@ -23,7 +23,7 @@ SINGLE_STORY, SPLIT_STORY, WIDE_STORY = STORIES = ["agents/single", "agents/spli
 EXPIRING_STORY = "agents-expiring/claims"
 SPOOL_STORIES = [SPLIT_STORY, SPLIT_STORY, SINGLE_STORY, f"{QUOTA_CHRONICLE}/limited"]
 LEASE_NS = 300_000_000
-RETENTION_NS = 10_000_000_000
+RETENTION_NS = 20_000_000_000
 TRANSIENT_ERRORS = (storylog.UnavailableError, storylog.OverloadedError, storylog.OutcomeUnknownError)
 
 
@@ -170,7 +170,7 @@ class AgentRecorder:
         client = storylog.connect(self.endpoint)
         known_ids = {}
         for _ in self.iterate_steps(0.1):
-            path = random.choice([*STORIES, "fault/shared-0", "fault/shared-1", "fault/quiet-0"])
+            path = random.choice([*STORIES, "fault/shared-0", "fault/shared-1", "fault/shared-2"])
             chronicle = path.partition("/")[0]
             is_chronicle = random.random() < 0.15
             source = client.chronicle(chronicle) if is_chronicle else client.story(path)

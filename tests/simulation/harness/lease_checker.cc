@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <tuple>
+#include <utility>
 
 #include "client/claims/claim_step.h"
 #include "core/format.h"
@@ -122,8 +123,17 @@ class LeaseChecker {
     const auto may_have_stored = [](const LeaseCall* call) {
       return call->stale || (call->action && may_have_succeeded(*call, *call->action));
     };
-    const auto is_step = [&](const StoredEvent& event) { return is_claim_step(event, *calls_.front()); };
-    if (std::ranges::count_if(events_, is_step) > std::ranges::count_if(calls_, may_have_stored))
+    // A call follows a late step with a renewal, so the two count as one.
+    int64_t step_count = 0;
+    std::optional<Timestamp> previous_time;
+    for (const StoredEvent& event : events_) {
+      if (!is_claim_step(event, *calls_.front())) continue;
+      if (event.timestamp - previous_time.value_or(event.timestamp) <= client::kLateStepInterval ||
+          std::cmp_less_equal(step_count, client::kLastConsecutiveStep))
+        ++step_count;
+      previous_time = event.timestamp;
+    }
+    if (step_count > std::ranges::count_if(calls_, may_have_stored))
       report_violation("refused means absent: there are more steps than calls for", *calls_.front());
   }
 

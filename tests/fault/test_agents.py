@@ -1,0 +1,56 @@
+import dataclasses
+import time
+
+import pytest
+
+from fault.agents.checks import find_violations
+from fault.agents.load import run_checked_agents
+from fault.agents.recorder import LEASE_NS, SINGLE_STORY, SPLIT_STORY, get_key
+from storylog import ClaimStatus, Event
+
+
+def test_leases_spools_selections_and_follows_while_leaders_fail(run_under_load):
+    with run_under_load() as (cluster, load), run_checked_agents(cluster) as counts:
+        for keep_fault in [cluster.keep_killed, cluster.keep_paused, cluster.keep_powered_off]:
+            with keep_fault(*cluster.list_members(SPLIT_STORY)[:2]):
+                time.sleep(1)
+            load.wait_for_recovery()
+    assert {"claim.won", "spool.events", "resend.events", "compared_selections.any", "follow.events"} <= set(counts)
+
+
+def make_event(timestamp, number=0, kind=None):
+    return Event(timestamp, SINGLE_STORY, f"id-{timestamp}", kind, "run", str(number).encode(), False)
+
+
+def make_call(call, owner, generation, timestamp, start_time=0, won=True, **fields):
+    state, expires_at, result = ("finished", None, owner) if call == "finish" else ("held", timestamp + LEASE_NS, None)
+    status = ClaimStatus("job", state, owner, generation, timestamp, expires_at, None, owner, result, True)
+    record = {"call": call, "story": SINGLE_STORY, "claim_id": "job", "owner": owner, "error": None}
+    times = {"start_time": start_time, "end_time": start_time + 1}
+    return record | times | {"status": dataclasses.asdict(status) | {"won": won}} | fields
+
+
+WIN = make_call("claim", "a", 1, 10)
+SPOOL = {"call": "spool", "error": None, "run_id": "run", "first_number": 0, "end_number": 2}
+FOLLOW = {"call": "follow", "error": None, "start_time": 0, "kinds": [], "keys": [], "marks": []}
+
+
+@pytest.mark.parametrize(
+    ("expected_name", "records", "events"),
+    [
+        ("one_winner", [WIN, make_call("claim", "b", 1, 2 * LEASE_NS)], []),
+        ("lease_respected", [WIN, make_call("claim", "b", 2, LEASE_NS)], []),
+        ("one_result", [WIN, make_call("finish", "a", 1, 10), make_call("claim", "b", 2, 2 * LEASE_NS)], []),
+        ("refused_means_absent", [make_call("claim", "a", 1, 10, won=False)], []),
+        ("current_claim_status", [WIN, make_call("finish", "a", 1, 10), make_call("list_claims", "a", 1, 10, 5)], []),
+        ("valid_errors", [WIN, make_call("renew", "a", 1, 10, error="LEASE_LOST")], []),
+        ("unchanged_since", [WIN | {"unchanged_since": 5}], [make_event(5, kind="probe")]),
+        ("exactly_once", [SPOOL], [make_event(1, 0)]),
+        ("exactly_once", [SPOOL], [make_event(1, 0), make_event(2, 1), make_event(3, 1)]),
+        ("writer_order", [SPOOL], [make_event(1, 1), make_event(2, 0)]),
+        ("final", [FOLLOW | {"keys": [get_key(make_event(2))]}], [make_event(1), make_event(2)]),
+        ("final", [FOLLOW | {"marks": [[0, 2]]}], [make_event(1)]),
+    ],
+)
+def test_checks_detect_violation(expected_name, records, events):
+    assert [name for name, _ in find_violations(records, events)] == [expected_name]
