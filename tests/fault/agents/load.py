@@ -9,7 +9,7 @@ import sys
 
 import storylog
 from fault.agents import recorder
-from fault.agents.checks import count_outcomes, find_violations
+from fault.agents.checks import count_outcomes, find_violations, group_items
 from fault.fault_cluster import RECOVERY_TIMEOUT_SECONDS
 
 PROCESS_COUNTS = {"claims": 6, "probes": 1, "changes": 1, "spool": 4, "resends": 2, "selections": 2, "follow": 2}
@@ -61,6 +61,7 @@ def run_checked_agents(cluster):
         for path, process in processes.items():
             assert process.wait(RECOVERY_TIMEOUT_SECONDS) == 0, f"the recorder of {path} failed; see {log.name}"
     records = [json.loads(line) for path in processes for line in path.read_text().splitlines()]
-    violations = [f"{name}: {evidence}" for name, evidence in find_violations(records, read_final_events(cluster))]
-    assert not violations, f"{len(violations)} violations in {cluster.directory}:\n" + "\n".join(violations[:20])
+    violations = group_items(find_violations(records, read_final_events(cluster)), lambda violation: violation[0])
+    report = "".join(f"\n{len(items)} violations, such as {items[:3]}" for items in violations.values())
+    assert not report, f"records in {cluster.directory}:{report}"
     outcome_counts |= count_outcomes(records)
