@@ -44,6 +44,22 @@ rises from 7.5 to 21-26 ms, which points to the 20 ms tick of a busy keeper. Thr
 a machine with a load average of 64-160 showed nothing: the load generator itself was up to 0.8 s late, and one run of the new
 version had 5,622 errors in the busy chronicle.
 
+### The short tick for the other chronicles: dropped
+
+A trial on 619877b gave the 20 ms tick only to the writers of the chronicle that had both a standing queue and most of the service.
+Three alternating runs on an idle machine, of `TMPDIR=/dev/shm bench/run_isolation.py --peak 650000 --stories 1 --duration 5s`:
+
+| During the flood | Without the change | With it |
+|---|---|---|
+| Quiet chronicle's time-to-final p50, ms | 26, 26, 26 | 20, 20, 19 |
+| Its p99 | 58, 59, 48 | 52, 39, 46 |
+| Busy chronicle's p50 | 20, 20, 20 | 20, 20, 18 |
+| Its p99 | 45, 50, 38 | 50, 58, 45 |
+| Goodput, of the peak | 0.81, 0.76, 0.76 | 0.80, 0.80, 0.90 |
+
+The quiet chronicle's p99 fell in every pair, but the busy one's rose in every pair, and the ranges overlap. Without a flood, both
+medians were 8-10 ms. So the writers' tick explains about a third of the quiet chronicle's rise, and the cause of the rest is unknown.
+
 ### A saturated link
 
 The commit backlog fell only while the event loop was saturated. In the simulator, with 1 Gbit/s links, 300 flooding stories and
