@@ -59,7 +59,7 @@ First appends took 3.0 s, and now 226 and 320 ms. If the member led etcd, they t
 The p99 of a first append is 1.0 to 1.9 s on the busy machine, as before, against a target of 200 ms. The creator uses 0.9 CPU-seconds,
 but the three etcd members 6 to 8. The writes are well batched, in about 230 proposals. A story causes 18 watch events, which
 etcd's gateway converts to JSON: three for each of four mirrors, and two for each coordinator's cache. Sharing one watch per
-process would save a third of them. The target probably needs etcd's gRPC interface.
+process would save a third of them. [Bursts of story creation](creation-bursts.md) continues from here.
 
 ## Needless changes of the leader
 
