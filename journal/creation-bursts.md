@@ -44,7 +44,8 @@ In `BurstOfCreationsNeedsFewRequestsWithSlowEtcdAndSlowCoordinators`, 3,000 stor
 So the target is not met reliably on a busy machine. An idle one was not available.
 
 **The loss of a coordinator with an etcd member.** The slowest first append took 242, 127 and 46 ms for the three coordinators (bounded, load about
-35), and 203, 322 and 549 ms (shared, load 140 to 185). Whether the load itself or a doubled timeout caused the last two was not isolated.
+35), and 203, 322 and 549 ms, then 383, 146 and 257 ms (shared, load 140 to 190). Whether the load itself or a doubled timeout caused those
+above 300 ms was not isolated.
 
 ## The remaining bottleneck
 
