@@ -16,7 +16,7 @@ from pathlib import Path
 
 from fault.agents.load import run_checked_agents
 from fault.fault_cluster import run_fault_cluster
-from fault.file_damage import LOG_END_DAMAGES, flip_bit, list_data_files, list_wal_files, truncate_file
+from fault.file_damage import LOG_END_DAMAGES, flip_bit, list_data_files, list_log_ends, truncate_file
 from fault.mechanism_counter import MechanismCounter
 from fault.network import PrivateNetwork, can_filter_packets
 from fault.noisy_chronicle import keep_flooded, keep_memory_held
@@ -231,9 +231,9 @@ class RandomFaults:
         file_age, removed_fraction = self.generator.choice([1, 1, 2, 3]), self.generator.random() ** 4
         self.cluster.wait_until_healthy()
         with self.cluster.keep_killed(*self.keepers):
-            path = list_wal_files(self.cluster.get_data_directory(name))[-file_age:][0]
+            path, end_offset = list_log_ends(self.cluster.get_data_directory(name))[-file_age:][0]
             print_step(damage.__name__, path, removed_fraction)
-            damage(path, int(path.stat().st_size * (1 - removed_fraction)))
+            damage(path, int(end_offset * (1 - removed_fraction)))
         self.load.wait_for_recovery()
 
     def choose_machine_nodes(self):

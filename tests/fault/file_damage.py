@@ -1,6 +1,7 @@
 """Damages the files of a node or an archive."""
 
 import os
+import re
 
 WAL_RECORD_MAGIC = b"\xf5record\xfa"
 
@@ -25,6 +26,19 @@ def truncate_file(path, fraction=0.5):
 
 def list_wal_files(data_directory):
     return sorted((data_directory / "wal").glob("*.wal"))
+
+
+def list_log_ends(data_directory):
+    """Returns each WAL file that has records, oldest first, with an offset inside its newest record.
+
+    Names and sizes do not show those, because a file may be recycled or filled with zeros in advance.
+    """
+    header_pattern = re.compile(WAL_RECORD_MAGIC + b".{24}(?P<clock>.{8})", re.DOTALL)
+    ends = []
+    for path in list_wal_files(data_directory):
+        if headers := list(header_pattern.finditer(path.read_bytes())):
+            ends.append(max((int.from_bytes(header["clock"], "little"), path, header.end()) for header in headers))
+    return [(path, offset) for _, path, offset in sorted(ends)]
 
 
 def truncate_at_offset(path, offset):
