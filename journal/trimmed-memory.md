@@ -15,6 +15,7 @@ events would let the memory exceed its budget.
 |---|---|---|
 | Stalls of an append: median, longest | 6.2 s, 9.6 s | 4.3 s, 5.9 s |
 
+With default settings and 100 M events, a probe's longest append fell from 3.6 s to below 1 s.
 The remainder is `tiers.merge_after`, because the mergers do not know that a story is refused. Telling them would remove most of it.
 
 **Wrong guesses.** No keeper was exhausted or excluded, and no merger counted as dead. During the stall `merged_through` stayed about 5 s
