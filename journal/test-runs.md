@@ -195,3 +195,4 @@ A second reader compared the tests with those of 3ddcf28. These changes looked l
 | `HandoffStep` stops at `copy_received` instead of `copy_written` | The last write and the fsync are one disk job now, with no step between them |
 | Two process tests no longer set a small WAL file | The files rotate by age there, every three snapshot intervals. Rotation by size remains in the simulation and the unit tests |
 | The checker lets `latest` omit a run before a lost range | It applies only with `skip_lost` beyond the fault model, and is documented |
+| After a loss beyond the fault model, appends may take one grace period longer to resume | Looser in time, but only if a merger has reported an upload with lost events and one copy. The harness used to end that wait by adding mergers, and no longer does |
