@@ -1,8 +1,11 @@
 """The scripts in bench/cluster, with a loopback address for each host. No test asserts a speed."""
 
 import random
+import shutil
 import subprocess
 import sys
+
+import pytest
 
 from support.cli import REPOSITORY_ROOT
 
@@ -20,6 +23,7 @@ def test_full_size_has_248_server_cores():
     assert 2 * sum(counts.values()) == 248
 
 
+@pytest.mark.skipif(not shutil.which("minio"), reason="minio is not installed; run `make tools`")
 def test_reports_the_phases_of_a_campaign_start(tmp_path):
     subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     names = [f"{subnet}.{index}" for index in range(1, 13)]
