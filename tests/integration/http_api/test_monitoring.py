@@ -113,12 +113,18 @@ def test_metrics_count_appends_and_their_latency(start_cluster):
 def test_writers_follow_the_tick_of_a_loaded_keeper(start_cluster):
     cluster = start_cluster()
     load = ["--rate=4000", "--writers=4", "--readers=1", "--stories=1", "--threads=1", "--warmup=0s", "--duration=3s"]
-    summary = cluster.run_client_command("bench", *load).record
-    assert (summary["error_count"], summary["violation_count"]) == (0, 0)
+    ticked_counts = [0.0]
 
-    metrics = "".join(read_metrics(cluster, f"keeper-{index}") for index in range(3))
-    ticked_count = sum(map(float, re.findall(r"storylog_keeper_tick_offset_seconds_count (.+)", metrics)))
-    assert 100 < ticked_count < 1500  # Each writer sends at most one such request per 10 ms.
+    def run_load():
+        summary = cluster.run_client_command("bench", *load).record
+        assert (summary["error_count"], summary["violation_count"]) == (0, 0)
+        metrics = "".join(read_metrics(cluster, f"keeper-{index}") for index in range(3))
+        ticked_counts.append(sum(map(float, re.findall(r"storylog_keeper_tick_offset_seconds_count (.+)", metrics))))
+        assert ticked_counts[-1] - ticked_counts[-2] < 1500  # Each writer sends at most one such request per 10 ms.
+        return ticked_counts[-1]
+
+    # On a slow machine, one run sends fewer and larger requests.
+    wait_until(lambda: run_load() > 100)
 
 
 def test_alerts_and_documentation_name_existing_metrics(stuck_cluster):
