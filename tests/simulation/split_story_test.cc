@@ -38,17 +38,20 @@ struct SplitStoryTest : testing::Test {
   }
 
   // Each writer appends one id per `interval`. Returns the sorted latencies.
-  std::vector<Duration> run_writers(Duration duration, Duration interval, bool expects_duplicates = false) {
+  std::vector<Duration> run_writers(Duration duration, Duration interval,
+                                    std::optional<bool> expects_duplicates = false) {
     std::vector<Duration> latencies;
     const size_t first_id = next_id;
     for (const Timestamp end = simulator.get_time() + duration; simulator.get_time() < end;
          simulator.run_for(interval)) {
       for (StoryWriter& writer : writers) {
-        writer.append_event({.operation_id = std::to_string(next_id++)},
+        writer.append_event({.payload = payload, .operation_id = std::to_string(next_id++)},
                             [&, start = simulator.get_time()](const AppendResult& result) {
                               latencies.push_back(simulator.get_time() - start);
                               ASSERT_TRUE(result) << result.error().message;
-                              EXPECT_EQ(result->duplicate, expects_duplicates);
+                              if (expects_duplicates) {
+                                EXPECT_EQ(result->duplicate, *expects_duplicates);
+                              }
                             });
       }
     }
@@ -68,6 +71,7 @@ struct SplitStoryTest : testing::Test {
   StoryLayout layout;
   std::list<StoryWriter> writers;
   size_t next_id = 0;
+  std::string payload;
 };
 
 TEST_F(SplitStoryTest, OwnerGetsOneRegistrationPerShardAndTick) {
@@ -98,6 +102,37 @@ TEST_F(SplitStoryTest, ShardThatCannotReachTheOwnerUsesItsFollowers) {
   next_id -= writers.size();
   writers.reverse();
   EXPECT_THAT(run_writers(100ms, 100ms, true).back() / 1ms, is_one_probe_timeout);
+}
+
+// Writers at the rate and event size of a hot story, on a slow network.
+struct SplitStoryStallTest : SplitStoryTest {
+  SplitStoryStallTest() {
+    simulator.get_network().get_faults().latency = {2ms, 5ms};
+    for (Host& host : cluster.get_hosts()) host.process->set_utilization(0.5);
+    payload.assign(1000, 'x');
+    run_writers(3s, 20ms);
+  }
+
+  // Returns the longest latency of an append. A resent one may be a duplicate of its first attempt.
+  Duration measure_failover_stall(const ShardDescriptor& shard) {
+    SimulatedProcess* leader = cluster.get_host(get_leader(shard)).process;
+    session.schedule_task(200ms, [leader] { leader->pause(); });
+    return run_writers(1s, 4ms, std::nullopt).back();
+  }
+};
+
+TEST_F(SplitStoryStallTest, EndsSoonAfterFailoverOfIdOwner) {
+  EXPECT_LT(measure_failover_stall(layout.shards.front()) / 1ms, 400);
+}
+
+TEST_F(SplitStoryStallTest, EndsSoonAfterHandoffsOfAllShards) {
+  session.call_coordinator(ReshardStoryRequest{kStory, 2 * kShardCount}, 10s, [](const auto&) {});
+  EXPECT_LT(run_writers(1s, 4ms).back() / 1ms, 200);
+  EXPECT_THAT(call_coordinator(ResolveStoryRequest{kStory}).layout.shards, testing::SizeIs(2 * kShardCount));
+}
+
+TEST_F(SplitStoryStallTest, EndsSoonAfterFailoverOfAnotherShard) {
+  EXPECT_LT(measure_failover_stall(layout.shards.back()) / 1ms, 400);
 }
 
 }  // namespace

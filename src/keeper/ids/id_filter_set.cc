@@ -11,13 +11,14 @@ constexpr size_t kMinBlockCount = 16;
 // filled only by half, which makes theirs negligible.
 constexpr size_t kSmallFilterBlockCount = 16384;
 constexpr size_t kKeysPerBlock = 21;
-constexpr size_t kKeysPerAllocatedPart = 256;
+// The first write to a part can take over 1 ms in a virtual machine, and all replicas allocate at the same log entry.
+constexpr size_t kKeysPerAllocatedPart = 16384;
 
 }  // namespace
 
 void IdFilterSet::add_key(IdKey key, Timestamp start, Timestamp end) {
   if (end <= skipped_through_) return;
-  if (free_key_count_ == 0) allocate_next_filter();
+  if (free_key_count_ % kKeysPerAllocatedPart == 0) allocate_next_filter();
   --free_key_count_;
   filters_.back().filter.prefetch_block(key);
   pending_keys_.emplace_back(key);
@@ -25,22 +26,26 @@ void IdFilterSet::add_key(IdKey key, Timestamp start, Timestamp end) {
   if (pending_keys_.size() == kMaxPendingKeyCount) add_pending_keys();
 }
 
-// A large filter is allocated one part at a time, while its predecessor takes a few more keys.
+size_t IdFilterSet::compute_next_block_count() const {
+  if (next_filter_) return next_filter_->get_block_count();
+  size_t block_count = 0;
+  for (const auto& [filter, times] : filters_)
+    block_count += times.end > loaded_through_ ? filter.get_block_count() : 0;
+  block_count = std::max({kMinBlockCount, std::min(8 * block_count, kSmallFilterBlockCount), 2 * block_count});
+  return std::min(block_count, max_block_count_);
+}
+
+// Allocates one part per kKeysPerAllocatedPart keys, so that the filter is complete when its predecessor is full.
 void IdFilterSet::allocate_next_filter() {
+  const size_t block_count = compute_next_block_count();
+  const size_t part_count = (block_count + kBlocksPerFilterPart - 1) / kBlocksPerFilterPart;
+  const size_t deferred_part_count = free_key_count_ / kKeysPerAllocatedPart;
+  if (part_count <= deferred_part_count) return;
+  if (!next_filter_) size_bytes_ += next_filter_.emplace(block_count).get_size_bytes();
+  while (next_filter_->get_part_count() < part_count - deferred_part_count)
+    next_filter_->append_part(IdFilterPart(next_filter_->count_next_part_blocks()));
+  if (free_key_count_ > 0) return;
   add_pending_keys();
-  if (!next_filter_) {
-    size_t block_count = 0;
-    for (const auto& [filter, times] : filters_)
-      block_count += times.end > loaded_through_ ? filter.get_block_count() : 0;
-    block_count = std::max({kMinBlockCount, std::min(8 * block_count, kSmallFilterBlockCount), 2 * block_count});
-    const size_t max_block_count =
-        filters_.empty() ? std::min(max_block_count_, kBlocksPerFilterPart) : max_block_count_;
-    size_bytes_ += next_filter_.emplace(std::min(block_count, max_block_count)).get_size_bytes();
-  }
-  next_filter_->append_part(IdFilterPart(next_filter_->count_next_part_blocks()));
-  free_key_count_ = kKeysPerAllocatedPart;
-  if (!next_filter_->is_complete()) return;
-  const size_t block_count = next_filter_->get_block_count();
   free_key_count_ = block_count * kKeysPerBlock / (block_count <= kSmallFilterBlockCount ? 2 : 1);
   filters_.push_back({std::move(*next_filter_)});
   next_filter_.reset();

@@ -40,6 +40,8 @@ class IdFilterSet {
   // Adds that filter's next part. Requires has_gap.
   void add_loaded_part(size_t block_count, IdFilterPart part);
 
+  // Returns the filter that is being allocated for later keys, or null.
+  const IdFilter* get_next_filter() const { return next_filter_ ? &*next_filter_ : nullptr; }
   size_t get_size_bytes() const { return size_bytes_; }
   void prefetch_key(IdKey key) const;
   TimeHull probe_key(IdKey key);
@@ -50,6 +52,7 @@ class IdFilterSet {
     TimeHull times;
   };
 
+  size_t compute_next_block_count() const;
   void allocate_next_filter();
   void add_pending_keys();
 

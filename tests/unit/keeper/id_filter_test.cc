@@ -41,6 +41,20 @@ TEST(IdFilterSetTest, GrowsWithFewFalsePositives) {
   EXPECT_LT(match_count, 300);
 }
 
+TEST(IdFilterSetTest, AllocatesLargeFiltersGradually) {
+  constexpr int64_t kKeysPerLogEntry = 16'000;
+  constexpr size_t kPartBytes = kBlocksPerFilterPart * sizeof(IdFilterBlock);
+  IdFilterSet filters(64 * kMiB);
+  size_t previous_bytes = 0;
+  for (int64_t start = 0; previous_bytes < 16 * kMiB; start += kKeysPerLogEntry) {
+    add_keys(filters, start, start + kKeysPerLogEntry);
+    size_t allocated_bytes = filters.get_size_bytes();
+    if (const IdFilter* filter = filters.get_next_filter())
+      allocated_bytes -= filter->get_size_bytes() - filter->get_part_count() * kPartBytes;
+    ASSERT_LE(allocated_bytes - std::exchange(previous_bytes, allocated_bytes), kMiB) << "start=" << start;
+  }
+}
+
 TEST(IdFilterSetTest, MatchesEveryKeyUntilTheLastPartIsLoaded) {
   IdFilterSet filters(kMiB);
   filters.skip_through(make_timestamp(100));
