@@ -43,6 +43,7 @@ void HandoffScheduler::schedule_handoffs(OverloadPlanner& planner, const StoryFi
     load_change_time_ = now;
   }
   const bool is_load_steady = now - load_change_time_ >= kSettlingTime;
+  split_growing_stories(planner, now);
   for (const std::string_view keeper : keepers) planner.split_large_shards(keeper, is_load_steady);
 
   const auto previous_excess_seconds = std::exchange(excess_seconds_, {});
@@ -58,6 +59,16 @@ void HandoffScheduler::schedule_handoffs(OverloadPlanner& planner, const StoryFi
     if (!is_due || !move_shards(planner, keeper, is_load_steady)) excess_seconds_.emplace(keeper, seconds);
   }
   for (const auto& [story, plan] : planner.get_plans()) unreported_handoffs_[story] = {plan.costs, now, now};
+}
+
+void HandoffScheduler::split_growing_stories(OverloadPlanner& planner, MonotonicTime now) {
+  const std::map<StoryId, uint64_t> rates = planner.compute_story_rates();
+  std::erase_if(story_growths_, [&](const auto& entry) { return !rates.contains(entry.first); });
+  for (const auto& [story, rate] : rates) {
+    StoryGrowth& growth = story_growths_[story];
+    growth.add_sample(now, rate);
+    planner.split_growing_story(story, growth.compute_relative_growth());
+  }
 }
 
 bool HandoffScheduler::move_shards(OverloadPlanner& planner, std::string_view keeper, bool is_load_steady) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "coordinator/balancer/overload_planner.h"
+#include "coordinator/balancer/story_growth.h"
 #include "runtime/runtime.h"
 
 namespace storylog {
@@ -27,11 +28,13 @@ class HandoffScheduler {
     MonotonicTime last_running_time;
   };
 
+  void split_growing_stories(OverloadPlanner& planner, MonotonicTime now);
   // Returns whether a shard moves.
   bool move_shards(OverloadPlanner& planner, std::string_view keeper, bool is_load_steady);
 
   std::optional<MonotonicTime> last_round_time_;
   std::map<StoryId, UnreportedHandoffs> unreported_handoffs_;
+  std::map<StoryId, StoryGrowth> story_growths_;
   std::map<std::string, double, std::less<>> excess_seconds_;  // By keeper: its excess, integrated over time.
   double recent_move_count_ = 0;                               // Of the rate-limited moves. A leaky bucket.
   double mean_work_rate_ = 0;                                  // At its last significant change.

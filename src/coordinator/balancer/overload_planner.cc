@@ -19,23 +19,28 @@ constexpr double kTargetShardShare = 0.55;
 constexpr double kMinTargetPartitionShare = 0.8;
 // These are relative to that cost. The gap between them keeps a story from being split and joined in turn.
 constexpr double kLargeStoryFactor = 2;  // The first split adds a registration to each append.
-constexpr double kMinGrowingStoryFactor = 0.8;
+// A later first split has a better forecast, so a growing story must have this cost, or this forecast rise of it.
+constexpr double kMinGrowingStoryFactor = 1.5;
+constexpr double kSteepRampFactor = 9;
 constexpr double kLargeShardFactor = 1.6;
 constexpr double kJoinedShardFactor = 0.8;
 
 // During a ramp, a story with few shards has probably outgrown its first split, and is split again earlier.
 constexpr double kLargeShardFactorInRamp = 1.25;
 constexpr size_t kMaxEarlySplitShardCount = 8;
+constexpr double kMinRelativeGrowth = 0.2;  // Per second.
+constexpr double kSplitStoryForecastSeconds = 1.5;
 
 // Every append of a story waits for its id owner, whose keeper therefore keeps this share of the story's cost free.
 constexpr double kIdOwnerReserveShare = 0.07;
 constexpr double kMaxIdOwnerReserve = 0.3;
 constexpr size_t kMaxShardCountOfSharedIdOwner = 4;
 
-// A story's first split is sized for the rate after this time, so that a ramp needs no second one.
-// A story that is just starting has more of its ramp ahead, and not all of its writers have arrived.
-constexpr Duration kStartingStoryForecastTime = 4s;
-constexpr Duration kGrowingStoryForecastTime = 2s;
+// A story's first split is sized for the end of a linear ramp from zero, so that the ramp needs no second one.
+constexpr Duration kAssumedRampDuration = 6s;
+constexpr Duration kMinForecastTime = 2s;
+// Below this work rate, without requests, growth is unreliable: writers that connect one by one look like a ramp.
+constexpr double kMinGrowingWorkRate = 20'000;
 constexpr double kMaxForecastShardCount = 14;  // Limits the damage of a wrong forecast.
 
 constexpr double kNormalDeviation = 0.08;  // From the mean utilization.
@@ -49,6 +54,18 @@ constexpr double kMaxUrgentDestinationUtilization = 0.95;
 
 size_t count_successors(double cost, double target_cost) {
   return std::lround(std::clamp<double>(cost / target_cost, 2, kMaxShardCount));
+}
+
+// Returns zero if the growth of `shard` is not to be extrapolated.
+Duration choose_forecast_time(const ShardLoad& shard, bool is_load_steady) {
+  const uint64_t rate = shard.offered_events_per_second;
+  const uint64_t event_bytes = shard.load.bytes_per_second / std::max<uint64_t>(shard.load.events_per_second, 1);
+  if (compute_work_rate({.events_per_second = rate, .bytes_per_second = rate * event_bytes}) < kMinGrowingWorkRate)
+    return 0s;
+  // In a steady cluster, all but the steepest growth is more likely the recovery from a stall.
+  if (shard.offered_rate_growth <= (is_load_steady ? rate : 0)) return 0s;
+  const std::chrono::milliseconds ramp_age(1000 * rate / shard.offered_rate_growth);
+  return std::max<Duration>(kAssumedRampDuration - ramp_age, kMinForecastTime);
 }
 
 ShardCounts count_shards(const std::vector<ShardDescriptor>& shards) {
@@ -158,43 +175,67 @@ const StoryRecord* OverloadPlanner::find_changeable_story(const ShardLoad& sourc
   return is_changeable ? record : nullptr;
 }
 
-void OverloadPlanner::split_whole_story(const ShardLoad& shard, bool is_load_steady) {
-  // In a steady cluster, all but the steepest growth is more likely the recovery from a stall.
-  const bool is_growing = shard.offered_rate_growth > 2 * shard.offered_events_per_second || !is_load_steady;
-  const bool is_starting = shard.offered_rate_growth > shard.offered_events_per_second;
+void OverloadPlanner::split_whole_story(const ShardLoad& shard, bool is_load_steady, bool is_keeper_overloaded) {
   const double target_cost = get_target_shard_cost();
   const double current_cost = model_.estimate_cost(shard, 0s);
-  // The first measurements of growth are unreliable: writers that connect one by one look like a ramp.
-  if (current_cost < kMinGrowingStoryFactor * target_cost) return;
-  if ((is_growing ? model_.estimate_cost(shard) : current_cost) <= kLargeStoryFactor * target_cost) return;
+  const Duration forecast_time = choose_forecast_time(shard, is_load_steady);
   const double cost =
-      std::min(model_.estimate_cost(shard, is_starting ? kStartingStoryForecastTime : kGrowingStoryForecastTime),
-               current_cost + (is_growing ? kMaxForecastShardCount * target_cost : 0));
-  split_shard(shard, count_successors(cost, target_cost), cost);
+      std::min(model_.estimate_cost(shard, forecast_time), current_cost + kMaxForecastShardCount * target_cost);
+  const bool is_large =
+      current_cost > kMinGrowingStoryFactor * target_cost &&
+      model_.estimate_cost(shard, std::min(forecast_time, LoadModel::kForecastTime)) > kLargeStoryFactor * target_cost;
+  // Such a ramp would saturate the keeper between the report of an overload and the end of the handoff.
+  const bool is_steep_ramp = cost - current_cost > kSteepRampFactor * target_cost;
+  if (shard.offered_rate_growth > shard.offered_events_per_second) soon_split_stories_.insert(shard.story);
+  if (is_steep_ramp || (is_large && is_keeper_overloaded))
+    split_shard(shard, count_successors(cost, target_cost), cost);
+}
+
+std::map<StoryId, uint64_t> OverloadPlanner::compute_story_rates() const {
+  std::map<StoryId, uint64_t> rates;
+  for (const auto& [story, shards] : story_shards_) {
+    if (shards.size() < 2 && (shards.empty() || model_.estimate_cost(*shards.front()) < kMinShardCost)) continue;
+    for (const ShardLoad* shard : shards) rates[story] += shard->offered_events_per_second;
+  }
+  return rates;
+}
+
+void OverloadPlanner::split_growing_story(StoryId story, double relative_growth) {
+  const std::vector<const ShardLoad*>& shards = story_shards_.at(story);
+  if (relative_growth < kMinRelativeGrowth || shards.size() > kMaxEarlySplitShardCount) return;
+  const double growth_factor = 1 + relative_growth * kSplitStoryForecastSeconds;
+  double mean_cost = 0;
+  for (const ShardLoad* shard : shards)
+    mean_cost += growth_factor * model_.estimate_cost(*shard) / static_cast<double>(shards.size());
+  if (mean_cost > kJoinedShardFactor * get_target_shard_cost()) soon_split_stories_.insert(story);
+  if (shards.size() == 1 || mean_cost <= kLargeShardFactorInRamp * get_target_shard_cost()) return;
+  for (const ShardLoad* shard : shards)
+    split_shard(*shard, count_successors(mean_cost, get_target_shard_cost()), mean_cost);
 }
 
 void OverloadPlanner::split_large_shards(std::string_view keeper, bool is_load_steady) {
   const double target_cost = get_target_shard_cost();
   for (const ShardLoad* large_shard : keeper_shards_.at(keeper)) {
-    const bool is_early = !is_load_steady && story_shards_.at(large_shard->story).size() <= kMaxEarlySplitShardCount;
+    const bool is_busy = get_utilization(keeper) > options_.max_utilization;
+    if (large_shard->shard.hash_range == HashRange()) {
+      if (model_.estimate_cost(*large_shard) > target_cost)
+        split_whole_story(*large_shard, is_load_steady, is_busy && compute_excess(keeper) > 0);
+      continue;
+    }
+    const std::vector<const ShardLoad*>& shards = story_shards_.at(large_shard->story);
+    const bool is_early = !is_load_steady && shards.size() <= kMaxEarlySplitShardCount;
     const double max_cost = (is_early ? kLargeShardFactorInRamp : kLargeShardFactor) * target_cost;
-    if (model_.estimate_cost(*large_shard) <= max_cost || get_utilization(keeper) <= options_.max_utilization) continue;
-    const bool is_whole_story = large_shard->shard.hash_range == HashRange();
-    if ((is_whole_story || !is_early) && compute_excess(keeper) <= 0) continue;
-    if (is_whole_story) {
-      split_whole_story(*large_shard, is_load_steady);
-    } else if (large_shard->writer_count > 1) {
-      // Each set of handoffs stalls the story, so the shards that are almost as large are split too.
-      constexpr double kSiblingShare = 0.8;
-      const std::vector<const ShardLoad*>& shards = story_shards_.at(large_shard->story);
-      for (const ShardLoad* shard : shards) {
-        const double cost = model_.estimate_cost(*shard);
-        // The id owner of a large story passes nearly all of its writers to a new shard.
-        const bool is_busy_id_owner =
-            shard->shard.hash_range.contains(0) && shards.size() > kMaxShardCountOfSharedIdOwner;
-        if (cost > kSiblingShare * max_cost || is_busy_id_owner)
-          split_shard(*shard, count_successors(cost, target_cost), cost);
-      }
+    if (model_.estimate_cost(*large_shard) <= max_cost || !is_busy || large_shard->writer_count <= 1) continue;
+    if (!is_early && compute_excess(keeper) <= 0) continue;
+    // Each set of handoffs stalls the story, so the shards that are almost as large are split too.
+    constexpr double kSiblingShare = 0.8;
+    for (const ShardLoad* shard : shards) {
+      const double cost = model_.estimate_cost(*shard);
+      // The id owner of a large story passes nearly all of its writers to a new shard.
+      const bool is_busy_id_owner =
+          shard->shard.hash_range.contains(0) && shards.size() > kMaxShardCountOfSharedIdOwner;
+      if (cost > kSiblingShare * max_cost || is_busy_id_owner)
+        split_shard(*shard, count_successors(cost, target_cost), cost);
     }
   }
 }
@@ -208,7 +249,9 @@ bool OverloadPlanner::split_shard(const ShardLoad& source, size_t successor_coun
   successor_count = std::min<size_t>({successor_count, source.writer_count, get_hash_count(source.shard.hash_range)});
   // A second shard of the story in one partition adds no capacity, and doubles the requests of the story's readers.
   ShardCounts excluded = count_shards(shards);
-  const double max_utilization = model_.get_leader_utilization(source.shard.partition) - kMinUtilizationGap;
+  const double forecast_rise = std::max(cost - model_.estimate_cost(source), 0.0);
+  const double max_utilization =
+      model_.get_leader_utilization(source.shard.partition) + forecast_rise - kMinUtilizationGap;
   // The first successor stays, since it needs no copy of the ids, and may be the story's id owner.
   std::vector<PartitionId> partitions = {source.shard.partition};
   while (partitions.size() < successor_count && shards.size() + partitions.size() <= options_.max_shard_count) {
@@ -249,7 +292,7 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
     if (move && cost < sufficient_cost) break;
     const StoryRecord* record = find_changeable_story(*shard);
     if (record == nullptr || model_.estimate_cost(*shard, 0s) < kMinShardCost) continue;
-    if (record->shards.size() > 1 && !may_change_split_story) continue;
+    if (record->shards.size() > 1 && (!may_change_split_story || soon_split_stories_.contains(shard->story))) continue;
     // Moving the id owner of a split story would copy the registrations of all of its shards.
     const bool is_id_owner = record->shards.size() > 1 && shard->shard.hash_range.contains(0);
     if (const auto destination = find_move_destination(*record, max_utilization - cost); destination && !is_id_owner) {
@@ -263,7 +306,7 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
   const ShardLoad& largest = *keeper_shards_.at(keeper).front();
   const double cost = model_.estimate_cost(largest, 0s);
   const StoryRecord* record = find_changeable_story(largest);
-  if (record == nullptr || !is_urgent) return false;
+  if (record == nullptr || !is_urgent || soon_split_stories_.contains(largest.story)) return false;
   const double min_cost = get_target_shard_cost() * (record->shards.size() == 1 ? 1 : 0.5);
   return cost > min_cost && find_move_destination(*record, max_utilization - cost / 2) && split_shard(largest, 2, cost);
 }

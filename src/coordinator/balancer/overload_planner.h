@@ -51,6 +51,11 @@ class OverloadPlanner {
   bool is_overloaded_by_work(std::string_view keeper) const;
   // Splits each story of which the keeper leads a shard that is too large for one keeper.
   void split_large_shards(std::string_view keeper, bool is_load_steady);
+  // Returns the offered events per second of each story that is split or worth a handoff.
+  std::map<StoryId, uint64_t> compute_story_rates() const;
+  // Splits all shards of such a story if its rate, which rises by the share `relative_growth` per second, will soon
+  // exceed their capacity. A whole story is only kept from moving until split_large_shards splits it.
+  void split_growing_story(StoryId story, double relative_growth);
   // Moves one shard, or else half of one, to a keeper with room for it. Returns whether that is possible.
   bool move_shard(std::string_view keeper);
 
@@ -66,7 +71,7 @@ class OverloadPlanner {
   const StoryRecord* find_changeable_story(const ShardLoad& source) const;
   // Returns the story's shards as they will be after the planned handoffs.
   std::vector<ShardDescriptor> list_planned_shards(const StoryRecord& record) const;
-  void split_whole_story(const ShardLoad& shard, bool is_load_steady);
+  void split_whole_story(const ShardLoad& shard, bool is_load_steady, bool is_keeper_overloaded);
   // Plans up to `successor_count` successors, as far as the story and the keepers allow. Returns whether it split.
   bool split_shard(const ShardLoad& source, size_t successor_count, double cost);
   // Returns the best partition without a shard of the story, if its leader has at most `max_utilization`.
@@ -81,6 +86,7 @@ class OverloadPlanner {
   std::map<std::string_view, ShardList> keeper_shards_;  // By descending cost.
   std::map<StoryId, ShardList> story_shards_;
   std::set<StoryId> unreported_stories_;
+  std::set<StoryId> soon_split_stories_;  // A move of one of their shards would delay the split.
   std::map<StoryId, StoryHandoffs> plans_;
 };
 

@@ -15,22 +15,34 @@ class RateTrend {
   void add_sample(double rate) {
     std::shift_left(samples_.begin(), samples_.end(), 1);
     samples_.back() = rate;
+    constexpr double kMinRelativeRise = 0.02;  // A smaller one is sampling noise.
+    const double min_rise = kMinRelativeRise * compute_rate();
+    // Growth starts with rises in four of five intervals. It survives noisy samples, such as those with one tick fewer.
+    is_growing_ =
+        (is_growing_ || select_element(compute_rises<1>(), 1) > min_rise) && compute_smoothed_rise() > min_rise;
   }
 
   // Returns the lower median, which follows a change after four samples.
   double compute_rate() const { return select_element(samples_, 2); }
 
-  // Returns the median rise of the rate per second, or 0 unless it rose in four of the last five intervals.
+  // Returns the rise of the rate per second, or 0 unless it is growing.
   double compute_growth(Duration sample_interval) const {
-    constexpr double kMinRelativeRise = 0.02;  // A smaller one is sampling noise.
-    std::array<double, kSampleCount - 1> rises{};
-    for (size_t index = 0; index < rises.size(); ++index) rises[index] = samples_[index + 1] - samples_[index];
-    if (select_element(rises, 1) <= kMinRelativeRise * compute_rate()) return 0;
-    return select_element(rises, 2) * 1s / sample_interval;
+    return is_growing_ ? compute_smoothed_rise() * 1s / sample_interval : 0;
   }
 
  private:
   static constexpr size_t kSampleCount = 6;
+
+  // Returns the rises per interval between the samples that are kDistance intervals apart.
+  template <size_t kDistance>
+  std::array<double, kSampleCount - kDistance> compute_rises() const {
+    std::array<double, kSampleCount - kDistance> rises{};
+    for (size_t index = 0; index < rises.size(); ++index)
+      rises[index] = (samples_[index + kDistance] - samples_[index]) / kDistance;
+    return rises;
+  }
+
+  double compute_smoothed_rise() const { return select_element(compute_rises<3>(), 1); }
 
   template <size_t kSize>
   static double select_element(std::array<double, kSize> values, size_t rank) {
@@ -39,6 +51,7 @@ class RateTrend {
   }
 
   std::array<double, kSampleCount> samples_{};
+  bool is_growing_ = false;
 };
 
 }  // namespace storylog::keeper

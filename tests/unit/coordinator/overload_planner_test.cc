@@ -46,6 +46,7 @@ class OverloadPlannerTest : public testing::Test, public ClusterViewBuilder {
     HandoffScheduler scheduler;
     std::vector<HandoffIntent> handoffs;
     for (MonotonicTime now; handoffs.empty() && now < MonotonicTime(10s); now += 250ms) {
+      if (before_round_) before_round_(now);
       LoadModel model(get_view(), 1);
       OverloadPlanner planner(get_view(), model, find_story, options);
       scheduler.schedule_handoffs(planner, find_story, now);
@@ -58,6 +59,8 @@ class OverloadPlannerTest : public testing::Test, public ClusterViewBuilder {
   bool is_leader(int keeper_index) {
     return std::ranges::any_of(get_keeper(keeper_index).load.partitions, &PartitionLoad::is_leader);
   }
+
+  std::function<void(MonotonicTime)> before_round_;
 
  private:
   std::map<StoryId, StoryRecord> stories_;
@@ -86,6 +89,21 @@ TEST_F(OverloadPlannerTest, DoesNotSplitASmallStoryForItsGrowthAlone) {
   add_story(3000, 3000);
   get_led_partition().busiest_shards.front().offered_rate_growth = 30'000;
   for (const HandoffIntent& handoff : plan_handoffs(0.15)) EXPECT_THAT(handoff.successors, SizeIs(1));
+}
+
+TEST_F(OverloadPlannerTest, DoesNotSplitASmallStoryWhoseWritersConnectAndSendSingleEvents) {
+  add_story(7000, 7000);
+  ShardLoad& shard = get_led_partition().busiest_shards.front();
+  get_led_partition().load =
+      shard.load = {.events_per_second = 7000, .bytes_per_second = 7000 * kKiB, .requests_per_second = 7000};
+  shard.offered_rate_growth = 18'000;
+  for (const HandoffIntent& handoff : plan_handoffs(0.35)) EXPECT_THAT(handoff.successors, SizeIs(1));
+}
+
+TEST_F(OverloadPlannerTest, SplitsForTheEndOfASteepRampWhileTheStoryIsStillSmall) {
+  add_story(20'000, 20'000);
+  get_led_partition().busiest_shards.front().offered_rate_growth = 60'000;
+  EXPECT_THAT(plan_handoffs(0.2).at(0).successors, SizeIs(11));
 }
 
 TEST_F(OverloadPlannerTest, DoesNotSplitAStoryThatFitsOneKeeper) {
@@ -124,6 +142,29 @@ TEST_F(OverloadPlannerTest, SecondSplitTakesTheWritersFromTheIdOwner) {
   ASSERT_THAT(handoffs, SizeIs(2));
   for (const HandoffIntent& handoff : handoffs) apply_handoff(record.shards, handoff);
   EXPECT_LT(get_hash_count(record.shards.front().hash_range), get_hash_count({}) / 200);
+}
+
+TEST_F(OverloadPlannerTest, HalvesAllShardsForSustainedGrowthButNotForAStep) {
+  StoryRecord& record = add_story(15'000, 15'000);
+  std::vector<PartitionId> partitions(4);
+  for (int index = 0; index < 4; ++index) partitions[index] = get_led_partition(index).partition;
+  record.shards = divide_shard({}, partitions);
+  record.target_shard_count = partitions.size();
+  const auto set_shard_rates = [&](uint64_t rate) {
+    for (int index = 0; index < 4; ++index) {
+      get_led_partition(index).busiest_shards = {{.story = record.story.id,
+                                                  .shard = record.shards[index],
+                                                  .load = {.events_per_second = 15'000},
+                                                  .offered_events_per_second = rate,
+                                                  .writer_count = 50}};
+    }
+  };
+  before_round_ = [&](MonotonicTime now) { set_shard_rates(now < MonotonicTime(2s) ? 15'000 : 30'000); };
+  EXPECT_THAT(plan_handoffs(0.15), IsEmpty());
+  before_round_ = [&](MonotonicTime now) {
+    set_shard_rates(std::min<uint64_t>(15'000 + 10 * (now.time_since_epoch() / 1ms), 30'000));
+  };
+  EXPECT_THAT(plan_handoffs(0.15), SizeIs(4));
 }
 
 TEST_F(OverloadPlannerTest, MovesNothingToASaturatedKeeper) {
