@@ -307,7 +307,11 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
   const double cost = model_.estimate_cost(largest, 0s);
   const StoryRecord* record = find_changeable_story(largest);
   if (record == nullptr || !is_urgent || soon_split_stories_.contains(largest.story)) return false;
-  const double min_cost = get_target_shard_cost() * (record->shards.size() == 1 ? 1 : 0.5);
+  // A story that fits on no other keeper must still be split if its keeper's backlog keeps growing.
+  constexpr double kMaxBacklogSeconds = 0.2;
+  const bool avoids_first_split =
+      record->shards.size() == 1 && view_.find_node(keeper)->averages.backlog_seconds < kMaxBacklogSeconds;
+  const double min_cost = get_target_shard_cost() * (avoids_first_split ? 1 : 0.5);
   return cost > min_cost && find_move_destination(*record, max_utilization - cost / 2) && split_shard(largest, 2, cost);
 }
 
