@@ -93,7 +93,7 @@ One run on 256 machines at 1.2 M events/s, with eight seconds for each variant.
 One slot reaches the skeleton's CPU time, for 5-25 ms more latency. The filtered followers set the overall p99, probably because one shard
 that closed after 40 ms slowed their pages to 80 ms. That now takes a delay of 80 ms.
 
-Over the whole minute, p99 was 352 ms because of one event. The hot story's id owner stopped for over 230 ms, for an unknown reason, and was
+Over the whole minute, p99 was 352 ms because of one event. The hot story's id owner stopped for over 230 ms, for the reason below, and was
 replaced. That story's appends then took up to 930 ms. Other freezes of 200-365 ms were probably those of load hosts, some of which lost over one
 core and started appends up to 197 ms late. The keepers' 900 TCP retransmissions to their open connections in 8 s were all spurious, so a shorter
 retransmission timeout would not help.
@@ -104,3 +104,18 @@ On 40 machines with 11 keepers, 200 s at 165,000 events/s had no failed append o
 125 ms on machines with much stolen time, with 8 handoffs a minute. The longest freezes were 263 ms for a keeper's pause, 262 for its power loss, 175 for
 an empty disk, 247 for a killed merger, 191 for an archive server's power loss, 386 for the pause of etcd's leader, and 198 for clock steps.
 The hot story was first split at 34,000 events/s, into 3 of the 7 shards that it needed, and its p99 in the ramp was 1.7 s.
+
+The freeze of 386 ms fell into a second in which four keepers lost 0.65-1.05 cores to their hosts. No epoch changed and no shard was handed off, and
+closing needs no etcd. The election of etcd's next leader took that second too, so it may have prevented a failover that would have ended the freeze sooner.
+
+## The stall of the id owner
+
+The first guesses were expired bounds, backoffs and congestion windows after the failover. But in the simulator, with 12 shards and hops of 2-5 ms, the
+longest append took 311 ms for a failover of the owner, 347 for that of another shard, and 126 for a split of all shards.
+
+At full size, the story had slowed half a second before the failover. In that second, all three replicas of the owner grew by 30-36 MiB. The story had
+reached 6.5 M trimmed ids, at which they allocated a filter of 38 MiB within a few log entries. The first write to memory took 2-4 ms per MiB on idle
+machines of that kind. A filter is now allocated while its predecessor fills, 64 times as slowly.
+
+On 18 keepers at 200,000 events/s, the allocation raised one second's p99 from 75 to 122 ms. With the change it took 12 s, in which p99 stayed at or
+below 85 ms. The stall of over 230 ms did not recur on those less busy machines, with or without the change.

@@ -90,3 +90,19 @@ In 24 seeds of the model, the worst steady minute then had 5 handoffs. One seed 
 
 Every append with a caller-chosen id waits for the story's id owner. In a large story, that shard therefore gets almost no writers, and its
 keeper gets fewer other shards. It stays in its partition, because a move would copy its registrations.
+
+## The ramp is quadratic
+
+The measured growth had never been a third of the truth. The writers move to the hot story one by one while their rates rise, so its rate grows with the
+square of the time. Each row is one ramp to 200,000 events/s on 18 keepers.
+
+| Rules | Hot story's shards | Its p99 in the ramp, ms | Observation |
+|---|---|---|---|
+| Those above | 9 | 80 | |
+| The same | 8, 15 | 87 | The second split came at full load, with a p99 of 299 ms. A story of 4,000 events/s got 10 shards |
+| A forecast to the end of a ramp of 6 s, and none below 10,000 events/s of 1 KiB | 6, 12 | 156 | The growth was measured at 60% of the truth |
+| Also a later first split, and an earlier second one | 2, 3, 6, 10 | 827 | Noise made one report show no growth, so the urgently overloaded keeper halved the story |
+| **Also a smoothed growth with hysteresis** | 11 | 188 | The load hosts were themselves 45 ms late at p99. No other story was split |
+
+In the model, a story of 15,000 events/s then overloaded a keeper indefinitely: it fitted nowhere else, and was too small for a first split. A backlog now halves that
+limit. Two of 24 seeds have more than 2% of their steady events delayed, at most 3.3%.
