@@ -10,11 +10,9 @@ constexpr uint64_t kMaxPendingBytes = 8 * kMiB;
 constexpr uint64_t kMaxProbeBytes = 64 * kKiB;
 
 // A user can replace credentials and raise a quota, after which the same events are accepted in order.
-bool is_final(const AppendResult& result) {
-  if (result) return true;
-  const ErrorCode code = result.error().code;
-  return !is_retryable(code) && code != ErrorCode::kUnauthenticated && code != ErrorCode::kPermissionDenied &&
-         code != ErrorCode::kQuotaExceeded;
+bool needs_resend(ErrorCode code) {
+  return is_retryable(code) || code == ErrorCode::kUnauthenticated || code == ErrorCode::kPermissionDenied ||
+         code == ErrorCode::kQuotaExceeded;
 }
 
 }  // namespace
@@ -53,15 +51,18 @@ void LogSender::flush_events() {
 }
 
 void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
-  if (!writer_)
-    writer_ =
-        std::make_unique<StoryWriter>(session_, log_.get_story_path(), StoryWriterOptions{.waits_for_tick = true});
+  if (!writer_) {
+    writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(),
+                                            StoryWriterOptions{.waits_for_tick = true, .should_stop = needs_resend});
+  }
   PendingChunk& pending = chunks_.emplace_back(PendingChunk{std::move(chunk)});
   pending.results.resize(pending.chunk.events.size());
   if (pending.results.empty()) schedule_report();
   const TickTime tick_time = writer_->get_next_tick_time(kAttemptTimeout);
   for (size_t index = 0; index < pending.results.size(); ++index) {
     const auto on_result = [this, &slot = pending.results[index]](AppendResult result) {
+      if (!result && !stop_cause_ && needs_resend(result.error().code))
+        stop_cause_ = Error{result.error().code, result.error().message};
       slot = std::move(result);
       schedule_report();
     };
@@ -99,8 +100,8 @@ Result<void> LogSender::report_chunk_results(PendingChunk& pending) {
   size_t end_index = pending.reported_count;
   for (; end_index < events.size() && pending.results[end_index]; ++end_index) {
     const AppendResult& result = pending.results[end_index].value();
-    if (!is_final(result)) {
-      outcome = Error{result.error().code, result.error().message};
+    if (!result && needs_resend(result.error().code)) {
+      outcome = stop_cause_.value();
       break;
     }
     if (!result) append_refusal_line(refusal_lines, log_.get_story_path(), events[end_index].view, result.error());
@@ -121,6 +122,7 @@ Result<void> LogSender::report_chunk_results(PendingChunk& pending) {
 
 void LogSender::schedule_retry(const Error& error) {
   writer_.reset();
+  stop_cause_.reset();
   chunks_.clear();
   has_result_ = false;
   read_offset_ = log_.get_sent_offset();

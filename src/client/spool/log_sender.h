@@ -53,6 +53,7 @@ class LogSender {
   SpoolLog& log_;
   SpoolObserver& observer_;
   std::unique_ptr<StoryWriter> writer_;
+  std::optional<Error> stop_cause_;  // The error after which `writer_` cancelled its other appends.
   std::deque<PendingChunk> chunks_;
   uint64_t read_offset_;
   DeadlineGroup deadline_group_;

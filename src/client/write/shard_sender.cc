@@ -107,7 +107,7 @@ MonotonicTime ShardSender::get_send_time(const AppendBatch& batch) const {
 
 void ShardSender::send_batches() {
   if (is_recovering_) finish_recovery();
-  if (is_recovering_ || batches_.size() == in_flight_count_) return;
+  if (is_recovering_ || batches_.size() == in_flight_count_ || owner_.is_stopped()) return;
   // Requests are ordered only on one connection, so the target changes only when none is in flight.
   if (in_flight_count_ > 0 && target_.is_outdated()) return;
   if (!target_.refresh_target()) {

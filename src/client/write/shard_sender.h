@@ -25,6 +25,7 @@ class ShardSender {
     virtual AppendRequest create_request(const ShardDescriptor& shard) = 0;
     // Returns the tick of the last reply that was passed to handle_outcomes.
     virtual Duration get_tick() const = 0;
+    virtual bool is_stopped() const = 0;  // No further request may be sent.
     // The outcomes of `reply` cover exactly the events of `batch`. `timeout_error` is set if any is kDeadlinePassed.
     virtual void handle_outcomes(AppendBatch batch, const AppendReply& reply,
                                  const std::optional<Error>& timeout_error) = 0;

@@ -152,6 +152,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   // Does the work that has accumulated in this loop iteration. Only this function destroys senders and calls back.
   void run_step() {
     is_step_scheduled_ = false;
+    if (is_stopped_) cancel_appends();
     if (!unresolved_events_.empty()) wait_for_layout();
     remove_ended_senders();
     const auto find_shard_id = [this](const HeldEvent& event) { return find_shard(event.append.operation_id).id; };
@@ -287,6 +288,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   Duration get_tick() const override { return tick_; }
+  bool is_stopped() const override { return is_stopped_; }
 
   void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) override {
     // Without successors, the story was deleted, and the sender's own shard ends too.
@@ -377,6 +379,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   // `event` is used only if `result` is an error.
   void finish_append(PendingAppend& append, const EventView& event, AppendResult&& result) {
     if (!result && append.reports_failure) options_.on_failure(event, result.error());
+    if (!result && options_.should_stop && options_.should_stop(result.error().code)) is_stopped_ = true;
     if (append.run) sequencer_.finish_event(*append.run);
     finished_appends_.push_back({std::move(append.callback), std::move(result), append.size_bytes});
     schedule_step();
@@ -406,6 +409,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   std::map<ShardId, ShardSender> senders_;
   std::vector<FinishedAppend> finished_appends_;
   bool is_step_scheduled_ = false;
+  bool is_stopped_ = false;
   bool is_cancelled_ = false;
   CallbackScope scope_;
 };

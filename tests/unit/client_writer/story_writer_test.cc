@@ -230,6 +230,28 @@ TEST_F(TickWriterTest, ResendsAndBlockingWritersDoNotWait) {
   }
 }
 
+TEST(StoppedWriterTest, SendsNoFurtherRequest) {
+  for (const uint32_t shard_count : {1, 8}) {
+    WriterHarness harness;
+    harness.reshard_story(shard_count);
+    ASSERT_TRUE(harness.append_and_wait({.payload = "conflicts with event 1", .operation_id = "1/"}));
+    std::optional<size_t> request_count;
+    const auto should_stop = [&](ErrorCode) {
+      if (!request_count) request_count = harness.requests.size();
+      return true;
+    };
+    harness.writer.emplace(harness.session, "chronicle/story", StoryWriterOptions{.should_stop = should_stop});
+    harness.commit_delay = 20ms;
+    harness.append_in_separate_requests(100);
+    harness.wait_for_results();
+    harness.simulator.run_for(1s);
+    EXPECT_EQ(harness.requests.size(), request_count);
+    EXPECT_EQ(harness.results[1]->error().code, ErrorCode::kOperationIdConflict);
+    ASSERT_FALSE(*harness.results.back());
+    EXPECT_EQ(harness.results.back()->error().code, ErrorCode::kUnavailable);
+  }
+}
+
 TEST_F(StoryWriterTest, PipelinesARunWithCounterIdsOnASplitStory) {
   id_suffix.clear();
   reshard_story(8);
