@@ -10,9 +10,11 @@ from support.etcd import ETCD_DIRECTORIES
 from support.minio import MinioServer
 
 
-def pytest_configure():
+def pytest_configure(config):
     # A shell's background job ignores SIGINT, and the programs that tests interrupt would inherit that.
-    signal.signal(signal.SIGINT, signal.default_int_handler)
+    # An xdist worker inherits the default from the controller, and may run this hook outside its main thread.
+    if not hasattr(config, "workerinput"):
+        signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session", autouse=True)
