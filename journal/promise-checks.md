@@ -2,7 +2,7 @@
 
 Someone who wrote none of the system listed what the requirements, the design and the
 [guarantees](../docs/user/guarantees.md) promise, recorded real clients while the processes of local clusters failed, and checked the
-record. It found no violation.
+record. The first check found no violation. The [closing check of 0.3.0](#the-closing-check-of-030) found two, which are fixed.
 
 ## The promises
 
@@ -88,3 +88,73 @@ machines has two. It now waits for the leader, and both seeds passed. Seven furt
 - The campaign stays within the fault model, and upgrades no data. Lost ranges, recovery from the archive alone and upgrades have
   their own tests, which this check did not repeat.
 - Reads of ranges that expire during a fault, and the health checks of etcd members and the archive.
+
+## The closing check of 0.3.0
+
+Another person who had written none of the system repeated the check above, and added what was promised after 3ddcf28.
+
+`storylog_record` uses none of these features. The simulation's lease checker needs that harness's history and its single clock,
+and a recorder must not be killed, which a spool test requires. So `tests/fault/agents` adds 18 Python processes to each round of
+the campaign, with checks that follow the user documentation and decode no claim events.
+
+| Promise | How it was checked |
+|---|---|
+| One winner per generation, no takeover during a lease, one result, no outdated status, no unexplained `LEASE_LOST` | Six agents with leases of 300 ms, which they outlast or abandon, and timeouts from 2 ms. The stories are plain, resharded, wide and expiring |
+| A winner with `unchanged_since` had no matching event before it | The same agents, against the final events |
+| A spool stores each returned append once, and in order across writers | Four runs share a directory. Their writers and flushes get `SIGKILL` after 5 ms to 3 s. One chronicle's quota is exceeded half of the time |
+| `resend` keeps the order and adds no duplicate | Two writers with a timeout of 500 ms |
+| `last`, `latest` and `operation_ids` select from the same events as a replay | Each is compared with a full replay: stories and chronicles, filters, each tier |
+| A pushed follow has no gap, repeat or early progress mark | A filtered and an unfiltered follow of a chronicle, resumed from cursors |
+| Degraded keepers, noisy chronicles, and recycled or zero-filled WAL files change no answer | The campaign's faults, with all checks |
+
+One build had three deliberate bugs, and a single run of 30 s reported each: a takeover 100 ms early (40 violations), a condition
+that is checked only before the append (13), and a writer that does not wait for the spool's backlog (all 4 runs).
+
+### Findings
+
+| Finding | Evidence | Action |
+|---|---|---|
+| Two owners had unexpired leases. A long claim was taken over shortly before its previous step expired, and no search then found the takeover | With a retention of 30 s, a third agent won 5 s into a lease of 25 s. It needed 100 earlier renewals; with 25, the step numbers were still round enough to be found | Fixed: a renewal follows a late step. A release before the take would have changed the state in a call that may fail, and a client does not know the retention. The simulation's step count allows that one event |
+| A spool's later events overtook one that a quota had refused, because the writer sent them before the spool could destroy it | Seed 7105. With one keeper that did not know the quota, 14 of 24 split stories were reordered, and none after the fix. Changing the quota 30 times had not reproduced it | Fixed: the writer stops at the first error that needs a resend |
+| `damage_log_end` often damaged no record | The newest WAL file was filled with zeros, or recycled and longer than its log | The fault now finds the newest record |
+| A stale take counts as valid once its range has partly expired | Its claim was `held` for about 2 s, with an acceptance window of 2 s | A known defect. It never gives two winners |
+| A restarted keeper learns quotas only from a coordinator | The reproduction of the spool's defect | A known defect |
+| A long claim's finish expires with the step before it | By reading the code | A known defect. A second finish event would look like a second result |
+
+### Results
+
+Before those fixes were complete, 20 rounds passed, one found the spool's defect, and two failed because the new recorder flushed a
+spool directory that did not exist yet. On 8ee275c, which has both fixes, all 14 rounds passed: seeds 7105, 8000-8004, 8101-8105 and
+8200-8202, with 28 minutes of faults at `--rate` 2,000 to 5,000. Seeds 8200-8202 used `--faults degrade_node damage_log_end damage_disk
+fail_all_nodes overload_chronicle destroy_etcd`. Six rounds had their data in memory (tmpfs) and eight on a disk. The machine had
+32 cores and a load average of 100 to 200.
+
+| On 8ee275c | Count |
+|---|---|
+| Faults; recoveries of etcd; wipes and rollbacks; damaged log ends | 278; 8; 15; 12 |
+| Appends and claims of `storylog_record` | 13,765,706 |
+| Its reads; their events | 154,768; 74,875,934 |
+| Claims with a lease; won; stale | 55,668; 13,616; 2,117 |
+| Renewals, releases and finishes; `LEASE_LOST` | 35,375; 7,290 |
+| Unknown outcomes among both | 126 |
+| Killed spool writers; their events | 13,755; 1,376,636 |
+| Calls of `resend` | 470 |
+| Compared selections; those from the keeper, merged and archive tier alone | 18,413; 2,062, 1,900 and 2,037 |
+| Events of the Python follows | 2,233,394 |
+
+These checks were run by hand on the same commit, and passed.
+
+- Clusters that 3ddcf28 wrote, one stopped and one killed under load, open whole, also after resharding and a recovery of etcd.
+  The data version did not rise, so that unreleased commit would not refuse newer data, as 0.1.0 and 0.2.0 do.
+- Copies of one spool store nothing twice after archiving, resharding and a restart, with the writer's clock up to 30 days off. A
+  spool that is older than the retention, or than a lost range, is stored whole.
+- After all keepers' disks were wiped under load, `skip_lost` returned every acknowledged event outside the listed ranges, in
+  replays, selections and a follow. No claim was won or finished again.
+- Over a quota, retries get their original timestamps and a lost claim names its owner.
+- 400 selections from 240,000 archived events, with over 100,000 run ids, equal a full replay. So do the 134 that `archive replay` repeated.
+- 60,000 random JSON values with NaN, escapes and brackets return unchanged through arrays, lines, gzip, chunked bodies, UTF-16,
+  Python and Parquet. Of 95 variants of two input files, `append --file` and HTTP misread none. They refuse comments,
+  Markdown fences, trailing commas in an object, and lines that end with CR alone.
+
+Owners were delayed by sleeping, not by `SIGSTOP`. A power loss of a spool's host, leases through HTTP and MCP under faults, and
+the rate quota were not checked. The limits under [Not checked](#not-checked) about machines, times and sliced id indexes still apply.
