@@ -54,5 +54,32 @@ instead of 0.13, and the tunnel and the disk 0.92 instead of 0.78. That sum is w
 median keeper sends 6,900 packets a second and the busiest 10,900. An event of a split story also waits for a registration and for the
 slowest of 18 shards, which gives the hot story a median of 115 ms against the skeleton's 50 ms.
 
-These were not tried: placing stories so that a reader's lie in fewer partitions, logging registrations at the tick, and writing WAL
-files in advance, whose first use costs a commit of the file system's journal at each fsync. [Later work](keeper-machine.md) continues from here.
+## With pushed follows, registrations at the tick and prewritten WAL files
+
+Those changes have their own entries: [follows](pushed-feeds.md), [registrations](id-registration.md) and
+[the keeper's machine](keeper-machine.md).
+
+| Run | Code | Failed appends | 300,000/s | Steady: all; without the hot story; hot story | Keeper cores | Handoffs a minute | Freeze: no fault; pause; power loss |
+|---|---|---|---|---|---|---|---|
+| 8 D | 819bf56, with 19,000 idle stories | The load never started: [story creation collapsed](creation-bursts.md) | | | | | |
+| 9 D | a1e86ef, switching between five tick variants | 0 | 77 | 352; 96; 786 | 1.09 | 55 | 365; not run; not run |
+| 10 E | 30f48ca, with 19,000 idle stories, four replayers and seven faults | 0 | 122 | 287; 340; 156 | 1.05 | 11 | 676; 580; 621 |
+
+Run 9's typical second had 136; 89; 99 ms. One stall of the hot story's id owner set its p99, probably the allocation of a filter, which
+is paced now. Run 10 verified 252.7 million events and 1,858 repeated replays, and the history checker passed its record of 273,701 events. Its
+hot story had 14 to 16 shards, and its followers were at most 1.1 s behind without a fault, and 1.8 s with one. Over the whole run, the worst
+story's p99 was 1,343 ms.
+
+**Machines E were much worse than C and D.** The median keeper lost 0.12 to 0.20 cores to its hypervisor, and at least five lost over 1.0. Load hosts
+lost up to 1.5, and sent 16 ms late at p99, against 3 ms on D. So runs 7 and 10 do not compare the two commits.
+
+| On machines E | 300,000/s: p50; p99; keeper cores | 1.2 M/s: p50; p99 | One-shard stories' p99 | Split story: p50; p99 | Keeper cores; its process |
+|---|---|---|---|---|---|
+| Roofline | 17; 150; 0.63 | 30; 733 and 32; 2,000 or more | 598 and 166 (the median client host: 54) | 379; 825 and 640; 2,000 or more | 0.71; 0.12 |
+| Run 10, steady | 25; 122; 0.79 | 62; 287 | 340, for all but the hot story | 76; 156 | 1.05; 0.32 |
+
+storylog's overall p99 is below the skeleton's here only because the balancer takes leaders away from the slowest machines, which the skeleton
+cannot do. At the median it is still twice as slow, and no run has shown that it matches the skeleton's 64-88 ms on quiet machines.
+Its keepers use 0.34 cores more: 0.20 in the process, for zstd, ids and more packets, and the rest in the tunnel and the
+disk. Slow machines also set the freezes, which are as long without a fault as with one: most seconds had one of over 200 ms. Placing
+a reader's stories in fewer partitions, and sending batches to the second follower, were not tried.
