@@ -49,7 +49,7 @@ def test_cancelled_follow_steps_lose_no_event(run_with_story):
         await story.append("before")
         async with story.follow(start="now") as stream:
             for index in range(5):
-                with pytest.raises(TimeoutError):
+                with pytest.raises(asyncio.TimeoutError):
                     await asyncio.wait_for(anext(stream), 0.01)
                 await story.append(index)
                 assert (await anext(stream)).json() == index

@@ -4,7 +4,7 @@ import pickle
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime, timedelta, timezone
+from datetime import datetime, timedelta, timezone
 
 import pytest
 
@@ -47,7 +47,7 @@ def test_time_arguments_take_every_form(client, story):
     client.admin().create_story(story.path, acceptance_window="30s")
     time = datetime.now(timezone(timedelta(hours=9))) + timedelta(seconds=10)
     ack = story.append("supplied", timestamp=time)
-    assert storylog.format_timestamp(ack.timestamp) == f"{time.astimezone(UTC):%Y-%m-%dT%H:%M:%S.%f}000Z"
+    assert storylog.format_timestamp(ack.timestamp) == f"{time.astimezone(timezone.utc):%Y-%m-%dT%H:%M:%S.%f}000Z"
     for start in (ack.timestamp, time, time.isoformat(), "now-5m"):
         result = story.replay(start, ack.timestamp + 1, wait=0)
         assert not result.complete and result.closes_at > ack.timestamp

@@ -4,13 +4,13 @@ import sys
 from pathlib import Path
 
 import storylog
+from support.cli import BUILD_DIRECTORY
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[3] / "examples"
-BUILD_DIRECTORY = Path(storylog.__file__).parents[2]
 
 
 def run_example(*command):
-    environment = os.environ | {"PYTHONPATH": str(BUILD_DIRECTORY / "python")}
+    environment = os.environ | {"PYTHONPATH": str(Path(storylog.__file__).parents[1])}
     return subprocess.check_output(command, env=environment, text=True)
 
 

@@ -257,6 +257,8 @@ def test_child_flushes_if_a_signal_handler_interrupts_its_exit(count_stored_even
     source = f"""
         import multiprocessing.util
         signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        # In Python 3.14, finalizers run in an exit handler, whose SystemExit is reported.
+        sys.unraisablehook = lambda report: report.exc_type is SystemExit or sys.__unraisablehook__(report)
 
         def run_child():
             open_writer()
@@ -271,6 +273,8 @@ def test_child_flushes_if_a_signal_handler_interrupts_its_exit(count_stored_even
 
 def test_forked_child_without_a_client_ends_on_a_signal(count_stored_events):
     source = """
+        import warnings
+        warnings.filterwarnings("ignore", "This process .* is multi-threaded")
         open_writer()
         if os.fork() == 0:
             signal.raise_signal(signal.SIGTERM)
