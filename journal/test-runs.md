@@ -196,3 +196,9 @@ A second reader compared the tests with those of 3ddcf28. These changes looked l
 | Two process tests no longer set a small WAL file | The files rotate by age there, every three snapshot intervals. Rotation by size remains in the simulation and the unit tests |
 | The checker lets `latest` omit a run before a lost range | It applies only with `skip_lost` beyond the fault model, and is documented |
 | After a loss beyond the fault model, appends may take one grace period longer to resume | Looser in time, but only if a merger has reported an upload with lost events and one copy. The harness used to end that wait by adding mergers, and no longer does |
+
+## 107,738 simulation seeds on 30f48ca
+
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 203270218 | **Wrong answer.** For `last=20` with `skip_lost`, a merger counted the events of a damaged block from the segment's intact index, and omitted the earlier ones. The replay listed the loss and was incomplete, but returned 7 events although 20 survived | With `skip_lost`, the merger counts by decoding the blocks, as it does for a filter. A block that is lost between the count and the scan can still shorten the answer | `LastWithSkipLostDoesNotCountTheEventsOfADamagedBlock` |

@@ -275,5 +275,25 @@ TEST_F(Query, SkipLostListsALostObjectAndReturnsTheOtherEvents) {
   }
 }
 
+TEST_F(Query, LastWithSkipLostDoesNotCountTheEventsOfADamagedBlock) {
+  start_cluster();
+  archive_rounds(3, 20, 100);
+  // The segment's index remains intact, and still lists the block's 20 events.
+  const Extent damaged = get_catalog_record().extents.at(1);
+  std::string& object = simulator_.get_object_store().get_objects().at(make_archive_key(damaged.file));
+  object.at(damaged.bytes.offset + damaged.bytes.size_bytes / 4) ^= 1;
+  restart_mergers();
+  const TimeRange lost_range{damaged.start, damaged.end};
+  ASSERT_EQ(std::erase_if(events_, [&](const auto& event) { return lost_range.contains(event.first); }), 20);
+  for (const uint64_t last_count : {21, 30, 40}) {
+    const ReplayOptions options{.skip_lost = true, .last = last_count};
+    const ReplayOutcome outcome = run_replay(options);
+    ASSERT_TRUE(outcome.verdict);
+    EXPECT_EQ(outcome.operation_ids, list_expected_ids(options)) << "last=" << last_count;
+    EXPECT_EQ(outcome.verdict->lost_ranges.size(), 1);
+    EXPECT_FALSE(outcome.verdict->complete);
+  }
+}
+
 }  // namespace
 }  // namespace storylog::simulation
