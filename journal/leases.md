@@ -22,6 +22,10 @@ expires, so the keeper checks it before storing (`required_ids_from`). That is t
 A conditional take could be an intent and a confirmation, which spares readers the check. Rivals could then supersede each other's intents
 forever, so it is one step that every client evaluates. A check before the append keeps most stale calls out of the story.
 
+A long claim's finish is found only while its predecessor is retained. Repeating the finish would store two results, and a crash could
+omit the second, so a renewal precedes it instead. A take whose range is unreadable first counted as valid, which named stale calls as
+owners. Counting it as stale would allow a second winner, so other takes now fail while its lease runs.
+
 ## Measurements
 
 `bench/run_claims.py --repeats 5`, medians in ms, in one run. The local cluster had its data in memory (tmpfs), so commits cost no fsync, and

@@ -195,6 +195,17 @@ TEST_F(ClaimTest, FinishOutlastsTheRetentionOfItsTake) {
   EXPECT_EQ(take_claim(second, "second")->state, ClaimState::kFinished);
 }
 
+TEST_F(ClaimTest, FinishOfALongClaimOutlastsTheRetentionOfThePreviousSteps) {
+  ASSERT_TRUE(take_claim(first, "first", {.lease = 1h})->won);
+  renew_claim(100, 1ms);
+  simulator.run_for(kRetention - 2s);
+  ASSERT_EQ(update_claim(first, ClaimAction::kFinish, {.payload = "1"})->state, ClaimState::kFinished);
+  simulator.run_for(kRetention - 2s);
+  const Claim loser = *take_claim(second, "second");
+  EXPECT_FALSE(loser.won);
+  EXPECT_EQ(loser.result, "1");
+}
+
 TEST_F(ClaimTest, ReplacedOwnerCannotFinishAfterTheTakeoverHasExpired) {
   ASSERT_TRUE(take_claim(first, "first", {.lease = 1ms})->won);
   ASSERT_TRUE(take_claim(second, "second", {.lease = 1h})->won);
@@ -231,6 +242,31 @@ TEST_F(ClaimTest, LateEventBeforeTheStampMakesAStoredTakeStale) {
   const Claim winner = *take_claim(second, "second");
   EXPECT_TRUE(winner.won);
   EXPECT_EQ(winner.generation, 1);
+}
+
+TEST_F(ClaimTest, StaleTakeIsNotReportedAsTheOwnerAfterItsRangeHasExpired) {
+  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 8s}});
+  simulator.run_for(10s);
+  const Timestamp view_time = append_event({}) - 6s;
+  const ClaimOptions options{.unchanged_since = view_time, .kinds = {"probe"}, .timeout = 15s};
+  const ClaimResult claim = run_operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [&] {
+    simulator.run_for(500ms);
+    append_event({.kind = "probe", .timestamp = view_time});
+  });
+  ASSERT_TRUE(claim->stale);
+  while (call_coordinator(DescribeStoryRequest{kStory}).layout.expired_through <= view_time + 2s)
+    simulator.run_for(100ms);
+
+  const ClaimResult result = take_claim(start_session(), "second");
+  ASSERT_FALSE(result) << "owner=" << result->owner;
+  EXPECT_EQ(result.error().code, ErrorCode::kExpired);
+  std::optional<Result<std::vector<ClaimStatus>>> statuses;
+  const ClaimListing listing(start_session(), kStory, std::nullopt, 10s,
+                             [&](auto listed) { statuses = std::move(listed); });
+  simulator.run_until([&] { return statuses.has_value(); });
+  EXPECT_FALSE(statuses.value()->at(0).complete);
+  simulator.run_for(10s);
+  EXPECT_TRUE(take_claim(start_session(), "second")->won);
 }
 
 TEST_F(ClaimTest, ConditionThatCannotBeDecidedInTimeStoresNothing) {

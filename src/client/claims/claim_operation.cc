@@ -94,7 +94,14 @@ void ClaimOperation::start_search(client::StepNumber stored_number, std::optiona
       return fail_claim(make_error(ErrorCode::kDataLoss, "operation_id {:?} is taken, but its event at {} is lost",
                                    view_.claim_id, *conflict_timestamp_));
     }
-    request_.action == ClaimAction::kTake ? decide_take() : decide_update();
+    if (request_.action != ClaimAction::kTake) return decide_update();
+    // After the lease has expired, a takeover is correct whether or not the condition held.
+    if (!snapshot->condition_errors.empty() && view_.make_status(view_time_).state == ClaimState::kHeld) {
+      const Error& error = snapshot->condition_errors.at(view_.claim_id);
+      return fail_claim(
+          make_error(error.code, "the owner of claim {:?} is unknown: {}", view_.claim_id, error.message));
+    }
+    decide_take();
   });
 }
 
@@ -167,6 +174,12 @@ ClaimStep ClaimOperation::make_next_step() const {
   step.run_id = previous.run_id;
   step.take_number = previous.take_number;
   step.take_timestamp = previous.take_timestamp;
+  // A search finds this finish only while its predecessor is retained, so a renewal directly precedes it.
+  if (step.action == ClaimAction::kFinish && step.number > client::kLastConsecutiveStep &&
+      !has_renewed_before_finish_) {
+    step.action = ClaimAction::kRenew;
+    step.payload.reset();
+  }
   if (step.action == ClaimAction::kRenew && !step.lease) step.lease = previous.lease;
   return step;
 }
@@ -220,6 +233,12 @@ void ClaimOperation::handle_stored_step(ClaimStep step) {
   if (view_.newest) step_interval_ = step.timestamp - view_.newest->timestamp;
   view_.add_step(step);
   view_.is_complete = true;
+  if (request_.action == ClaimAction::kFinish && step.action == ClaimAction::kRenew) {
+    has_renewed_before_finish_ = true;
+    phase_ = Phase::kReading;  // The finish has not been sent, so a failure has a known outcome.
+    if (is_cancelled_) return fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"});
+    return append_step(make_next_step());
+  }
   if (!step.unchanged_since) return renew_late_step();
   if (is_cancelled_) return fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"});
   condition_check_ = std::make_unique<ConditionCheck>(session_, request_.story_path, step, request_.options.timeout,

@@ -56,6 +56,7 @@ class ClaimOperation {
   bool is_cancelled_ = false;
   bool is_stale_ = false;     // The condition failed before the call stored a step.
   bool is_renewing_ = false;  // The requested step is stored, and renew_late_step has added another.
+  bool has_renewed_before_finish_ = false;
   Duration step_interval_{};  // From the previous step to the stored one.
   MonotonicTime deadline_;
   client::ClaimView view_;

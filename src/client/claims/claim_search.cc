@@ -187,9 +187,10 @@ void ClaimSearch::check_conditions() {
 }
 
 void ClaimSearch::handle_condition(ClaimView& view, const Result<ConditionCheck::Outcome>& outcome) {
-  // A take whose range can no longer be read counts as valid, because its caller may have been told that it won.
   if (!outcome && outcome.error().code != ErrorCode::kExpired && outcome.error().code != ErrorCode::kDataLoss)
     return finish_search(outcome.error());
+  // A take whose range can no longer be read does not leave the claim free, because its call may have won.
+  if (!outcome) entries_.at(view.claim_id).condition_error = outcome.error();
   view.is_stale = outcome && outcome->is_stale;
   if (view.is_stale) STORYLOG_COVER("claim.found_stale_take");
   condition_checks_.erase(view.claim_id);
@@ -201,6 +202,10 @@ ClaimSnapshot ClaimSearch::make_snapshot() {
   for (auto& [claim_id, entry] : entries_) {
     ClaimView& view = entry.view;
     view.is_complete = lost_through_ <= (view.newest ? view.newest->timestamp : Timestamp());
+    if (entry.condition_error) {
+      view.is_complete = false;
+      snapshot.condition_errors.emplace(claim_id, *entry.condition_error);
+    }
     session_.get_read_state().claims.insert_view(request_.story_path, view);
     if (!request_.claim_ids) snapshot.views.push_back(std::move(view));
   }

@@ -25,6 +25,8 @@ struct ClaimSnapshot {
   // The views have every step that was acknowledged before it, and the session's later stamps are above it. The epoch
   // if the story does not exist.
   Timestamp time;
+  // By claim id, the kExpired or kDataLoss error of each newest take whose condition can no longer be evaluated.
+  std::map<std::string, Error> condition_errors{};
 };
 
 // Finds the newest step of claims, with a number of lookups that is logarithmic in their step count, and evaluates its
@@ -38,6 +40,7 @@ class ClaimSearch {
     ClaimView view;
     std::vector<StepNumber> probed_numbers;  // Sorted.
     Timestamp probed_gap_end;
+    std::optional<Error> condition_error;
   };
 
   Result<void> validate_request() const;

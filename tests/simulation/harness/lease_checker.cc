@@ -133,6 +133,10 @@ class LeaseChecker {
         ++step_count;
       previous_time = event.timestamp;
     }
+    // After the consecutive steps, a finish call first stores a renewal, even if the finish then fails.
+    const int64_t finish_count =
+        std::ranges::count_if(calls_, [](const LeaseCall* call) { return call->action == ClaimAction::kFinish; });
+    step_count -= std::clamp<int64_t>(step_count - int64_t{client::kLastConsecutiveStep + 1}, 0, finish_count);
     if (step_count > std::ranges::count_if(calls_, may_have_stored))
       report_violation("refused means absent: there are more steps than calls for", *calls_.front());
   }
