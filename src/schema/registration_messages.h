@@ -64,10 +64,12 @@ struct ResolveIdsReply {
   // The shard stores nothing more under a bound at or below it. Timestamp::max() if the shard has ended, and the epoch
   // if it is unknown or suspended.
   Timestamp passed_bound;
-  Timestamp trim_point;  // Originals below it may be omitted.
-  Timestamp lost_through;
+  Timestamp trim_point;            // Originals below it may be omitted.
+  Timestamp awaited_lost_through;  // `lost_through`, or the epoch once the wait for its publication has ended.
+  Timestamp lost_through;          // The end of the shard's last lost range.
 
-  STORYLOG_FIELDS((1, rejection), (2, originals), (3, passed_bound), (4, trim_point), (5, lost_through))
+  STORYLOG_FIELDS((1, rejection), (2, originals), (3, passed_bound), (4, trim_point), (5, awaited_lost_through),
+                  (6, lost_through))
 };
 
 // Asks a shard whether it has stored ids that are registered for it. The reply reflects committed state only.

@@ -125,9 +125,10 @@ bool IdCheck::finish_resolution(const StoredShard& shard, const IdResolution& re
     if (const IdRecord* original = select_unexpired(shard, id, find_record(reply.originals, reply_index++))) {
       STORYLOG_COVER("ids.original_at_registered_shard");
       id.original = *original;
-    } else if (bound <= reply.passed_bound && reply.lost_through <= *pin_) {
+    } else if (bound <= reply.passed_bound && reply.awaited_lost_through <= *pin_) {
       STORYLOG_COVER("ids.registration_void");
       id.void_bound = bound;
+      if (reply.lost_through > *pin_) resolved_lost_through_ = std::max(resolved_lost_through_, reply.lost_through);
     } else {
       is_resolved = false;
     }
@@ -204,8 +205,9 @@ Timestamp IdCheck::get_min_id_horizon(const StoredShard& shard) const {
 
 Timestamp IdCheck::get_unaccepted_lost_through(const StoredShard& shard) const {
   const ShardRecord& record = shard.record;
+  const Timestamp lost_through = std::max(record.lost_through, resolved_lost_through_);
   return std::max(owner_unaccepted_lost_through_,
-                  record.accepted_loss_through < record.lost_through ? record.lost_through : Timestamp());
+                  record.accepted_loss_through < lost_through ? lost_through : Timestamp());
 }
 
 }  // namespace storylog::keeper

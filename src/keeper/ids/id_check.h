@@ -80,9 +80,9 @@ class IdCheck {
     const Timestamp read_through = surviving_ids_ ? surviving_ids_->get_complete_through() : Timestamp();
     return std::max(trimmed_through_, read_through) < shard.record.lost_through;
   }
-  // Returns the end of the last lost range of this shard or the id owner, or the epoch.
+  // Returns the end of the last lost range of this shard, the id owner or a resolved shard, or the epoch.
   Timestamp get_lost_through(const StoredShard& shard) const {
-    return std::max(owner_lost_through_, shard.record.lost_through);
+    return std::max({owner_lost_through_, resolved_lost_through_, shard.record.lost_through});
   }
   // Returns the end of the last lost range that this shard or the id owner has not accepted, or the epoch.
   Timestamp get_unaccepted_lost_through(const StoredShard& shard) const;
@@ -102,6 +102,8 @@ class IdCheck {
   Timestamp trimmed_through_;    // The shard's, at the start.
   Timestamp published_through_;  // The highest trim point of the id tables that the check relies on.
   Timestamp expired_through_;
+  // The end of an unpublished lost range of a shard whose registration is void. No watermark has reported it yet.
+  Timestamp resolved_lost_through_;
   // From the id owner, if that is another shard.
   Timestamp bound_;
   Timestamp owner_expired_through_;

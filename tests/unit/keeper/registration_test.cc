@@ -408,6 +408,26 @@ TEST_F(RegistrationTest, RegistrationIsNotVoidUntilTheLostRangeOfItsShardIsPubli
   EXPECT_THAT(append_to(kOwner, {{"a"}}), ElementsAre(Pair(kStored, _)));
 }
 
+TEST_F(RegistrationTest, RefusesAClaimThatIsRegisteredForAShardWithAnUnpublishedLostRange) {
+  ASSERT_THAT(call_leader(kFirstPartition, make_registration(kRemote, {"step", "a"})), IsAccepted());
+  report_loss(kSecondPartition);
+  simulator_.run_for(31s);  // The wait for the publication ends, so the registrations become void.
+  const auto append_claim = [&](const ShardDescriptor& shard) {
+    return wait_for_reply(send_append(make_request(shard), {{.operation_id = "step", .kind = "claim"}}));
+  };
+  EXPECT_THAT(append_claim(kOwner), IsError(ErrorCode::kDataLoss));
+  // The owner commits the loss before it replaces the registration.
+  EXPECT_THAT(append_claim(kLocal), IsRejected(RejectionReason::kUnavailable));
+  change_leader(kFirstPartition, 1);
+  trim_story(kFirstPartition, publish_events());  // This watermark reports no loss.
+  for (const ShardDescriptor& shard : {kLocal, kLocal, kOwner})
+    EXPECT_THAT(append_claim(shard), IsError(ErrorCode::kDataLoss));
+  EXPECT_THAT(append_to(kLocal, {{"a"}}), ElementsAre(Pair(kStored, _)));
+
+  ASSERT_THAT(call_leader(kFirstPartition, AcceptShardLossRequest{kFirstPartition, kOwner.id}), IsAccepted());
+  EXPECT_THAT(list_outcomes(*append_claim(kLocal)), ElementsAre(Pair(kStored, _)));
+}
+
 TEST_F(RegistrationTest, RestoredOwnerWaitsForEveryBoundThatItMayHaveGranted) {
   const Timestamp now = simulator_.get_time();
   const ShardRecord record = restore_shard(nullptr, {story_, kOwner}, now);
