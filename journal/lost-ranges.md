@@ -54,6 +54,7 @@ acknowledged events.
 | A source of a handoff | Ended, because a successor may have opened. If one has, it knows the source's last event, and the range ends there |
 | A successor whose sources have ended | Open. Otherwise its source starts the transfer again |
 | Absent, but a successor still names it as a predecessor | Ended, with a range up to the last event that the successor knows |
+| Absent, and only an unpublished predecessor names it | Ended, with a range up to the repair |
 | A first shard of an unfinished creation | Replaced by a new one |
 
 If a range of a registry is lost, the chronicle's story records in etcd replace it. That is safe because each record is written before its registry event.

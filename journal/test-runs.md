@@ -203,3 +203,4 @@ A second reader compared the tests with those of 3ddcf28. These changes looked l
 |---|---|---|---|
 | 203270218 | **Wrong answer.** For `last=20` with `skip_lost`, a merger counted the events of a damaged block from the segment's intact index, and omitted the earlier ones. The replay listed the loss and was incomplete, but returned 7 events although 20 survived | With `skip_lost`, the merger counts by decoding the blocks, as it does for a filter. A block that is lost between the count and the scan can still shorten the answer | `LastWithSkipLostDoesNotCountTheEventsOfADamagedBlock` |
 | 204680091 | **Two winners**, after a loss beyond the fault model. A shard other than the id owner lost two steps of a claim. The owner learned of such a loss only from a watermark, and the mergers published nothing for 30 s. The registrations of the steps then became void, and their ids were stored again without `accept-loss` | The reply that voids a registration names the loss. The owner refuses its own claims by it, and commits it before it replaces the registration | `RefusesAClaimThatIsRegisteredForAShardWithAnUnpublishedLostRange` |
+| 201660211 | A partition lost all logs, with an ended shard and both of its successors. The repair restored only shards that the story record or a successor named. The surviving predecessor still sent readers to the missing shard, so the mergers never published the lost range | The repair also restores the successors of unpublished shards. 100 seeds then passed, as did 120 that were forced beyond the fault model | `LostSuccessor.*` |

@@ -20,6 +20,14 @@ const HandoffIntent* find_handoff(const StoryRecord& record, const ShardDescript
   return handoff == record.handoffs.end() ? nullptr : &*handoff;
 }
 
+bool names_shard(const StoryRecord& record, ShardId id) {
+  const auto contains_shard = [id](const std::vector<ShardDescriptor>& shards) {
+    return std::ranges::count(shards, id, &ShardDescriptor::id) > 0;
+  };
+  return contains_shard(record.shards) ||
+         std::ranges::any_of(record.handoffs, contains_shard, &HandoffIntent::successors);
+}
+
 }  // namespace
 
 // Nothing new may depend on the salvaged log while it has one copy.
@@ -54,6 +62,7 @@ void LossRepair::list_shards(PartitionId partition, ShardId start_after) {
       for (const ShardPredecessor& predecessor : shard.predecessors) {
         if (is_unrepaired(predecessor.shard)) predecessors_[shard.story.id][predecessor.shard.id] = predecessor;
       }
+      record_successors(shard);
     }
     if (reply && reply->has_more && !reply->shards.empty())
       return list_shards(partition, reply->shards.back().shard.id);
@@ -65,6 +74,15 @@ void LossRepair::list_shards(PartitionId partition, ShardId start_after) {
                                scope_.bind(on_reply));
 }
 
+void LossRepair::record_successors(const ShardDescription& shard) {
+  if (!shard.end) return;
+  for (const ShardDescriptor& successor : shard.end->successors) {
+    if (!is_unrepaired(successor)) continue;
+    Successor& entry = successors_[shard.story.id][successor.id];
+    entry = {successor, std::max(entry.inherited_timestamp, shard.highest_timestamp)};
+  }
+}
+
 void LossRepair::select_stories(const Result<std::vector<StoryRecord>>& records) {
   if (!records) return fail_attempt(records.error());
   const auto has_unrepaired_shard = [this](const std::vector<ShardDescriptor>& shards) {
@@ -73,7 +91,8 @@ void LossRepair::select_stories(const Result<std::vector<StoryRecord>>& records)
   for (const StoryRecord& record : *records) {
     if (has_unrepaired_shard(record.shards) ||
         std::ranges::any_of(record.handoffs, has_unrepaired_shard, &HandoffIntent::successors) ||
-        (record.state != StoryState::kDeleted && predecessors_.contains(record.story.id))) {
+        (record.state != StoryState::kDeleted &&
+         (predecessors_.contains(record.story.id) || successors_.contains(record.story.id)))) {
       remaining_stories_.push_back(record);
     }
   }
@@ -139,15 +158,22 @@ void LossRepair::restore_sources(const StoryRecord& record, Timestamp published_
         std::ranges::any_of(request.successors, std::bind_front(&LossRepair::is_unrepaired, this)))
       requests.push_back(std::move(request));
   }
-  for (const auto& [id, ancestor] : ancestors) {
-    RestoreShardRequest request{record.story, ancestor.shard, published_through, ShardState::kEnded};
-    request.event_end = ancestor.highest_timestamp + 1ns;
+  const auto restore_ancestor = [&](const ShardDescriptor& ancestor, std::optional<Timestamp> event_end) {
+    RestoreShardRequest request{record.story, ancestor, published_through, ShardState::kEnded};
+    request.event_end = event_end;
     for (const ShardDescriptor& shard : record.shards) {
       if (shard.hash_range.first <= request.shard.hash_range.last &&
           request.shard.hash_range.first <= shard.hash_range.last)
         request.successors.push_back(shard);
     }
     requests.push_back(std::move(request));
+  };
+  for (const auto& [id, ancestor] : ancestors) restore_ancestor(ancestor.shard, ancestor.highest_timestamp + 1ns);
+  // Readers also follow an unpublished shard to its successors. Nothing bounds the events of one that no shard names as
+  // a predecessor. After an error, an unlisted partition may have that bound, so the next attempt decides.
+  for (const auto& [id, successor] : successors_[record.story.id]) {
+    if (error_ || ancestors.contains(id) || names_shard(record, id)) continue;
+    if (successor.inherited_timestamp >= published_through) restore_ancestor(successor.shard, std::nullopt);
   }
   send_requests(std::move(requests), std::bind_front(&LossRepair::restore_successors, this, record, published_through));
 }

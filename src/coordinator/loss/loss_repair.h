@@ -16,7 +16,7 @@ namespace storylog {
 //
 // Such a partition opens, ends and hands off no shard until its `unrepaired_epoch` is cleared. The story records, which
 // are read after that epoch was activated, therefore name every shard that the lost entries can have opened and not
-// ended. A shard that they ended matters only while a successor names it as a predecessor.
+// ended. A shard that they ended matters only while another shard names it as a predecessor or successor.
 class LossRepair {
  public:
   // Returns the partitions that are ready for a repair, with their unrepaired epochs.
@@ -29,8 +29,13 @@ class LossRepair {
 
  private:
   using Inheritances = std::map<ShardId, std::optional<ShardInheritance>>;  // Of ended shards, unless removed.
+  struct Successor {
+    ShardDescriptor shard;
+    Timestamp inherited_timestamp;  // The highest timestamp of the ended shards that name it.
+  };
 
   void list_shards(PartitionId partition, ShardId start_after);
+  void record_successors(const ShardDescription& shard);
   void select_stories(const Result<std::vector<StoryRecord>>& records);
   void repair_next_story();
   void replace_first_shards(const StoryRecord& listed);
@@ -47,9 +52,10 @@ class LossRepair {
   CoordinatorContext& context_;
   std::map<PartitionId, Epoch> epochs_;
   std::vector<StoryRecord> remaining_stories_;
-  // From the unpublished shards of all partitions: those that have opened, and their unrepaired predecessors.
+  // From the unpublished shards of all partitions: those that have opened, and their unrepaired neighbours.
   std::set<ShardId> opened_shards_;
   std::map<StoryId, std::map<ShardId, ShardPredecessor>> predecessors_;
+  std::map<StoryId, std::map<ShardId, Successor>> successors_;
   size_t pending_count_ = 0;
   std::optional<Error> error_;  // Of a keeper. The other stories are still repaired.
   bool is_finished_ = false;
