@@ -204,3 +204,22 @@ A second reader compared the tests with those of 3ddcf28. These changes looked l
 | 203270218 | **Wrong answer.** For `last=20` with `skip_lost`, a merger counted the events of a damaged block from the segment's intact index, and omitted the earlier ones. The replay listed the loss and was incomplete, but returned 7 events although 20 survived | With `skip_lost`, the merger counts by decoding the blocks, as it does for a filter. A block that is lost between the count and the scan can still shorten the answer | `LastWithSkipLostDoesNotCountTheEventsOfADamagedBlock` |
 | 204680091 | **Two winners**, after a loss beyond the fault model. A shard other than the id owner lost two steps of a claim. The owner learned of such a loss only from a watermark, and the mergers published nothing for 30 s. The registrations of the steps then became void, and their ids were stored again without `accept-loss` | The reply that voids a registration names the loss. The owner refuses its own claims by it, and commits it before it replaces the registration | `RefusesAClaimThatIsRegisteredForAShardWithAnUnpublishedLostRange` |
 | 201660211 | A partition lost all logs, with an ended shard and both of its successors. The repair restored only shards that the story record or a successor named. The surviving predecessor still sent readers to the missing shard, so the mergers never published the lost range | The repair also restores the successors of unpublished shards. 100 seeds then passed, as did 120 that were forced beyond the fault model | `LostSuccessor.*` |
+
+## A clean Debian 12 root
+
+Each root came from `debootstrap --variant=minbase` plus `make`, without git or micromamba, and the Makefile installed the rest.
+Most objects came from the host's ccache. To match them, libc was held at 2.36-9+deb12u14, because its security update changes `pthread.h`.
+All runs had `JOBS=8`. The Python tests had 3 to 6 workers instead of 2, at a load average of 100 to 200 on 32 cores.
+
+| Commit | User | `make demo` | C++ tests | Python tests |
+|---|---|---|---|---|
+| 619877b | root | Passed | No failure | 802 passed, 3 failed, 40 skipped |
+| 619877b, with a copy of that build | Unprivileged, with sudo | Passed | No failure | Integration, fault and packaging only: 680 passed, 1 failed, 63 skipped |
+| 8fd8659, in a new root, as one `make test` of 14 minutes | root | Passed | 1,545 passed, 11 skipped | 820 passed, 41 skipped |
+
+Two tests of the manual ran `git ls-files`, and now walk the directories (336d185). The test of the cluster benchmark needs MinIO, and is now
+skipped without it (c86972e). So a clean root tests neither S3, the packages nor the Python extras.
+
+On a Debian 11 root (glibc 2.31), the tarball and the wheel for Python 3.10 of 1436800 ran the README's example and the demo, with etcd 3.4.16.
+With Debian 11's etcd 3.3, `storylog local start` fails with the end of etcd's usage text, which does not name the cause.
+apt refused the Debian package there, because it depended on libcurl 7.84. Only S3 needs that, so it is now a recommendation (e70bde2).
