@@ -216,6 +216,7 @@ All runs had `JOBS=8`. The Python tests had 3 to 6 workers instead of 2, at a lo
 | 619877b | root | Passed | No failure | 802 passed, 3 failed, 40 skipped |
 | 619877b, with a copy of that build | Unprivileged, with sudo | Passed | No failure | Integration, fault and packaging only: 680 passed, 1 failed, 63 skipped |
 | 8fd8659, in a new root, as one `make test` of 14 minutes | root | Passed | 1,545 passed, 11 skipped | 820 passed, 41 skipped |
+| 3ae965e, in the same root | root | Passed | 1,550 passed, 11 skipped | Not run |
 
 Two tests of the manual ran `git ls-files`, and now walk the directories (336d185). The test of the cluster benchmark needs MinIO, and is now
 skipped without it (c86972e). So a clean root tests neither S3, the packages nor the Python extras.
