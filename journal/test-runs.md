@@ -224,3 +224,17 @@ skipped without it (c86972e). So a clean root tests neither S3, the packages nor
 On a Debian 11 root (glibc 2.31), the tarball and the wheel for Python 3.10 of 1436800 ran the README's example and the demo, with etcd 3.4.16.
 With Debian 11's etcd 3.3, `storylog local start` fails with the end of etcd's usage text, which does not name the cause.
 apt refused the Debian package there, because it depended on libcurl 7.84. Only S3 needs that, so it is now a recommendation (e70bde2).
+
+## Concurrent steps in CI
+
+With an empty ccache, the ASan build takes 104 CPU-minutes, the TSan build 41 and clang-tidy about 100. `make test-python` takes
+11 minutes and only 18 CPU-minutes, and `make test-extras` 3 to 5 minutes on one worker. So `.ci/run` now runs all of them concurrently, the first
+three at the lowest priority. The Python tests passed three times at load averages of 100 to 200 on 32 cores. The gain on an idle machine is not measured.
+Fewer ASan checks would save little: `story_driver.cc` compiles in 17.6 s, in 15.2 s without libFuzzer's coverage and in 14.9 s without UBSan.
+
+Three checks outside CI ran once:
+
+- The spool, resend and query tests passed with the Python module under ASan and under TSan (1436800), in an instrumented program that calls `Py_BytesMain`.
+  Leak detection was off, and so was `alloc_dealloc_mismatch`, because the module links libstdc++ statically.
+- `tests/integration/python` passed with the wheels for 3.10 and 3.14, after its own assumptions about 3.11 were removed (1209a68).
+- pip built the client from a git URL for 3.10 and 3.14 (4fdd638), with `--no-build-isolation` and conda-forge's pybind11. The isolated build is untested, because it needs PyPI.
