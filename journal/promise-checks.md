@@ -2,7 +2,7 @@
 
 Someone who wrote none of the system listed what the requirements, the design and the
 [guarantees](../docs/user/guarantees.md) promise, recorded real clients while the processes of local clusters failed, and checked the
-record. The first check found no violation. The [closing check of 0.3.0](#the-closing-check-of-030) found two, which are fixed.
+record. The first check found no violation. The [closing check of 0.3.0](#the-closing-check-of-030) found those that it lists.
 
 ## The promises
 
@@ -117,9 +117,9 @@ that is checked only before the append (13), and a writer that does not wait for
 | Two owners had unexpired leases. A long claim was taken over shortly before its previous step expired, and no search then found the takeover | With a retention of 30 s, a third agent won 5 s into a lease of 25 s. It needed 100 earlier renewals; with 25, the step numbers were still round enough to be found | Fixed: a renewal follows a late step. A release before the take would have changed the state in a call that may fail, and a client does not know the retention. The simulation's step count allows that one event |
 | A spool's later events overtook one that a quota had refused, because the writer sent them before the spool could destroy it | Seed 7105. With one keeper that did not know the quota, 14 of 24 split stories were reordered, and none after the fix. Changing the quota 30 times had not reproduced it | Fixed: the writer stops at the first error that needs a resend |
 | `damage_log_end` often damaged no record | The newest WAL file was filled with zeros, or recycled and longer than its log | The fault now finds the newest record |
-| A stale take counts as valid once its range has partly expired | Its claim was `held` for about 2 s, with an acceptance window of 2 s | A known defect. It never gives two winners |
+| A stale take counts as valid once its range has partly expired | Its claim was `held` for about 2 s, with an acceptance window of 2 s | Fixed in acf9266: the status is marked incomplete, and `claim` fails with `EXPIRED` |
 | A restarted keeper learns quotas only from a coordinator | The reproduction of the spool's defect | A known defect |
-| A long claim's finish expires with the step before it | By reading the code | A known defect. A second finish event would look like a second result |
+| A long claim's finish expires with the step before it | By reading the code | Fixed in acf9266: a renewal precedes the finish |
 
 ### Results
 
@@ -155,6 +155,10 @@ These checks were run by hand on the same commit, and passed.
 - 60,000 random JSON values with NaN, escapes and brackets return unchanged through arrays, lines, gzip, chunked bodies, UTF-16,
   Python and Parquet. Of 95 variants of two input files, `append --file` and HTTP misread none. They refuse comments,
   Markdown fences, trailing commas in an object, and lines that end with CR alone.
+
+After the last fix, 3ae965e, six more rounds passed: seeds 9000, 9001, 9101, 9102, 9200 and 9201. They had 160 faults, among them four
+recoveries of etcd, 5,761,498 appends and claims, and 87,808 reads. The manual checks of spools, losses, quotas and selections passed
+again, and both fixes of acf9266 were confirmed on real processes.
 
 Owners were delayed by sleeping, not by `SIGSTOP`. A power loss of a spool's host, leases through HTTP and MCP under faults, and
 the rate quota were not checked. The limits under [Not checked](#not-checked) about machines, times and sliced id indexes still apply.
