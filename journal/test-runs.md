@@ -238,3 +238,22 @@ Three checks outside CI ran once:
   Leak detection was off, and so was `alloc_dealloc_mismatch`, because the module links libstdc++ statically.
 - `tests/integration/python` passed with the wheels for 3.10 and 3.14, after its own assumptions about 3.11 were removed (1209a68).
 - pip built the client from a git URL for 3.10 and 3.14 (4fdd638), with `--no-build-isolation` and conda-forge's pybind11. The isolated build is untested, because it needs PyPI.
+
+## One hour with retention on 1436800
+
+A local cluster took 10,000 events/s from 200 writers with UUIDs and no duplicates, with a retention of 5 minutes, on a busy machine.
+No append failed, and all 36 million events were verified.
+
+| MiB | Minute 30 | Minute 45 | Minute 60 |
+|---|---|---|---|
+| Keepers' memory | 164-174 | 164-190 | 170-196 |
+| Mergers' memory | 193-297 | 193-297 | 193-297 |
+| etcd's memory; disk | 134; 126 | 177; 127 | 157; 188 |
+| A keeper's disk; a merger's; the archive | 183; 611; 986 | 182; 612; 933 | 179; 617; 1,039 |
+
+Two keepers' memory still rose by 13% and 17% in the second half. The cause was not examined.
+
+## The lease checker's step count
+
+A second reader reviewed the changes to `check_step_count` in 928a5e2 and acf9266. Each allows one renewal that a call now stores on
+purpose, and only in claims of more than 17 events. For those claims the count can miss one step of a refused call for each such allowance.
