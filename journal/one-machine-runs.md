@@ -73,6 +73,17 @@ The goals are a latency within 5 ms of C++, and under 2% of a core.
 | Python | 10.0, 10.5, 10.7 | 15.8, 17.0, 16.7 | 1.7, 2.5, 2.0 | 3.5, 4.4, 4.2 with the writer and the event generator |
 | Command line | 10.5, 11.2, 11.1 | 16.3, 18.9, 21.7 | 2.5, 3.0, 2.9 | 1.8, 2.2, 2.1 |
 
+## The final source against ae7ce32
+
+Three alternating runs on a quiet host, whose virtual CPUs waited under 0.2 s in each, without errors or violations. The command was
+`bench/run_local.py --rate 50000 --writers 250 --warmup 4s --duration 7s --ids generated`, or `--ids uuid` for the last row.
+
+| Commit | Time-to-final p50 | p99 | Acknowledgement p99 | k/cpu |
+|---|---|---|---|---|
+| ae7ce32 | 19, 19, 19 | 51.7, 45.1, 57.9 | 29, 24, 35 | 14.1, 14.2, 13.9 |
+| a2f6973 | 10, 10, 10 | 16.1, 16.4, 16.6 | 17, 17, 17 | 29.4, 28.9, 29.4 |
+| a2f6973 with UUIDs | 10, 10, 10 | 17.2, 16.6, 16.6 | 18, 17, 17 | 27.6, 27.5, 27.5 |
+
 ## Earlier runs
 
 36c6c92 had a p99 of 33 ms in one run of 120 s at 100,000/s from 6,000 writers. With TLS at 50,000/s it had 31 ms, before the 10 ms tick
