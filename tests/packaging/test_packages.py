@@ -107,7 +107,11 @@ def test_debian_package_runs_a_node_as_its_service_user(find_package, start_clus
 @pytest.mark.timeout(3600)
 @pytest.mark.parametrize("version", PYTHON_VERSIONS)
 def test_pip_builds_from_a_git_url(cluster, tmp_path, version):
-    check_steering_loop(install_in_virtual_environment(tmp_path, version, f"git+{REPOSITORY_ROOT.as_uri()}"), cluster)
+    interpreter = REPOSITORY_ROOT / f"build/interpreters/{version}/bin/python"
+    options = ["--no-index", "--no-build-isolation", "--no-cache-dir", f"--wheel-dir={tmp_path}"]
+    run_command(interpreter, "-m", "pip", "wheel", *options, f"git+{REPOSITORY_ROOT.as_uri()}")
+    (wheel,) = tmp_path.glob("*.whl")
+    check_steering_loop(install_in_virtual_environment(tmp_path / "environment", version, "--no-index", wheel), cluster)
 
 
 @pytest.mark.soak
