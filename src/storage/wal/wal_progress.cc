@@ -99,6 +99,7 @@ void WalProgress::load_file(Task on_loaded) {
 }
 
 void WalProgress::start_incarnation(IncarnationId incarnation, Task on_started) {
+  recovered_ranges_.clear();
   const bool is_new_file =
       state_.history.empty() && std::ranges::count(state_.incarnations, incarnation) == std::ssize(state_.incarnations);
   if (!covers_incarnation(incarnation)) {
@@ -136,8 +137,12 @@ void WalProgress::add_record(const WalRecord& record) {
 }
 
 void WalProgress::add_recovered_record(const WalRecord& record) {
-  if (record.index <= std::max(get_log_end(record.partition, record.epoch), record.commit_index) + 1)
-    add_record(record);
+  if (!record.epoch || record.type == WalRecordType::kTrim) return;
+  // With pipelining, `commit_index` can lag every record by several entries, so the whole range is compared.
+  IndexRange& range = recovered_ranges_[{record.partition, record.epoch}];
+  if (record.index != range.last + 1) range.first = record.index;
+  range.last = record.index;
+  if (range.first <= std::max(get_log_end(record.partition, record.epoch), record.commit_index) + 1) add_record(record);
 }
 
 std::string WalProgress::encode_slot() {

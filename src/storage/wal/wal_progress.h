@@ -55,6 +55,11 @@ class WalProgress {
     std::vector<IncarnationId> history;  // What follows the slots. An epoch may outlast any number of restarts.
   };
 
+  struct IndexRange {
+    LogIndex first = 0;
+    LogIndex last = 0;
+  };
+
   Result<LoadedSlot> read_newest_slot() const;
   // Blocks. Creates the file if `is_new_file`.
   Result<void> store_slot(size_t slot_index, std::string_view slot, bool is_new_file);
@@ -66,6 +71,8 @@ class WalProgress {
   const ClusterId cluster_;
   std::shared_ptr<File> file_;
   LoadedSlot state_;  // Its index is that of the slot that was synced last.
+  // The last consecutive indexes that were recovered of each log.
+  std::map<std::pair<PartitionId, Epoch>, IndexRange> recovered_ranges_;
   std::string unsynced_slot_;
   bool is_syncing_ = false;
   bool is_disk_full_ = false;

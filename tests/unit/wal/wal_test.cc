@@ -154,6 +154,24 @@ TEST_F(WalTest, ProgressNamesEverySyncedRecordAndOnlyDurableOnes) {
   }
 }
 
+TEST_F(WalTest, RecoveryAddsPipelinedRecordsToALaggingProgressFile) {
+  start_process();
+  const std::string initial_progress = machine_.get_disk().find_file("/data/wal_progress")->get_content();
+  // The epoch has base_index=100, and the record with index=106 is torn.
+  for (const LogIndex index : {101U, 102U, 103U, 104U, 105U, 107U}) {
+    WalRecord record = make_record(index, "");
+    record.commit_index = index >= 104 ? 101 : 0;
+    locations_[index] = wal_->append_record(record, {});
+  }
+  simulator_.run_for(1s);
+  machine_.cut_power();
+  auto snapshot = machine_.get_disk().take_snapshot();
+  snapshot.files["/data/wal_progress"] = initial_progress;
+  machine_.get_disk().restore_snapshot(snapshot);
+  start_process();
+  EXPECT_EQ(wal_->get_progress().get_log_end({1}, {1}), 105);
+}
+
 TEST_F(WalTest, ProgressCoversEveryIncarnationOfACrashLoop) {
   for (int round = 0; round < 300; ++round) {
     start_process();
