@@ -88,19 +88,24 @@ void Node::upgrade_cluster_record() {
 
 void Node::load_cluster_id() {
   // A node that has data never creates a cluster: without its metadata, that data would look unreferenced.
-  const auto supply_id = [this](std::optional<ClusterRecord>& record, Transaction& transaction) {
-    if (!record && !identity_.cluster) {
-      record = ClusterRecord{{runtime_.generate_random()}};
-      return true;
-    }
-    if (!record || !record->pending_recovery || record->id || !identity_.cluster) return false;
-    transaction.writes.push_back({make_pending_key(*record->pending_recovery), ""});
-    record->id = identity_.cluster;
+  const auto create_record = [this](std::optional<ClusterRecord>& record, Transaction&) {
+    if (record || identity_.cluster) return false;
+    record = ClusterRecord{{runtime_.generate_random()}};
     return true;
   };
-  update_record<ClusterRecord>(metadata_, startup_scope_, kClusterKey, supply_id, [this](const auto& stored) {
+  update_record<ClusterRecord>(metadata_, startup_scope_, kClusterKey, create_record, [this](const auto& stored) {
     if (!stored) return retry_step(&Node::load_cluster_id, stored.error());
-    const ClusterRecord record = stored->record.value_or(ClusterRecord{});
+    ClusterRecord record = stored->record.value_or(ClusterRecord{});
+    if (record.pending_recovery && !record.id && identity_.cluster) {
+      record.id = identity_.cluster;
+      return metadata_.commit_transaction(
+          {.conditions = {make_pending_condition(*stored), {kClusterKey, stored->revision}},
+           .writes = {{make_pending_key(*record.pending_recovery), ""}, {kClusterKey, serialize_versioned(record)}}},
+          startup_scope_.bind([this](const Result<std::optional<Revision>>& revision) {
+            if (revision) return load_cluster_id();
+            retry_step(&Node::load_cluster_id, {ErrorCode::kUnavailable, revision.error().message});
+          }));
+    }
     if (record.pending_recovery) {
       if (auto joined = take_part_in_recovery(*stored); !joined) return runtime_.terminate_process(joined.error());
       return retry_timer_->start(kRetryDelay, startup_scope_.bind([this] { load_cluster_id(); }));

@@ -83,6 +83,24 @@ TEST_F(RecoveryTest, FinishesIfADelayedRequestRestartsItInAnEtcdThatWasEmptiedAg
   }
 }
 
+TEST_F(RecoveryTest, DelayedWriteOfTheClusterIdDoesNotReplaceAnotherRecovery) {
+  scenario_.has_archive = false;
+  start_cluster();
+  SimulatedMetadata& metadata = simulator_.get_metadata();
+  for (Host& host : cluster_->get_hosts()) {
+    if (host.role) stop_host(host.get_name(), 1s);
+  }
+  simulator_.run_for(500ms);
+  // When the first node has written the cluster id, the transactions of the other nodes are in flight.
+  for (const RecoveryId recovery : {RecoveryId{1}, RecoveryId{2}}) {
+    const std::string cluster_value = serialize_versioned(ClusterRecord{.pending_recovery = recovery});
+    metadata.destroy_content();
+    metadata.commit_transaction({.writes = {{make_pending_key(recovery), ""}, {kClusterKey, cluster_value}}});
+    ASSERT_TRUE(simulator_.run_until([&] { return get_record<ClusterRecord>(kClusterKey).id != ClusterId(); }));
+    EXPECT_EQ(get_record<ClusterRecord>(kClusterKey).pending_recovery, recovery);
+  }
+}
+
 TEST_F(RecoveryTest, WorksWithoutAnArchiveEvenIfTheCoordinatorsDisksAreLost) {
   scenario_.has_archive = false;
   start_cluster();
