@@ -257,3 +257,14 @@ Two keepers' memory still rose by 13% and 17% in the second half. The cause was 
 
 A second reader reviewed the changes to `check_step_count` in 928a5e2 and acf9266. Each allows one renewal that a call now stores on
 purpose, and only in claims of more than 17 events. For those claims the count can miss one step of a refused call for each such allowance.
+
+## 112,829 simulation seeds on 3ae965e
+
+Four failed. At least one more was still running when the run was stopped, and was not identified.
+
+| Seed | Cause | State |
+|---|---|---|
+| 301080184 | **Wrong answer beyond the fault model.** After a power loss, recovery did not add pipelined records to the progress file. Damage to that WAL's end then went undetected while the other copy was wiped | Fixed: `RecoveryAddsPipelinedRecordsToALaggingProgressFile`. By the code, the gap remains if no record of a new epoch has a commit index yet |
+| 300450227 | etcd was emptied three times within a second. A delayed write of the cluster id probably restored an earlier recovery, which the nodes then refused | Fixed: `DelayedWriteOfTheClusterIdDoesNotReplaceAnotherRecovery` |
+| 301240083 | Two follows of 137 stories fill a merger's `ScanPlanner` with 1,024 plans. A plan then outlasts the client's attempt, and the retries sustain the overload | **Open.** In an experiment, refusing plans while 32 are pending and the oldest is over 1 s old cleared it. That has no test, and ran on no other seed |
+| 300200052 | CPU time limit. A story is resharded hundreds of times, and simulated time advances | **Open**, and not diagnosed |
