@@ -15,7 +15,7 @@ add_custom_command(TARGET storylog_client_archive POST_BUILD VERBATIM BYPRODUCTS
           $<TARGET_FILE:storylog_client_archive>
   COMMAND ${CMAKE_AR} rcs ${client_archive} $<TARGET_FILE:storylog_client_archive>)
 
-write_basic_package_version_file(storylog-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(storylog-config-version.cmake COMPATIBILITY SameMajorVersion)
 
 install(TARGETS storylog DESTINATION bin)
 install(DIRECTORY include/storylog DESTINATION include)

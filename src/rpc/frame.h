@@ -15,7 +15,7 @@
 namespace storylog::rpc {
 
 constexpr std::array<char, 4> kFrameMagic = {'S', 'L', 'O', 'G'};
-constexpr uint8_t kProtocolVersion = 4;
+constexpr uint8_t kProtocolVersion = 5;
 
 // The call id of a one-way request, and of an error that concerns the whole connection.
 constexpr uint64_t kNoCallId = 0;

@@ -18,7 +18,7 @@ def compute_checksum(data, seed=0):
     return xxh3(data, len(data), seed) & 0xFFFFFFFF
 
 
-def encode_frame(body=b"", *, call_id=1, version=4, frame_type=REQUEST, method=GET_TIME_METHOD, attachment_bytes=0):
+def encode_frame(body=b"", *, call_id=1, version=5, frame_type=REQUEST, method=GET_TIME_METHOD, attachment_bytes=0):
     checksum = compute_checksum(body, seed=xxh3(b"", 0, 0))
     fields = (b"SLOG", version, frame_type, method, call_id, len(body), attachment_bytes, checksum)
     header = HEADER_WITHOUT_CHECKSUM.pack(*fields)

@@ -25,14 +25,14 @@ def test_client_refuses_a_server_of_another_version_and_names_both():
             result = run_storylog("append", "a/b", "payload", endpoint, "--timeout=5m", expected_status=1)
         finally:
             server.shutdown()
-    assert b"protocol_version=1, expected 4" in result.stdout
+    assert b"protocol_version=1, expected 5" in result.stdout
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 5])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 6])
 def test_server_refuses_another_version_in_a_frame_that_the_client_can_decode(shared_cluster, version):
     with socket.create_connection(shared_cluster.get_node("keeper-0")["address"].split(":"), timeout=60) as connection:
         connection.sendall(encode_frame(version=version))
         reply = connection.makefile("rb").read()
     body = reply[HEADER_SIZE_BYTES:]
     assert reply == encode_frame(body, call_id=0, version=version, frame_type=ERROR, method=0)
-    assert f"protocol_version={version}, expected 4".encode() in decode_message(body)[2]
+    assert f"protocol_version={version}, expected 5".encode() in decode_message(body)[2]
