@@ -78,7 +78,7 @@ void Wal::recover_file(size_t file_index, RecordHandler on_record, Task on_recov
           corruption_ends_[corruption->writer] = {file->number, corruption->end_offset};
         }
         for (const ScannedWalRecord& scanned : scan->records) {
-          progress_.add_recovered_record(scanned.record);
+          progress_.add_recovered_record(scanned.record, scanned.payload_offset > scan->torn_offset);
           on_record(scanned.record, {file, scanned.payload_offset});
         }
         recover_file(file_index + 1, on_record, on_recovered);

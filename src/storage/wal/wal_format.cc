@@ -1,5 +1,6 @@
 #include "storage/wal/wal_format.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "core/bytes.h"
@@ -69,11 +70,15 @@ Result<WalFileScan> scan_wal_file(std::string_view content, uint64_t salt) {
       ++offset;
       continue;
     }
-    if (offset > valid_end) invalid_end = offset;
+    if (offset > valid_end) {
+      invalid_end = offset;
+      scan.torn_offset = std::min<uint64_t>(scan.torn_offset, valid_end);
+    }
     if (record->type != WalRecordType::kSyncMark) {
       scan.records.push_back({*record, offset + kWalRecordHeaderBytes});
     } else if (invalid_end > 0) {
       scan.last_corruption = {IncarnationId{record->index}, invalid_end};
+      scan.torn_offset = UINT64_MAX;
     }
     scan.invalid_bytes += offset - std::min(offset, valid_end);
     offset = valid_end = offset + kWalRecordHeaderBytes + record->payload_size;

@@ -51,6 +51,8 @@ struct WalFileScan {
   std::vector<ScannedWalRecord> records;  // Without the sync marks.
   std::optional<WalCorruption> last_corruption;
   uint64_t invalid_bytes = 0;  // Before the last intact record. What follows it may be from the file's previous use.
+  // The start of the first invalid bytes that no sync mark follows. The records after it may be part of a torn write.
+  uint64_t torn_offset = UINT64_MAX;
 };
 
 std::string encode_wal_file_header();

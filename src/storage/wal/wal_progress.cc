@@ -136,13 +136,15 @@ void WalProgress::add_record(const WalRecord& record) {
   if (record.commit_index > 0) log_ends.erase(log_ends.lower_bound({record.partition, Epoch()}), log);
 }
 
-void WalProgress::add_recovered_record(const WalRecord& record) {
+void WalProgress::add_recovered_record(const WalRecord& record, bool follows_torn_write) {
   if (!record.epoch || record.type == WalRecordType::kTrim) return;
   // With pipelining, `commit_index` can lag every record by several entries, so the whole range is compared.
   IndexRange& range = recovered_ranges_[{record.partition, record.epoch}];
   if (record.index != range.last + 1) range.first = record.index;
   range.last = record.index;
-  if (range.first <= std::max(get_log_end(record.partition, record.epoch), record.commit_index) + 1) add_record(record);
+  if (!follows_torn_write ||
+      range.first <= std::max(get_log_end(record.partition, record.epoch), record.commit_index) + 1)
+    add_record(record);
 }
 
 std::string WalProgress::encode_slot() {

@@ -32,8 +32,8 @@ class WalProgress {
   void start_incarnation(IncarnationId incarnation, Task on_started);
 
   void add_record(const WalRecord& record);
-  // Ignores a record that may follow a torn one.
-  void add_recovered_record(const WalRecord& record);
+  // Ignores a record that `follows_torn_write`, unless that write cannot have been an earlier entry of its log.
+  void add_recovered_record(const WalRecord& record, bool follows_torn_write);
   // Returns a slot's content. It may be stored once all records added so far are durable.
   std::string encode_slot();
   // Stores `slot` without a sync. Blocks; calls must not overlap.

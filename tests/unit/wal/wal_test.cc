@@ -158,7 +158,7 @@ TEST_F(WalTest, RecoveryAddsPipelinedRecordsToALaggingProgressFile) {
   start_process();
   const std::string initial_progress = machine_.get_disk().find_file("/data/wal_progress")->get_content();
   // The epoch has base_index=100, and the record with index=106 is torn.
-  for (const LogIndex index : {101U, 102U, 103U, 104U, 105U, 107U}) {
+  for (LogIndex index = 101; index <= 107; ++index) {
     WalRecord record = make_record(index, "");
     record.commit_index = index >= 104 ? 101 : 0;
     locations_[index] = wal_->append_record(record, {});
@@ -167,9 +167,33 @@ TEST_F(WalTest, RecoveryAddsPipelinedRecordsToALaggingProgressFile) {
   machine_.cut_power();
   auto snapshot = machine_.get_disk().take_snapshot();
   snapshot.files["/data/wal_progress"] = initial_progress;
+  snapshot.files[locations_.at(106).file->path][locations_.at(106).payload_offset - 1] ^= 1;
   machine_.get_disk().restore_snapshot(snapshot);
   start_process();
   EXPECT_EQ(wal_->get_progress().get_log_end({1}, {1}), 105);
+}
+
+TEST_F(WalTest, RecoveryAddsTheFirstRecordsOfAnEpochUnlessTheyFollowATornOne) {
+  for (const auto& [torn_index, expected_log_end] : {std::pair(0U, 103U), {103U, 102U}, {102U, 101U}, {101U, 0U}}) {
+    start_process();
+    const Epoch epoch{start_count_};
+    const std::string initial_progress = machine_.get_disk().find_file("/data/wal_progress")->get_content();
+    for (LogIndex index = 101; index <= 103; ++index) {
+      WalRecord record = make_record(index, "");  // No record has a commit index.
+      record.epoch = epoch;
+      locations_[index] = wal_->append_record(record, {});
+    }
+    simulator_.run_for(1s);
+    machine_.cut_power();
+    auto snapshot = machine_.get_disk().take_snapshot();
+    snapshot.files["/data/wal_progress"] = initial_progress;
+    if (torn_index != 0)
+      snapshot.files[locations_.at(torn_index).file->path][locations_.at(torn_index).payload_offset - 1] ^= 1;
+    machine_.get_disk().restore_snapshot(snapshot);
+    start_process();
+    EXPECT_EQ(wal_->get_progress().get_log_end({1}, epoch), expected_log_end) << torn_index;
+    machine_.cut_power();
+  }
 }
 
 TEST_F(WalTest, ProgressCoversEveryIncarnationOfACrashLoop) {
