@@ -4,6 +4,8 @@
 #include <bit>
 #include <span>
 
+#include "core/logging.h"
+
 namespace storylog::keeper {
 namespace {
 
@@ -58,10 +60,37 @@ void IdTable::push_back(const IdEntry& entry) {
   if (++end_sequence_ - first_unlinked_sequence_ >= kLinkBatchSize) link_pending_entries();
 }
 
+template <typename Predicate>
+IdTable::Cell* IdTable::find_cell(uint32_t hash, Predicate predicate) {
+  Segment& segment = segments_[get_segment_index(hash)];
+  for (size_t index = segment.get_first_index(hash);; index = segment.get_next_index(index)) {
+    Bucket& bucket = segment.buckets[index];
+    for (Cell& cell : std::span(bucket.cells).first(bucket.cell_count)) {
+      if (cell.hash == hash && predicate(cell)) return &cell;
+    }
+    if (!bucket.is_full()) return nullptr;
+  }
+}
+
+bool IdTable::try_replace_registration(uint64_t sequence) {
+  const size_t new_offset = sequence - first_sequence_;
+  const IdFingerprint fingerprint = records_[new_offset].fingerprint;
+  Cell* const cell = find_cell(get_cell_hash(fingerprint), [&](Cell other) {
+    const size_t offset = get_offset(other);
+    return offset < new_offset && flags_[offset].is_registration && records_[offset].fingerprint == fingerprint;
+  });
+  if (cell == nullptr) return false;
+  replacements_.push_back({sequence, first_sequence_ + get_offset(*cell)});
+  cell->sequence = static_cast<uint32_t>(sequence);
+  return true;
+}
+
 void IdTable::link_pending_entries() {
   if (segments_.empty()) segments_.push_back(rebuild_segment({}));
   for (auto record = records_.nth(first_unlinked_sequence_ - first_sequence_); record != records_.end(); ++record) {
-    const Cell cell{get_cell_hash(record->fingerprint), static_cast<uint32_t>(first_unlinked_sequence_++)};
+    const uint64_t sequence = first_unlinked_sequence_++;
+    if (flags_[sequence - first_sequence_].is_registration && try_replace_registration(sequence)) continue;
+    const Cell cell{get_cell_hash(record->fingerprint), static_cast<uint32_t>(sequence)};
     Segment& segment = segments_[get_segment_index(cell.hash)];
     segment.insert_cell(cell);
     if (segment.cell_count > kMaxCellsPerBucket * segment.buckets.size()) segment = rebuild_segment(segment);
@@ -79,14 +108,24 @@ void IdTable::pop_front() {
   constexpr size_t kMinEntriesPerSegment = 2;
   records_.pop_front();
   flags_.pop_front();
+  if (!replacements_.empty() && replacements_.front().sequence == first_sequence_) replacements_.pop_front();
   first_unlinked_sequence_ = std::max(first_unlinked_sequence_, ++first_sequence_);
   if (segments_.empty() || end_sequence_ - first_sequence_ > kMinEntriesPerSegment * (segments_.size() - 1)) return;
   segments_ = std::vector<Segment>();
+  replacements_.clear();
   first_unlinked_sequence_ = first_sequence_;
   if (!records_.empty()) link_pending_entries();
 }
 
 void IdTable::pop_back() {
+  if (!replacements_.empty() && replacements_.back().sequence == end_sequence_ - 1) {
+    Cell* const cell = find_cell(get_cell_hash(records_.back().fingerprint), [this](Cell other) {
+      return other.sequence == static_cast<uint32_t>(end_sequence_ - 1);
+    });
+    STORYLOG_CHECK(cell != nullptr, "the registration with sequence={} has no cell", end_sequence_ - 1);
+    cell->sequence = static_cast<uint32_t>(replacements_.back().previous_sequence);
+    replacements_.pop_back();
+  }
   records_.pop_back();
   flags_.pop_back();
   first_unlinked_sequence_ = std::min(first_unlinked_sequence_, --end_sequence_);

@@ -29,11 +29,14 @@ struct IdMatch {
 // Its hash index consists of small open-addressing tables, the segments, whose number grows one at a time (linear
 // hashing). A lookup of a new id therefore costs one cache miss, and a table of millions of ids never stalls the event
 // loop with a rehash. Removing an entry leaves a stale cell, which the next rebuild of its segment drops.
+//
+// A registration takes over the cell of the id's previous one. However often an id is registered, it therefore
+// lengthens no probe sequence.
 class IdTable {
  public:
   static constexpr size_t kBytesPerEntry = 48;  // Including its share of the index.
 
-  // Ignores the entries from `end_sequence` on.
+  // Ignores the entries from `end_sequence` on, and may omit a registration that one of them has replaced.
   IdMatch find_entries(IdFingerprint fingerprint, uint64_t end_sequence = UINT64_MAX) const;
   const IdRecord* find_id(IdFingerprint fingerprint) const { return find_entries(fingerprint).event; }
   // Starts loading the memory that find_id reads first.
@@ -79,6 +82,17 @@ class IdTable {
     void insert_cell(Cell cell);
   };
 
+  // The cell of the registration `sequence` belonged to `previous_sequence`, to which pop_back returns it.
+  struct Replacement {
+    uint64_t sequence = 0;
+    uint64_t previous_sequence = 0;
+  };
+
+  // Returns the first used cell with `hash` that satisfies `predicate`, or null.
+  template <typename Predicate>
+  Cell* find_cell(uint32_t hash, Predicate predicate);
+  // Returns false if the index has no earlier registration of the same id.
+  bool try_replace_registration(uint64_t sequence);
   uint32_t get_offset(Cell cell) const { return cell.sequence - static_cast<uint32_t>(first_sequence_); }
   size_t get_segment_index(uint32_t hash) const;
   // Returns a segment with the current cells of `source` for which (hash & mask) == value.
@@ -87,6 +101,7 @@ class IdTable {
   BlockDeque<IdRecord> records_;
   BlockDeque<Flags> flags_;  // Separate, because padding would add 7 bytes to each record.
   std::vector<Segment> segments_;
+  BlockDeque<Replacement> replacements_;  // Ascending.
   uint64_t first_sequence_ = 1;
   uint64_t first_unlinked_sequence_ = 1;
   uint64_t end_sequence_ = 1;
