@@ -98,7 +98,7 @@ const NodeEndpoint* PartitionReplica::find_remote_leader() const {
 }
 
 // An unknown shard is rejected here, because it could open while the call is queued or forwarded.
-bool PartitionReplica::authorize_append(const AppendCall& call) const {
+bool PartitionReplica::authorize_append(AppendCall& call) const {
   const StoredShard* shard = partition_.state.find_shard(call.request.shard);
   if (shard == nullptr) {
     send_rejection(call.responder,
@@ -114,7 +114,10 @@ bool PartitionReplica::authorize_append(const AppendCall& call) const {
   if (call.responder.has_right(Right::kRead, path)) return true;
   // A claim is an event of this kind, whichever interface appends it, and it needs both rights.
   for (const EventView event : EventRecords(call.records.view())) {
-    if (event.kind == kClaimKind) return call.responder.require_right(Right::kRead, path);
+    if (event.kind != kClaimKind) continue;
+    call.request.claim_refusal =
+        call.responder.get_rights()->check_right(Right::kRead, get_chronicle_name(path)).error();
+    break;
   }
   return true;
 }

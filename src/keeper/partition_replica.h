@@ -92,7 +92,7 @@ class PartitionReplica final : public StateMachine {
   // Returns null unless another keeper is known to lead.
   const NodeEndpoint* find_remote_leader() const;
   // Returns whether the caller's token may append to the shard, and answers the call if not.
-  bool authorize_append(const AppendCall& call) const;
+  bool authorize_append(AppendCall& call) const;
   void forward_append(AppendCall call, const Address& leader_address);
   template <typename Request>
   bool try_forward_request(Request& request, const Responder<typename Request::Reply>& responder);

@@ -29,6 +29,11 @@ enum class AppendStatus : uint8_t {
   kTimestampTooLate = 5,   // Does not exclude an unanswered earlier attempt whose deadline has not passed.
   kDeadlinePassed = 6,     // Excludes every other attempt with this or an earlier deadline too.
   kOriginalLost = 7,       // The id may belong to an event in a range that is unreadable.
+  // These three exclude no other attempt, like an error or a rejection of the whole request.
+  kClaimRefused = 8,  // With AppendReply::claim_refusal.
+  // After these two, the request counts as rejected for those that are pipelined behind it.
+  kRefused = 9,    // With AppendReply::refusal.
+  kDeferred = 10,  // With AppendReply::deferral. The event must be sent again.
 };
 
 // The outcome of `count` consecutive events. The timestamp of event i of the group is `timestamp` + i nanoseconds:
@@ -58,9 +63,14 @@ struct AppendReply {
   // With outcomes. If not zero, an asynchronous writer should send only at its multiples in cluster time.
   Duration tick{};
   std::string dictionary;  // If not empty, a zstd dictionary for the writer's next requests to this leader.
+  // The causes of the last three statuses. One that applies to all events is sent as an error or as `rejection`.
+  std::optional<Error> claim_refusal;
+  std::optional<Error> refusal;
+  std::optional<Rejection> deferral;
 
   STORYLOG_FIELDS((1, rejection), (2, outcomes), (3, window_start), (4, window_end), (5, cluster_time),
-                  (6, commit_latency), (7, id_lookback), (8, lost_through), (10, tick), (30, dictionary))
+                  (6, commit_latency), (7, id_lookback), (8, lost_through), (10, tick), (30, dictionary),
+                  (50, claim_refusal), (51, refusal), (52, deferral))
 };
 
 // The attachment holds event records that belong to the shard. See ShardDescriptor::routes_by_writer.
@@ -98,11 +108,13 @@ struct AppendRequest {
   // If set, a new event is refused with kExpired unless the story has kept every id from this time on. The epoch
   // stands for the story's creation, and any other time before that is refused too.
   std::optional<Timestamp> required_ids_from;
+  // Set by the keeper that checks the client's rights, if they do not suffice for events of kind kClaimKind.
+  std::optional<Error> claim_refusal;
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
                   (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
-                  (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from))
+                  (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from), (50, claim_refusal))
 };
 
 }  // namespace storylog

@@ -24,7 +24,7 @@ enum class Deferral : uint8_t {
 
 struct RegisterIdsReply {
   std::optional<Rejection> rejection;
-  std::optional<Rejection> append_rejection;  // For the writers of all appends. No id was registered.
+  std::optional<Rejection> append_rejection;  // For all ids that have no original. No id was registered.
   std::map<uint32_t, IdRecord> originals;     // By the index of the fingerprint. All other ids are registered.
   // By index, the appends that would have delayed the others. None of their ids was registered.
   std::map<uint32_t, Deferral> deferred_appends;

@@ -24,4 +24,21 @@ AppendBatch AppendBatch::take_tail(size_t max_bytes, uint64_t tail_id) {
   return tail;
 }
 
+AppendBatch AppendBatch::take_events(AppendStatus status, std::vector<AppendOutcome>& outcomes) {
+  AppendBatch taken{id, delivery};
+  AppendBatch remaining{id, delivery};
+  auto append = appends.begin();
+  auto record = EventRecords(get_records()).begin();
+  for (const AppendOutcome& outcome : outcomes) {
+    AppendBatch& target = outcome.status == status ? taken : remaining;
+    for (uint32_t index = 0; index < outcome.count; ++index, ++append, ++record) {
+      append_event_record(target.open_records, *record);
+      target.appends.push_back(std::move(*append));
+    }
+  }
+  std::erase_if(outcomes, [status](const AppendOutcome& outcome) { return outcome.status == status; });
+  *this = std::move(remaining);
+  return taken;
+}
+
 }  // namespace storylog::client

@@ -18,7 +18,12 @@ constexpr Duration kLayoutRefreshInterval = 1s;
 bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
   size_t outcome_count = 0;
   for (const AppendOutcome& outcome : reply.outcomes) {
-    if (outcome.status < AppendStatus::kStored || outcome.status > AppendStatus::kOriginalLost) return false;
+    const AppendStatus status = outcome.status;
+    const bool is_valid = (status >= AppendStatus::kStored && status <= AppendStatus::kOriginalLost) ||
+                          (status == AppendStatus::kClaimRefused && reply.claim_refusal) ||
+                          (status == AppendStatus::kRefused && reply.refusal) ||
+                          (status == AppendStatus::kDeferred && reply.deferral);
+    if (!is_valid) return false;
     outcome_count += outcome.count;
   }
   return outcome_count == event_count;
@@ -242,9 +247,31 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
     } else if (!is_recovering_) {
       last_error_.reset();
     }
-    owner_.handle_outcomes(remove_batch(batch), *reply, timeout_error);
+    if (reply->claim_refusal || reply->refusal || reply->deferral) {
+      handle_refusals(batch, attempt, *reply, timeout_error);
+    } else {
+      owner_.handle_outcomes(remove_batch(batch), *reply, timeout_error);
+    }
   }
   send_batches();
+}
+
+// The deferred events keep the batch's position, so they are sent again before all later ones.
+void ShardSender::handle_refusals(BatchIterator batch, const Attempt& attempt, AppendReply reply,
+                                  const std::optional<Error>& timeout_error) {
+  AppendBatch refused_claims = batch->take_events(AppendStatus::kClaimRefused, reply.outcomes);
+  AppendBatch refused = batch->take_events(AppendStatus::kRefused, reply.outcomes);
+  AppendBatch deferred = batch->take_events(AppendStatus::kDeferred, reply.outcomes);
+  AppendBatch answered = std::exchange(*batch, std::move(deferred));
+  backlog_event_count_ -= refused_claims.appends.size() + refused.appends.size() + answered.appends.size();
+  if (batch->appends.empty()) {
+    remove_batch(batch);
+  } else {
+    handle_rejection(batch, attempt, reply.deferral.value());
+  }
+  if (reply.claim_refusal) owner_.handle_failure(std::move(refused_claims), *reply.claim_refusal);
+  if (reply.refusal) owner_.handle_failure(std::move(refused), *reply.refusal);
+  owner_.handle_outcomes(std::move(answered), reply, timeout_error);
 }
 
 void ShardSender::handle_error(BatchIterator batch, const Error& error) {

@@ -26,7 +26,8 @@ class ShardSender {
     // Returns the tick of the last reply that was passed to handle_outcomes.
     virtual Duration get_tick() const = 0;
     virtual bool is_stopped() const = 0;  // No further request may be sent.
-    // The outcomes of `reply` cover exactly the events of `batch`. `timeout_error` is set if any is kDeadlinePassed.
+    // The outcomes of `reply` cover exactly the events of `batch`, and none is above kOriginalLost. `timeout_error` is
+    // set if any is kDeadlinePassed.
     virtual void handle_outcomes(AppendBatch batch, const AppendReply& reply,
                                  const std::optional<Error>& timeout_error) = 0;
     virtual void handle_failure(AppendBatch batch, const Error& error) = 0;
@@ -72,6 +73,8 @@ class ShardSender {
   void compress_in_background(AppendBatch& batch);
   void send_batch(AppendBatch& batch, MonotonicTime now);
   void handle_reply(const Attempt& attempt, const Result<AppendReply>& reply);
+  void handle_refusals(BatchIterator batch, const Attempt& attempt, AppendReply reply,
+                       const std::optional<Error>& timeout_error);
   void handle_error(BatchIterator batch, const Error& error);
   void handle_rejection(BatchIterator batch, const Attempt& attempt, const Rejection& rejection);
   void start_recovery(Error error, Duration min_delay);

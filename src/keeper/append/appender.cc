@@ -106,18 +106,15 @@ bool Appender::require_rate_quota(const AppendCall& call, const StoredShard& sha
   return false;
 }
 
-bool Appender::require_storage(const CheckedAppend& append, const StoredShard& shard) {
-  const std::string* cause = partition_.back_pressure.find_cause(shard.record.story.path);
+void Appender::check_storage(const CheckedAppend& append, const StoredShard& shard, EventRefusals& refusals) const {
+  const auto is_new = [&](size_t index) { return append.is_new_event(shard, index); };
   const ChronicleLimiter* limiter = partition_.keeper.quotas.find_limiter(shard.record.story.path);
-  const bool exceeds_quota = limiter != nullptr && !limiter->get_refusal_cause().empty();
-  if ((cause == nullptr && !exceeds_quota) || !append.has_new_event(shard)) return true;
-  if (exceeds_quota) {
-    append.get_call().responder.send_error({ErrorCode::kQuotaExceeded, limiter->get_refusal_cause()});
-  } else {
+  if (limiter != nullptr && !limiter->get_refusal_cause().empty()) {
+    refusals.refuse_events({ErrorCode::kQuotaExceeded, limiter->get_refusal_cause()}, is_new);
+  } else if (const std::string* cause = partition_.back_pressure.find_cause(shard.record.story.path)) {
     STORYLOG_COVER("keeper.append_back_pressure");
-    send_rejection(append.get_call().responder, make_back_pressure_rejection(*cause));
+    refusals.defer_events(make_back_pressure_rejection(*cause), is_new);
   }
-  return false;
 }
 
 bool Appender::require_sequence(const AppendCall& call, uint64_t last_sequence) {
@@ -219,7 +216,7 @@ void Appender::start_step(HeldAppend& held, const StoredShard& shard, IdStep ste
 void Appender::finish_lookup(HeldAppend& held, const Result<IdStep>& step) {
   STORYLOG_CHECK(held.state == HoldState::kLookingUpIds);
   held.lookup.reset();
-  if (!step) return reject_held_append(held, make_unavailable_rejection(step.error().message));
+  if (!step) return fail_id_check(held, make_unavailable_rejection(step.error().message));
   const StreamKey key = held.get_stream_key();
   start_step(held, *partition_.state.find_open_shard(key.first), *step);
   resume_stream(key);
@@ -227,7 +224,7 @@ void Appender::finish_lookup(HeldAppend& held, const Result<IdStep>& step) {
 
 void Appender::finish_registration(HeldAppend& held, const Rejection* rejection) {
   STORYLOG_CHECK(held.state == HoldState::kRegisteringIds);
-  if (rejection != nullptr) return reject_held_append(held, *rejection);
+  if (rejection != nullptr) return fail_id_check(held, *rejection);
   const StreamKey key = held.get_stream_key();
   if (const StoredShard* shard = partition_.state.find_open_shard(key.first)) start_step(held, *shard, IdStep::kDone);
   resume_stream(key);
@@ -246,6 +243,15 @@ void Appender::finish_expiry_check(HeldAppend& held, const Result<ExpiryStatus>&
     start_step(held, *shard,
                status->expired_through == Timestamp() ? IdStep::kDone : held.append.start_id_check(*shard));
   }
+  resume_stream(key);
+}
+
+void Appender::fail_id_check(HeldAppend& held, Rejection rejection) {
+  const StreamKey key = held.get_stream_key();
+  const StoredShard* shard = partition_.state.find_open_shard(key.first);
+  if (shard == nullptr || !held.append.has_known_original()) return reject_held_append(held, std::move(rejection));
+  held.append.abandon_id_check(std::move(rejection));
+  start_step(held, *shard, IdStep::kDone);
   resume_stream(key);
 }
 
@@ -300,44 +306,45 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   const AppendCall& call = append.get_call();
   ClusterClock& cluster_clock = partition_.keeper.node.clock;
   if (!require_id_horizon(append, shard, partition_clock)) return 0ns;
-  if (const Result<void> kept = append.check_required_ids(shard); !kept) {
-    call.responder.send_error(kept.error());
-    return 0ns;
-  }
   const Timestamp required_clock = std::max(call.request.min_timestamp, shard.record.min_stamp - 1ns);
   const bool may_store = partition_clock <= call.request.deadline;
 
-  if (const Result<void> known = may_store ? append.check_lost_ids(shard, partition_clock) : Result<void>(); !known) {
-    shard.ids->load_surviving_ids(partition_.keeper.session, shard.record, partition_clock);
-    known.error().code == ErrorCode::kDataLoss
-        ? call.responder.send_error(known.error())
-        : send_rejection(call.responder, make_unavailable_rejection(known.error().message));
-  } else if (may_store && !require_storage(append, shard)) {
-    return 0ns;
-  } else if (!may_store || partition_clock >= required_clock || !append.needs_stamp(shard)) {
-    store_events(append, shard, partition_clock);
+  EventRefusals refusals = append.list_initial_refusals(shard);
+  if (may_store && !refusals.interrupts_sequence()) {
+    if (append.check_lost_ids(shard, partition_clock, refusals))
+      shard.ids->load_surviving_ids(partition_.keeper.session, shard.record, partition_clock);
+    check_storage(append, shard, refusals);
+  }
+  if (refusals.try_refuse_request(call.responder)) return 0ns;
+
+  if (!may_store || partition_clock >= required_clock || !append.needs_stamp(shard, refusals)) {
+    store_events(append, shard, partition_clock, refusals);
   } else if (required_clock <= partition_clock + cluster_clock.get_max_offset()) {
     STORYLOG_COVER("keeper.append_held_for_clock");
     return std::max(required_clock - cluster_clock.get_time(), kMinHoldDuration);
   } else {
-    send_rejection(call.responder,
-                   make_unavailable_rejection(fmt::format(
-                       "the stamp must be above {}, which is more than max_clock_offset={} ahead of the keeper's {}",
-                       required_clock, cluster_clock.get_max_offset(), partition_clock)));
+    refusals.defer_events(
+        make_unavailable_rejection(
+            fmt::format("the stamp must be above {}, which is more than max_clock_offset={} ahead of the keeper's {}",
+                        required_clock, cluster_clock.get_max_offset(), partition_clock)),
+        [&](size_t index) { return append.is_new_event(shard, index); });
+    if (!refusals.try_refuse_request(call.responder)) store_events(append, shard, partition_clock, refusals);
   }
   return 0ns;
 }
 
-void Appender::store_events(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) {
+void Appender::store_events(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock,
+                            const EventRefusals& refusals) {
   const AppendCall& call = append.get_call();
   if (shard.record.story.is_window_narrow && append.has_supplied_timestamp())
     widen_story_window(partition_, proposer_, call.request.shard);
-  CheckedAppend::Decision decision = append.store_events(shard, partition_clock, proposer_);
+  CheckedAppend::Decision decision = append.store_events(shard, partition_clock, refusals, proposer_);
   decision.reply.id_lookback = compute_id_lookback(append, shard, partition_clock);
   if (decision.stored_count == call.event_count) dictionaries_.sample_append(call);
   decision.reply.dictionary = dictionaries_.offer_dictionary(call, shard.record.story.path);
   load_meter_.count_stored_events(call.request.shard, decision.stored_count, decision.stored_bytes);
-  recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
+  if (!refusals.interrupts_sequence())
+    recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
   decision.reply.commit_latency = append.get_registration_latency();
   decision.reply.tick = partition_.keeper.tick_selector.get_writer_tick();
   auto send_reply = [&node = partition_.keeper.node, responder = call.responder,

@@ -71,9 +71,10 @@ class Appender final : public AppendSink {
   const StoredShard* require_open_shard(const AppendCall& call);
   static bool require_sequence(const AppendCall& call, uint64_t last_sequence);
   bool require_rate_quota(const AppendCall& call, const StoredShard& shard);
-  bool require_storage(const CheckedAppend& append, const StoredShard& shard);
   bool require_id_horizon(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) const;
 
+  // Refuses the new events if the story may store no more.
+  void check_storage(const CheckedAppend& append, const StoredShard& shard, EventRefusals& refusals) const;
   uint64_t get_last_sequence(const StreamKey& key) const;
   void hold_append(CheckedAppend append, const StoredShard& shard, IdStep step);
 
@@ -84,6 +85,8 @@ class Appender final : public AppendSink {
   void finish_lookup(HeldAppend& held, const Result<IdStep>& step);
   void finish_registration(HeldAppend& held, const Rejection* rejection);
   void finish_expiry_check(HeldAppend& held, const Result<ExpiryStatus>& status);
+  // Rejects the events whose originals are not known.
+  void fail_id_check(HeldAppend& held, Rejection rejection);
   void reject_held_append(HeldAppend& held, Rejection rejection);
 
   // Answers the stream's appends in order, until one must wait.
@@ -92,7 +95,8 @@ class Appender final : public AppendSink {
   bool try_finish_first_append(HeldStream& stream);
   // Answers the request and returns zero, or returns the time until the clock permits its stamps.
   Duration try_finish_append(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock);
-  void store_events(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock);
+  void store_events(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock,
+                    const EventRefusals& refusals);
 
   PartitionContext& partition_;
   Proposer& proposer_;

@@ -58,14 +58,19 @@ Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
 }
 
 IdStep CheckedAppend::start_id_check(const StoredShard& shard) {
+  id_check_failure_.reset();
   return id_check_.start_check(
       shard, {expired_through_.value_or(Timestamp()), call_.request.ids_absent_through, shard.record.shard.id});
+}
+
+bool CheckedAppend::has_known_original() const {
+  return std::ranges::any_of(id_check_.get_ids(), [](const CheckedId& id) { return id.original.has_value(); });
 }
 
 bool CheckedAppend::is_check_current(const StoredShard& shard, Timestamp partition_clock) const {
   // Each keeper stamp raises the partition clock by one nanosecond.
   const Timestamp max_timestamp = shard.record.get_window_end(partition_clock) + Duration(events_.size());
-  return partition_clock > call_.request.deadline || id_check_.may_store_ids(shard, max_timestamp);
+  return id_check_failure_ || partition_clock > call_.request.deadline || id_check_.may_store_ids(shard, max_timestamp);
 }
 
 IdStep CheckedAppend::repeat_id_check(const StoredShard& shard) {
@@ -108,7 +113,7 @@ Result<void> CheckedAppend::check_required_ids(const StoredShard& shard) const {
   const Timestamp created_at = shard.record.story.created_at;
   const Timestamp required_from = *call_.request.required_ids_from;
   const Timestamp kept_from = std::max(created_at, id_check_.get_min_id_horizon(shard));
-  if (kept_from <= (required_from == Timestamp() ? created_at : required_from) || !has_new_event(shard)) return {};
+  if (kept_from <= (required_from == Timestamp() ? created_at : required_from)) return {};
   return make_error(ErrorCode::kExpired, "the operation ids of the events before {} have expired", kept_from);
 }
 
@@ -116,45 +121,58 @@ const IdRecord* CheckedAppend::find_original(const StoredShard& shard, size_t in
   return id_check_.find_original(shard, id_check_.get_ids()[index]);
 }
 
-bool CheckedAppend::has_new_event(const StoredShard& shard) const {
-  return has_matching_index(events_.size(), [&](size_t index) { return find_original(shard, index) == nullptr; });
-}
-
-bool CheckedAppend::needs_stamp(const StoredShard& shard) const {
+bool CheckedAppend::needs_stamp(const StoredShard& shard, const EventRefusals& refusals) const {
   return has_matching_index(events_.size(), [&](size_t index) {
-    return events_[index].timestamp == kUnstamped && find_original(shard, index) == nullptr;
+    return events_[index].timestamp == kUnstamped && !refusals.find_status(index) && is_new_event(shard, index);
   });
 }
 
-Result<void> CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition_clock) const {
+EventRefusals CheckedAppend::list_initial_refusals(const StoredShard& shard) const {
+  EventRefusals refusals(events_.size());
+  if (const std::optional<Error>& error = call_.request.claim_refusal)
+    refusals.refuse_claims(*error, [&](size_t index) { return events_[index].kind == kClaimKind; });
+  const auto is_new = [&](size_t index) { return is_new_event(shard, index); };
+  if (id_check_failure_) {
+    refusals.defer_events(*id_check_failure_, is_new);
+  } else if (const Result<void> kept = check_required_ids(shard); !kept) {
+    refusals.refuse_events(kept.error(), is_new);
+  }
+  return refusals;
+}
+
+bool CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition_clock, EventRefusals& refusals) const {
   const ShardRecord& record = shard.record;
-  const auto make_lost_claim_error = [&](Timestamp lost_through) {
-    return make_error(ErrorCode::kDataLoss,
-                      "story {0} may have lost events before {1}, so this claim may have been won already; to allow "
-                      "new claims anyway, run `storylog story accept-loss {0}`, or with '*' for all stories",
-                      record.story.path, lost_through);
+  const auto refuse_lost_claims = [&](Timestamp lost_through, const auto& may_be_lost) {
+    const auto is_refused = [&](size_t index) { return events_[index].kind == kClaimKind && may_be_lost(index); };
+    if (!has_matching_index(events_.size(), is_refused)) return;
+    refusals.refuse_claims(
+        make_error(ErrorCode::kDataLoss,
+                   "story {0} may have lost events before {1}, so this claim may have been won already; to allow "
+                   "new claims anyway, run `storylog story accept-loss {0}`, or with '*' for all stories",
+                   record.story.path, lost_through),
+        is_refused);
   };
-  if (record.story.may_repeat_claims && record.accepted_loss_through == Timestamp()) {
-    for (size_t index = 0; index < events_.size(); ++index) {
-      if (events_[index].kind == kClaimKind && find_original(shard, index) == nullptr)
-        return make_lost_claim_error(record.story.created_at);
-    }
+  const auto is_new = [&](size_t index) { return is_new_event(shard, index); };
+  if (record.story.may_repeat_claims && record.accepted_loss_through == Timestamp())
+    refuse_lost_claims(record.story.created_at, is_new);
+
+  const auto may_be_lost = [&](size_t index) {
+    return id_check_.get_ids()[index].id_time - kMaxIdLead < record.lost_through && is_new(index);
+  };
+  bool is_deferring = false;
+  if (id_check_.may_miss_lost_events(shard)) {
+    refusals.defer_events(make_unpublished_loss_rejection(), [&](size_t index) {
+      if (is_deferring || !may_be_lost(index)) return is_deferring && is_new(index);
+      // Under a lost registration, the original may be an intact event of another shard, so waiting does not suffice.
+      const bool may_be_registered =
+          record.shard.routes_by_writer && is_id_owner(record.shard) && !id_check_.get_ids()[index].is_generated;
+      is_deferring = may_be_registered || !has_publication_wait_ended(record, partition_clock);
+      return is_deferring;
+    });
   }
-  const bool may_miss_events = id_check_.may_miss_lost_events(shard);
-  const Timestamp unaccepted_lost_through = id_check_.get_unaccepted_lost_through(shard);
-  if (!may_miss_events && unaccepted_lost_through == Timestamp()) return {};
-  for (size_t index = 0; index < events_.size(); ++index) {
-    const Timestamp id_time = id_check_.get_ids()[index].id_time;
-    if (id_time - kMaxIdLead >= record.lost_through || find_original(shard, index) != nullptr) continue;
-    // Under a lost registration, the original may be an intact event of another shard, so waiting does not suffice.
-    const bool may_be_registered =
-        record.shard.routes_by_writer && is_id_owner(record.shard) && !id_check_.get_ids()[index].is_generated;
-    if (may_miss_events && (may_be_registered || !has_publication_wait_ended(record, partition_clock)))
-      return Error{ErrorCode::kUnavailable, make_unpublished_loss_rejection().message};
-    if (events_[index].kind == kClaimKind && unaccepted_lost_through != Timestamp())
-      return make_lost_claim_error(unaccepted_lost_through);
-  }
-  return {};
+  if (const Timestamp lost_through = id_check_.get_unaccepted_lost_through(shard); lost_through != Timestamp())
+    refuse_lost_claims(lost_through, may_be_lost);
+  return is_deferring;
 }
 
 AppendOutcome CheckedAppend::decide_outcome(const StoredShard& shard, size_t index, const AppendReply& bounds,
@@ -181,8 +199,9 @@ AppendOutcome CheckedAppend::decide_outcome(const StoredShard& shard, size_t ind
 }
 
 CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Timestamp partition_clock,
-                                                    Proposer& proposer) const {
+                                                    const EventRefusals& refusals, Proposer& proposer) const {
   Decision decision;
+  refusals.copy_causes(decision.reply);
   decision.reply.window_start = proposer.find_shard(call_.request.shard)->get_window_start(partition_clock);
   decision.reply.window_end = shard.record.get_window_end(partition_clock);
   decision.reply.cluster_time = partition_clock;
@@ -193,7 +212,9 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
   Timestamp future_id_time;
   for (size_t index = 0; index < events_.size(); ++index) {
     const Timestamp id_time = id_check_.get_ids()[index].id_time;
-    const AppendOutcome outcome = decide_outcome(shard, index, decision.reply, proposer);
+    const std::optional<AppendStatus> refusal = refusals.find_status(index);
+    const AppendOutcome outcome =
+        refusal ? AppendOutcome{*refusal} : decide_outcome(shard, index, decision.reply, proposer);
     add_outcome(decision.reply.outcomes, outcome);
     if (outcome.status == AppendStatus::kStored) {
       ++decision.stored_count;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "keeper/append/append_scheduler.h"
+#include "keeper/append/event_refusals.h"
 #include "keeper/ids/id_check.h"
 #include "keeper/state/proposer.h"
 
@@ -26,10 +28,14 @@ class CheckedAppend {
   // Must succeed before any of the methods below is called.
   Result<void> validate_events(const StoredShard& shard);
 
-  // Starts the duplicate check, or starts it again. It must be done before any of the last five methods is called.
+  // Starts the duplicate check, or starts it again. It must be done before is_new_event or a method below it is called.
   IdStep start_id_check(const StoredShard& shard);
   IdCheck& get_id_check() { return id_check_; }
   const IdCheck& get_id_check() const { return id_check_; }
+
+  // Ends a check that has failed for some ids. The events without an original are then deferred with `rejection`.
+  void abandon_id_check(Rejection rejection) { id_check_failure_ = std::make_unique<Rejection>(std::move(rejection)); }
+  bool has_known_original() const;
 
   // Returns whether the finished check still permits storing the events. Otherwise it must be repeated.
   bool is_check_current(const StoredShard& shard, Timestamp partition_clock) const;
@@ -49,21 +55,23 @@ class CheckedAppend {
   // Checks AppendRequest::id_horizon. `closed_through` is the shard's.
   Result<void> validate_id_horizon(const StoredShard& shard, Timestamp closed_through) const;
 
-  // Checks AppendRequest::required_ids_from.
-  Result<void> check_required_ids(const StoredShard& shard) const;
+  bool is_new_event(const StoredShard& shard, size_t index) const { return find_original(shard, index) == nullptr; }
+  // Returns whether a new event that is not refused needs a keeper stamp.
+  bool needs_stamp(const StoredShard& shard, const EventRefusals& refusals) const;
 
-  // Return whether an event that is not stored yet exists, and whether one needs a keeper stamp.
-  bool has_new_event(const StoredShard& shard) const;
-  bool needs_stamp(const StoredShard& shard) const;
-
-  // Checks the new events whose ids may belong to a lost range. Returns kDataLoss for a claim, which may have been won
-  // before, and kUnavailable while a merger may still publish the original.
-  Result<void> check_lost_ids(const StoredShard& shard, Timestamp partition_clock) const;
+  // Returns the refusals that apply after the deadline too: for the client's rights, an abandoned check or expired ids.
+  EventRefusals list_initial_refusals(const StoredShard& shard) const;
+  // Checks the new events whose ids may belong to a lost range. Refuses a claim, which may have been won before. While
+  // a merger may still publish an event's original, defers it and all later new events, and returns true.
+  bool check_lost_ids(const StoredShard& shard, Timestamp partition_clock, EventRefusals& refusals) const;
 
   // Decides every event's outcome, reserves the ids of the accepted ones, and passes them to `proposer`.
-  Decision store_events(const StoredShard& shard, Timestamp partition_clock, Proposer& proposer) const;
+  Decision store_events(const StoredShard& shard, Timestamp partition_clock, const EventRefusals& refusals,
+                        Proposer& proposer) const;
 
  private:
+  // Checks AppendRequest::required_ids_from.
+  Result<void> check_required_ids(const StoredShard& shard) const;
   const IdRecord* find_original(const StoredShard& shard, size_t index) const;
   AppendOutcome decide_outcome(const StoredShard& shard, size_t index, const AppendReply& bounds,
                                Proposer& proposer) const;
@@ -72,6 +80,7 @@ class CheckedAppend {
   std::vector<EventView> events_;
   IdCheck id_check_;                          // Has the id of each event.
   std::optional<Timestamp> expired_through_;  // Absent until the expiry was checked.
+  std::unique_ptr<Rejection> id_check_failure_;
   Duration bound_lead_ = 250ms;
   Duration registration_latency_{};
 };

@@ -97,11 +97,11 @@ void IdOwner::start_lookup(Call call, const StoredShard& owner, IdStep step) {
   }
   const auto waiting = waiting_calls_.insert(waiting_calls_.end(), std::move(call));
   const auto end_lookup = [this, waiting](const Result<IdStep>& done) {
-    if (!done && waiting->request.id_counts.empty()) {
-      waiting->responder.send_reply({.append_rejection = make_unavailable_rejection(done.error().message)});
-    } else if (const StoredShard* current_owner = require_open_owner(*waiting)) {
+    if (const StoredShard* current_owner = require_open_owner(*waiting)) {
       if (!done) waiting->check.continue_check(*current_owner);
-      finish_call(*waiting, *current_owner);
+      const bool is_rejected = !done && waiting->request.id_counts.empty();
+      finish_call(*waiting, *current_owner,
+                  is_rejected ? std::optional(make_unavailable_rejection(done.error().message)) : std::nullopt);
     }
     waiting_calls_.erase(waiting);
   };
@@ -121,11 +121,11 @@ std::optional<Rejection> IdOwner::check_new_ids(const Call& call, const StoredSh
       fmt::format("the bound {} is above the id owner's limit {}", call.request.range.end, max_bound));
 }
 
-void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
+void IdOwner::finish_call(const Call& call, const StoredShard& owner, std::optional<Rejection> rejection) {
   const std::span<const CheckedId> ids = call.check.get_ids();
   const std::vector<uint32_t>& id_counts = call.request.id_counts;
   raise_lost_through(proposer_, owner.record.shard.id, call.check.get_lost_through(owner));
-  std::optional<Rejection> rejection = check_new_ids(call, owner);
+  if (!rejection) rejection = check_new_ids(call, owner);
   owner.ids->load_surviving_ids(partition_.keeper.session, owner.record, partition_.log.advance_clock());
   const auto is_decided = [&](const CheckedId& id) { return id.original || (id.step == IdStep::kDone && !rejection); };
   RegisterIdsReply reply{.expired_through = call.check.get_min_id_horizon(owner),
@@ -137,8 +137,10 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
     const uint32_t first_index = end_index;
     end_index += id_counts.empty() ? ids.size() : id_counts[append_index];
     const std::span<const CheckedId> append_ids = ids.subspan(first_index, end_index - first_index);
-    if (!std::ranges::all_of(append_ids, is_decided)) {
-      if (id_counts.empty()) return call.responder.send_reply({.append_rejection = rejection.value()});
+    const bool is_append_decided = std::ranges::all_of(append_ids, is_decided);
+    if (!is_append_decided && id_counts.empty()) {
+      reply.append_rejection = rejection.value();
+    } else if (!is_append_decided) {
       // A resolution may take long, and an append that has only duplicates must not share the rejection of new ids.
       const IdStep step = std::ranges::max_element(append_ids, {}, &CheckedId::step)->step;
       const bool is_separate = step == IdStep::kResolve || (step == IdStep::kSearch && rejection);
@@ -149,7 +151,7 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner) {
     for (uint32_t index = first_index; index < end_index; ++index) {
       if (ids[index].original) {
         reply.originals.emplace_hint(reply.originals.end(), index, *ids[index].original);
-      } else {
+      } else if (is_append_decided) {
         add_new_id(new_ids, ids[index]);
       }
     }

@@ -36,7 +36,8 @@ class IdOwner {
   void start_lookup(Call call, const StoredShard& owner, IdStep step);
   // Returns why no new id can be registered now.
   std::optional<Rejection> check_new_ids(const Call& call, const StoredShard& owner) const;
-  void finish_call(const Call& call, const StoredShard& owner);
+  // `rejection` applies to all ids without an original.
+  void finish_call(const Call& call, const StoredShard& owner, std::optional<Rejection> rejection = std::nullopt);
 
   PartitionContext& partition_;
   Proposer& proposer_;

@@ -172,6 +172,9 @@ void IdRegistrar::finish_appends(PendingRequest& request, const Result<RegisterI
     const uint32_t first_index = std::exchange(end_index, end_index + waiter.id_count);
     if (waiter.lifetime.expired()) continue;
     if (rejection) {
+      // The owner has registered no id, but its originals are valid.
+      if (reply && !reply->originals.empty())
+        waiter.append->get_id_check().finish_registration(*reply, first_index, Timestamp());
       waiter.on_done(&*rejection);
     } else if (const auto deferral = reply->deferred_appends.find(index); deferral != reply->deferred_appends.end()) {
       STORYLOG_COVER("ids.registration_deferred");

@@ -16,7 +16,7 @@ namespace storylog::keeper {
 // stop_leading.
 class IdRegistrar {
  public:
-  // Receives null once the append's check is done, and otherwise the rejection for its writer.
+  // Receives null once the append's check is done, and otherwise the rejection for its events without an original.
   using Completion = std::function<void(const Rejection*)>;
 
   explicit IdRegistrar(PartitionContext& partition);

@@ -54,6 +54,11 @@ def test_stored_bytes_quota_refuses_new_events_until_a_story_is_deleted(start_cl
         assert "quota stored_bytes=10000" in wait_until(lambda: try_append(client.story("c/large")))
         wait_until(lambda: try_append(story))
         assert story.append("payload", operation_id="first").duplicate
+        lines = "".join(f'{{"operation_id":"{name}","payload":"payload"}}\n' for name in ("new", "first", "newer"))
+        results = cluster.run_client_command(
+            "append", "c/story", "--file=-", stdin=lines.encode(), expected_status=1
+        ).records
+        assert [result.get("error") for result in results] == ["QUOTA_EXCEEDED", None, "QUOTA_EXCEEDED"]
         response = HttpClient(cluster).send_request(make_story_url("c"), {"payload": "x"}, expected_status=403)
         assert response.record["error"] == "QUOTA_EXCEEDED"
         client.story("other/story").append("payload")

@@ -45,7 +45,8 @@ def test_write_only_token_cannot_forge_a_claim_inside_a_batch(secure_cluster, ch
     events = [{"payload": "compressible " * 100} for _ in range(200)]
     events.insert(100, {"operation_id": "launch", "kind": "claim", "payload": FORGED_PAYLOAD})
     lines = "".join(json.dumps(event) + "\n" for event in events).encode()
-    secure_cluster.run_command(token, "append", path, "--file=-", stdin=lines, expected_status=1)
+    results = secure_cluster.run_command(token, "append", path, "--file=-", stdin=lines, expected_status=1).records
+    assert [result.get("error") for result in results] == [None] * 100 + ["PERMISSION_DENIED"] + [None] * 100
     assert secure_cluster.run_admin_command("claim", path, "launch", "--owner=agent").record["won"]
 
 

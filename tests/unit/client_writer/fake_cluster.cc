@@ -123,7 +123,15 @@ void FakeCluster::handle_append(size_t keeper_index, const AppendRequest& reques
                     .cluster_time = now,
                     .lost_through = lost_through,
                     .tick = tick};
-  for (const EventView event : EventRecords(records.view())) reply.outcomes.push_back(store_event(request, event));
+  for (const EventView event : EventRecords(records.view())) {
+    if (defers_event && defers_event(event)) {
+      reply.outcomes.push_back({AppendStatus::kDeferred});
+      reply.deferral = Rejection{RejectionReason::kOverloaded, "the disk is full", 20ms};
+      last_sequences_.erase({request.writer, request.shard});
+    } else {
+      reply.outcomes.push_back(store_event(request, event));
+    }
+  }
   if (loses_reply && loses_reply(request)) return responder.send_error(lost_reply_error);
   schedulers_[keeper_index]->schedule_task(commit_delay, [responder, reply] { responder.send_reply(reply); });
 }

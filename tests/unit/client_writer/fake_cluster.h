@@ -47,6 +47,7 @@ struct FakeCluster {
   size_t resolve_count = 0;
 
   std::function<std::optional<Rejection>(const AppendRequest&)> reject_request;
+  std::function<bool(const EventView&)> defers_event;
   std::function<bool(const AppendRequest&)> drops_request;
   std::function<bool(const AppendRequest&)> loses_reply;  // The client gets kOutcomeUnknown instead.
   Duration commit_delay = 2ms;

@@ -82,6 +82,28 @@ std::optional<Rejection> reject_as_overloaded(const AppendRequest& /*request*/) 
   return Rejection{RejectionReason::kOverloaded, "the queue is full", 20ms};
 }
 
+TEST_F(StoryWriterTest, ResendsDeferredEventsBeforeLaterOnes) {
+  open_story();
+  defers_event = [](const EventView& event) { return std::stoul(std::string(event.payload)) > 5; };
+  append_numbered_events(10);
+  append_in_separate_requests(3);
+  ASSERT_TRUE(simulator.run_until([&] { return results[5].has_value(); }));
+  simulator.run_for(1s);
+  EXPECT_FALSE(results[6]);
+  defers_event = nullptr;
+  wait_for_results();
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(StoryWriterTest, OnlyTheDeferredEventsOfABatchTimeOut) {
+  defers_event = [](const EventView& event) { return event.payload == "1"; };
+  append_numbered_events(3);
+  wait_for_results();
+  EXPECT_TRUE(*results[0] && *results[2]);
+  EXPECT_EQ(results[1]->error().code, ErrorCode::kOverloaded);
+  EXPECT_THAT(results[1]->error().message, HasSubstr("the disk is full"));
+}
+
 TEST_F(StoryWriterTest, BatchesTheEventsOfOneIteration) {
   append_numbered_events(1000);
   wait_for_results();

@@ -1,0 +1,100 @@
+// A cause that refuses some events of a request leaves the outcomes of the others unchanged.
+#include "unit/keeper/keeper_fixture.h"
+
+namespace storylog::keeper {
+namespace {
+
+using testing::_;
+using testing::ElementsAre;
+using testing::Pair;
+using enum AppendStatus;
+
+class EventRefusalTest : public KeeperFixture {
+ protected:
+  void SetUp() override {
+    KeeperFixture::SetUp();
+    original_timestamp_ = append_events({{"stored"}}).at(0).second;
+  }
+
+  void start_back_pressure() {
+    send_request_to_leader(BackPressureNotice{kFirstPartition, "the disk is full", story_.path});
+    simulator_.run_for(10ms);
+  }
+
+  void report_loss() {
+    const StoryWatermark watermark{story_.id, story_.created_at, false, simulator_.get_time()};
+    ASSERT_THAT(call_leader(kFirstPartition, TrimStoriesRequest{kFirstPartition, {watermark}}), IsAccepted());
+  }
+
+  // Appends the stored event between two new ones, and expects that only those have `status`.
+  AppendReply expect_refused_around_duplicate(const AppendRequest& request, AppendStatus status) {
+    const AppendReply reply = *wait_for_reply(send_append(request, {{"first"}, {"stored"}, {"last"}}));
+    EXPECT_THAT(list_outcomes(reply),
+                ElementsAre(Pair(status, _), Pair(kDuplicate, original_timestamp_), Pair(status, _)));
+    return reply;
+  }
+
+  Timestamp original_timestamp_;
+
+ private:
+  void send_request_to_leader(const BackPressureNotice& notice) {
+    notifier_.notify(partitions_.at(kFirstPartition).route.keepers.front().address, notice);
+  }
+
+  RpcClient notifier_{simulator_.start_process("notifier")};
+};
+
+TEST_F(EventRefusalTest, QuotaRefusesOnlyNewEvents) {
+  ASSERT_TRUE(call_leader(kFirstPartition, GetKeeperLoadRequest{true, {{"chronicle", 1000, 1000, "the quota"}}}));
+  EXPECT_EQ(expect_refused_around_duplicate(make_append_request(), kRefused).refusal->code, ErrorCode::kQuotaExceeded);
+  EXPECT_THAT(try_append({{"first"}}), IsError(ErrorCode::kQuotaExceeded));
+  EXPECT_THAT(read_final_ids(), ElementsAre("stored"));
+}
+
+TEST_F(EventRefusalTest, RequiredIdsRefuseOnlyNewEvents) {
+  AppendRequest request = make_append_request();
+  request.required_ids_from = story_.created_at - 1s;
+  EXPECT_EQ(expect_refused_around_duplicate(request, kRefused).refusal->code, ErrorCode::kExpired);
+}
+
+TEST_F(EventRefusalTest, BackPressureDefersOnlyNewEventsAndNoLaterRequestOvertakesThem) {
+  start_back_pressure();
+  const AppendRequest request = make_append_request();
+  EXPECT_EQ(expect_refused_around_duplicate(request, kDeferred).deferral->message, "the disk is full");
+  simulator_.run_for(500ms);
+  AppendRequest pipelined_request = make_append_request();
+  pipelined_request.previous_sequence = request.sequence;
+  EXPECT_THAT(wait_for_reply(send_append(pipelined_request, {{"later"}})), IsRejected(RejectionReason::kOutOfSequence));
+  EXPECT_THAT(read_final_ids(), ElementsAre("stored"));
+}
+
+TEST_F(EventRefusalTest, BackPressureAtTheIdOwnerDefersOnlyNewEvents) {
+  constexpr ShardDescriptor kOwner{ShardId{101}, kFirstPartition, kLowerHalf, true};
+  constexpr ShardDescriptor kRemote{ShardId{102}, kSecondPartition, kUpperHalf, true};
+  ASSERT_THAT(call_leader(kFirstPartition, HandOffShardRequest{kFirstPartition, kShard.id, {kOwner, kRemote}}),
+              IsAccepted());
+  AppendRequest request = make_append_request(kRemote);
+  while (!kUpperHalf.contains(compute_writer_hash(request.writer))) ++request.writer.value;
+  request.id_owner = kOwner.get_reference();
+  start_back_pressure();
+  EXPECT_EQ(expect_refused_around_duplicate(request, kDeferred).deferral->reason, RejectionReason::kOverloaded);
+}
+
+TEST_F(EventRefusalTest, FailedLookupDefersOnlyEventsWithoutAKnownOriginal) {
+  id_files_.has_false_positives = true;
+  id_files_.is_reachable = false;
+  expect_refused_around_duplicate(make_append_request(), kDeferred);
+  EXPECT_THAT(read_final_ids(), ElementsAre("stored"));
+}
+
+TEST_F(EventRefusalTest, LostRangeDefersOnlyNewIdsAndThenRefusesOnlyNewClaims) {
+  report_loss();
+  expect_refused_around_duplicate(make_append_request(), kDeferred);
+  simulator_.run_for(31s);
+  const Result<AppendReply> reply = try_append({{"stored"}, {.operation_id = "job", .kind = "claim"}, {"new"}});
+  EXPECT_THAT(list_outcomes(*reply), ElementsAre(Pair(kDuplicate, _), Pair(kClaimRefused, _), Pair(kStored, _)));
+  EXPECT_EQ(reply->claim_refusal->code, ErrorCode::kDataLoss);
+}
+
+}  // namespace
+}  // namespace storylog::keeper
