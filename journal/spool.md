@@ -8,7 +8,7 @@ times, and a job that ended during the outage hung for 119 s without a word.
 | Question | Choice | Rejected |
 |---|---|---|
 | When to write | Every event, with one `pwrite` inside `append`. The loop sends from the file, so there is one path | Spilling only during an outage loses the buffer on SIGKILL. `mmap` (not built) saves the system call, but turns a full disk into SIGBUS |
-| When to sync | Once a second from 3 s into an outage, and when a flush gives up | A sync per event would cost more than the cluster's acknowledgement |
+| When to sync | Once a second while events stay unsent for that long, and when a flush gives up | A sync per event would cost more than the cluster's acknowledgement |
 | Ids | Generated in `append` from the wall clock, corrected by the last known cluster time. Mergers already index an id whose time is far from its event's | Generating them when sending needs a second write before each request |
 | Who is alive | Open file description locks, closed in forked children | With `flock` alone, a surviving data loader worker keeps its killed parent's lock. Process locks cannot tell two clients of a process apart |
 | A successor's order | It waits for the sender lock of each ended log | Sending concurrently is exactly-once too, but the writer order does not cover duplicates |

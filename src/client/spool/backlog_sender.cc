@@ -27,10 +27,20 @@ uint64_t BacklogSender::get_unsent_bytes() const {
 void BacklogSender::acquire_log() {
   SpoolLog& log = *logs_.front();
   const Result<SpoolLog::Acquisition> acquisition = log.try_acquire();
-  if (!acquisition) return finish_log(acquisition.error());
+  if (!acquisition) {
+    if (!is_retryable(acquisition.error().code)) return finish_log(acquisition.error());
+    step_timer_->start(kRetryDelay, [this] { acquire_log(); });
+    return observer_.handle_retry(acquisition.error());
+  }
   if (*acquisition == SpoolLog::Acquisition::kRemoved) return finish_log({});
-  if (*acquisition == SpoolLog::Acquisition::kAcquired)
+  if (*acquisition == SpoolLog::Acquisition::kAcquired) {
+    if (const Result<void> intact = log.check_header(); !intact) {
+      observer_.handle_skipped_data(
+          make_error(ErrorCode::kDataLoss, "{}; the events that are found are sent, and it is then kept as *.damaged",
+                     intact.error().message));
+    }
     return is_forced_ || !log.get_story_id() || log.get_unsent_bytes() == 0 ? send_log() : resolve_story();
+  }
   step_timer_->start(kRetryDelay, [this] { acquire_log(); });
   if (*acquisition == SpoolLog::Acquisition::kAdvancing) return observer_.handle_progress();
   observer_.handle_retry(make_error(ErrorCode::kUnavailable, "another sender has locked {}", log.get_header_path()));
@@ -44,19 +54,27 @@ void BacklogSender::resolve_story() {
 void BacklogSender::check_story(const Result<StoryLayout>& layout) {
   const SpoolLog& log = *logs_.front();
   if (layout && layout->story.id == log.get_story_id()) return send_log();
-  if (layout || layout.error().code == ErrorCode::kNotFound || layout.error().code == ErrorCode::kExpired) {
-    return finish_log(make_error(ErrorCode::kNotFound,
-                                 "the story {:?} of {} was deleted or belongs to another cluster; 'storylog spool "
-                                 "flush --force' sends its events to this cluster's story with that path",
-                                 log.get_story_path(), log.get_header_path()));
-  }
+  if (layout || layout.error().code == ErrorCode::kNotFound || layout.error().code == ErrorCode::kExpired)
+    return skip_log_of_other_story();
   step_timer_->start(kRetryDelay, [this] { resolve_story(); });
   observer_.handle_retry(layout.error());
 }
 
+void BacklogSender::skip_log_of_other_story() {
+  const SpoolLog& log = *logs_.front();
+  finish_log(make_error(ErrorCode::kNotFound,
+                        "the story {:?} of {} was deleted or belongs to another cluster; 'storylog spool "
+                        "flush --force' sends its events to this cluster's story with that path",
+                        log.get_story_path(), log.get_header_path()));
+}
+
 void BacklogSender::send_log() {
-  if (logs_.front()->try_remove_files()) return finish_log({});
-  sender_ = std::make_unique<LogSender>(session_, *logs_.front(), static_cast<SpoolObserver&>(*this));
+  SpoolLog& log = *logs_.front();
+  if (log.try_remove_files()) return finish_log(log.check_refusals());
+  Task on_story_change;
+  if (!is_forced_ && log.get_story_id())
+    on_story_change = [this] { step_timer_->start(0ms, [this] { skip_log_of_other_story(); }); };
+  sender_ = std::make_unique<LogSender>(session_, log, static_cast<SpoolObserver&>(*this), std::move(on_story_change));
   sender_->send_events();
 }
 
@@ -74,7 +92,8 @@ void BacklogSender::handle_result(const SpoolLog& log, const SpooledEvent& event
 }
 
 void BacklogSender::handle_progress() {
-  if (logs_.front()->try_remove_files()) step_timer_->start(0ms, [this] { finish_log({}); });
+  if (logs_.front()->try_remove_files())
+    step_timer_->start(0ms, [this] { finish_log(logs_.front()->check_refusals()); });
   observer_.handle_progress();
 }
 

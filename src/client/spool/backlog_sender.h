@@ -23,6 +23,7 @@ class BacklogSender final : SpoolObserver {
   void acquire_log();
   void resolve_story();
   void check_story(const Result<StoryLayout>& layout);
+  void skip_log_of_other_story();
   void send_log();
   void finish_log(const Result<void>& result);
 

@@ -17,10 +17,11 @@ bool needs_resend(ErrorCode code) {
 
 }  // namespace
 
-LogSender::LogSender(Session& session, SpoolLog& log, SpoolObserver& observer)
+LogSender::LogSender(Session& session, SpoolLog& log, SpoolObserver& observer, Task on_story_change)
     : session_(session),
       log_(log),
       observer_(observer),
+      on_story_change_(std::move(on_story_change)),
       read_offset_(log.get_sent_offset()),
       deadline_group_(kAttemptTimeout),
       retry_timer_(session.get_runtime().create_timer()) {}
@@ -52,8 +53,10 @@ void LogSender::flush_events() {
 
 void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
   if (!writer_) {
-    writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(),
-                                            StoryWriterOptions{.waits_for_tick = true, .should_stop = needs_resend});
+    const StoryWriterOptions options{.waits_for_tick = true,
+                                     .should_stop = needs_resend,
+                                     .accept_story = [this](StoryId story) { return accept_story(story); }};
+    writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(), options);
   }
   PendingChunk& pending = chunks_.emplace_back(PendingChunk{std::move(chunk)});
   pending.results.resize(pending.chunk.events.size());
@@ -70,6 +73,16 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
   }
 }
 
+bool LogSender::accept_story(StoryId story) {
+  if (on_story_change_ && story != log_.get_story_id()) {
+    has_story_changed_ = true;
+    on_story_change_();
+    return false;
+  }
+  log_.save_story_id(story);
+  return true;
+}
+
 void LogSender::schedule_report() {
   if (std::exchange(is_report_scheduled_, true)) return;
   session_.get_runtime().post_task(scope_.bind([this] { report_results(); }));
@@ -77,6 +90,7 @@ void LogSender::schedule_report() {
 
 void LogSender::report_results() {
   is_report_scheduled_ = false;
+  if (has_story_changed_) return;
   const uint64_t previous_offset = log_.get_sent_offset();
   while (!chunks_.empty()) {
     PendingChunk& pending = chunks_.front();
@@ -96,7 +110,7 @@ void LogSender::report_results() {
 Result<void> LogSender::report_chunk_results(PendingChunk& pending) {
   const std::vector<SpooledEvent>& events = pending.chunk.events;
   Result<void> outcome;
-  std::string refusal_lines;
+  Refusals refusals;
   size_t end_index = pending.reported_count;
   for (; end_index < events.size() && pending.results[end_index]; ++end_index) {
     const AppendResult& result = pending.results[end_index].value();
@@ -104,11 +118,11 @@ Result<void> LogSender::report_chunk_results(PendingChunk& pending) {
       outcome = stop_cause_.value();
       break;
     }
-    if (!result) append_refusal_line(refusal_lines, log_.get_story_path(), events[end_index].view, result.error());
+    if (!result) refusals.add_event(log_.get_story_path(), events[end_index], result.error());
   }
   if (end_index > pending.reported_count) has_result_ = true;
-  if (!refusal_lines.empty()) {
-    if (auto saved = log_.save_refusals(refusal_lines); !saved) return saved;
+  if (!refusals.frames.empty()) {
+    if (auto saved = log_.save_refusals(refusals); !saved) return saved;
   }
   if (end_index == events.size()) {
     log_.save_sent_offset(pending.chunk.end_offset);

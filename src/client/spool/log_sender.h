@@ -29,7 +29,9 @@ class SpoolObserver {
 // Sends the events of one log in order, retrying without limit, and records its progress in the log.
 class LogSender {
  public:
-  LogSender(Session& session, SpoolLog& log, SpoolObserver& observer);
+  // With `on_story_change`, it sends only to the story whose id the log has. If the path resolves to another story, it
+  // stops and calls that task, which must not destroy it.
+  LogSender(Session& session, SpoolLog& log, SpoolObserver& observer, Task on_story_change = {});
 
   // Starts to send the events that the log has gained.
   void send_events();
@@ -44,6 +46,7 @@ class LogSender {
   };
 
   void send_chunk(SpoolChunk chunk, MonotonicTime deadline);
+  bool accept_story(StoryId story);
   void schedule_report();
   void report_results();
   Result<void> report_chunk_results(PendingChunk& pending);
@@ -52,6 +55,7 @@ class LogSender {
   Session& session_;
   SpoolLog& log_;
   SpoolObserver& observer_;
+  const Task on_story_change_;
   std::unique_ptr<StoryWriter> writer_;
   std::optional<Error> stop_cause_;  // The error after which `writer_` cancelled its other appends.
   std::deque<PendingChunk> chunks_;
@@ -59,6 +63,7 @@ class LogSender {
   DeadlineGroup deadline_group_;
   const std::unique_ptr<Timer> retry_timer_;
   bool has_result_ = false;  // `writer_` has obtained a final result.
+  bool has_story_changed_ = false;
   bool is_report_scheduled_ = false;
   CallbackScope scope_;
 };

@@ -1,5 +1,9 @@
 #include "client/spool/spool_format.h"
 
+#include <algorithm>
+#include <array>
+#include <functional>
+
 #include "core/format.h"
 #include "core/hash.h"
 #include "core/names.h"
@@ -10,14 +14,30 @@ namespace storylog::client {
 namespace {
 
 constexpr std::string_view kHeaderMagic = "SLSPOOL";
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
+constexpr std::array<uint8_t, 2> kReadableVersions = {1, kFormatVersion};
 constexpr size_t kHeaderChecksumOffset = 8;
 constexpr size_t kStoryIdOffset = 16;
 constexpr size_t kSentOffsetOffset = 24;
-constexpr size_t kStoryPathOffset = 32;
+constexpr size_t kSyncedOffsetOffset = 32;
 
 constexpr std::string_view kFrameMagic = "\xf5SEV";
 constexpr size_t kFrameHeaderBytes = 8;
+
+size_t get_story_path_offset(uint8_t version) { return kSyncedOffsetOffset + (version == 1 ? 0 : sizeof(uint64_t)); }
+
+// The seed distinguishes a damaged version byte from a newer version.
+uint64_t compute_header_checksum(std::string_view body, uint8_t version) { return compute_hash64(body, version - 1); }
+
+bool has_valid_checksum(std::string_view header_bytes, uint8_t version) {
+  return header_bytes.size() >= get_story_path_offset(version) &&
+         load_value<uint64_t>(&header_bytes[kHeaderChecksumOffset]) ==
+             compute_header_checksum(header_bytes.substr(kStoryIdOffset), version);
+}
+
+bool is_story_record(const EventView& record) {
+  return record.operation_id.empty() && record.payload.size() >= sizeof(uint64_t);
+}
 
 // With `offset` as the seed, a frame inside a payload is never valid.
 uint32_t compute_frame_checksum(std::string_view record, uint64_t offset) {
@@ -32,30 +52,58 @@ std::optional<EventView> decode_frame(std::string_view bytes, uint64_t offset) {
   if (!bytes.starts_with(kFrameMagic) || !starts_with_whole_frame(bytes)) return std::nullopt;
   const EventView event = decode_event_record(&bytes[kFrameHeaderBytes]);
   const auto checksum = load_value<uint32_t>(&bytes[kFrameMagic.size()]);
-  if (checksum != compute_frame_checksum(get_encoded_record(event), offset) || !validate_event(event))
-    return std::nullopt;
-  return event;
+  if (checksum != compute_frame_checksum(get_encoded_record(event), offset)) return std::nullopt;
+  return is_story_record(event) || validate_event(event) ? std::optional(event) : std::nullopt;
 }
 
 }  // namespace
 
 std::string encode_spool_header(const SpoolHeader& header) {
+  const uint8_t version = header.synced_offset ? kFormatVersion : 1;
   const std::string body =
-      fmt::format("{}{}{}", view_bytes(header.story.value), view_bytes(header.sent_offset), header.story_path);
-  return fmt::format("{}{}{}{}", kHeaderMagic, view_bytes(kFormatVersion), view_bytes(compute_hash64(body)), body);
+      fmt::format("{}{}{}{}", view_bytes(header.story.value), view_bytes(header.sent_offset),
+                  header.synced_offset ? view_bytes(*header.synced_offset) : "", header.story_path);
+  return fmt::format("{}{}{}{}", kHeaderMagic, view_bytes(version), view_bytes(compute_header_checksum(body, version)),
+                     body);
 }
 
 Result<SpoolHeader> decode_spool_header(std::string_view bytes) {
-  if (bytes.size() < kStoryPathOffset || !bytes.starts_with(kHeaderMagic))
+  if (bytes.size() < kStoryIdOffset || !bytes.starts_with(kHeaderMagic))
     return Error{ErrorCode::kDataLoss, "the spool header is truncated or damaged"};
-  if (const auto version = load_value<uint8_t>(&bytes[kHeaderMagic.size()]); version != kFormatVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "the spool has format version {}, but this release reads version {}",
-                      version, kFormatVersion);
+  const auto version = load_value<uint8_t>(&bytes[kHeaderMagic.size()]);
+  const auto is_valid_as = std::bind_front(has_valid_checksum, bytes);
+  if (version > kFormatVersion && std::ranges::none_of(kReadableVersions, is_valid_as)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the spool has format version {}, but this release reads versions up to {}", version,
+                      kFormatVersion);
   }
-  if (load_value<uint64_t>(&bytes[kHeaderChecksumOffset]) != compute_hash64(bytes.substr(kStoryIdOffset)))
-    return Error{ErrorCode::kDataLoss, "the spool header has a wrong checksum"};
-  return SpoolHeader{std::string(bytes.substr(kStoryPathOffset)), StoryId{load_value<uint64_t>(&bytes[kStoryIdOffset])},
+  if (!is_valid_as(version)) return Error{ErrorCode::kDataLoss, "the spool header has a wrong checksum"};
+  SpoolHeader header{std::string(bytes.substr(get_story_path_offset(version))),
+                     StoryId{load_value<uint64_t>(&bytes[kStoryIdOffset])},
                      load_value<uint64_t>(&bytes[kSentOffsetOffset])};
+  if (version > 1) header.synced_offset = load_value<uint64_t>(&bytes[kSyncedOffsetOffset]);
+  return header;
+}
+
+std::optional<SpoolHeader> repair_spool_header(std::string bytes) {
+  for (char& byte : bytes) {
+    for (const char original_byte = byte++; byte != original_byte; ++byte) {
+      if (std::ranges::none_of(kReadableVersions, std::bind_front(has_valid_checksum, std::string_view(bytes))))
+        continue;
+      if (Result<SpoolHeader> header = decode_spool_header(bytes)) return std::move(*header);
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<SpoolStory> salvage_header_stories(std::string_view bytes) {
+  std::vector<SpoolStory> stories;
+  for (const uint8_t version : kReadableVersions) {
+    if (bytes.size() <= get_story_path_offset(version)) continue;
+    stories.push_back({std::string(bytes.substr(get_story_path_offset(version))),
+                       StoryId{load_value<uint64_t>(&bytes[kStoryIdOffset])}});
+  }
+  return stories;
 }
 
 void encode_spool_frame(const EventView& event, uint64_t offset, std::string& frame) {
@@ -65,13 +113,25 @@ void encode_spool_frame(const EventView& event, uint64_t offset, std::string& fr
   view_bytes(checksum).copy(&frame[kFrameMagic.size()], sizeof checksum);
 }
 
+void encode_story_frame(const SpoolStory& story, uint64_t offset, std::string& frame) {
+  const std::string payload = fmt::format("{}{}", view_bytes(story.id.value), story.path);
+  encode_spool_frame({.timestamp = kUnstamped, .payload = payload}, offset, frame);
+}
+
+size_t get_spool_frame_size(const EventView& event) { return kFrameHeaderBytes + event.get_record_size(); }
+
 SpoolChunk decode_spool_frames(SharedBytes bytes, uint64_t start_offset) {
   SpoolChunk chunk{.bytes = std::move(bytes)};
   chunk.end_offset = start_offset + chunk.bytes.size();
   for (std::string_view rest = chunk.bytes.view(); !rest.empty();) {
     if (const std::optional<EventView> event = decode_frame(rest, chunk.end_offset - rest.size())) {
-      rest.remove_prefix(kFrameHeaderBytes + event->get_record_size());
-      chunk.events.push_back({*event, chunk.end_offset - rest.size()});
+      rest.remove_prefix(get_spool_frame_size(*event));
+      if (is_story_record(*event)) {
+        chunk.story = {std::string(event->payload.substr(sizeof(uint64_t))),
+                       StoryId{load_value<uint64_t>(event->payload.data())}};
+      } else {
+        chunk.events.push_back({*event, chunk.end_offset - rest.size()});
+      }
       chunk.damaged_bytes += std::exchange(chunk.torn_bytes, 0);
       continue;
     }

@@ -1,23 +1,42 @@
 // Encodes and decodes the files of a spool, as docs/internals/formats/spool.md specifies them. Performs no I/O.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "core/event_record.h"
 #include "core/identifiers.h"
+#include "core/units.h"
 
 namespace storylog::client {
 
+// A segment ends with the frame that reaches this size.
+constexpr uint64_t kSpoolSegmentBytes = 2 * kMiB;
+constexpr uint64_t kMaxSpoolSegmentBytes = 2 * kSpoolSegmentBytes;
+
 struct SpoolHeader {
   std::string story_path;
-  StoryId story;             // Zero until the story has acknowledged an event of the writer.
+  StoryId story;             // Zero until a sender has resolved the story.
   uint64_t sent_offset = 0;  // Every event below it is stored, or is in the file of refused events.
+  // Every unsent byte below it is on the disk. It is absent exactly in the headers of format version 1.
+  std::optional<uint64_t> synced_offset;
 };
 
 std::string encode_spool_header(const SpoolHeader& header);
+// Fails with kDataLoss for damage, and with kInvalidArgument for the header of a newer release.
 Result<SpoolHeader> decode_spool_header(std::string_view bytes);
+
+struct SpoolStory {
+  std::string path;
+  StoryId id;
+};
+
+// Returns the header from which `bytes` differ in one byte, if there is one.
+std::optional<SpoolHeader> repair_spool_header(std::string bytes);
+// Returns the story that a damaged header names in the layout of each format version. Any field may be wrong.
+std::vector<SpoolStory> salvage_header_stories(std::string_view bytes);
 
 struct SpooledEvent {
   EventView view;
@@ -29,12 +48,15 @@ struct SpoolChunk {
   SharedBytes bytes;  // Owns the events.
   std::vector<SpooledEvent> events;
   uint64_t end_offset = 0;
-  size_t damaged_bytes = 0;  // They belong to no valid frame, and exclude `torn_bytes`.
-  size_t torn_bytes = 0;     // Of a last frame that lacks its end.
+  size_t damaged_bytes = 0;         // They belong to no valid frame, and exclude `torn_bytes`.
+  size_t torn_bytes = 0;            // Of a last frame that lacks its end.
+  std::optional<SpoolStory> story;  // Of the story frame, with which a segment starts.
 };
 
 // Replaces the content of `frame`. `offset` is the frame's position in its log.
 void encode_spool_frame(const EventView& event, uint64_t offset, std::string& frame);
+void encode_story_frame(const SpoolStory& story, uint64_t offset, std::string& frame);
+size_t get_spool_frame_size(const EventView& event);
 // Safe on any input. Decoding resumes at the first valid frame after damage.
 SpoolChunk decode_spool_frames(SharedBytes bytes, uint64_t start_offset);
 

@@ -1,5 +1,7 @@
 #include "client/spool/spool_io.h"
 
+#include <fcntl.h>
+
 #include <filesystem>
 
 #include "core/units.h"
@@ -26,11 +28,35 @@ bool read_bytes(int descriptor, std::string& bytes, uint64_t offset) {
   return true;
 }
 
+bool is_damage_errno(int error_number) {
+  return error_number == EIO || error_number == EBADMSG || error_number == EUCLEAN;
+}
+
+void read_intact_pages(int descriptor, std::string& bytes, uint64_t offset) {
+  constexpr size_t kPageBytes = 4 * kKiB;
+  for (size_t index = 0; index < bytes.size();) {
+    const size_t size_bytes = std::min(kPageBytes - (offset + index) % kPageBytes, bytes.size() - index);
+    std::string page(size_bytes, '\0');
+    if (read_bytes(descriptor, page, offset + index)) page.copy(&bytes[index], page.size());
+    index += size_bytes;
+  }
+}
+
+Result<std::string> read_file_start(const std::string& path, size_t max_bytes) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  std::string bytes(max_bytes, '\0');
+  if (!file || !read_bytes(file.get(), bytes, 0)) return make_errno_error("read", path);
+  return bytes;
+}
+
 Result<SpoolHeader> read_spool_header(int descriptor, const std::string& path) {
   // A read may overlap a sender's write, so only bytes that were read twice count as damaged.
   for (std::string previous_bytes;;) {
     std::string bytes(kKiB, '\0');
-    if (!read_bytes(descriptor, bytes, 0)) return make_errno_error("read", path);
+    if (!read_bytes(descriptor, bytes, 0)) {
+      if (!is_damage_errno(errno)) return make_errno_error("read", path);
+      return Error{ErrorCode::kDataLoss, make_errno_error("read", path).message};
+    }
     Result<SpoolHeader> header = decode_spool_header(bytes);
     if (header) return header;
     if (std::exchange(previous_bytes, bytes) == bytes) return add_error_context(header.error(), path);

@@ -1,5 +1,6 @@
 #include "client/spool/spool_listing.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <charconv>
@@ -7,12 +8,15 @@
 #include <set>
 
 #include "client/spool/spool_io.h"
+#include "core/units.h"
 
 namespace storylog::client {
 namespace {
 
 constexpr size_t kNumberDigitCount = 16;
 constexpr size_t kLogNameBytes = 42;
+// Exceeds the size of any header and of any story frame.
+constexpr size_t kMaxStoryRecordBytes = kKiB;
 
 Result<std::set<std::string>> list_file_names(const std::string& directory, std::string_view prefix) {
   std::set<std::string> names;
@@ -33,11 +37,19 @@ uint64_t parse_name_number(std::string_view name, size_t offset) {
   return number;
 }
 
-// Returns null if the log's writer is running.
-Result<std::shared_ptr<SpoolLog>> open_ended_log(const std::string& directory, const std::string& name) {
-  const std::string path = fmt::format("{}/{}{}", directory, name, kSpoolHeaderSuffix);
-  const Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);
-  if (!file) return file.error();
+// Returns what follows the offset in the name of a segment or a marker.
+std::string_view get_suffix_after_offset(std::string_view name) {
+  return name.substr(std::min(name.size(), kLogNameBytes + 1 + kNumberDigitCount));
+}
+
+std::string get_header_path(const std::string& directory, std::string_view name) {
+  return fmt::format("{}/{}{}", directory, name.substr(0, kLogNameBytes), kSpoolHeaderSuffix);
+}
+
+// Opens a file of a log. Returns null if the log's writer is running.
+Result<std::unique_ptr<LockFile>> open_ended_file(const std::string& path) {
+  Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);
+  if (!file) return file;
   // Otherwise any user of a shared directory could append with this process's token.
   struct stat status {};
   if (::fstat((*file)->get_descriptor(), &status) != 0) return make_errno_error("examine", path);
@@ -45,54 +57,152 @@ Result<std::shared_ptr<SpoolLog>> open_ended_log(const std::string& directory, c
     return make_error(ErrorCode::kPermissionDenied, "only its owner, user {}, can send {}", status.st_uid, path);
   const Result<bool> is_running = (*file)->is_locked_elsewhere(SpoolLock::kWriter);
   if (!is_running) return is_running.error();
-  if (*is_running) return nullptr;
-  Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
-  if (!header) return header.error();
-  return std::make_shared<SpoolLog>(directory, name, std::move(*header));
+  if (*is_running) file->reset();
+  return file;
 }
+
+class SpoolLister {
+ public:
+  SpoolLister(std::string directory, std::string_view story_path)
+      : directory_(std::move(directory)),
+        story_path_(story_path),
+        name_prefix_(story_path.empty() ? "" : get_spool_name_prefix(story_path)) {}
+
+  Result<SpoolListing> list_logs() {
+    Result<std::set<std::string>> names = list_file_names(directory_, name_prefix_);
+    if (!names) return names.error();
+    for (const std::string& name : find_log_names(*names)) add_log(name);
+
+    // A writer may have added a segment between the first listing and its end.
+    if (!logs_.empty()) names = list_file_names(directory_, name_prefix_);
+    if (!names) return names.error();
+    for (const std::string& name : *names) {
+      const auto log = logs_.find(name.substr(0, kLogNameBytes));
+      if (log == logs_.end()) continue;
+      if (auto added = add_file(log->second.files, name); !added) return added.error();
+    }
+    for (auto& [name, log] : logs_) {
+      if (auto usable = log.has_intact_header ? Result<void>() : reconstruct_header(log.files); !usable) {
+        listing_.errors.push_back(usable.error());
+      } else {
+        listing_.ended_logs.push_back(std::make_shared<SpoolLog>(directory_, log.files));
+      }
+    }
+    return std::move(listing_);
+  }
+
+ private:
+  struct EndedLog {
+    EndedLogFiles files;
+    bool has_intact_header = false;
+  };
+
+  std::set<std::string> find_log_names(const std::set<std::string>& file_names) {
+    std::set<std::string> log_names;
+    std::map<std::string, std::string> last_orphans;  // The last segment of each log without a header file.
+    for (const std::string& name : file_names) {
+      const std::string log_name = name.substr(0, kLogNameBytes);
+      const std::string_view suffix = get_suffix_after_offset(name);
+      if (name.substr(kLogNameBytes) == kSpoolHeaderSuffix) log_names.insert(log_name);
+      // A header is created before the other files, and removed after all but the marker.
+      if (file_names.contains(log_name + std::string(kSpoolHeaderSuffix)) ||
+          ::access(get_header_path(directory_, name).c_str(), F_OK) == 0) {
+        continue;
+      }
+      if (suffix == kSpoolSegmentSuffix || suffix == kSpoolRetainedSuffix) last_orphans[log_name] = name;
+      if (suffix == kSpoolMarkerSuffix) ::unlink(fmt::format("{}/{}", directory_, name).c_str());
+    }
+    for (const auto& [log_name, segment_name] : last_orphans) {
+      if (!check_ended(open_ended_file(fmt::format("{}/{}", directory_, segment_name)))) continue;
+      if (check_ended(LockFile::open_file(get_header_path(directory_, log_name), O_CREAT))) log_names.insert(log_name);
+    }
+    return log_names;
+  }
+
+  // Returns whether `file` is open. Otherwise it records the error or the running writer.
+  bool check_ended(const Result<std::unique_ptr<LockFile>>& file) {
+    if (!file && file.error().code != ErrorCode::kNotFound) listing_.errors.push_back(file.error());
+    if (file && !*file) ++listing_.running_writer_count;
+    return file && *file;
+  }
+
+  void add_log(const std::string& name) {
+    listing_.highest_sequence = std::max(listing_.highest_sequence, parse_name_number(name, kNumberDigitCount + 1));
+    const std::string path = get_header_path(directory_, name);
+    const Result<std::unique_ptr<LockFile>> file = open_ended_file(path);
+    if (!check_ended(file)) return;
+    const Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
+    if (!header && header.error().code != ErrorCode::kDataLoss) return listing_.errors.push_back(header.error());
+    logs_[name] = {{.name = name, .header = header ? *header : SpoolHeader()}, header.has_value()};
+  }
+
+  Result<void> add_file(EndedLogFiles& files, const std::string& name) {
+    const std::string_view suffix = get_suffix_after_offset(name);
+    if (suffix != kSpoolSegmentSuffix && suffix != kSpoolRetainedSuffix && suffix != kSpoolMarkerSuffix) return {};
+    const std::string path = fmt::format("{}/{}", directory_, name);
+    struct stat status {};
+    if (::lstat(path.c_str(), &status) != 0)
+      return errno == ENOENT ? Result<void>() : make_errno_error("examine", path);
+    if (status.st_uid != ::geteuid()) {
+      listing_.errors.push_back(make_error(ErrorCode::kDataLoss, "{} has no header file of the same owner", path));
+      return {};
+    }
+    const uint64_t offset = parse_name_number(name, kLogNameBytes + 1);
+    if (suffix == kSpoolMarkerSuffix) {
+      files.marker_offset = offset;
+    } else {
+      files.segment_sizes[offset] = status.st_size;
+    }
+    if (suffix != kSpoolSegmentSuffix)
+      files.header.sent_offset = std::max<uint64_t>(files.header.sent_offset, offset + status.st_size);
+    return {};
+  }
+
+  Result<void> reconstruct_header(EndedLogFiles& files) const {
+    const std::string header_path = get_header_path(directory_, files.name);
+    const Result<std::string> header_bytes = read_file_start(header_path, kMaxStoryRecordBytes);
+    if (std::optional<SpoolHeader> header = repair_spool_header(header_bytes ? *header_bytes : "")) {
+      header->sent_offset = std::max(header->sent_offset, files.header.sent_offset);
+      files.header = std::move(*header);
+      return {};
+    }
+    std::vector<SpoolStory> stories = salvage_header_stories(header_bytes ? *header_bytes : "");
+    if (!story_path_.empty()) stories.push_back({.path = story_path_});
+    bool has_events = false;
+    for (const auto& [offset, size_bytes] : files.segment_sizes) {
+      has_events |= size_bytes > 0;
+      Result<std::string> bytes = read_file_start(
+          fmt::format("{}/{}.{:016x}{}", directory_, files.name, offset, kSpoolSegmentSuffix), kMaxStoryRecordBytes);
+      if (!bytes) continue;
+      if (auto story = decode_spool_frames(SharedBytes(std::move(*bytes)), offset).story) stories.push_back(*story);
+    }
+    for (const SpoolStory& story : stories) {
+      if (!files.name.starts_with(get_spool_name_prefix(story.path))) continue;
+      files.header.story_path = story.path;
+      // A wrong id only makes the events wait for `spool flush --force`.
+      if (story.id) files.header.story = story.id;
+    }
+    // The log is sent from its first segment. Operation ids keep the cluster from storing an event twice.
+    if (!files.segment_sizes.empty())
+      files.header.sent_offset = std::max(files.header.sent_offset, files.segment_sizes.begin()->first);
+    if (!has_events || !files.header.story_path.empty()) return {};
+    return make_error(ErrorCode::kDataLoss,
+                      "{} is damaged, and no other file names its story; that story's next writer in the directory "
+                      "sends its events",
+                      header_path);
+  }
+
+  const std::string directory_;
+  const std::string story_path_;
+  const std::string name_prefix_;
+  SpoolListing listing_;
+  std::map<std::string, EndedLog> logs_;  // By name.
+};
 
 }  // namespace
 
-Result<SpoolListing> list_spool(const std::string& directory, std::string_view name_prefix) {
-  Result<std::set<std::string>> names = list_file_names(directory, name_prefix);
-  if (!names) return names.error();
-  SpoolListing listing;
-  std::map<std::string, SpoolLog*> logs_by_name;
-  for (const std::string& name : *names) {
-    if (name.substr(kLogNameBytes) != kSpoolHeaderSuffix) continue;
-    listing.highest_sequence = std::max(listing.highest_sequence, parse_name_number(name, kNumberDigitCount + 1));
-    const std::string log_name = name.substr(0, kLogNameBytes);
-    const Result<std::shared_ptr<SpoolLog>> log = open_ended_log(directory, log_name);
-    if (!log) {
-      if (log.error().code != ErrorCode::kNotFound) listing.errors.push_back(log.error());
-    } else if (*log) {
-      logs_by_name[log_name] = listing.ended_logs.emplace_back(*log).get();
-    } else {
-      ++listing.running_writer_count;
-    }
-  }
-
-  // A writer may have added a segment between the first listing and its end.
-  if (!logs_by_name.empty()) names = list_file_names(directory, name_prefix);
-  if (!names) return names.error();
-  for (const std::string& name : *names) {
-    if (!name.ends_with(kSpoolSegmentSuffix)) continue;
-    const std::string log_name = name.substr(0, kLogNameBytes);
-    const auto log = logs_by_name.find(log_name);
-    // A header is created before its segments and removed after them.
-    const std::string header_path = fmt::format("{}/{}{}", directory, log_name, kSpoolHeaderSuffix);
-    if (log == logs_by_name.end() && ::access(header_path.c_str(), F_OK) == 0) continue;
-    const std::string path = fmt::format("{}/{}", directory, name);
-    struct stat status {};
-    if (::lstat(path.c_str(), &status) != 0) {
-      if (errno != ENOENT) return make_errno_error("examine", path);
-    } else if (log == logs_by_name.end() || status.st_uid != ::geteuid()) {
-      listing.errors.push_back(make_error(ErrorCode::kDataLoss, "{} has no header file of the same owner", path));
-    } else {
-      log->second->add_segment(parse_name_number(name, kLogNameBytes + 1), status.st_size);
-    }
-  }
-  return listing;
+Result<SpoolListing> list_spool(const std::string& directory, std::string_view story_path) {
+  return SpoolLister(directory, story_path).list_logs();
 }
 
 }  // namespace storylog::client

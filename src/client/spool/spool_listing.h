@@ -15,7 +15,8 @@ struct SpoolListing {
   std::vector<Error> errors;  // One for each log that cannot be read. Its files stay.
 };
 
-// Finds the logs in `directory` whose names start with `name_prefix`, and ignores all other files.
-Result<SpoolListing> list_spool(const std::string& directory, std::string_view name_prefix);
+// Finds the logs of `story_path` in `directory`, or all logs if it is empty, and ignores all other files. Segments
+// without a header file get an empty one, which their sender locks.
+Result<SpoolListing> list_spool(const std::string& directory, std::string_view story_path);
 
 }  // namespace storylog::client

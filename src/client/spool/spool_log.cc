@@ -4,18 +4,41 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <random>
 
 #include "client/spool/spool_io.h"
 #include "core/hash.h"
 #include "core/logging.h"
-#include "core/units.h"
 
 namespace storylog::client {
 namespace {
 
-constexpr uint64_t kSegmentBytes = 2 * kMiB;
+// A network file system may recover from an I/O error. After this many, the unreadable pages count as damaged.
+constexpr int kMaxReadFailureCount = 8;
+constexpr std::string_view kDamagedSuffix = ".damaged";
+
+std::string make_refusal_path(const std::string& directory, std::string_view story_path) {
+  return fmt::format("{}/{}.refused.jsonl", directory, get_spool_name_prefix(story_path));
+}
+
+void remove_file(const std::string& path, bool is_damaged) {
+  // If both names are links to one file, rename succeeds and leaves both.
+  if (!is_damaged || ::rename(path.c_str(), fmt::format("{}{}", path, kDamagedSuffix).c_str()) == 0)
+    ::unlink(path.c_str());
+}
+
+Result<void> sync_path(const std::string& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || ::fsync(file.get()) != 0) return make_errno_error("sync", path);
+  return {};
+}
+
+// Fails if the file has lost its name, since no sender would find it.
+Result<void> sync_open_file(const LockFile& file, const std::string& path) {
+  if (::fdatasync(file.get_descriptor()) != 0 || ::access(path.c_str(), F_OK) != 0)
+    return make_errno_error("sync", path);
+  return {};
+}
 
 }  // namespace
 
@@ -24,19 +47,33 @@ std::string get_spool_name_prefix(std::string_view story_path) {
 }
 
 SpoolLog::SpoolLog(std::string directory, std::string story_path, uint64_t previous_sequence)
-    : directory_(std::move(directory)), header_{std::move(story_path)}, sequence_(previous_sequence) {}
-
-SpoolLog::SpoolLog(std::string directory, const std::string& name, SpoolHeader header)
     : directory_(std::move(directory)),
-      header_(std::move(header)),
-      base_path_(directory_ + "/" + name),
-      sent_offset_(header_.sent_offset),
-      end_offset_(header_.sent_offset) {}
+      has_ended_(false),
+      header_{.story_path = std::move(story_path), .synced_offset = 0},
+      refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
+      sequence_(previous_sequence) {}
 
-void SpoolLog::add_segment(uint64_t start_offset, uint64_t size_bytes) {
-  const std::lock_guard lock(mutex_);
-  segments_[start_offset] = start_offset + size_bytes;
-  end_offset_ = std::max(end_offset_.load(), start_offset + size_bytes);
+SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
+    : directory_(std::move(directory)),
+      has_ended_(true),
+      header_(files.header),
+      refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
+      base_path_(directory_ + "/" + files.name),
+      marker_offset_(files.marker_offset),
+      sent_offset_(header_.sent_offset),
+      synced_offset_(header_.synced_offset.value_or(0)) {
+  // A power loss leaves unsynced segments empty.
+  uint64_t end_offset = std::max(header_.sent_offset, synced_offset_);
+  for (const auto& [start_offset, size_bytes] : files.segment_sizes) {
+    if (size_bytes > 0) end_offset = std::max(end_offset, start_offset + size_bytes);
+  }
+  end_offset_ = end_offset;
+  // Each segment should extend to the next one, whatever size its file has.
+  for (const auto& [start_offset, size_bytes] : files.segment_sizes) {
+    const auto next = files.segment_sizes.upper_bound(start_offset);
+    segments_[start_offset].end_offset =
+        next == files.segment_sizes.end() ? end_offset : std::min(end_offset, next->first);
+  }
 }
 
 Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
@@ -48,14 +85,35 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   if (!is_locked) return is_locked.error();
   if (::access(path.c_str(), F_OK) != 0) return Acquisition::kRemoved;
   const Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
-  if (!header) return header.error();
+  if (!header && header.error().code != ErrorCode::kDataLoss) return header.error();
   const std::lock_guard lock(mutex_);
-  end_offset_ = std::max(end_offset_.load(), header->sent_offset);
-  const bool has_advanced = header->sent_offset > sent_offset_;
-  if (has_advanced) sent_offset_ = header->sent_offset;
+  const bool has_advanced = header && header->sent_offset > sent_offset_;
+  if (header) {
+    header_.story = header->story;
+    header_.synced_offset = header->synced_offset;
+    end_offset_ = std::max({end_offset_.load(), header->sent_offset, header->synced_offset.value_or(0)});
+    if (has_advanced) sent_offset_ = header->sent_offset;
+  }
   if (!*is_locked) return has_advanced ? Acquisition::kAdvancing : Acquisition::kBusy;
   header_file_ = std::move(*file);
+  // A power loss leaves all files of a log that never needed a sync empty.
+  if (!header && (get_unsent_bytes() > 0 || ::lseek(header_file_->get_descriptor(), 0, SEEK_END) != 0))
+    header_result_ = header.error();
+  for (const auto& [start_offset, segment] : segments_) {
+    const std::string retained_path = get_file_path(start_offset, kSpoolRetainedSuffix);
+    if (::access(retained_path.c_str(), F_OK) == 0) refusal_file_.add_retained_segment(retained_path, start_offset);
+  }
   return Acquisition::kAcquired;
+}
+
+Result<void> SpoolLog::check_header() const {
+  const std::lock_guard lock(mutex_);
+  return header_result_;
+}
+
+Result<void> SpoolLog::check_refusals() const {
+  const std::lock_guard lock(mutex_);
+  return refusal_result_;
 }
 
 StoryId SpoolLog::get_story_id() const {
@@ -68,12 +126,13 @@ std::string SpoolLog::get_header_path() const {
   return base_path_ + std::string(kSpoolHeaderSuffix);
 }
 
-std::string SpoolLog::get_refusal_path() const {
-  return fmt::format("{}/{}.refused.jsonl", directory_, get_spool_name_prefix(get_story_path()));
+std::string SpoolLog::get_file_path(uint64_t offset, std::string_view suffix) const {
+  return fmt::format("{}.{:016x}{}", base_path_, offset, suffix);
 }
 
-std::string SpoolLog::get_segment_path(uint64_t start_offset) const {
-  return fmt::format("{}.{:016x}{}", base_path_, start_offset, kSpoolSegmentSuffix);
+// Returns the first segment that ends above `offset`.
+std::map<uint64_t, SpoolLog::Segment>::iterator SpoolLog::find_segment(uint64_t offset) {
+  return std::ranges::find_if(segments_, [&](const auto& entry) { return entry.second.end_offset > offset; });
 }
 
 uint64_t SpoolLog::get_unsent_bytes() const {
@@ -104,7 +163,12 @@ Result<void> SpoolLog::create_header() {
 }
 
 Result<void> SpoolLog::write_header() {
+  if (!header_result_) return header_result_;
   header_.sent_offset = sent_offset_;
+  if (!segments_.empty() && !segments_.begin()->second.unsaved_refusals.frames.empty()) {
+    const FrameRange& first_frame = segments_.begin()->second.unsaved_refusals.frames.front();
+    header_.sent_offset = std::min(header_.sent_offset, first_frame.start_offset);
+  }
   if (write_bytes(header_file_->get_descriptor(), encode_spool_header(header_), 0)) return {};
   return make_errno_error("write to the spool", directory_);
 }
@@ -113,65 +177,91 @@ Result<void> SpoolLog::create_segment() {
   if (!header_file_) {
     if (auto created = create_header(); !created) return created;
   }
-  const std::string path = get_segment_path(end_offset_);
-  open_segment_ = FileDescriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!open_segment_) return make_errno_error("create", path);
-  segments_[end_offset_] = end_offset_;
+  Result<std::unique_ptr<LockFile>> file =
+      LockFile::open_file(get_file_path(end_offset_, kSpoolSegmentSuffix), O_CREAT | O_TRUNC);
+  if (!file) return file.error();
+  // The lock shows that the writer is running even if its header file is removed.
+  std::ignore = (*file)->try_lock(SpoolLock::kWriter);
+  open_segment_ = std::move(*file);
+  segments_[end_offset_].end_offset = end_offset_;
   return {};
 }
 
 Result<void> SpoolLog::append_event(const EventView& event) {
   const std::lock_guard lock(mutex_);
+  std::string story_frame;
   if (!open_segment_) {
     if (auto created = create_segment(); !created) return created;
+    encode_story_frame({header_.story_path, header_.story}, end_offset_, story_frame);
   }
-  auto& [start_offset, end_offset] = *segments_.rbegin();
-  encode_spool_frame(event, end_offset, frame_);
-  if (!write_bytes(open_segment_.get(), frame_, end_offset - start_offset)) {
+  auto& [start_offset, segment] = *segments_.rbegin();
+  encode_spool_frame(event, segment.end_offset + story_frame.size(), frame_);
+  frame_.insert(0, story_frame);
+  const uint64_t size_bytes = segment.end_offset - start_offset;
+  if (!write_bytes(open_segment_->get_descriptor(), frame_, size_bytes)) {
     const Error error = make_errno_error("write to the spool", directory_);
-    std::ignore = ::ftruncate(open_segment_.get(), static_cast<off_t>(end_offset - start_offset));
-    open_segment_ = {};  // Lets a full disk regain the segment's space.
-    remove_sent_segments();
+    std::ignore = ::ftruncate(open_segment_->get_descriptor(), static_cast<off_t>(size_bytes));
+    open_segment_.reset();  // Lets a full disk regain the segment's space.
+    std::ignore = remove_sent_segments();
     return error;
   }
-  end_offset += frame_.size();
-  end_offset_ = end_offset;
-  if (end_offset - start_offset >= kSegmentBytes) open_segment_ = {};
+  segment.end_offset += frame_.size();
+  end_offset_ = segment.end_offset;
+  if (size_bytes + frame_.size() >= kSpoolSegmentBytes) open_segment_.reset();
   return {};
 }
 
 Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
   std::unique_lock lock(mutex_);
-  const auto segment = std::ranges::find_if(segments_, [&](const auto& entry) { return entry.second > offset; });
-  STORYLOG_CHECK(segment != segments_.end(), "offset={} is not below end_offset={}", offset, end_offset_.load());
-  const auto [start_offset, end_offset] = *segment;
-  const std::string path = get_segment_path(start_offset);
+  const auto segment = find_segment(offset);
+  if (segment == segments_.end()) {
+    has_lost_all_segments_ = true;
+    return SpoolChunk{.end_offset = end_offset_, .damaged_bytes = end_offset_ - offset};
+  }
+  const uint64_t start_offset = segment->first;
+  const uint64_t end_offset = segment->second.end_offset;
+  const std::string path = get_file_path(start_offset, kSpoolSegmentSuffix);
   // The open segment stays readable even if the directory was removed.
-  const bool is_open = open_segment_ && std::next(segment) == segments_.end();
-  const FileDescriptor file(is_open ? ::fcntl(open_segment_.get(), F_DUPFD_CLOEXEC, 0)
-                                    : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
-  if (!file && errno != ENOENT) return make_errno_error("open", path);
+  const std::shared_ptr<LockFile> open_file = std::next(segment) == segments_.end() ? open_segment_ : nullptr;
   lock.unlock();
 
-  const uint64_t read_offset = std::max(offset, start_offset);
-  std::string bytes(file ? end_offset - read_offset : 0, '\0');
-  if (!read_bytes(file.get(), bytes, read_offset - start_offset)) return make_errno_error("read", path);
+  const uint64_t read_offset = std::clamp(start_offset, offset, end_offset);
+  std::string bytes(std::min(end_offset - read_offset, kMaxSpoolSegmentBytes), '\0');
+  const FileDescriptor file(open_file ? -1 : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  const int descriptor = open_file ? open_file->get_descriptor() : file.get();
+  if (descriptor >= 0 && read_bytes(descriptor, bytes, read_offset - start_offset)) {
+    read_failure_count_ = 0;
+  } else if (errno == ENOENT) {
+    bytes.clear();
+  } else if (is_damage_errno(errno) && ++read_failure_count_ >= kMaxReadFailureCount) {
+    read_intact_pages(descriptor, bytes, read_offset - start_offset);
+  } else {
+    return make_errno_error("read", path);
+  }
   SpoolChunk chunk = decode_spool_frames(SharedBytes(std::move(bytes)), read_offset);
   chunk.damaged_bytes += end_offset - offset - chunk.bytes.size();  // A file is missing or was truncated.
   chunk.end_offset = end_offset;
-  if (end_offset < end_offset_) chunk.damaged_bytes += std::exchange(chunk.torn_bytes, 0);
-  if (chunk.damaged_bytes > 0 && file) {
-    std::error_code error;
-    std::filesystem::copy_file(path, path + ".damaged", std::filesystem::copy_options::overwrite_existing, error);
-    if (error) return make_error(ErrorCode::kDataLoss, "cannot copy the damaged file {}: {}", path, error.message());
+
+  lock.lock();
+  // Only a killed writer's last append, or a power loss, tears a frame, and neither does so below the synced offset.
+  const bool may_be_torn = has_ended_ && header_result_ && end_offset == end_offset_ &&
+                           end_offset - chunk.torn_bytes >= header_.synced_offset.value_or(0);
+  if (!may_be_torn) chunk.damaged_bytes += std::exchange(chunk.torn_bytes, 0);
+  if (chunk.damaged_bytes > 0) {
+    segment->second.is_damaged = true;
+    // A link needs no space, and keeps the file even if a later sender, which starts after the damage, removes it.
+    std::ignore = ::link(path.c_str(), fmt::format("{}{}", path, kDamagedSuffix).c_str());
   }
   return chunk;
 }
 
-Result<void> SpoolLog::save_refusals(std::string_view lines) const {
-  const std::string path = get_refusal_path();
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_NOFOLLOW, 0600));
-  if (!file || !write_bytes(file.get(), lines, 0) || ::fsync(file.get()) != 0) return make_errno_error("write", path);
+Result<void> SpoolLog::save_refusals(const Refusals& refusals) {
+  Result<void> saved = refusal_file_.append_lines(refusals.lines);
+  if (saved || saved.error().code != ErrorCode::kOverloaded) return saved;
+  const std::lock_guard lock(mutex_);
+  Refusals& unsaved = find_segment(refusals.frames.front().start_offset)->second.unsaved_refusals;
+  unsaved.lines += refusals.lines;
+  unsaved.frames.insert(unsaved.frames.end(), refusals.frames.begin(), refusals.frames.end());
   return {};
 }
 
@@ -185,46 +275,100 @@ void SpoolLog::save_sent_offset(uint64_t offset) {
   STORYLOG_CHECK(sent_offset_ < offset && offset <= end_offset_);
   sent_offset_ = offset;
   std::ignore = write_header();
-  remove_sent_segments();
+  std::ignore = remove_sent_segments();
 }
 
-void SpoolLog::remove_sent_segments() {
-  while (segments_.size() > (open_segment_ ? 1U : 0U) && segments_.begin()->second <= sent_offset_) {
-    ::unlink(get_segment_path(segments_.begin()->first).c_str());
-    segments_.erase(segments_.begin());
+Result<void> SpoolLog::remove_sent_segments() {
+  while (segments_.size() > (open_segment_ ? 1U : 0U) && segments_.begin()->second.end_offset <= sent_offset_) {
+    if (auto removed = remove_first_segment(); !removed) return removed;
   }
+  return {};
+}
+
+Result<void> SpoolLog::remove_first_segment() {
+  const auto& [start_offset, segment] = *segments_.begin();
+  const std::string path = get_file_path(start_offset, kSpoolSegmentSuffix);
+  const bool is_retained = !segment.unsaved_refusals.frames.empty();
+  if (is_retained) {
+    Result<void> retained = refusal_file_.retain_segment(path, get_file_path(start_offset, kSpoolRetainedSuffix),
+                                                         start_offset, segment.unsaved_refusals);
+    if (!retained) return retained;
+  }
+  move_marker(segment.end_offset);
+  if (!is_retained) remove_file(path, segment.is_damaged);
+  segments_.erase(segments_.begin());
+  if (is_retained) std::ignore = write_header();
+  std::ignore = refusal_file_.save_retained_segments();
+  return {};
+}
+
+// A power loss can undo writes to the header and keep the removal of a segment. A file system keeps the order of
+// changes to one directory, so the marker's name shows without a sync that the segment was sent.
+void SpoolLog::move_marker(uint64_t offset) {
+  if (offset <= marker_offset_.value_or(0)) return;
+  const std::string path = get_file_path(offset, kSpoolMarkerSuffix);
+  const FileDescriptor marker(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!marker) return;
+  if (marker_offset_) ::unlink(get_file_path(*marker_offset_, kSpoolMarkerSuffix).c_str());
+  marker_offset_ = offset;
 }
 
 Result<void> SpoolLog::sync_files() {
-  std::vector<std::string> paths{get_header_path(), directory_};
   std::unique_lock lock(mutex_);
+  const uint64_t first_offset = std::max(synced_offset_, sent_offset_.load());
   const uint64_t target_offset = end_offset_;
-  if (std::max(synced_offset_, sent_offset_.load()) == target_offset) return {};
-  for (const auto& [start_offset, end_offset] : segments_) {
-    if (end_offset > std::max(synced_offset_, sent_offset_.load())) paths.push_back(get_segment_path(start_offset));
+  if (first_offset >= target_offset) return {};
+  const std::shared_ptr<LockFile> header_file = header_file_;
+  bool has_new_file = false;
+  for (auto segment = find_segment(first_offset); segment != segments_.end() && segment->first < target_offset;) {
+    has_new_file |= segment->first >= synced_offset_;
+    const uint64_t end_offset = segment->second.end_offset;
+    const std::string path = get_file_path(segment->first, kSpoolSegmentSuffix);
+    const std::shared_ptr<LockFile> file = std::next(segment) == segments_.end() ? open_segment_ : nullptr;
+    lock.unlock();
+    Result<void> synced = file ? sync_open_file(*file, path) : sync_path(path);
+    if (!synced && end_offset > sent_offset_) return synced;
+    lock.lock();
+    segment = find_segment(end_offset);
   }
   lock.unlock();
-  for (const std::string& path : paths) {
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file || ::fsync(file.get()) != 0) return make_errno_error("sync", path);
-  }
-  synced_offset_ = target_offset;
+  if (auto synced = has_new_file ? sync_path(directory_) : Result<void>(); !synced) return synced;
+
+  // The last frame of an ended writer may be torn, so its synced offset must not rise.
+  if (has_ended_) return sync_path(get_header_path());
+  lock.lock();
+  if (!header_file || header_file != header_file_) return {};
+  header_.synced_offset = std::max(header_.synced_offset.value_or(0), target_offset);
+  if (auto written = write_header(); !written) return written;
+  const std::string header_path = base_path_ + std::string(kSpoolHeaderSuffix);
+  lock.unlock();
+  if (auto synced = sync_open_file(*header_file, header_path); !synced) return synced;
+  lock.lock();
+  synced_offset_ = std::max(synced_offset_, target_offset);
   return {};
 }
 
 bool SpoolLog::try_remove_files() {
   const std::lock_guard lock(mutex_);
   if (sent_offset_ < end_offset_) return false;
-  open_segment_ = {};
-  remove_sent_segments();
-  if (header_file_) ::unlink((base_path_ + std::string(kSpoolHeaderSuffix)).c_str());
+  if (!header_file_) return true;
+  open_segment_.reset();
+  refusal_result_ = remove_sent_segments();
+  if (refusal_result_) refusal_result_ = refusal_file_.save_retained_segments();
+  segments_.clear();
+  refusal_file_.release_retained_segments();
+  if (refusal_result_) {
+    remove_file(base_path_ + std::string(kSpoolHeaderSuffix), !header_result_ || has_lost_all_segments_);
+    if (marker_offset_) ::unlink(get_file_path(*marker_offset_, kSpoolMarkerSuffix).c_str());
+  }
+  marker_offset_.reset();
   header_file_.reset();
   return true;
 }
 
 void SpoolLog::release_locks() {
   const std::lock_guard lock(mutex_);
-  open_segment_ = {};
+  open_segment_.reset();
   header_file_.reset();
 }
 

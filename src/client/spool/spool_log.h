@@ -5,17 +5,29 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "client/spool/lock_file.h"
+#include "client/spool/refusal_file.h"
 #include "client/spool/spool_format.h"
 
 namespace storylog::client {
 
 constexpr std::string_view kSpoolHeaderSuffix = ".spool";
 constexpr std::string_view kSpoolSegmentSuffix = ".events";
+constexpr std::string_view kSpoolMarkerSuffix = ".sent";
+constexpr std::string_view kSpoolRetainedSuffix = ".events.refused";
 
 // Returns the text with which the names of a story's spool files start.
 std::string get_spool_name_prefix(std::string_view story_path);
+
+// What a listing has found of the log of a writer that has ended.
+struct EndedLogFiles {
+  std::string name;
+  SpoolHeader header;  // Reconstructed if the header file is damaged. Its sent offset accounts for the other files.
+  std::map<uint64_t, uint64_t> segment_sizes;  // By start offset.
+  std::optional<uint64_t> marker_offset;
+};
 
 // One writer's events on disk: a header file and a sequence of segment files, addressed by offsets that count from the
 // writer's first event. Thread-safe. Every call may block on the disk. Destruction removes no file.
@@ -32,17 +44,18 @@ class SpoolLog {
 
   // The log of a new writer, which has no files before append_event. Its name sorts after `previous_sequence`.
   SpoolLog(std::string directory, std::string story_path, uint64_t previous_sequence);
-  // The log `name` of a writer that has ended. Call add_segment for each segment file, and then try_acquire.
-  SpoolLog(std::string directory, const std::string& name, SpoolHeader header);
+  // The log of a writer that has ended. Call try_acquire before sending it.
+  SpoolLog(std::string directory, const EndedLogFiles& files);
 
-  void add_segment(uint64_t start_offset, uint64_t size_bytes);
   // Makes this object the only sender of an ended writer's log.
   Result<Acquisition> try_acquire();
+  // Fails if try_acquire has found the header damaged. The events can be sent nevertheless.
+  Result<void> check_header() const;
 
   const std::string& get_story_path() const { return header_.story_path; }
   StoryId get_story_id() const;
   std::string get_header_path() const;
-  std::string get_refusal_path() const;
+  const std::string& get_refusal_path() const { return refusal_file_.get_path(); }
   uint64_t get_end_offset() const { return end_offset_; }
   uint64_t get_sent_offset() const { return sent_offset_; }
   uint64_t get_unsent_bytes() const;
@@ -50,36 +63,55 @@ class SpoolLog {
   // Requires a valid event with an operation id. After a failure, the log does not contain the event.
   Result<void> append_event(const EventView& event);
   // Reads from `offset`, which must be below the end offset, to the end of one segment. A segment with damage is
-  // copied to a file whose name ends in ".damaged".
+  // kept under a name that ends in ".damaged". Only one thread may call it.
   Result<SpoolChunk> read_chunk(uint64_t offset);
 
-  Result<void> save_refusals(std::string_view lines) const;
+  // `refusals` are those of one chunk. On a full disk it succeeds too, and they are written once there is space.
+  Result<void> save_refusals(const Refusals& refusals);
   // These two ignore a failed write of the header, which only causes events to be sent again.
   void save_story_id(StoryId story);
   void save_sent_offset(uint64_t offset);
-  // Only one thread may call it.
   Result<void> sync_files();
   // Removes the files if every event is sent, and returns whether it did. append_event then creates new ones.
   bool try_remove_files();
+  // Fails if try_remove_files has left refused events to a later sender, for lack of disk space.
+  Result<void> check_refusals() const;
   // Leaves the files to other senders. No event may be appended afterwards.
   void release_locks();
 
  private:
+  struct Segment {
+    uint64_t end_offset = 0;
+    bool is_damaged = false;
+    Refusals unsaved_refusals;
+  };
+
   // These require `mutex_`.
-  std::string get_segment_path(uint64_t start_offset) const;
+  std::string get_file_path(uint64_t offset, std::string_view suffix) const;
+  std::map<uint64_t, Segment>::iterator find_segment(uint64_t offset);
   Result<void> create_header();
   Result<void> write_header();
   Result<void> create_segment();
-  void remove_sent_segments();
+  Result<void> remove_sent_segments();
+  Result<void> remove_first_segment();
+  void move_marker(uint64_t offset);
 
   const std::string directory_;
+  const bool has_ended_;  // The writer had ended before this object was created.
   mutable std::mutex mutex_;
   SpoolHeader header_;
+  RefusalFile refusal_file_;
   uint64_t sequence_ = 0;
   std::string base_path_;  // Of the files, without a suffix.
-  std::unique_ptr<LockFile> header_file_;
-  std::map<uint64_t, uint64_t> segments_;  // End offsets by start offset.
-  FileDescriptor open_segment_;            // The last segment, while it accepts events.
+  // Reads and syncs share the open files, so that they need neither `mutex_` nor a further descriptor.
+  std::shared_ptr<LockFile> header_file_;
+  std::shared_ptr<LockFile> open_segment_;  // The last segment, while it accepts events.
+  std::map<uint64_t, Segment> segments_;    // By start offset.
+  std::optional<uint64_t> marker_offset_;
+  Result<void> header_result_;   // After a failure, the header file is not written.
+  Result<void> refusal_result_;  // Of the last try_remove_files.
+  bool has_lost_all_segments_ = false;
+  int read_failure_count_ = 0;
   std::string frame_;
   std::atomic<uint64_t> sent_offset_ = 0;
   std::atomic<uint64_t> end_offset_ = 0;

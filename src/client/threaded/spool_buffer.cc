@@ -1,5 +1,7 @@
 #include "client/threaded/spool_buffer.h"
 
+#include <sys/resource.h>
+
 #include <random>
 
 #include "client/spool/spool_io.h"
@@ -19,12 +21,35 @@ constexpr Duration kOutageTimeout = 3s;
 constexpr int kFlushTimeDivisor = 10;
 constexpr Duration kSyncInterval = 1s;
 constexpr Duration kIdleTimeout = 10s;
-constexpr Duration kStoryCheckInterval = 1s;
 constexpr size_t kMinDiscardCount = 1024;
 
 WriterId generate_writer_id() {
   std::random_device device;
   return WriterId{std::uniform_int_distribution<uint64_t>(1)(device)};
+}
+
+std::atomic<size_t> active_buffer_count = 0;  // Of all clients.
+
+// An active buffer has up to two descriptors, and idle ones may keep an eighth of the process's limit.
+bool can_keep_idle_buffer() {
+  constexpr size_t kLimitDivisor = 16;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return active_buffer_count <= limit.rlim_cur / kLimitDivisor;
+}
+
+// The threads on which a client syncs its spools in the background, so that a slow disk does not block its loop.
+struct SyncPool {
+  static constexpr uint64_t kObjectId = 0;  // allocate_object_id never returns it.
+  static constexpr size_t kThreadCount = 2;
+
+  explicit SyncPool(Session& session) : pool(session.get_runtime().create_worker_pool("spool-sync", kThreadCount)) {}
+
+  const std::unique_ptr<WorkerPool> pool;
+};
+
+WorkerPool& get_sync_pool(client::ClientLoop& loop) {
+  return *loop.get_or_create_object<SyncPool>(SyncPool::kObjectId).pool;
 }
 
 }  // namespace
@@ -55,18 +80,28 @@ SpoolBuffer::~SpoolBuffer() { loop_->release_object(id_); }
 Result<void> SpoolBuffer::open_directory() {
   Result<void> usable = validate_story_path(story_path_);
   if (usable) usable = client::create_spool_directory(directory_);
-  Result<client::SpoolListing> listing =
-      usable ? client::list_spool(directory_, client::get_spool_name_prefix(story_path_)) : usable.error();
+  Result<client::SpoolListing> listing = usable ? client::list_spool(directory_, story_path_) : usable.error();
   if (!listing) return open_result_ = listing.error();
   for (const Error& error : listing->errors) handle_skipped_data(error);
-  log_ = std::make_unique<client::SpoolLog>(directory_, story_path_, listing->highest_sequence);
+  log_ = std::make_shared<client::SpoolLog>(directory_, story_path_, listing->highest_sequence);
   if (listing->ended_logs.empty()) return {};
   for (const auto& log : listing->ended_logs) backlog_bytes_ += log->get_unsent_bytes();
   return loop_->post_task([this, self = shared_from_this(), logs = std::move(listing->ended_logs)] {
+    // A killed writer has not synced its last events. Their sender reports what a failure here would show.
+    for (const auto& log : logs) get_sync_pool(*loop_).submit_job([log] { std::ignore = log->sync_files(); }, {});
     backlog_sender_ = std::make_unique<client::BacklogSender>(loop_->get_session(), logs, /*is_forced=*/false,
                                                               static_cast<SpoolObserver&>(*this));
     activate_buffer();
   });
+}
+
+std::shared_ptr<EventBuffer> SpoolBuffer::create_handle() {
+  ++handle_count_;
+  return {this, [self = shared_from_this()](const EventBuffer*) mutable {
+            // Futures refer to the handle, so they can no longer request a flush.
+            if (--self->handle_count_ == 0) self->request_flush();
+            self.reset();
+          }};
 }
 
 Result<void> SpoolBuffer::check_open() const { return open_result_; }
@@ -153,6 +188,7 @@ void SpoolBuffer::activate_buffer() {
   Session& session = loop_->get_session();
   if (!active_self_) {
     active_self_ = shared_from_this();
+    ++active_buffer_count;
     loop_->get_or_create_object<CloseHook>(id_, weak_from_this());
     check_timer_ = session.get_runtime().create_timer();
     check_timer_->start(kCheckInterval, [this] { check_progress(); });
@@ -207,6 +243,8 @@ void SpoolBuffer::end_write() {
 void SpoolBuffer::deactivate_if_sent() {
   if (!active_self_ || !has_sent_through(0) || !log_->try_remove_files()) return;
   const std::shared_ptr<SpoolBuffer> self = std::move(active_self_);
+  --active_buffer_count;
+  if (const Result<void> saved = log_->check_refusals(); !saved) print_notice(fmt::format("{}", saved.error()));
   sender_.reset();
   backlog_sender_.reset();
   check_timer_.reset();
@@ -217,9 +255,10 @@ void SpoolBuffer::check_progress() {
   check_timer_->start(kCheckInterval, [this] { check_progress(); });
   if (has_sent_through(log_->get_end_offset())) {
     idle_time_ += kCheckInterval;
-    if (idle_time_ >= kIdleTimeout) deactivate_if_sent();
+    if (idle_time_ >= kIdleTimeout || handle_count_ == 0) deactivate_if_sent();
     return;
   }
+  sync_delayed_events();
   stalled_time_ += kCheckInterval;
   if (stalled_time_ >= kSyncInterval) delayed_offset_ = log_->get_end_offset();
   if (stalled_time_ >= kOutageTimeout)
@@ -234,6 +273,25 @@ void SpoolBuffer::check_progress() {
   }
   for (FlushWaiter& waiter : flush_waiters_) waiter.remaining_time -= kCheckInterval;
   run_waiters();
+}
+
+// Syncs the log if an event has stayed unsent since the previous interval, whether or not others are acknowledged.
+void SpoolBuffer::sync_delayed_events() {
+  const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
+  if (is_syncing_ || now < next_sync_time_) return;
+  next_sync_time_ = now + kSyncInterval;
+  if (log_->get_sent_offset() >= std::exchange(previous_end_offset_, log_->get_end_offset())) return;
+  is_syncing_ = true;
+  get_sync_pool(*loop_).compute_result([log = log_] { return log->sync_files(); },
+                                       [weak_self = weak_from_this()](const Result<void>& synced) {
+                                         if (const auto self = weak_self.lock()) self->finish_sync(synced);
+                                       });
+}
+
+void SpoolBuffer::finish_sync(const Result<void>& result) {
+  is_syncing_ = false;
+  if (result || log_->get_sent_offset() >= previous_end_offset_) return;
+  handle_retry({ErrorCode::kDataLoss, result.error().message});
 }
 
 void SpoolBuffer::run_waiters() {
@@ -287,7 +345,7 @@ void SpoolBuffer::handle_close() {
   resolve_spooled_results(/*includes_futures=*/true);
   for (const FlushWaiter& waiter : std::exchange(flush_waiters_, {})) waiter.task();
   for (const Task& task : std::exchange(capacity_waiters_, {})) task();
-  active_self_.reset();
+  if (std::exchange(active_self_, nullptr)) --active_buffer_count;
 }
 
 void SpoolBuffer::handle_result(const client::SpoolLog& log, const client::SpooledEvent& event, AppendResult result) {
@@ -334,25 +392,16 @@ void SpoolBuffer::handle_progress() {
     const std::lock_guard lock(mutex_);
     blocking_error_.reset();
   }
-  if (std::exchange(has_new_acknowledgement_, false)) observe_story();
+  Session& session = loop_->get_session();
+  if (std::exchange(has_new_acknowledgement_, false))
+    clock_offset_ = session.estimate_cluster_time() - std::chrono::system_clock::now();
   if (!sender_) send_events();
   take_receiver(log_->get_sent_offset() + 1);  // No event ends there, so this only fails the damaged ones.
   for (FlushWaiter& waiter : flush_waiters_) waiter.remaining_time = kOutageTimeout;
   run_waiters();
-}
-
-// Copies what the session has learned from an acknowledgement: the cluster time and the story's id.
-void SpoolBuffer::observe_story() {
-  Session& session = loop_->get_session();
-  const MonotonicTime now = session.get_runtime().get_monotonic_time();
-  if (now < next_story_check_time_) return;
-  next_story_check_time_ = now + kStoryCheckInterval;
-  clock_offset_ = session.estimate_cluster_time() - std::chrono::system_clock::now();
-  session.resolve_story({.path = story_path_}, kStoryCheckInterval,
-                        [weak_self = weak_from_this()](const Result<StoryLayout>& layout) {
-                          if (const auto self = weak_self.lock(); self && layout)
-                            self->log_->save_story_id(layout->story.id);
-                        });
+  // It is posted because it destroys the sender that calls this function.
+  if (has_sent_through(log_->get_end_offset()) && !can_keep_idle_buffer())
+    session.get_runtime().post_task([self = shared_from_this()] { self->deactivate_if_sent(); });
 }
 
 void SpoolBuffer::handle_retry(const Error& error) {

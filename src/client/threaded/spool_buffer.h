@@ -24,6 +24,9 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   // Must precede all other calls. After a failure, check_open, add_event and take_failures return it.
   Result<void> open_directory();
 
+  // Returns the reference for one writer. Once no writer has one, the files are closed as soon as they are sent.
+  std::shared_ptr<EventBuffer> create_handle();
+
   Result<void> check_open() const override;
   AddResult add_event(const NewEvent& event, ResultReceiver& receiver) override;
   FlushResult take_failures() override;
@@ -59,11 +62,12 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   void end_write();
   void deactivate_if_sent();
   void check_progress();
+  void sync_delayed_events();
+  void finish_sync(const Result<void>& result);
   void run_waiters();
   void confirm_outage();
   void resolve_spooled_results(bool includes_futures);
   std::optional<ResultReceiver> take_receiver(uint64_t end_offset);
-  void observe_story();
   void handle_close();
   bool has_sent_through(uint64_t offset) const;
   AppendError make_spooled_error(std::string operation_id) const;
@@ -80,8 +84,9 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   const WriterOptions options_;
   const WriterId writer_id_;
   Result<void> open_result_;
-  std::unique_ptr<client::SpoolLog> log_;  // Null unless open_directory has succeeded.
+  std::shared_ptr<client::SpoolLog> log_;  // Null unless open_directory has succeeded.
 
+  std::atomic<size_t> handle_count_ = 0;
   std::atomic<uint64_t> backlog_bytes_ = 0;
   std::atomic<size_t> failure_bytes_ = 0;           // Of this buffer's events in the failure log.
   std::atomic<bool> has_timed_out_ = false;         // The spool has been full, without progress, for the timeout.
@@ -109,7 +114,9 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   Duration stalled_time_{};
   Duration full_time_{};
   std::optional<MonotonicTime> abandoned_flush_time_;  // The last one of this outage.
-  MonotonicTime next_story_check_time_;
+  MonotonicTime next_sync_time_;
+  uint64_t previous_end_offset_ = 0;  // Of the log, when next_sync_time_ was set.
+  bool is_syncing_ = false;
   uint64_t delayed_offset_ = 0;  // An outage has delayed the events below it.
   bool is_outage_reported_ = false;
   bool has_new_acknowledgement_ = false;

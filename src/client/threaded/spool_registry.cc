@@ -20,11 +20,11 @@ std::shared_ptr<EventBuffer> SpoolRegistry::open_spool(const std::shared_ptr<Cli
   const std::string path = std::filesystem::absolute(directory, error);
   const std::pair key((std::filesystem::path(path) / "").lexically_normal().string(), story_path);
   const std::lock_guard lock(mutex_);
-  if (auto buffer = buffers_[key].lock()) return buffer;
+  if (auto buffer = buffers_[key].lock()) return buffer->create_handle();
   std::erase_if(buffers_, [](const auto& entry) { return entry.second.expired(); });
   auto buffer = std::make_shared<SpoolBuffer>(loop, story_path, path, options);
   if (buffer->open_directory()) buffers_[key] = buffer;
-  return buffer;
+  return buffer->create_handle();
 }
 
 }  // namespace storylog::client

@@ -6,6 +6,11 @@
 #include <string>
 
 #include "client/threaded/client_loop.h"
+#include "client/threaded/event_buffer.h"
+
+namespace storylog {
+class SpoolBuffer;
+}  // namespace storylog
 
 namespace storylog::client {
 
@@ -21,7 +26,7 @@ class SpoolRegistry {
 
  private:
   std::mutex mutex_;
-  std::map<std::pair<std::string, std::string>, std::weak_ptr<EventBuffer>> buffers_;  // By directory and story.
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<SpoolBuffer>> buffers_;  // By directory and story.
 };
 
 }  // namespace storylog::client

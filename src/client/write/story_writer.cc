@@ -202,6 +202,10 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   void handle_layout(const Result<StoryLayout>& layout) {
     is_resolving_ = false;
     schedule_step();
+    if (layout && options_.accept_story && !options_.accept_story(layout->story.id)) {
+      is_stopped_ = true;
+      return;
+    }
     if (!layout || layout->story.id == story_id_) fail_deleted_story_events();
     if (layout) return adopt_layout(*layout);
     layout_error_message_ = layout.error().message;

@@ -22,6 +22,9 @@ struct StoryWriterOptions {
   // If it returns true for an event's error, the writer sends nothing more and cancels its appends. No later event can
   // then overtake that one before another writer sends it again.
   std::function<bool(ErrorCode)> should_stop;
+  // Runs for each resolution of the path, before an event is sent to that story. If it returns false, the writer stops
+  // as for `should_stop`. It must not use the writer.
+  std::function<bool(StoryId)> accept_story;
 };
 
 // Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs.

@@ -1,9 +1,11 @@
 """Writers with a spool, and `storylog spool flush`. A port that does not listen stands for a stopped cluster."""
 
 import asyncio
+import functools
 import json
 import logging
 import os
+import re
 import shutil
 import signal
 import socket
@@ -20,6 +22,7 @@ import storylog
 from support.cli import run_storylog
 from support.waiting import wait_until
 
+FRAME_MAGIC = b"\xf5SEV"
 ARCHIVE_SETTINGS = {"tiers.merge_after": "100ms", "tiers.archive_after": "500ms", "tiers.collect_interval": "200ms"}
 
 
@@ -190,9 +193,102 @@ def test_a_writer_outlasts_its_timeout_and_its_buffer(cluster, spool):
 def test_a_torn_last_record_is_ignored(leave_events, story, spool, flush_spool):
     leave_events({story.path: make_events(10)})
     (segment,) = spool.glob("*.events")
-    os.truncate(segment, segment.stat().st_size - 3)
+    content = segment.read_bytes()
+    segment.write_bytes(content + content[content.rindex(FRAME_MAGIC) : -3])  # An append that never returned.
     flush_spool()
-    assert read_values(story) == list(range(9))
+    assert read_values(story) == list(range(10))
+    assert not list(spool.iterdir())
+
+
+def flip_bit(path, index, mask=1):
+    content = bytearray(path.read_bytes())
+    content[index] ^= mask
+    path.write_bytes(content)
+
+
+def enlarge_last_length(segment):
+    content = segment.read_bytes()
+    flip_bit(segment, content.index((1000).to_bytes(3, "little"), content.rindex(FRAME_MAGIC) + 8) + 1, 4)
+
+
+@pytest.mark.parametrize("event_count", [10, 3000], ids=["one_segment", "two_segments"])
+@pytest.mark.parametrize(
+    "damage_segment",
+    [
+        lambda segment: os.truncate(segment, segment.stat().st_size - 3),
+        lambda segment: os.truncate(segment, segment.read_bytes().rindex(FRAME_MAGIC)),
+        lambda segment: os.truncate(segment, 0),
+        os.unlink,
+        enlarge_last_length,
+    ],
+    ids=["inside_frame", "between_frames", "emptied", "removed", "length"],
+)
+def test_damage_to_the_synced_end_is_reported(leave_events, story, spool, flush_spool, damage_segment, event_count):
+    payloads = [b"%01000d" % index for index in range(event_count)]
+    leave_events({story.path: [{"payload": payload} for payload in payloads]})
+    damage_segment(max(spool.glob("*.events")))
+    content = b"".join(segment.read_bytes() for segment in spool.glob("*.events"))
+    intact_count = min(len(re.findall(rb"\d{1000}", content)), event_count - 1)
+    error, report = flush_spool(expected_status=1).records
+    assert (error["error"], report["stored_count"]) == ("DATA_LOSS", intact_count)
+    if intact_count:
+        assert [event.payload for event in story.replay().events] == payloads[:intact_count]
+    assert {path.suffix for path in spool.iterdir()} == {".damaged"}
+    flush_spool()
+
+
+@pytest.mark.parametrize(
+    "damage_header",
+    [
+        *(functools.partial(flip_bit, index=index) for index in (0, 7, 8, 16, 24, 32, -1)),
+        lambda header: header.write_bytes(b"x" * header.stat().st_size),
+        lambda header: os.truncate(header, 0),
+        os.unlink,
+    ],
+    ids=["magic", "version", "checksum", "id", "sent", "synced", "path", "overwritten", "emptied", "removed"],
+)
+def test_a_damaged_header_is_reported_and_blocks_no_event(leave_events, story, spool, flush_spool, damage_header):
+    leave_events({story.path: make_events(100)})
+    damage_header(*spool.glob("*.spool"))
+    assert flush_spool(expected_status=1).records[0]["error"] == "DATA_LOSS"
+    assert read_values(story) == list(range(100))
+    assert [path.suffixes for path in spool.iterdir()] == [[".spool", ".damaged"]]
+    flush_spool()
+
+
+def test_the_next_writer_sends_the_events_of_a_damaged_header_first(leave_events, story, spool):
+    leave_events({story.path: make_events(100)})
+    os.truncate(*spool.glob("*.spool"), 20)
+    story.writer(spool_directory=spool).append(100).result()
+    assert read_values(story) == list(range(101))
+
+
+def test_the_empty_files_of_a_power_loss_are_not_damage(start_job, shared_cluster, spool, flush_spool):
+    assert start_job(shared_cluster.endpoint, "writer.append(0).result(); os._exit(0)").wait() == 0
+    for path in spool.iterdir():
+        os.truncate(path, 0)
+    flush_spool()
+    assert not list(spool.iterdir())
+
+
+def test_an_outdated_header_does_not_make_sent_segments_missing(start_job, cluster, spool, story):
+    cluster.stop_nodes()
+    body = """
+        for index in range(3000):
+            writer.append(bytes(1000))
+        writer.flush()
+        print(flush=True)
+        writer.append(0).result()
+        os._exit(0)
+    """
+    job = start_job(cluster.endpoint, body)
+    job.stdout.readline()
+    (header,) = spool.glob("*.spool")
+    synced_content = header.read_bytes()
+    cluster.run_local_command("start")
+    assert job.wait() == 0
+    header.write_bytes(synced_content)  # A power loss can undo the later writes, and keep the removal of a segment.
+    assert cluster.run_client_command("spool", "flush", "--directory", spool).record["stored_count"] == 0
     assert not list(spool.iterdir())
 
 
@@ -240,6 +336,53 @@ def test_the_events_of_a_deleted_story_need_force(start_job, cluster, story, spo
     assert read_values(story) == [2]
     flush_spool("--force")
     assert read_values(story) == [2, 1]
+
+
+def test_the_events_of_a_recreated_story_need_force_without_an_acknowledgement(
+    start_job, shared_cluster, client, chronicle_name, story, flush_spool
+):
+    story.append(bytes(100_000))
+    client.admin().set_quota(chronicle_name, stored_bytes=1)
+
+    def is_refused():
+        try:
+            story.append(0)
+        except storylog.QuotaExceededError:
+            return True
+
+    wait_until(is_refused)
+    body = """
+        while True:
+            writer.append(1)
+            try:
+                writer.flush()
+            except storylog.QuotaExceededError:
+                os._exit(0)
+    """
+    assert start_job(shared_cluster.endpoint, body).wait() == 0
+    shared_cluster.run_client_command("story", "delete", story.path)
+    shared_cluster.run_client_command("story", "create", story.path)
+    assert "was deleted" in flush_spool(expected_status=1).records[0]["message"]
+
+
+def test_idle_writers_do_not_exhaust_the_descriptors(start_job, shared_cluster, story, spool):
+    body = f"""
+        import resource
+        resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+        story = storylog.connect().story({story.path!r})
+        idle_writers = []
+        for index in range(100):
+            with story.writer(spool_directory=f"{spool}/{{index}}") as idle_writer:
+                idle_writer.append(index)
+            idle_writers.append(idle_writer)
+    """
+    job = start_job(shared_cluster.endpoint, body)
+    assert job.wait() == 0, job.stderr.read()
+
+
+def test_a_sent_spool_is_closed_with_its_last_writer(story, spool):
+    story.writer(spool_directory=spool).append(0).result()
+    wait_until(lambda: not list(spool.iterdir()), timeout_seconds=9)  # With a writer, it stays open for 10 s.
 
 
 def test_a_full_spool_refuses_events_after_the_timeout(unreachable_endpoint, story, spool, flush_spool):

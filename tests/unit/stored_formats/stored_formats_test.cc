@@ -271,6 +271,17 @@ TEST(StoredFormats, DecodesSpool) {
             kEvents[0]);
 }
 
+TEST(StoredFormats, DecodesSpoolOfVersion2) {
+  const std::string header = client::encode_spool_header({"c/s", kStory, 9, 12});
+  EXPECT_EQ(client::encode_spool_header(*client::decode_spool_header(load_sample("spool_header_2", header))), header);
+  std::string frame;
+  client::encode_story_frame({"c/s", kStory}, 9, frame);
+  const client::SpoolStory story =
+      client::decode_spool_frames(SharedBytes(load_sample("spool_story_frame", frame)), 9).story.value();
+  EXPECT_EQ(story.path, "c/s");
+  EXPECT_EQ(story.id, kStory);
+}
+
 TEST(StoredFormats, KeepsHashesOfIdsAndContent) {
   std::string hashes;
   for (const EventView& event : kEvents) {

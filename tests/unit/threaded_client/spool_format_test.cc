@@ -42,14 +42,26 @@ TEST(SpoolFormatTest, AChangedByteDamagesOnlyItsFrame) {
   }
 }
 
-TEST(SpoolFormatTest, RefusesAHeaderWithAChangedByte) {
-  const std::string bytes = encode_spool_header({"lab/run", StoryId{7}, kStartOffset});
-  EXPECT_EQ(decode_spool_header(bytes)->sent_offset, kStartOffset);
-  for (size_t index = 0; index < bytes.size(); ++index) {
-    std::string changed_bytes = bytes;
-    ++changed_bytes[index];
-    EXPECT_FALSE(decode_spool_header(changed_bytes));
+TEST(SpoolFormatTest, RefusesAndRepairsAHeaderWithAChangedByte) {
+  for (const std::optional<uint64_t> synced_offset : {std::optional<uint64_t>(), std::optional(2 * kStartOffset)}) {
+    const std::string bytes = encode_spool_header({"lab/run", StoryId{7}, kStartOffset, synced_offset});
+    EXPECT_EQ(decode_spool_header(bytes)->sent_offset, kStartOffset);
+    EXPECT_EQ(decode_spool_header(bytes)->synced_offset, synced_offset);
+    for (size_t index = 0; index < bytes.size(); ++index) {
+      std::string changed_bytes = bytes;
+      ++changed_bytes[index];
+      EXPECT_EQ(decode_spool_header(changed_bytes).error().code, ErrorCode::kDataLoss);
+      EXPECT_EQ(encode_spool_header(repair_spool_header(changed_bytes).value()), bytes);
+    }
   }
+}
+
+TEST(SpoolFormatTest, DoesNotTakeANewerHeaderForADamagedOne) {
+  std::string bytes = encode_spool_header({"lab/run", StoryId{7}, kStartOffset, kStartOffset});
+  constexpr size_t kVersionOffset = 7;
+  ++bytes[kVersionOffset];
+  ++bytes[kVersionOffset + 1];
+  EXPECT_EQ(decode_spool_header(bytes).error().code, ErrorCode::kInvalidArgument);
 }
 
 }  // namespace

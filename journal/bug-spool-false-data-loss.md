@@ -1,0 +1,14 @@
+# After a power loss, `spool flush` reported `DATA_LOSS` for stored events
+
+- **Found by** an independent tester of outside contracts.
+- **Symptom.** With a healthy cluster and all events stored, every `spool flush` after a power loss failed with "the spool header
+  is truncated or damaged".
+- **Cause.** A log that needs no sync has empty files after a power loss, and nothing removed them. A power loss could also keep
+  the deletion of a sent segment and undo the header's sent offset, so that the segment seemed lost.
+- **Fix.** An empty header without events is removed silently. Before a segment is deleted, the name of an empty marker file records
+  its end, and the file system keeps the order of those two changes. A sync of each new header was rejected, because `append`
+  would wait for it after every idle period.
+- **Cost.** One file creation and one deletion for each 2 MiB.
+- **Tests.** `test_the_empty_files_of_a_power_loss_are_not_damage` and `test_an_outdated_header_does_not_make_sent_segments_missing`.
+- **Not tried.** File systems other than ext4. If a power loss keeps events but not their header, `DATA_LOSS` is reported once,
+  because the log's end is unknown, and the events are sent.

@@ -1,0 +1,83 @@
+"""Faults of the disk that holds a writer's spool."""
+
+import json
+import os
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+import storylog
+from fault.fault_cluster import TEST_BINARY_DIRECTORY
+from fault.test_failed_fsync import mount_file_system
+from support.waiting import wait_until
+
+STORY = "lab/run"
+
+
+def start_job(endpoint, spool, body, **environment):
+    program = f"import itertools, time, storylog\nwriter = storylog.connect().story({STORY!r}).writer()\n"
+    environment |= {
+        "STORYLOG_ENDPOINT": endpoint,
+        "STORYLOG_SPOOL_DIRECTORY": str(spool),
+        "PYTHONPATH": str(Path(storylog.__file__).parents[1]),
+    }
+    command = [sys.executable, "-c", program + textwrap.dedent(body)]
+    return subprocess.Popen(command, env=os.environ | environment, stdout=subprocess.PIPE, text=True)
+
+
+def test_a_backlog_is_synced_while_acknowledgements_arrive(cluster, tmp_path):
+    cluster.append_events(STORY, [{"payload": 0}])
+    cluster.run_client_command("chronicle", "set-quota", "lab", "--events-per-second", "50")
+    body = """
+        writer.append(0).result()
+        print(flush=True)
+        while True:
+            writer.append(0)
+            time.sleep(0.005)
+    """
+    environment = {
+        "LD_PRELOAD": "libfsync_stall.so",
+        "LD_LIBRARY_PATH": str(TEST_BINARY_DIRECTORY),
+        "STORYLOG_FSYNC_STALL_DIRECTORY": str(tmp_path),
+    }
+    with start_job(cluster.endpoint, tmp_path / "spool", body, **environment) as job:
+        try:
+            job.stdout.readline()
+            control_file = tmp_path / str(job.pid)
+            for _ in range(3):
+                control_file.write_bytes(b"")
+                wait_until(lambda: control_file.stat().st_size == 1, timeout_seconds=30)
+                control_file.unlink()
+        finally:
+            job.kill()
+
+
+@pytest.mark.parametrize("refusal_interval", [100_000, 1000, 2], ids=["first", "some", "half"])
+def test_a_spool_on_a_full_disk_drains_past_refused_events(cluster, tmp_path, refusal_interval):
+    spool = tmp_path / "spool"
+    body = f"""
+        for index in itertools.count():
+            try:
+                writer.append(b"%01000d" % index, timestamp=None if index % {refusal_interval} else 1)
+            except storylog.OverloadedError:
+                break
+        print(index)
+    """
+    with mount_file_system(spool, "-ttmpfs", "-osize=5m", "tmpfs"):
+        cluster.stop_nodes()
+        with start_job(cluster.endpoint, spool, body) as job:
+            indexes = range(int(job.communicate()[0]))
+        cluster.run_local_command("start")
+        with storylog.connect(cluster.endpoint) as client:
+            with pytest.raises(storylog.OutsideAcceptanceWindowError):
+                client.flush_spool(spool, timeout=60)
+            events = client.story(STORY).replay(wait=60, timeout=60).events
+            assert [int(event.payload) for event in events] == [index for index in indexes if index % refusal_interval]
+            subprocess.run(["mount", "-oremount,size=16m", spool], check=True)
+            assert client.flush_spool(spool, timeout=60).stored_count == 0
+        (path,) = spool.iterdir()
+        refused_indexes = [int(json.loads(line)["event"]["payload"]) for line in path.read_text().splitlines()]
+        assert sorted(refused_indexes) == list(indexes[::refusal_interval])
