@@ -35,7 +35,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Acknowledgement"}}
             application/x-ndjson: {schema: {$ref: "#/components/schemas/AppendResult"}}
         "207":
-          description: Some events failed, and others may be stored.
+          description: Some events are stored, and some failed.
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/AppendResult"}}
         default: &error {$ref: "#/components/responses/Error"}

@@ -60,6 +60,7 @@ AccessControl::AccessControl(Runtime& runtime, RpcServer& server, MetadataStore&
     : verifier_(runtime, metadata), policy_(server, metadata) {
   server.register_handler<AnnounceRevocationRequest>(
       [this](const AnnounceRevocationRequest& request) { verifier_.mark_revoked(request.id); });
+  server.register_handler<CheckWriteRightRequest>([](const CheckWriteRightRequest&) {});  // The policy decides.
   server.set_guard_factory([this] {
     return std::bind_front(&ConnectionGuard::handle_request, std::make_shared<ConnectionGuard>(verifier_, policy_));
   });

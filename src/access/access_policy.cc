@@ -95,6 +95,7 @@ void AccessPolicy::add_common_rules() {
 
 void AccessPolicy::add_coordinator_rules() {
   allow_any_token<ListMergersRequest>();
+  require_path_right<CheckWriteRightRequest>(Right::kWrite);
   add_rule<ResolveStoryRequest>(check_resolution);
   require_story_read_right<GetStoryRequest>(&GetStoryRequest::story);
 

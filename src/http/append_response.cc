@@ -10,8 +10,10 @@ void AppendResponse::write_ready_results() {
   if (has_success_ && lines_.size() > kMaxBufferedBytes) start_streaming();
   if (!is_streaming_ || lines_.empty()) return;
   if (!response_.has_started()) {
+    if (!has_success_ && !allows_unknown_status_) return;
     has_sent_ok_status_ = !error_code_;
-    response_.start_stream(error_code_ ? Status::kMultiStatus : Status::kOk, kJsonLinesType);
+    const Status failure_status = has_success_ ? Status::kMultiStatus : get_error_status(ErrorCode::kOutcomeUnknown);
+    response_.start_stream(error_code_ ? failure_status : Status::kOk, kJsonLinesType);
   }
   response_.write_chunk(std::exchange(lines_, {}));
 }

@@ -10,7 +10,7 @@
 namespace storylog::http {
 
 // Sends one line per event, in input order. It holds the lines back, so that the status can cover all of them, until
-// an event is stored and they exceed kMaxBufferedBytes, or until start_streaming is called.
+// an event is stored and either they exceed kMaxBufferedBytes or start_streaming is called.
 class AppendResponse {
  public:
   static constexpr size_t kMaxBufferedBytes = 16 * kMiB;
@@ -29,6 +29,11 @@ class AppendResponse {
   // Encodes the results that no pending entry precedes.
   void write_ready_results();
   void start_streaming() { is_streaming_ = true; }
+  // Lets a stream start before an event is stored, with the status of kOutcomeUnknown.
+  void allow_unknown_status() { allows_unknown_status_ = true; }
+  bool has_failure() const { return error_code_.has_value(); }
+  // Estimates the memory of the entries and of the lines that are held back.
+  size_t get_buffer_bytes() const { return entries_.size() * 2 * sizeof(Entry) + lines_.capacity(); }
   // Returns whether the buffer is full of errors alone. The caller then ignores the rest of the body.
   bool has_too_many_errors() const { return !has_success_ && error_bytes_ > kMaxBufferedBytes; }
   // Requires that no entry is pending.
@@ -41,6 +46,7 @@ class AppendResponse {
   std::deque<Entry> entries_;
   std::string lines_;
   bool is_streaming_ = false;
+  bool allows_unknown_status_ = false;
   bool has_sent_ok_status_ = false;
   uint64_t result_count_ = 0;
   size_t error_bytes_ = 0;

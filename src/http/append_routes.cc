@@ -1,17 +1,21 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "http/append_response.h"
-#include "http/gzip_decoder.h"
+#include "http/body_text.h"
 #include "http/routes.h"
+#include "http/write_guard.h"
 #include "json/event_decoder.h"
 #include "json/event_splitter.h"
-#include "json/text_transcoder.h"
+#include "runtime/periodic_timer.h"
 
 namespace storylog::http {
 namespace {
 
 // Other connections get a turn after this much input.
 constexpr size_t kStepBytes = 256 * kKiB;
+// The step while the upload budget is exhausted. The results of short, invalid lines have 100 times their size.
+constexpr size_t kSmallStepBytes = kKiB;
+constexpr Duration kBudgetPollInterval = 20ms;
 // A request's body is paused while it exceeds one of these limits.
 constexpr size_t kMaxPendingBytes = 8 * kMiB;
 constexpr size_t kMaxPendingEventCount = 32768;
@@ -25,27 +29,21 @@ constexpr Duration kStreamingDelay = 1s;
 class AppendHandler final : public RequestHandler {
  public:
   AppendHandler(Call& call, std::shared_ptr<StoryWriter> writer, Duration timeout, bool is_gzip)
-      : call_(call), runtime_(call.get_session().get_runtime()), writer_(std::move(writer)), timeout_(timeout) {
-    const std::optional<uint64_t> size_bytes = call.request.body_size_bytes;
-    const std::string_view content_type = call.request.find_header("content-type").value_or("");
-    const bool is_json = content_type.substr(0, content_type.find(';')) == "application/json";
-    may_be_single_event_ = size_bytes ? *size_bytes <= kMaxEventJsonBytes : is_json;
-    if (is_gzip) gzip_.emplace();
-    if (size_bytes) return;
-    streaming_timer_ = runtime_.create_timer();
-    streaming_timer_->start(kStreamingDelay, [this] {
-      if (!may_be_single_event_) results_.start_streaming();
-      schedule_step();
-    });
+      : call_(call),
+        runtime_(call.get_session().get_runtime()),
+        writer_(std::move(writer)),
+        timeout_(timeout),
+        body_(call.request, is_gzip) {
+    if (!call.request.body_size_bytes) streaming_timer_.emplace(runtime_, kStreamingDelay, [this] { stream_body(); });
   }
 
   void handle_body(std::string_view bytes) override {
-    gzip_ ? gzip_->add_bytes(bytes) : add_input(bytes);
+    if (!is_submitted_) body_.add_bytes(bytes);
     schedule_step();
   }
 
   void finish_body() override {
-    if (state_ == State::kReceiving) state_ = State::kReceived;
+    body_.finish_bytes();
     streaming_timer_.reset();
     schedule_step();
   }
@@ -56,29 +54,24 @@ class AppendHandler final : public RequestHandler {
   }
 
  private:
-  enum class State { kReceiving, kReceived, kSubmitted };
-
-  static bool is_json_object(std::string_view text) {
-    return ObjectScanner("payload").scan_object(text, [](const JsonMember&) { return Result<void>(); }).has_value();
+  void stream_body() {
+    body_.enable_streaming();
+    results_.start_streaming();
+    if (results_.has_failure() && (failure_age_ += kStreamingDelay) > timeout_) results_.allow_unknown_status();
+    schedule_step();
   }
-
-  void add_input(std::string_view bytes) {
-    if (input_.append(transcoder_.convert_bytes(bytes)).size() > kMaxEventJsonBytes) may_be_single_event_ = false;
-  }
-
-  bool has_compressed_input() const { return gzip_ && gzip_->has_pending_bytes(); }
 
   void reject_remaining_input(const Error& error) {
     submit_event(std::nullopt, error);
-    state_ = State::kSubmitted;
+    is_submitted_ = true;
   }
 
-  void try_submit_single_event() {
-    const std::string_view text = remove_byte_order_mark(input_);
+  bool try_submit_single_event() {
+    const std::string_view text = remove_byte_order_mark(body_.get_ready_text());
     const Result<NewEvent> event = decoder_.decode_event(text);
-    if (!event && !is_json_object(text)) return;
+    if (!event && !is_json_object(text)) return false;
     submit_event(std::nullopt, event);
-    input_.clear();
+    return true;
   }
 
   void submit_line(uint64_t line_number, const Result<std::string_view>& line) {
@@ -110,56 +103,83 @@ class AppendHandler final : public RequestHandler {
            call_.response.get_queued_bytes() <= kMaxUnreadResultBytes && !results_.has_too_many_errors();
   }
 
-  // Processes at most kStepBytes, and schedules another step if that can continue.
+  // The decoder keeps up to two copies of the longest line that the splitter has held.
+  void update_reservation() {
+    reservation_.set_size(body_.get_buffer_bytes() + 3 * splitter_.get_buffer_bytes() + pending_bytes_ +
+                          results_.get_buffer_bytes() + call_.response.get_queued_bytes());
+  }
+
+  // Returns false while the upload waits for the budget. After `timeout_` of that, it rejects the remaining input.
+  bool acquire_memory() {
+    if (reservation_.request_growth()) {
+      budget_timer_.reset();
+      return true;
+    }
+    if (!budget_timer_) {
+      results_.start_streaming();
+      budget_deadline_ = runtime_.get_monotonic_time() + timeout_;
+      budget_timer_.emplace(runtime_, kBudgetPollInterval, [this] { schedule_step(); });
+    } else if (runtime_.get_monotonic_time() >= budget_deadline_) {
+      reject_remaining_input(make_error(ErrorCode::kOverloaded,
+                                        "this coordinator's uploads hold {} bytes, so the rest of the body was ignored",
+                                        UploadBudget::kCapacityBytes));
+    }
+    return false;
+  }
+
+  // Processes one step's input, and schedules another step if that can continue.
   void submit_input() {
-    if (state_ == State::kSubmitted || !has_capacity()) return;
-    if (has_compressed_input() && (may_be_single_event_ || input_.empty())) {
-      const Result<std::string> bytes = gzip_->decode_bytes(kStepBytes);
-      if (!bytes) return reject_remaining_input(bytes.error());
-      add_input(*bytes);
-      return schedule_step();
+    if (is_submitted_ || !has_capacity() || !acquire_memory()) return;
+    const size_t step_bytes = reservation_.is_limited() ? kSmallStepBytes : kStepBytes;
+    if (body_.has_undecoded_bytes() && body_.get_ready_text().empty()) {
+      if (const Result<void> decoded = body_.decode_bytes(step_bytes); !decoded) {
+        return reject_remaining_input(decoded.error());
+      }
     }
-    const bool is_input_complete = state_ == State::kReceived && !has_compressed_input();
-    if (is_input_complete && gzip_ && !gzip_->is_complete()) {
-      return reject_remaining_input({ErrorCode::kInvalidArgument, "the gzip body is truncated"});
+    is_submitted_ = body_.is_decoded() && body_.may_be_single_event() && try_submit_single_event();
+    if (is_submitted_) return;
+    if (const std::string_view text = body_.get_ready_text().substr(0, step_bytes); !text.empty()) {
+      splitter_.add_bytes(text);
+      body_.remove_text(text.size());
     }
-    if (is_input_complete && std::exchange(may_be_single_event_, false)) try_submit_single_event();
-    if (may_be_single_event_) return;
-    splitter_.add_bytes(std::string_view(input_).substr(0, kStepBytes));
-    if (!input_.erase(0, kStepBytes).empty() || has_compressed_input()) return schedule_step();
-    if (!is_input_complete) return;
-    splitter_.finish_input();
-    state_ = State::kSubmitted;
+    if (body_.has_pending_work()) return schedule_step();
+    is_submitted_ = body_.is_decoded();
+    if (is_submitted_) splitter_.finish_input();
   }
 
   void run_step() {
     is_step_scheduled_ = false;
+    if (is_finished_) return;
     results_.write_ready_results();
+    update_reservation();
     submit_input();
     results_.write_ready_results();
-    const bool is_input_finished = state_ == State::kSubmitted || results_.has_too_many_errors();
-    if (is_input_finished && results_.get_pending_count() == 0) return results_.finish_response();
+    update_reservation();
+    is_finished_ = (is_submitted_ || results_.has_too_many_errors()) && results_.get_pending_count() == 0;
+    if (is_finished_) return results_.finish_response();
     if (call_.response.get_queued_bytes() > kMaxUnreadResultBytes) {
       call_.response.wait_for_drain(kMaxUnreadResultBytes, [this] { schedule_step(); });
     }
-    call_.connection.set_body_paused(has_compressed_input() || (!may_be_single_event_ && !input_.empty()));
+    call_.connection.set_body_paused(!is_submitted_ && (body_.has_pending_work() || budget_timer_));
   }
 
   Call& call_;
   Runtime& runtime_;
   std::shared_ptr<StoryWriter> writer_;
   Duration timeout_;
-  State state_ = State::kReceiving;
-  std::optional<GzipDecoder> gzip_;
-  TextTranscoder transcoder_;
-  std::string input_;                 // Received and not yet split into lines.
-  bool may_be_single_event_ = false;  // One event may span several lines, so only the whole body decides.
+  UploadBudget::Reservation& reservation_ = call_.connection.get_reservation();
+  BodyText body_;
   EventDecoder decoder_{call_.source};
   EventSplitter splitter_{kMaxEventJsonBytes, std::bind_front(&AppendHandler::submit_line, this)};
   AppendResponse results_{call_.response};
-  std::unique_ptr<Timer> streaming_timer_;
+  std::optional<PeriodicTimer> streaming_timer_;
+  Duration failure_age_{};                     // The time since the first failure of a chunked body.
+  std::optional<PeriodicTimer> budget_timer_;  // Runs while the upload waits for the budget.
+  MonotonicTime budget_deadline_;
   size_t pending_bytes_ = 0;
   bool has_appended_ = false;
+  bool is_submitted_ = false;  // No further event will be added.
+  bool is_finished_ = false;
   bool is_step_scheduled_ = false;
 };
 
@@ -177,7 +197,7 @@ RouteResult append_events(Call& call) {
     return make_error(ErrorCode::kOverloaded, "{} bytes wait to be appended to {:?}", writer->get_pending_bytes(),
                       call.source);
   }
-  return std::make_unique<AppendHandler>(call, std::move(writer), timeout, is_gzip);
+  return require_write_right(call, timeout, [=, &call] { return std::make_unique<AppendHandler>(call, writer, timeout, is_gzip); });
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "client/claims/claim_operation.h"
 #include "http/routes.h"
+#include "http/write_guard.h"
 #include "json/claim_json.h"
 #include "json/json_forms.h"
 #include "json/line_splitter.h"
@@ -14,8 +15,14 @@ class ClaimHandler final : public RequestHandler {
   ClaimHandler(Call& call, ClaimRequest request) : call_(call), request_(std::move(request)) {}
 
   void handle_body(std::string_view bytes) override {
-    if (body_.append(bytes).size() <= kMaxBodyBytes) return;
-    call_.response.send_error(make_error(ErrorCode::kInvalidArgument, "the body exceeds {} bytes", kMaxBodyBytes));
+    UploadBudget::Reservation& reservation = call_.connection.get_reservation();
+    reservation.set_size(body_.append(bytes).size());
+    if (body_.size() > kMaxBodyBytes) {
+      call_.response.send_error(make_error(ErrorCode::kInvalidArgument, "the body exceeds {} bytes", kMaxBodyBytes));
+    } else if (!reservation.request_growth()) {
+      call_.response.send_error(make_error(ErrorCode::kOverloaded, "this coordinator's uploads hold {} bytes",
+                                           UploadBudget::kCapacityBytes));
+    }
   }
 
   void finish_body() override {
@@ -57,7 +64,7 @@ RouteResult start_claim(ClaimAction action, Call& call) {
   ClaimRequest request{.story_path = call.source, .action = action};
   call.query.read_value("timeout", request.options.timeout);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
-  return std::make_unique<ClaimHandler>(call, std::move(request));
+  return require_write_right(call, request.options.timeout, [&call, request] { return std::make_unique<ClaimHandler>(call, request); });
 }
 
 RouteResult start_listing(Call& call) {

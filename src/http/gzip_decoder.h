@@ -22,6 +22,7 @@ class GzipDecoder {
   bool has_pending_bytes() const { return !input_.empty() || has_pending_output_; }
   // Returns whether the input that was decoded so far ends with a member whose checksum is correct.
   bool is_complete() const { return is_complete_; }
+  size_t get_buffer_bytes() const { return input_.capacity(); }
   // Requires has_pending_bytes(). Corrupt input is kInvalidArgument.
   Result<std::string> decode_bytes(size_t max_output_bytes);
 

@@ -66,7 +66,7 @@ class HttpService::Implementation {
     if (connections_.size() >= options_.max_connection_count) close_oldest_idle_connection();
     if (connections_.size() >= options_.max_connection_count + kMaxRefusedConnectionCount) return;
     const auto position = connections_.emplace(connections_.end());
-    position->emplace(runtime_, std::move(connection), options_.idle_timeout,
+    position->emplace(runtime_, std::move(connection), upload_budget_, options_.idle_timeout,
                       std::bind_front(&Implementation::dispatch_request, this, connections_.size()),
                       [this, position] { connections_.erase(position); });
   }
@@ -95,6 +95,7 @@ class HttpService::Implementation {
   http::SessionPool sessions_;
   http::ReadThread read_thread_;
   http::Router router_;
+  http::UploadBudget upload_budget_;
   std::list<std::optional<http::ServerConnection>> connections_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<WorkerPool> thread_;  // Last, so that the loop has ended before the other members are destroyed.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kCachedSessionCount = 256;
 constexpr size_t kCachedWriterCount = 1024;
+constexpr Duration kWriteRightLifetime = 1s;
 constexpr auto kIsInUse = [](const auto& object) { return object.use_count() > 1; };
 
 // The same event loop with another network.
@@ -56,7 +57,8 @@ TokenSession::TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decora
     : token_(std::move(token)),
       token_runtime_(decorator ? std::make_unique<TokenRuntime>(runtime, decorator) : nullptr),
       session_(token_runtime_ ? *token_runtime_ : runtime, {node_address}),
-      writers_(kCachedWriterCount, kIsInUse) {
+      writers_(kCachedWriterCount, kIsInUse),
+      write_right_times_(kCachedWriterCount) {
   session_.get_read_state().budget = &get_process_read_budget();
 }
 
@@ -65,6 +67,16 @@ std::shared_ptr<StoryWriter> TokenSession::get_writer(const std::string& story_p
   auto writer = std::make_shared<StoryWriter>(session_, story_path, StoryWriterOptions{});
   writers_.insert(story_path, writer);
   return writer;
+}
+
+bool TokenSession::has_verified_write_right(std::string_view chronicle) {
+  if (!token_runtime_) return true;
+  const MonotonicTime* time = write_right_times_.find(std::string(chronicle));
+  return time != nullptr && token_runtime_->get_monotonic_time() - *time < kWriteRightLifetime;
+}
+
+void TokenSession::record_write_right(std::string_view chronicle) {
+  write_right_times_.insert(std::string(chronicle), session_.get_runtime().get_monotonic_time());
 }
 
 SessionPool::SessionPool(LinuxRuntime& runtime, Address node_address, std::string ca_file)

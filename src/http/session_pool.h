@@ -23,11 +23,16 @@ class TokenSession {
   // Concurrent requests share a story's writer, and therefore its batches. The result must not outlive this object.
   std::shared_ptr<StoryWriter> get_writer(const std::string& story_path);
 
+  // Returns true without TLS, or if record_write_right was called within the last second. Keepers check each append too.
+  bool has_verified_write_right(std::string_view chronicle);
+  void record_write_right(std::string_view chronicle);
+
  private:
   std::string token_;
   std::unique_ptr<Runtime> token_runtime_;  // Null without TLS.
   Session session_;
   LruCache<std::string, std::shared_ptr<StoryWriter>> writers_;
+  LruCache<std::string, MonotonicTime> write_right_times_;  // By chronicle.
 };
 
 class SessionPool {

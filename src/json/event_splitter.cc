@@ -19,8 +19,8 @@ constexpr auto kIsStructuralByte = [](char byte) {
 
 void EventSplitter::add_bytes(std::string_view bytes) {
   for (; state_ == State::kDetecting && !bytes.empty(); bytes.remove_prefix(1)) detect_format(bytes.front());
-  if (state_ == State::kLines) return lines_.add_bytes(bytes);
   while (!bytes.empty()) {
+    if (state_ == State::kLines) return lines_.add_bytes(bytes);
     if (state_ == State::kString || state_ == State::kArray) {
       const size_t size_bytes = std::ranges::find_if(bytes, kIsStructuralByte) - bytes.begin();
       buffer_bytes(bytes.substr(0, size_bytes));
@@ -35,7 +35,6 @@ void EventSplitter::add_bytes(std::string_view bytes) {
 void EventSplitter::finish_input() {
   if (state_ == State::kDetecting) select_format(State::kLines);
   if (state_ == State::kLines) return lines_.finish_input();
-  if (state_ == State::kAfterArray || state_ == State::kFailed) return;
   finish_element();
   on_event_(element_count_ + 1, Error{ErrorCode::kInvalidArgument, "the input ends before the ']' of its array"});
 }
@@ -64,14 +63,8 @@ void EventSplitter::add_array_byte(char byte) {
     if (byte == '\\') state_ = State::kEscape;
   } else if (state_ == State::kEscape || (state_ == State::kArray && byte == '"')) {
     state_ = State::kString;
-  } else if (state_ != State::kArray) {
-    if (state_ == State::kFailed || kWhitespace.find(byte) != std::string_view::npos) return;
-    state_ = State::kFailed;
-    return on_event_(element_count_ + 1,
-                     Error{ErrorCode::kInvalidArgument, "text follows the ']' of the array, and was not appended"});
   } else if (nesting_depth_ == 0 && (byte == ',' || byte == ']')) {
-    if (byte == ']') state_ = State::kAfterArray;
-    return finish_element();
+    return byte == ']' ? finish_array() : finish_element();
   } else if (byte == '{' || byte == '[') {
     ++nesting_depth_;
   } else if (nesting_depth_ > 0 && (byte == '}' || byte == ']')) {
@@ -94,6 +87,25 @@ void EventSplitter::finish_element() {
   }
   text_.clear();
   element_size_bytes_ = 0;
+}
+
+void EventSplitter::finish_array() {
+  finish_element();
+  state_ = State::kLines;
+  has_array_ = true;
+  follows_empty_array_ = element_count_ == 0;
+  line_number_offset_ = follows_empty_array_ ? 0 : element_count_ - 1;
+}
+
+void EventSplitter::handle_line(uint64_t line_number, const Result<std::string_view>& line) {
+  const bool is_first_after_empty_array = std::exchange(follows_empty_array_, false);
+  if (has_array_ && line_number == 1) {
+    line_number_offset_ = element_count_;
+    return on_event_(element_count_ + 1,
+                     Error{ErrorCode::kInvalidArgument, "text follows the ']' of the array, and was not appended"});
+  }
+  if (is_first_after_empty_array) on_event_(1, Error{ErrorCode::kInvalidArgument, "the line is an empty array"});
+  on_event_(line_number_offset_ + line_number, line);
 }
 
 }  // namespace storylog

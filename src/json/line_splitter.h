@@ -24,6 +24,7 @@ class LineSplitter {
   void add_bytes(std::string_view bytes);
   // Reports the last line, if the input does not end with a newline.
   void finish_input() { finish_line({}); }
+  size_t get_buffer_bytes() const { return line_.capacity(); }
 
  private:
   void buffer_bytes(std::string_view bytes);

@@ -33,6 +33,12 @@ std::string_view TextTranscoder::convert_bytes(std::string_view bytes) {
   return output_;
 }
 
+std::string_view TextTranscoder::finish_input() {
+  constexpr std::string_view kInvalidUtf8 = "\xff";
+  if (!encoding_) return pending_bytes_;
+  return lead_surrogate_ || !pending_bytes_.empty() ? kInvalidUtf8 : std::string_view();
+}
+
 TextTranscoder::Encoding TextTranscoder::detect_encoding(std::string_view prefix) {
   if (prefix.starts_with("\xff\xfe")) return Encoding::kUtf16LittleEndian;
   return prefix.starts_with("\xfe\xff") ? Encoding::kUtf16BigEndian : Encoding::kUtf8;

@@ -13,6 +13,8 @@ class TextTranscoder {
  public:
   // `bytes` may end inside a character. The result is valid until the next call, and may view `bytes`.
   std::string_view convert_bytes(std::string_view bytes);
+  // Returns the text of the bytes that are still held. An incomplete UTF-16 character becomes invalid UTF-8.
+  std::string_view finish_input();
 
  private:
   enum class Encoding { kUtf8, kUtf16LittleEndian, kUtf16BigEndian };

@@ -49,6 +49,10 @@ class Connection {
   // arrive, and the peer's closure may go unnoticed. The simulator ignores it.
   virtual void set_reading_enabled(bool /*is_enabled*/) {}
 
+  // While enabled, any closure, also by the death of the process, resets the connection and discards unsent bytes, so
+  // that the peer cannot take it for the end of the data. The simulator ignores it.
+  virtual void set_reset_on_close(bool /*is_enabled*/) {}
+
   // A hint to deliver this connection's data ahead of a backlog on other connections. The simulator ignores it.
   virtual void raise_priority() {}
 

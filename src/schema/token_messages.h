@@ -61,6 +61,16 @@ struct RevokeTokenRequest {
   STORYLOG_FIELDS((1, id))
 };
 
+// Succeeds if the connection's token may append to the story. The HTTP API asks before it reads a request's body.
+struct CheckWriteRightRequest {
+  static constexpr MethodId kMethod = 159;
+  using Reply = EmptyReply;
+
+  std::string path;
+
+  STORYLOG_FIELDS((1, path))
+};
+
 // From a coordinator to each node, after the revocation is in the metadata store.
 struct AnnounceRevocationRequest {
   static constexpr MethodId kMethod = 114;

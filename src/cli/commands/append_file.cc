@@ -45,6 +45,7 @@ Result<void> read_lines(const std::string& file_path, EventSplitter& splitter) {
     const ssize_t size_bytes = ::read(file.get(), buffer.data(), buffer.size());
     if (size_bytes < 0) return make_read_error(file_path);
     if (size_bytes == 0) {
+      splitter.add_bytes(transcoder.finish_input());
       splitter.finish_input();
       break;
     }

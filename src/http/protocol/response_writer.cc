@@ -47,7 +47,7 @@ void ResponseWriter::send_error(const Error& error, const json::object& details)
 }
 
 void ResponseWriter::start_stream(Status status, std::string_view content_type) {
-  if (uses_chunks_) add_header("Transfer-Encoding", "chunked");
+  uses_chunks_ ? add_header("Transfer-Encoding", "chunked") : set_reset_on_close(true);
   write_header(status, content_type, {});
 }
 
@@ -59,7 +59,7 @@ void ResponseWriter::write_chunk(std::string bytes) {
 }
 
 void ResponseWriter::finish_stream() {
-  if (uses_chunks_) connection_.write("0\r\n\r\n", {});
+  uses_chunks_ ? connection_.write("0\r\n\r\n", {}) : set_reset_on_close(false);
   finish_response();
 }
 
@@ -82,6 +82,11 @@ void ResponseWriter::write_header(Status status, std::string_view content_type, 
       fmt::format("HTTP/1.1 {} {}\r\n{}\r\n", static_cast<int>(status), get_reason_phrase(status), header_fields_),
       SharedBytes(std::move(body)));
   header_fields_.clear();
+}
+
+void ResponseWriter::set_reset_on_close(bool is_enabled) {
+  resets_on_close_ = is_enabled;
+  connection_.set_reset_on_close(is_enabled);
 }
 
 void ResponseWriter::finish_response() {

@@ -28,6 +28,7 @@ class ResponseWriter {
   // A response that starts before this call closes the connection, since the rest of the body is not parsed.
   void mark_request_complete() { is_request_complete_ = true; }
   bool keeps_alive() const { return keeps_alive_; }
+  bool resets_on_close() const { return resets_on_close_; }
   void disable_keep_alive() { keeps_alive_ = false; }
 
   bool has_started() const { return has_started_; }
@@ -43,7 +44,8 @@ class ResponseWriter {
   void start_stream(Status status, std::string_view content_type);
   void write_chunk(std::string bytes);
   void finish_stream();
-  // Closes the connection without the last chunk, so that HTTP clients report a failed transfer.
+  // Closes the connection without the last chunk, so that HTTP clients report a failed transfer. HTTP/1.0 has no
+  // chunks, so there every closure before finish_stream is a reset.
   void abort_stream();
 
   size_t get_queued_bytes() const { return connection_.get_queued_bytes(); }
@@ -52,6 +54,7 @@ class ResponseWriter {
 
  private:
   void write_header(Status status, std::string_view content_type, std::string body);
+  void set_reset_on_close(bool is_enabled);
   void finish_response();
   void poll_queue(size_t max_queued_bytes, MonotonicTime progress_time, Task task);
 
@@ -65,6 +68,7 @@ class ResponseWriter {
   bool is_request_complete_ = false;
   bool keeps_alive_ = false;
   bool uses_chunks_ = false;
+  bool resets_on_close_ = false;
   bool omits_body_ = false;
 };
 

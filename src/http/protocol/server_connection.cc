@@ -6,16 +6,17 @@ namespace storylog::http {
 namespace {
 
 // Closing a socket that has unread input resets the connection, which may destroy the response before the peer
-// reads it. So the rest of a refused request is discarded for this long.
+// reads it. So the rest of a refused request is discarded for this long. A deliberate reset waits as long.
 constexpr Duration kLingerDuration = 5s;
 // The next request starts once at most this much of the previous responses is unsent.
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 
 }  // namespace
 
-ServerConnection::ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, Duration timeout,
+ServerConnection::ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, UploadBudget& budget, Duration timeout,
                                    Dispatcher dispatch_request, Task on_closed)
     : connection_(std::move(connection)),
+      reservation_(budget),
       timeout_(timeout),
       dispatch_request_(std::move(dispatch_request)),
       on_closed_(std::move(on_closed)),
@@ -41,6 +42,7 @@ void ServerConnection::set_body_paused(bool is_paused) {
 void ServerConnection::await_request() {
   state_ = State::kReadingHeader;
   has_request_bytes_ = is_request_complete_ = is_body_paused_ = false;
+  reservation_.set_size(0);
   parser_.emplace();
   response_.start_request({});
   connection_->set_reading_enabled(true);
@@ -113,7 +115,10 @@ void ServerConnection::finish_response() {
   if (response_.keeps_alive()) return response_.wait_for_drain(kMaxUnsentBytes, [this] { await_request(); });
   state_ = State::kClosing;
   connection_->set_reading_enabled(true);
-  response_.wait_for_drain(0, [this] { start_close_timer(is_request_complete_ ? 0s : kLingerDuration); });
+  response_.wait_for_drain(0, [this] {
+    reservation_.set_size(0);
+    start_close_timer(is_request_complete_ && !response_.resets_on_close() ? 0s : kLingerDuration);
+  });
 }
 
 void ServerConnection::start_close_timer(Duration delay) {

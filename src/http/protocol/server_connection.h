@@ -7,6 +7,7 @@
 
 #include "http/protocol/request_parser.h"
 #include "http/protocol/response_writer.h"
+#include "http/protocol/upload_budget.h"
 #include "runtime/callback_scope.h"
 
 namespace storylog::http {
@@ -21,10 +22,12 @@ class ServerConnection {
   using Dispatcher = std::function<std::unique_ptr<RequestHandler>(const Request&, ServerConnection&)>;
 
   // `on_closed` must destroy this object.
-  ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, Duration timeout,
+  ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, UploadBudget& budget, Duration timeout,
                    Dispatcher dispatch_request, Task on_closed);
 
   ResponseWriter& get_response() { return response_; }
+  // The handler sets the size, which counts until its response has been sent.
+  UploadBudget::Reservation& get_reservation() { return reservation_; }
   // Returns whether it waits for the first byte of a request, and has sent all responses.
   bool is_idle() const { return !has_request_bytes_ && response_.get_queued_bytes() == 0; }
   // Applies back-pressure to the request's body. The bytes that were already received are still delivered.
@@ -44,6 +47,7 @@ class ServerConnection {
   void close_connection();
 
   std::unique_ptr<Connection> connection_;
+  UploadBudget::Reservation reservation_;
   Duration timeout_;
   Dispatcher dispatch_request_;
   Task on_closed_;

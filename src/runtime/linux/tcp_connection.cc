@@ -1,5 +1,7 @@
 #include "runtime/linux/tcp_connection.h"
 
+#include <sys/socket.h>
+
 #include <tuple>
 
 namespace storylog::io {
@@ -81,6 +83,11 @@ void TcpConnection::set_connected_state(State state) {
 void TcpConnection::set_reading_enabled(bool is_enabled) {
   const bool is_connected = state_ == State::kWritable || state_ == State::kSendBufferFull;
   if (std::exchange(is_reading_enabled_, is_enabled) != is_enabled && is_connected) update_events();
+}
+
+void TcpConnection::set_reset_on_close(bool is_enabled) {
+  const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
+  if (socket_) ::setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
 }
 
 void TcpConnection::raise_priority() {

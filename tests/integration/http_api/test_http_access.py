@@ -85,3 +85,12 @@ def test_revocation_ends_a_follow(secure_cluster):
         error = next(message for message in parse_server_sent_events(stream) if message["event"] == "error")
     assert error["data"]["error"] == "UNAUTHENTICATED"
     assert token["token"] not in secure_cluster.local.read_log("coordinator-0")
+
+
+@pytest.mark.parametrize("resource", ["events", "claims"])
+def test_token_is_verified_before_the_body_is_read(secure_cluster, resource):
+    reader, revoked = (secure_cluster.create_token(option, "upload") for option in ("--read", "--admin"))
+    secure_cluster.run_admin_command("token", "revoke", revoked["id"])
+    for token, expected_status in ((reader["token"], 403), (revoked["token"], 401), ("slt_" + "0" * 64, 401)):
+        client = create_client(secure_cluster, token)
+        client.send_request(make_story_url("upload", resource), b"{", expected_status, headers={"Content-Length": "999"})

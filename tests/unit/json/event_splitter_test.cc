@@ -45,7 +45,13 @@ TEST(EventSplitterTest, OversizedElementFailsAlone) {
 
 TEST(EventSplitterTest, ReportsATruncatedArrayAndTrailingText) {
   EXPECT_THAT(split_events("[{},{}"), ElementsAre("1 {}", "2 {}", HasSubstr("3 the input ends")));
-  EXPECT_THAT(split_events("[{}]\n[{}]"), ElementsAre("1 {}", HasSubstr("2 text follows")));
+  EXPECT_THAT(split_events("[{}] [{}]\n{}"), ElementsAre("1 {}", HasSubstr("2 text follows"), "3 {}"));
+}
+
+TEST(EventSplitterTest, ReadsTheLinesAfterAnArray) {
+  EXPECT_THAT(split_events("[]\r\n{}\n\n{}"), ElementsAre("1 the line is an empty array", "2 {}", "4 {}"));
+  EXPECT_THAT(split_events("[{},{}]\n[{}]\n{}"), ElementsAre("1 {}", "2 {}", "3 [{}]", "4 {}"));
+  EXPECT_THAT(split_events("[]\n\n"), ElementsAre());
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ std::string convert_in_chunks(std::string_view input, size_t chunk_bytes) {
   for (size_t offset = 0; offset < input.size(); offset += chunk_bytes) {
     output += transcoder.convert_bytes(input.substr(offset, chunk_bytes));
   }
-  return output;
+  return output.append(transcoder.finish_input());
 }
 
 TEST(TextTranscoderTest, GivesTheSameUtf8ForEveryEncodingAndChunkSize) {
@@ -33,6 +33,13 @@ TEST(TextTranscoderTest, UnpairedSurrogateInvalidatesOnlyItsOwnLine) {
     const std::string output = convert_in_chunks(input, 1);
     EXPECT_FALSE(is_valid_utf8(output));
     EXPECT_TRUE(output.ends_with("\nz"));
+  }
+}
+
+TEST(TextTranscoderTest, DropsNoByteAtTheEndOfTheInput) {
+  EXPECT_EQ(convert_in_chunks("{", 1), "{");
+  for (const std::string_view input : {"\xff\xfez\0{"sv, "\xff\xfez\0\x3d\xd8"sv}) {
+    EXPECT_FALSE(is_valid_utf8(convert_in_chunks(input, 1)));
   }
 }
 

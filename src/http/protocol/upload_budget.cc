@@ -1,0 +1,21 @@
+#include "http/protocol/upload_budget.h"
+
+#include <utility>
+
+namespace storylog::http {
+
+void UploadBudget::Reservation::set_size(size_t size_bytes) {
+  budget_.used_bytes_ += size_bytes - std::exchange(size_bytes_, size_bytes);
+  const bool is_small = size_bytes_ <= kSmallReservationBytes;
+  if (!is_budget_exhausted() || (is_small && budget_.exempt_reservation_ == this)) {
+    budget_.exempt_reservation_ = nullptr;
+  }
+}
+
+bool UploadBudget::Reservation::request_growth() {
+  if (!is_budget_exhausted() || size_bytes_ <= kSmallReservationBytes) return true;
+  if (budget_.exempt_reservation_ == nullptr) budget_.exempt_reservation_ = this;
+  return budget_.exempt_reservation_ == this;
+}
+
+}  // namespace storylog::http

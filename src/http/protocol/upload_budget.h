@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+
+#include "core/units.h"
+
+namespace storylog::http {
+
+// Bounds the memory that all connections hold for request bodies and their results. Not thread-safe.
+//
+// Once the capacity is used, only small reservations may grow, and one large one at a time, so that uploads which
+// each need more memory to finish cannot deadlock.
+class UploadBudget {
+ public:
+  static constexpr size_t kCapacityBytes = 512 * kMiB;
+  static constexpr size_t kSmallReservationBytes = 128 * kKiB;
+
+  // The memory of one connection. It must not outlive the budget.
+  class Reservation {
+   public:
+    explicit Reservation(UploadBudget& budget) : budget_(budget) {}
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation() { set_size(0); }
+
+    void set_size(size_t size_bytes);
+    // Returns whether the connection may process more input.
+    bool request_growth();
+    // Returns whether it may not grow much beyond kSmallReservationBytes at present.
+    bool is_limited() const { return is_budget_exhausted() && budget_.exempt_reservation_ != this; }
+
+   private:
+    bool is_budget_exhausted() const { return budget_.used_bytes_ > kCapacityBytes; }
+
+    UploadBudget& budget_;
+    size_t size_bytes_ = 0;
+  };
+
+ private:
+  size_t used_bytes_ = 0;
+  const Reservation* exempt_reservation_ = nullptr;  // The large one that may exceed the capacity.
+};
+
+}  // namespace storylog::http
