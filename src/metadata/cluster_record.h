@@ -13,7 +13,7 @@ using RecoveryId = Identifier<struct RecoveryTag>;  // Random; one per etcd that
 
 // The version of the records that every release reads first: in etcd, in a data directory and in a metadata mirror.
 // Raise it in each release that stores anything that the previous one would misread, which includes ignoring a field.
-constexpr uint8_t kDataVersion = 2;
+constexpr uint8_t kDataVersion = 3;
 
 constexpr const char* kClusterKey = "cluster";
 // No node uses an etcd that has this key.

@@ -11,6 +11,8 @@ from support.cluster import LocalCluster, reserve_ports
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "clusters"
 RECORD_FILE_NAME = "client_record.json"
+BUSY_STORY = "lab/split"
+SPOOLED_STORY = "lab/spooled"
 
 
 def make_event(story, index):
@@ -19,6 +21,11 @@ def make_event(story, index):
     if index % 7 == 0:
         return {**event, "run_id": None, "payload_base64": "/wD+"}
     return {**event, "run_id": f"run-{index % 5}", "payload": f"step {index} " + "loss " * (index % 200)}
+
+
+def list_claims(cluster, *claim_ids):
+    statuses = cluster.run_client_command("claims", "list", BUSY_STORY, *claim_ids).records
+    return {status["operation_id"]: status for status in statuses}
 
 
 class AdminCluster(LocalCluster):

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from support.streaming import read_record, stream_command
-from upgrade.released_cluster import ARCHIVE_DIRECTORY, make_event, unpack_cluster
+from upgrade.released_cluster import ARCHIVE_DIRECTORY, BUSY_STORY, SPOOLED_STORY, list_claims, make_event, unpack_cluster
 
 FAST_TIERS = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms", "tiers.collect_interval": "1s"}
 
@@ -53,6 +53,9 @@ def check_claims(cluster, record):
         result = cluster.run_client_command(*arguments, expected_status=None).record
         assert (result["won"], result["owner"], result["timestamp"]) == (False, claim["owner"], claim["timestamp"])
         assert (result["state"], result["generation"], result["expires_at"]) == ("held", 1, None)
+    if expected_statuses := record.get("long_claims"):
+        assert list_claims(cluster, *expected_statuses) == expected_statuses
+        assert list_claims(cluster).items() >= expected_statuses.items()
 
 
 def check_metadata(cluster, record):
@@ -111,6 +114,31 @@ def test_released_cluster_survives_the_loss_of_etcd_after_its_first_start(releas
     cluster.run_local_command("recover")
     cluster.start_nodes()
     check_cluster(cluster, record)
+
+
+def test_long_claims_of_a_release_continue(tmp_path):
+    with unpack_cluster(ARCHIVE_DIRECTORY / "0.3.0-killed.tar.xz", tmp_path) as (cluster, record):
+        cluster.start_nodes()
+        for claim_id, status in record["long_claims"].items():
+            is_winnable = status["state"] in ("free", "expired")
+            claim = cluster.run_client_command("claim", BUSY_STORY, claim_id, "--owner=new", expected_status=None).record
+            assert (claim["won"], claim["generation"]) == (is_winnable, status["generation"] + is_winnable)
+            holder = (f"--owner={claim['owner']}", f"--generation={claim['generation']}")
+            cluster.run_client_command("claims", "finish", BUSY_STORY, claim_id, *holder, "--result=done")
+        assert {status["state"] for status in list_claims(cluster, *record["long_claims"]).values()} == {"finished"}
+
+
+def test_spool_of_a_release_is_sent_once_and_in_order(tmp_path):
+    with unpack_cluster(ARCHIVE_DIRECTORY / "0.3.0-killed.tar.xz", tmp_path) as (cluster, record):
+        cluster.start_nodes()
+        cluster.run_client_command("spool", "flush", f"--directory={tmp_path / 'spool'}", "--timeout=60s")
+        events = cluster.replay_events(SPOOLED_STORY)
+        for event in events:
+            del event["story"], event["timestamp"]
+        expected_events = [make_event(SPOOLED_STORY, index) for index in range(record["spooled_count"])]
+        assert sorted(events, key=lambda event: str(event["run_id"])) == sorted(
+            expected_events, key=lambda event: str(event["run_id"])
+        )
 
 
 def test_first_start_raises_the_version_that_the_release_requires_of_each_data_directory(released):

@@ -17,10 +17,10 @@ from pathlib import Path
 from support.cluster import run_cluster
 from support.streaming import read_record, stream_command
 from support.waiting import wait_until
-from upgrade.released_cluster import ARCHIVE_DIRECTORY, RECORD_FILE_NAME, AdminCluster, make_event
+from upgrade.released_cluster import ARCHIVE_DIRECTORY, RECORD_FILE_NAME, AdminCluster, make_event, BUSY_STORY, SPOOLED_STORY, list_claims
 
 STORIES = ["lab/single", "lab/split", "lab/recreated"]
-BUSY_STORY = "lab/split"
+LONG_CLAIM_IDS = ["long/held", "long/free", "long/expired", "long/finished"]
 TO_ARCHIVE = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms"}
 
 
@@ -33,6 +33,32 @@ def append_round(cluster, record, name, event_count):
         cluster.run_client_command("append", story, f"generated id in round {name}")
         claim = cluster.run_client_command("claim", story, f"launch/{name}", f"--owner=agent-{name}").record
         record["claims"].append({"story": story, "operation_id": f"launch/{name}", **claim})
+
+
+def run_claim_update(cluster, verb, claim_id, status, *arguments):
+    holder = (f"--owner={status['owner']}", f"--generation={status['generation']}")
+    return cluster.run_client_command("claims", verb, BUSY_STORY, claim_id, *holder, *arguments).record
+
+
+def extend_long_claims(cluster, record, renewal_count):
+    """Renews the claims of LONG_CLAIM_IDS, and gives each to a new owner."""
+    for claim_id in LONG_CLAIM_IDS:
+        if status := record["long_claims"].get(claim_id):
+            run_claim_update(cluster, "release", claim_id, status)
+        owner = f"--owner=agent-{len(record['claims'])}"
+        status = cluster.run_client_command("claim", BUSY_STORY, claim_id, owner, "--lease=3650d").record
+        for _ in range(renewal_count):
+            run_claim_update(cluster, "renew", claim_id, status)
+        record["long_claims"][claim_id] = status
+
+
+def end_long_claims(cluster, record):
+    claims = record["long_claims"]
+    run_claim_update(cluster, "release", "long/free", claims["long/free"])
+    run_claim_update(cluster, "finish", "long/finished", claims["long/finished"], "--result=done")
+    run_claim_update(cluster, "renew", "long/expired", claims["long/expired"], "--lease=1s")
+    wait_until(lambda: list_claims(cluster, "long/expired")["long/expired"]["state"] == "expired")
+    record["long_claims"] = list_claims(cluster, *LONG_CLAIM_IDS)
 
 
 def wait_for_tier(cluster, record, watermark):
@@ -52,23 +78,29 @@ def write_removed_stories(cluster):
     cluster.run_client_command("story", "set-retention", "lab/expired", "0s")
 
 
-def write_all_tiers(cluster):
-    record = {"acknowledgements": {story: [] for story in STORIES}, "claims": []}
+def write_all_tiers(cluster, has_spool):
+    record = {"acknowledgements": {story: [] for story in STORIES}, "claims": [], "long_claims": {}}
     write_removed_stories(cluster)
     for round_index in range(20):  # Enough extents for a manifest page.
         append_round(cluster, record, f"archive-{round_index}", 20)
         wait_for_tier(cluster, record, "archived_through")
         if round_index == 10:
+            extend_long_claims(cluster, record, 30)
             cluster.run_client_command("story", "reshard", BUSY_STORY, "--shards=2")
     cluster.stop_nodes()
     cluster.start_nodes({"tiers.archive_after": "365d"})
+    extend_long_claims(cluster, record, 20)
     append_round(cluster, record, "merged", 300)
     wait_for_tier(cluster, record, "merged_through")
     cluster.stop_nodes()
     cluster.start_nodes({"tiers.merge_after": "365d"})
+    if has_spool:
+        write_spool(cluster, record)
     append_round(cluster, record, "before-split", 100)
     cluster.run_client_command("story", "reshard", BUSY_STORY, "--shards=4")
     append_round(cluster, record, "keeper", 300)
+    extend_long_claims(cluster, record, 20)
+    end_long_claims(cluster, record)
     record["replays"] = {story: cluster.run_client_command("replay", story).records for story in STORIES}
     record["summaries"] = cluster.run_client_command("story", "list").records
     return record
@@ -97,6 +129,24 @@ def kill_under_load(cluster, record):
     wait_until(lambda: all(node["pid"] is None for node in cluster.list_nodes()))
 
 
+def write_spool(cluster, record):
+    """Leaves the spool of a writer that was killed after the cluster had stopped. Returns once the nodes run again."""
+    lines = [json.dumps(make_event(SPOOLED_STORY, index)).encode() + b"\n" for index in range(300)]
+    spool_option = f"--spool-directory={cluster.directory / 'spool'}"
+    with stream_command(cluster, "append", SPOOLED_STORY, "--file=-", spool_option) as writer:
+        os.write(writer.stdin.fileno(), b"".join(lines[:100]))
+        for _ in range(100):
+            read_record(writer, "timestamp")
+        cluster.stop_nodes()
+        writer.stdin.write(b"".join(lines[100:]))
+        writer.stdin.flush()
+        last_id = make_event(SPOOLED_STORY, len(lines) - 1)["operation_id"].encode()
+        wait_until(lambda: any(last_id in path.read_bytes() for path in cluster.directory.glob("spool/**/*.*")))
+        writer.kill()
+    record["spooled_count"] = len(lines)
+    cluster.start_nodes()
+
+
 def write_tokens(cluster, record):
     valid, revoked = (cluster.run_client_command("token", "create", "agent", "--read=lab").record for _ in range(2))
     cluster.run_client_command("token", "revoke", revoked["id"])
@@ -122,7 +172,7 @@ def main(version):
             tempfile.TemporaryDirectory() as directory,
             run_cluster(Path(directory), TO_ARCHIVE, AdminCluster, is_secure=is_secure) as cluster,
         ):
-            record = write_all_tiers(cluster)
+            record = write_all_tiers(cluster, has_spool=not is_secure)
             end_cluster(cluster, record)
             pack_cluster(cluster.directory, record, ARCHIVE_DIRECTORY / f"{version}-{ending}.tar.xz")
 
