@@ -13,18 +13,20 @@ namespace {
 using boost::property_tree::ptree;
 using boost::property_tree::ptree_error;
 
-// The XML parser recurses once per open element, so a long page of unclosed tags would overflow the stack.
+// The XML parser recurses once per open element, so deep nesting would overflow the stack. Comments and attribute values
+// can hold false end tags, so this bounds the depth by counting the tags that may start an element with children.
 bool exceeds_nesting_limit(std::string_view body) {
-  constexpr int kMaxDepth = 64;
-  int depth = 0;
-  for (; !body.empty() && depth <= kMaxDepth; body.remove_prefix(1)) {
-    if (body.starts_with("</") || body.starts_with("/>")) {
-      depth = std::max(depth - 1, 0);
-    } else if (body.starts_with('<') && !body.starts_with("<!")) {
-      ++depth;
-    }
+  constexpr size_t kMaxParentCount = 5000;  // A page has at most 1,000 objects, each with a few such elements.
+  size_t parent_count = 0;
+  for (size_t start = body.find('<'); start != std::string_view::npos;) {
+    const size_t end = body.find('>', start);
+    const std::string_view tag = body.substr(start, end - start);
+    start = body.find('<', end);
+    const bool is_closed = tag.ends_with('/') || body.substr(std::min(start, body.size())).starts_with("</");
+    const bool has_attribute = tag.find('=') != std::string_view::npos;
+    if (!tag.starts_with("</") && (!is_closed || has_attribute)) ++parent_count;
   }
-  return depth > kMaxDepth;
+  return parent_count > kMaxParentCount;
 }
 
 ptree parse_xml(const std::string& body) {

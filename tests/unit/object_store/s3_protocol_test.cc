@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "storage/object_store/s3_object_store.h"
+#include "storage/object_store/s3_responses.h"
 #include "unit/object_store/store_fixture.h"
 
 namespace storylog {
@@ -173,6 +174,27 @@ TEST_F(S3ProtocolTest, IncompleteListingIsNeverShorterListing) {
   start_server({make_response(200, "<ListBucketResult><IsTruncated>false</IsTruncated>"), make_response(200, ""),
                 make_response(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>")});
   EXPECT_THAT(store_->list_objects("a/"), FailsWith(kUnavailable, "status=200"));
+}
+
+TEST(S3Responses, DeepNestingIsRefusedWhereverItsEndTagsAreFalse) {
+  for (const std::string_view level : {"<a>", "<a><!--</a>-->", "<a><![CDATA[</a>]]>", "<a>/>", "<a b='></a>'>"}) {
+    std::string body;
+    for (int index = 0; index < 1'000'000; ++index) body += level;
+    EXPECT_FALSE(s3::parse_listing_page(body)) << level;
+  }
+}
+
+TEST(S3Responses, AcceptsAFullPageAndTheDeepestPermittedNesting) {
+  std::string body = "<?xml version='1.0'?><ListBucketResult xmlns='x'><IsTruncated>false</IsTruncated>";
+  for (int index = 0; index < 1000; ++index) {
+    body += "<Contents><Key>a</Key><ETag>\"b\"</ETag><Size>1</Size><Owner><ID>c</ID><Name/></Owner></Contents>";
+  }
+  EXPECT_EQ(s3::parse_listing_page(body + "</ListBucketResult>").value().objects.size(), 1000);
+  body = "<Error><Code>Deep</Code>";
+  for (const std::string_view tag : {"<a>", "</a>"}) {
+    for (int index = 0; index < 5000; ++index) body += tag;
+  }
+  EXPECT_EQ(s3::parse_error_code(body + "</Error>"), "Deep");
 }
 
 TEST_F(S3ProtocolTest, RejectsWrongRangeAndPlain404) {
