@@ -63,7 +63,7 @@ class Admin {
   Result<CreatedToken> create_token(std::string name, std::vector<Grant> grants) const;
   // Includes revoked tokens.
   Result<std::vector<TokenDescription>> list_tokens() const;
-  // Each node that can reach etcd refuses the token about a second later, on open connections too.
+  // Each node that etcd or a coordinator reaches refuses the token about a second later, on open connections too.
   Result<TokenDescription> revoke_token(std::string id) const;
 
  private:

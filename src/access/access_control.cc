@@ -59,7 +59,7 @@ class ConnectionGuard {
 AccessControl::AccessControl(Runtime& runtime, RpcServer& server, MetadataStore& metadata)
     : verifier_(runtime, metadata), policy_(server, metadata) {
   server.register_handler<AnnounceRevocationRequest>(
-      [this](const AnnounceRevocationRequest& request) { verifier_.mark_revoked(request.id); });
+      [this](const AnnounceRevocationRequest& request) { verifier_.mark_revoked(request.ids); });
   server.register_handler<CheckWriteRightRequest>([](const CheckWriteRightRequest&) {});  // The policy decides.
   server.set_guard_factory([this] {
     return std::bind_front(&ConnectionGuard::handle_request, std::make_shared<ConnectionGuard>(verifier_, policy_));

@@ -9,7 +9,8 @@ namespace storylog {
 namespace {
 
 constexpr Duration kSendInterval = 1s;
-constexpr Duration kAnnouncementTimeout = 1h;
+// While a node does not answer, the nodes are read again at this interval, since it may have been removed.
+constexpr Duration kRefreshInterval = 1min;
 
 }  // namespace
 
@@ -17,28 +18,52 @@ RevocationAnnouncer::RevocationAnnouncer(Runtime& runtime, MetadataStore& metada
     : runtime_(runtime),
       metadata_(metadata),
       client_(runtime, false, 2 * kSendInterval),
+      revocation_watcher_(runtime, metadata, std::string(kLastRevocationKey),
+                          {[this](const KeyListing&) { is_outdated_ = true; },
+                           [this](const std::vector<KeyChange>&) { is_outdated_ = true; }}),
       send_timer_(runtime, kSendInterval, [this] { send_announcements(); }) {}
 
-void RevocationAnnouncer::announce_revocation(const std::string& token_id, Callback<void> callback) {
-  const auto on_listing = [this, token_id, callback = std::move(callback)](const Result<KeyListing>& listing) {
-    if (!listing) return callback(listing.error());
-    for (const KeyValue& entry : listing->entries) {
-      const Result<NodeRecord> node = decode_record<NodeRecord>(entry.key, entry.value);
-      if (node) deadlines_[{node->address, token_id}] = runtime_.get_monotonic_time() + kAnnouncementTimeout;
+void RevocationAnnouncer::refresh_state(Callback<void> callback) {
+  const auto on_tokens = [this, callback = std::move(callback)](const Result<std::vector<TokenRecord>>& tokens) {
+    if (!tokens) return callback(tokens.error());
+    for (const TokenRecord& token : *tokens) {
+      if (token.description.revoked_at) revoked_ids_.insert(token.description.id);
     }
+    revoked_ids_.empty() ? callback({}) : read_nodes(callback);
+  };
+  list_records<TokenRecord>(metadata_, std::string(kTokenPrefix), scope_.bind(on_tokens));
+}
+
+void RevocationAnnouncer::read_nodes(Callback<void> callback) {
+  const auto on_nodes = [this, callback = std::move(callback)](const Result<std::vector<NodeRecord>>& nodes) {
+    if (!nodes) return callback(nodes.error());
+    std::map<Address, size_t> counts;
+    for (const NodeRecord& node : *nodes) counts[node.address] = confirmed_counts_[node.address];
+    confirmed_counts_ = std::move(counts);
+    refresh_time_ = runtime_.get_monotonic_time();
     callback({});
   };
-  metadata_.list_keys(std::string(kNodePrefix), scope_.bind(on_listing));
+  list_records<NodeRecord>(metadata_, std::string(kNodePrefix), scope_.bind(on_nodes));
 }
 
 void RevocationAnnouncer::send_announcements() {
-  std::erase_if(deadlines_, [this](const auto& entry) { return entry.second < runtime_.get_monotonic_time(); });
-  for (const auto& entry : deadlines_) {
-    client_.call(entry.first.first, AnnounceRevocationRequest{entry.first.second}, kSendInterval,
-                 scope_.bind([this, key = entry.first](const Result<EmptyReply>& reply) {
-                   if (reply) deadlines_.erase(key);
-                 }));
+  std::optional<AnnounceRevocationRequest> request;
+  for (const auto& [address, confirmed_count] : confirmed_counts_) {
+    if (confirmed_count == revoked_ids_.size()) continue;
+    if (!request) request = AnnounceRevocationRequest{{revoked_ids_.begin(), revoked_ids_.end()}};
+    const auto on_reply = [this, address = address, count = revoked_ids_.size()](const Result<EmptyReply>& reply) {
+      const auto node = confirmed_counts_.find(address);
+      if (reply && node != confirmed_counts_.end()) node->second = std::max(node->second, count);
+    };
+    client_.call(address, *request, kSendInterval, scope_.bind(on_reply));
   }
+  if (request && runtime_.get_monotonic_time() > refresh_time_ + kRefreshInterval) is_outdated_ = true;
+  if (is_refreshing_ || !std::exchange(is_outdated_, false)) return;
+  is_refreshing_ = true;
+  refresh_state([this](const Result<void>& result) {
+    is_refreshing_ = false;
+    if (!result) is_outdated_ = true;
+  });
 }
 
 }  // namespace storylog

@@ -44,6 +44,7 @@ Callback<StoredRecord<TokenRecord>> make_reply_sender(const Responder<TokenDescr
 
 TokenService::TokenService(const NodeContext& node, bool is_access_controlled)
     : node_(node), is_access_controlled_(is_access_controlled) {
+  if (is_access_controlled) announcer_.emplace(node.runtime, node.metadata);
   node.server.register_handler<CreateTokenRequest>(std::bind_front(&TokenService::create_token, this));
   node.server.register_handler<ListTokensRequest>(std::bind_front(&TokenService::list_tokens, this));
   node.server.register_handler<RevokeTokenRequest>(std::bind_front(&TokenService::revoke_token, this));
@@ -89,8 +90,8 @@ void TokenService::revoke_token(const RevokeTokenRequest& request, const Respond
   };
   const auto on_revoked = [this, responder, id = request.id](const Result<StoredRecord<TokenRecord>>& stored) {
     const auto send_reply = make_reply_sender(responder, id);
-    if (!stored || !stored->record) return send_reply(stored);
-    announcer_.announce_revocation(id, [send_reply, stored](const Result<void>& started) {
+    if (!stored || !stored->record || !announcer_) return send_reply(stored);
+    announcer_->refresh_state([send_reply, stored](const Result<void>& started) {
       started ? send_reply(stored) : send_reply(started.error());
     });
   };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "access/revocation_announcer.h"
 #include "role/node_context.h"
 #include "runtime/callback_scope.h"
@@ -20,7 +22,7 @@ class TokenService {
 
   const NodeContext& node_;
   const bool is_access_controlled_;
-  RevocationAnnouncer announcer_{node_.runtime, node_.metadata};
+  std::optional<RevocationAnnouncer> announcer_;  // Only if `is_access_controlled_`.
   CallbackScope scope_;
 };
 

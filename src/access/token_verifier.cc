@@ -35,9 +35,10 @@ void TokenVerifier::verify_token(std::string_view token, RightsCallback callback
   join_lookup(compute_token_digest(token), std::move(callback));
 }
 
-void TokenVerifier::mark_revoked(std::string_view token_id) {
+void TokenVerifier::mark_revoked(const std::vector<std::string>& token_ids) {
+  announced_ids_.insert(token_ids.begin(), token_ids.end());
   for (const auto& [digest, cached] : cache_) {
-    if (get_token_id(digest) == token_id) cached.rights->mark_revoked();
+    if (announced_ids_.contains(get_token_id(digest))) cached.rights->mark_revoked();
   }
 }
 
@@ -62,7 +63,7 @@ Result<std::shared_ptr<const TokenRights>> TokenVerifier::update_cache(
   if (!revocation_watcher_) watch_revocations();
   CachedToken& cached = cache_[digest];
   if (!cached.rights) cached.rights = std::make_shared<TokenRights>(record->description);
-  if (record->description.revoked_at) cached.rights->mark_revoked();
+  if (record->description.revoked_at || announced_ids_.contains(get_token_id(digest))) cached.rights->mark_revoked();
   cached.revocation_revision = revocation_revision;
   return cached.rights;
 }

@@ -3,7 +3,9 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "metadata/prefix_watcher.h"
 #include "metadata/records.h"
@@ -27,7 +29,7 @@ class TokenVerifier {
   std::shared_ptr<const TokenRights> find_cached_rights(std::string_view token) const;
   // Reads the rights from the store. Yields kUnauthenticated for an unknown token, and kUnavailable without an answer.
   void verify_token(std::string_view token, RightsCallback callback);
-  void mark_revoked(std::string_view token_id);
+  void mark_revoked(const std::vector<std::string>& token_ids);
 
  private:
   struct CachedToken {
@@ -45,6 +47,7 @@ class TokenVerifier {
   MetadataStore& metadata_;
   std::map<std::string, CachedToken> cache_;  // By digest. Holds only tokens that exist.
   RequestCoalescer<std::string, std::shared_ptr<const TokenRights>> lookups_;  // By digest.
+  std::set<std::string> announced_ids_;  // They also apply to a lookup that was answered before the revocation.
   Revision revocation_revision_;
   std::optional<PrefixWatcher> revocation_watcher_;  // Starts with the first cached token.
   PeriodicTimer refresh_timer_;

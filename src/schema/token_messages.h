@@ -71,14 +71,14 @@ struct CheckWriteRightRequest {
   STORYLOG_FIELDS((1, path))
 };
 
-// From a coordinator to each node, after the revocation is in the metadata store.
+// From a coordinator to each node, after a revocation is in the metadata store.
 struct AnnounceRevocationRequest {
   static constexpr MethodId kMethod = 114;
   using Reply = EmptyReply;
 
-  std::string id;
+  std::vector<std::string> ids;  // Of all revoked tokens.
 
-  STORYLOG_FIELDS((1, id))
+  STORYLOG_FIELDS((2, ids))
 };
 
 }  // namespace storylog
