@@ -197,7 +197,8 @@ RouteResult append_events(Call& call) {
     return make_error(ErrorCode::kOverloaded, "{} bytes wait to be appended to {:?}", writer->get_pending_bytes(),
                       call.source);
   }
-  return require_write_right(call, timeout, [=, &call] { return std::make_unique<AppendHandler>(call, writer, timeout, is_gzip); });
+  return require_write_right(call, timeout,
+                             [=, &call] { return std::make_unique<AppendHandler>(call, writer, timeout, is_gzip); });
 }
 
 }  // namespace

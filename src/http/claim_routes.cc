@@ -20,8 +20,8 @@ class ClaimHandler final : public RequestHandler {
     if (body_.size() > kMaxBodyBytes) {
       call_.response.send_error(make_error(ErrorCode::kInvalidArgument, "the body exceeds {} bytes", kMaxBodyBytes));
     } else if (!reservation.request_growth()) {
-      call_.response.send_error(make_error(ErrorCode::kOverloaded, "this coordinator's uploads hold {} bytes",
-                                           UploadBudget::kCapacityBytes));
+      call_.response.send_error(
+          make_error(ErrorCode::kOverloaded, "this coordinator's uploads hold {} bytes", UploadBudget::kCapacityBytes));
     }
   }
 
@@ -64,7 +64,8 @@ RouteResult start_claim(ClaimAction action, Call& call) {
   ClaimRequest request{.story_path = call.source, .action = action};
   call.query.read_value("timeout", request.options.timeout);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
-  return require_write_right(call, request.options.timeout, [&call, request] { return std::make_unique<ClaimHandler>(call, request); });
+  return require_write_right(call, request.options.timeout,
+                             [&call, request] { return std::make_unique<ClaimHandler>(call, request); });
 }
 
 RouteResult start_listing(Call& call) {

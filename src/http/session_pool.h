@@ -23,7 +23,8 @@ class TokenSession {
   // Concurrent requests share a story's writer, and therefore its batches. The result must not outlive this object.
   std::shared_ptr<StoryWriter> get_writer(const std::string& story_path);
 
-  // Returns true without TLS, or if record_write_right was called within the last second. Keepers check each append too.
+  // Returns true without TLS, or if record_write_right was called within the last second. Keepers check each append
+  // too.
   bool has_verified_write_right(std::string_view chronicle);
   void record_write_right(std::string_view chronicle);
 

@@ -84,7 +84,10 @@ def test_revocation_reaches_a_node_without_etcd_after_the_coordinators_have_rest
         assert list_error_codes(cluster, token["token"]) == {None}
         coordinators = [node["name"] for node in local_cluster.list_nodes("coordinator")]
         etcd_port = get_port(local_cluster, "etcd-0")
-        matches = [f"tcp dport {etcd_port} meta skgid {FIRST_GROUP_ID}", f"tcp dport {get_port(local_cluster, 'keeper-0')}"]
+        matches = [
+            f"tcp dport {etcd_port} meta skgid {FIRST_GROUP_ID}",
+            f"tcp dport {get_port(local_cluster, 'keeper-0')}",
+        ]
         with network.keep_packets_dropped(matches):
             drop_received_packets(local_cluster.get_node("keeper-0")["pid"], etcd_port)
             wait_until(lambda: is_successful(cluster, "token", "revoke", token["id"]))

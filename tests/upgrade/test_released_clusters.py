@@ -5,7 +5,14 @@ from pathlib import Path
 import pytest
 
 from support.streaming import read_record, stream_command
-from upgrade.released_cluster import ARCHIVE_DIRECTORY, BUSY_STORY, SPOOLED_STORY, list_claims, make_event, unpack_cluster
+from upgrade.released_cluster import (
+    ARCHIVE_DIRECTORY,
+    BUSY_STORY,
+    SPOOLED_STORY,
+    list_claims,
+    make_event,
+    unpack_cluster,
+)
 
 FAST_TIERS = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms", "tiers.collect_interval": "1s"}
 
@@ -121,7 +128,9 @@ def test_long_claims_of_a_release_continue(tmp_path):
         cluster.start_nodes()
         for claim_id, status in record["long_claims"].items():
             is_winnable = status["state"] in ("free", "expired")
-            claim = cluster.run_client_command("claim", BUSY_STORY, claim_id, "--owner=new", expected_status=None).record
+            claim = cluster.run_client_command(
+                "claim", BUSY_STORY, claim_id, "--owner=new", expected_status=None
+            ).record
             assert (claim["won"], claim["generation"]) == (is_winnable, status["generation"] + is_winnable)
             holder = (f"--owner={claim['owner']}", f"--generation={claim['generation']}")
             cluster.run_client_command("claims", "finish", BUSY_STORY, claim_id, *holder, "--result=done")

@@ -17,7 +17,15 @@ from pathlib import Path
 from support.cluster import run_cluster
 from support.streaming import read_record, stream_command
 from support.waiting import wait_until
-from upgrade.released_cluster import ARCHIVE_DIRECTORY, RECORD_FILE_NAME, AdminCluster, make_event, BUSY_STORY, SPOOLED_STORY, list_claims
+from upgrade.released_cluster import (
+    ARCHIVE_DIRECTORY,
+    BUSY_STORY,
+    RECORD_FILE_NAME,
+    SPOOLED_STORY,
+    AdminCluster,
+    list_claims,
+    make_event,
+)
 
 STORIES = ["lab/single", "lab/split", "lab/recreated"]
 LONG_CLAIM_IDS = ["long/held", "long/free", "long/expired", "long/finished"]

@@ -13,8 +13,8 @@ constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 
 }  // namespace
 
-ServerConnection::ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, UploadBudget& budget, Duration timeout,
-                                   Dispatcher dispatch_request, Task on_closed)
+ServerConnection::ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, UploadBudget& budget,
+                                   Duration timeout, Dispatcher dispatch_request, Task on_closed)
     : connection_(std::move(connection)),
       reservation_(budget),
       timeout_(timeout),

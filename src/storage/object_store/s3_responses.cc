@@ -13,8 +13,9 @@ namespace {
 using boost::property_tree::ptree;
 using boost::property_tree::ptree_error;
 
-// The XML parser recurses once per open element, so deep nesting would overflow the stack. Comments and attribute values
-// can hold false end tags, so this bounds the depth by counting the tags that may start an element with children.
+// The XML parser recurses once per open element, so deep nesting would overflow the stack. Comments and attribute
+// values can hold false end tags, so this bounds the depth by counting the tags that may start an element with
+// children.
 bool exceeds_nesting_limit(std::string_view body) {
   constexpr size_t kMaxParentCount = 5000;  // A page has at most 1,000 objects, each with a few such elements.
   size_t parent_count = 0;

@@ -93,4 +93,6 @@ def test_token_is_verified_before_the_body_is_read(secure_cluster, resource):
     secure_cluster.run_admin_command("token", "revoke", revoked["id"])
     for token, expected_status in ((reader["token"], 403), (revoked["token"], 401), ("slt_" + "0" * 64, 401)):
         client = create_client(secure_cluster, token)
-        client.send_request(make_story_url("upload", resource), b"{", expected_status, headers={"Content-Length": "999"})
+        client.send_request(
+            make_story_url("upload", resource), b"{", expected_status, headers={"Content-Length": "999"}
+        )
