@@ -19,6 +19,7 @@ struct Identifier {
 };
 
 using ClusterId = Identifier<struct ClusterTag>;          // Random; chosen when a cluster first starts.
+using RecoveryId = Identifier<struct RecoveryTag>;        // Random; one per etcd that a recovery has started to fill.
 using StoryId = Identifier<struct StoryTag>;              // Random; never reused, even if the name is.
 using ShardId = Identifier<struct ShardTag>;              // Random; never reused.
 using PartitionId = Identifier<struct PartitionTag>;      // Never reused.

@@ -9,8 +9,6 @@
 
 namespace storylog {
 
-using RecoveryId = Identifier<struct RecoveryTag>;  // Random; one per etcd that `storylog recover` has started to fill.
-
 // The version of the records that every release reads first: in etcd, in a data directory and in a metadata mirror.
 // Raise it in each release that stores anything that the previous one would misread, which includes ignoring a field.
 constexpr uint8_t kDataVersion = 3;
@@ -31,8 +29,15 @@ struct ClusterRecord {
   // Set while that recovery is unfinished, and `recoveries` empty. `id` is then zero until a node or the archive has
   // supplied it.
   std::optional<RecoveryId> pending_recovery;
+  // The last recovery that found no registered node's disk. The original cluster may still be running beside it.
+  RecoveryId last_restore;
 
-  STORYLOG_FIELDS((1, id), (2, recoveries), (3, pending_recovery))
+  // Returns zero for the original metadata.
+  RecoveryId get_last_recovery() const { return recoveries.empty() ? RecoveryId() : recoveries.back(); }
+  // Returns the id by which peers address the cluster. Stored data has `id`, which a restore preserves.
+  ClusterId get_wire_id() const { return {id.value ^ last_restore.value}; }
+
+  STORYLOG_FIELDS((1, id), (2, recoveries), (3, pending_recovery), (4, last_restore))
 };
 
 // Returns the key of the archive object whose existence means that a later recovery has replaced the metadata that

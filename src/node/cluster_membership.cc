@@ -39,9 +39,8 @@ Result<void> update_identity(FileSystem& file_system, const std::string& directo
 Result<void> join_cluster(FileSystem& file_system, const std::string& directory, const ClusterRecord& stored,
                           NodeIdentity& identity) {
   if (auto same = check_cluster_id(directory, stored.id, identity); !same) return same;
-  const auto get_last = [](const std::vector<RecoveryId>& ids) { return ids.empty() ? RecoveryId() : ids.back(); };
-  const RecoveryId recovery = get_last(stored.recoveries);
-  if (identity.cluster && recovery != get_last(identity.recoveries)) {
+  const RecoveryId recovery = stored.get_last_recovery();
+  if (identity.cluster && recovery != (identity.recoveries.empty() ? RecoveryId() : identity.recoveries.back())) {
     if (!recovery || has_joined(identity, recovery)) return make_superseded_error(directory);
     return make_error(ErrorCode::kDataLoss,
                       "etcd was recovered without data directory {:?}; start the node with an empty data directory",

@@ -114,7 +114,8 @@ void Node::load_cluster_id() {
     recovery_driver_.reset();
     Result<void> result = join_cluster(runtime_.get_file_system(), options_.data_directory, record, identity_);
     if (!result) return refuse_metadata(*stored, result.error());
-    if (guarded_store_ != nullptr) start_rollback_detector();
+    runtime_.set_cluster_id(record.get_wire_id(), record.get_last_recovery());
+    if (guarded_store_ != nullptr) start_rollback_detector(record);
     result = open_archive();
     if (result) result = start_listening();
     result ? check_previous_registration() : runtime_.terminate_process(result.error());
@@ -148,8 +149,8 @@ void Node::refuse_metadata(const StoredRecord<ClusterRecord>& stored, const Erro
                                [this, error](const auto&) { runtime_.terminate_process(error); });
 }
 
-void Node::start_rollback_detector() {
-  rollback_detector_.emplace(runtime_, *guarded_store_, options_.data_directory, identity_,
+void Node::start_rollback_detector(const ClusterRecord& cluster) {
+  rollback_detector_.emplace(runtime_, *guarded_store_, options_.data_directory, identity_, cluster,
                              std::bind_front(&Node::handle_guard_violation, this));
 }
 
@@ -162,7 +163,6 @@ Result<void> Node::open_archive() {
 }
 
 Result<void> Node::start_listening() {
-  runtime_.set_cluster_id(identity_.cluster);
   const Result<Address> bound_address = server_.listen(options_.listen_address);
   if (!bound_address) return bound_address.error();
   const bool is_single_machine = options_.is_single_machine && options_.machine.empty();

@@ -63,7 +63,7 @@ class Node {
   void load_cluster_id();
   Result<void> take_part_in_recovery(const StoredRecord<ClusterRecord>& stored);
   void refuse_metadata(const StoredRecord<ClusterRecord>& stored, const Error& error);
-  void start_rollback_detector();
+  void start_rollback_detector(const ClusterRecord& cluster);
   Result<void> open_archive();
   Result<void> start_listening();
   void check_previous_registration();

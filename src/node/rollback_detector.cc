@@ -14,7 +14,8 @@ constexpr uint64_t kIntervalsPerBusyWrite = 12;
 }  // namespace
 
 RollbackDetector::RollbackDetector(Runtime& runtime, GuardedStore& store, std::string directory,
-                                   const NodeIdentity& identity, std::function<void(const Error&)> on_violation)
+                                   const NodeIdentity& identity, const ClusterRecord& cluster,
+                                   std::function<void(const Error&)> on_violation)
     : runtime_(runtime),
       store_(store),
       file_system_(runtime.get_file_system()),
@@ -29,7 +30,7 @@ RollbackDetector::RollbackDetector(Runtime& runtime, GuardedStore& store, std::s
     STORYLOG_LOG(kWarning, "relying on other nodes to detect an earlier rollback of etcd: {}", stored.error().message);
   }
   store_.set_guard({.cluster_key = kClusterKey,
-                    .cluster_value = serialize_versioned(ClusterRecord{identity.cluster, identity.recoveries}),
+                    .cluster_value = serialize_versioned(cluster),
                     .revision_marker_key = fmt::format("witnesses/{}/{:016x}", identity.name, identity.disk),
                     .rollback_key = kRolledBackKey,
                     .revisions = saved_revisions_,

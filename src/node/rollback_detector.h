@@ -18,7 +18,7 @@ class RollbackDetector {
  public:
   // The references must outlive the rollback detector, and the caller must have locked `directory`.
   RollbackDetector(Runtime& runtime, GuardedStore& store, std::string directory, const NodeIdentity& identity,
-                   std::function<void(const Error&)> on_violation);
+                   const ClusterRecord& cluster, std::function<void(const Error&)> on_violation);
   ~RollbackDetector();
 
  private:

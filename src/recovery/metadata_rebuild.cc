@@ -32,7 +32,7 @@ class MetadataRebuild {
   explicit MetadataRebuild(RecoveryInput input) : input_(std::move(input)), image_(std::move(input_.mirror->values)) {}
 
   Result<RecoveryOutput> rebuild_keys(ObjectStore* archive) {
-    const ClusterRecord cluster = make_cluster_record();
+    ClusterRecord cluster = make_cluster_record();
     const LogState logs = has_every_coordinator_mirror() ? LogState::kUntrimmed : LogState::kMaybeTrimmed;
     if (logs == LogState::kMaybeTrimmed && may_lack_both_copies()) {
       add_unknown_range();
@@ -42,6 +42,7 @@ class MetadataRebuild {
       if (!deletions_) return deletions_.error();
     }
     remove_lost_nodes();
+    if (surviving_nodes_.empty()) cluster.last_restore = cluster.get_last_recovery();
     rebuild_partitions(Epoch{cluster.recoveries.size() * kEpochsPerGeneration});
     for (auto& [key, report] : input_.reports) {
       input_.files.merger_disks.insert(report.disk);
@@ -63,7 +64,8 @@ class MetadataRebuild {
     std::set<RecoveryId> earlier(previous.recoveries.begin(), previous.recoveries.end());
     for (const auto& [key, report] : input_.reports) earlier.insert(report.recoveries.begin(), report.recoveries.end());
     earlier.erase(*input_.cluster.pending_recovery);
-    ClusterRecord cluster{input_.cluster.id, {earlier.begin(), earlier.end()}};
+    ClusterRecord cluster{
+        .id = input_.cluster.id, .recoveries = {earlier.begin(), earlier.end()}, .last_restore = previous.last_restore};
     cluster.recoveries.push_back(*input_.cluster.pending_recovery);
     return cluster;
   }

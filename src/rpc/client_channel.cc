@@ -98,9 +98,9 @@ void ClientChannel::send_unsent_requests() {
 void ClientChannel::write_request(std::string_view frame_prefix, SharedBytes attachment) {
   const ClusterId cluster = runtime_.get_cluster_id() ? runtime_.get_cluster_id() : expected_cluster_;
   if (std::exchange(sent_cluster_, cluster) != cluster) {
-    connection_->write(
-        encode_frame_prefix({.method = ExpectClusterRequest::kMethod}, serialize(ExpectClusterRequest{cluster}), {}),
-        {});
+    ExpectClusterRequest request{cluster};
+    if (runtime_.get_cluster_id()) request.recovery = runtime_.get_recovery_id();
+    connection_->write(encode_frame_prefix({.method = ExpectClusterRequest::kMethod}, serialize(request), {}), {});
   }
   connection_->write(frame_prefix, std::move(attachment));
 }

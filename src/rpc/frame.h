@@ -54,8 +54,10 @@ struct ExpectClusterRequest {
   static constexpr MethodId kMethod = 3;
 
   ClusterId cluster;
+  // The last recovery of a node's metadata. A client omits it, so that it keeps its addresses across a recovery.
+  std::optional<RecoveryId> recovery;
 
-  STORYLOG_FIELDS((1, cluster))
+  STORYLOG_FIELDS((1, cluster), (2, recovery))
 };
 
 // Returns kInvalidArgument if a body and attachment of `size_bytes` in total do not fit in a frame.

@@ -12,6 +12,17 @@ constexpr size_t kMaxQueuedReplyBytes = 4 * kMaxMessageBytes;
 // Closing a socket with unread input resets it, which would discard the error before the client reads it.
 constexpr Duration kCloseDelay = 200ms;
 
+Result<void> validate_expectation(const rpc::ExpectClusterRequest& expected, const Runtime& runtime) {
+  if (!expected.cluster || !runtime.get_cluster_id()) return {};
+  if (expected.cluster != runtime.get_cluster_id()) {
+    return make_error(ErrorCode::kUnavailable, "the node at this address does not belong to cluster={:016x}",
+                      expected.cluster);
+  }
+  if (!expected.recovery || expected.recovery == runtime.get_recovery_id()) return {};
+  return make_error(ErrorCode::kUnavailable, "the node at this address uses the etcd of recovery={:016x}, not {:016x}",
+                    runtime.get_recovery_id(), *expected.recovery);
+}
+
 }  // namespace
 
 ServerConnection::ServerConnection(Runtime& runtime, std::unique_ptr<Connection> connection, Handlers handlers)
@@ -57,14 +68,11 @@ void ServerConnection::handle_request(rpc::Frame&& frame) {
   if (frame.header.method == rpc::ExpectClusterRequest::kMethod && frame.header.call_id == rpc::kNoCallId) {
     const auto request = deserialize<rpc::ExpectClusterRequest>(frame.message.body.view());
     if (!request) return reject_stream(request.error());
-    expected_cluster_ = request->cluster;
+    expectation_ = *request;
     return;
   }
   ReplyChannel channel(weak_from_this(), frame.header.call_id);
-  if (expected_cluster_ && runtime_.get_cluster_id() && expected_cluster_ != runtime_.get_cluster_id()) {
-    return channel.send_error(make_error(
-        ErrorCode::kUnavailable, "the node at this address does not belong to cluster={:016x}", expected_cluster_));
-  }
+  if (auto matched = validate_expectation(expectation_, runtime_); !matched) return channel.send_error(matched.error());
   const bool is_guarded = handlers_.on_untrusted_request && !connection_->has_trusted_certificate();
   const auto& handler = is_guarded ? handlers_.on_untrusted_request : handlers_.on_request;
   handler({frame.header.method, std::move(frame.message), std::move(channel)});

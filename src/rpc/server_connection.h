@@ -49,8 +49,8 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Handlers handlers_;
   rpc::FrameDecoder decoder_;
   uint64_t last_call_id_ = rpc::kNoCallId;
-  ClusterId expected_cluster_;          // Zero if the client accepts any cluster.
-  std::unique_ptr<Timer> close_timer_;  // Exists after a malformed frame.
+  rpc::ExpectClusterRequest expectation_;  // Its cluster is zero if the client accepts any.
+  std::unique_ptr<Timer> close_timer_;     // Exists after a malformed frame.
   CallbackScope scope_;
 };
 

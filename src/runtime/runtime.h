@@ -92,13 +92,18 @@ class Runtime {
   // and no further callback of the process runs.
   virtual void terminate_process(const Error& error) = 0;
 
-  // The cluster of the node that runs on this loop; zero in a client. The loop's RpcClients send it, and its RpcServer
-  // refuses the senders of another one.
+  // The wire id and the last recovery of the cluster whose node runs on this loop; zero in a client. The loop's
+  // RpcClients send them, and its RpcServer refuses the senders of other ones.
   ClusterId get_cluster_id() const { return cluster_; }
-  void set_cluster_id(ClusterId cluster) { cluster_ = cluster; }
+  RecoveryId get_recovery_id() const { return recovery_; }
+  void set_cluster_id(ClusterId cluster, RecoveryId recovery = {}) {
+    cluster_ = cluster;
+    recovery_ = recovery;
+  }
 
  private:
   ClusterId cluster_;
+  RecoveryId recovery_;
 };
 
 }  // namespace storylog

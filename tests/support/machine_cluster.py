@@ -96,12 +96,12 @@ class MachineCluster(LocalCluster):
 
 
 @contextlib.contextmanager
-def run_machine_cluster(directory, labels, settings=None):
-    """Yields a cluster whose processes have started, but need not be ready."""
+def run_machine_cluster(directory, labels, settings=None, started_names=None):
+    """Yields a cluster whose processes, or those in `started_names`, have started, but need not be ready."""
     with reserve_ports() as base_port:
         cluster = MachineCluster(directory, base_port, dict(labels), settings or {})
         try:
-            cluster.start_processes(cluster.ports)
+            cluster.start_processes(started_names or cluster.ports)
             yield cluster
         finally:
             cluster.kill_processes(cluster.processes)

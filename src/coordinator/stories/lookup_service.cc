@@ -215,7 +215,7 @@ Result<PartitionRoute> LookupService::get_route(PartitionId partition) const {
   const auto& partitions = context_.cluster.get_view().partitions;
   const auto entry = partitions.find(partition);
   if (entry == partitions.end()) return make_error(ErrorCode::kUnavailable, "partition {} is not known yet", partition);
-  return make_partition_route(entry->second, context_.node.cluster);
+  return make_partition_route(entry->second, context_.node.runtime.get_cluster_id());
 }
 
 ListMergersReply LookupService::list_mergers() {

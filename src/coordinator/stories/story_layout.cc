@@ -21,7 +21,7 @@ StoryLayout make_story_layout(CoordinatorContext& context, const StoryRecord& re
   for (const ShardDescriptor& shard : record.shards) {
     const auto partition = partitions.find(shard.partition);
     if (partition != partitions.end() && routed_partitions.insert(shard.partition).second) {
-      layout.routes.push_back(make_partition_route(partition->second, context.node.cluster));
+      layout.routes.push_back(make_partition_route(partition->second, context.node.runtime.get_cluster_id()));
     }
   }
   return layout;

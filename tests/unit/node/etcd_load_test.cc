@@ -55,7 +55,8 @@ class EtcdLoad : public testing::Test {
       SimulatedProcess& process = simulator_.start_process(fmt::format("node-{}", index));
       const auto& store =
           process.emplace<std::unique_ptr<GuardedStore>>(*create_etcd_store(process, process.get_network(), options));
-      process.emplace<RollbackDetector>(process, *store, "/", NodeIdentity{.role = role}, [](const Error&) {});
+      process.emplace<RollbackDetector>(process, *store, "/", NodeIdentity{.role = role}, ClusterRecord{},
+                                        [](const Error&) {});
     }
     simulator_.run_for(20s);
   }

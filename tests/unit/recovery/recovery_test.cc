@@ -4,6 +4,7 @@
 #include "clock/saved_time.h"
 #include "metadata/keys.h"
 #include "schema/admin_messages.h"
+#include "schema/clock_messages.h"
 #include "simulation/harness/metadata_loss.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -63,6 +64,61 @@ TEST_F(RecoveryTest, KeepsTheEventsOfEveryTierAndKeysThatItDoesNotKnow) {
   expect_full_service();
   EXPECT_EQ(simulator_.get_metadata().get_key("future/key").value().value, "value");
   EXPECT_THAT(simulator_.get_metadata().list_keys("recovery/").entries, testing::IsEmpty());
+}
+
+class RecoveryIsolationTest : public RecoveryTest {
+ protected:
+  struct Peer {
+    ClusterId cluster;
+    std::optional<RecoveryId> recovery;  // Absent for a client.
+  };
+
+  Peer get_node_peer() {
+    const Runtime& node = *cluster_->get_host("keeper-0").process;
+    return {node.get_cluster_id(), node.get_recovery_id()};
+  }
+
+  bool is_served(const Peer& peer) {
+    SimulatedProcess& process = simulator_.start_process(fmt::format("peer-{}", ++peer_count_));
+    RpcClient& client = process.emplace<RpcClient>(process);
+    peer.recovery ? process.set_cluster_id(peer.cluster, *peer.recovery) : client.expect_cluster(peer.cluster);
+    return wait_for_result<GetTimeReply>(
+               [&](auto callback) { client.call(cluster_->get_coordinators()[0], GetTimeRequest{}, 5s, callback); })
+        .has_value();
+  }
+
+  void recover_metadata(bool keeps_disks) {
+    destroy_metadata();
+    for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kKeeper, NodeRole::kMerger}) {
+      if (!keeps_disks) wipe_hosts(role);
+    }
+    wait_until_recovered();
+    simulator_.run_for(10s);
+  }
+
+  int peer_count_ = 0;
+};
+
+TEST_F(RecoveryIsolationTest, RestoredClusterRefusesTheNodesAndClientsOfItsOriginal) {
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  const Peer original = get_node_peer();
+  for (const bool keeps_disks : {false, true}) {
+    recover_metadata(keeps_disks);
+    EXPECT_FALSE(is_served(original));
+    EXPECT_FALSE(is_served({original.cluster}));
+    EXPECT_TRUE(is_served(get_node_peer()));
+    EXPECT_TRUE(is_served({get_node_peer().cluster}));
+  }
+}
+
+TEST_F(RecoveryIsolationTest, RecoveredClusterKeepsItsClientsButRefusesNodesOfTheOldEtcd) {
+  start_cluster();
+  const Peer original = get_node_peer();
+  recover_metadata(/*keeps_disks=*/true);
+  EXPECT_FALSE(is_served(original));
+  EXPECT_TRUE(is_served({original.cluster}));
 }
 
 TEST_F(RecoveryTest, FinishesIfADelayedRequestRestartsItInAnEtcdThatWasEmptiedAgain) {
