@@ -78,8 +78,7 @@ void Session::request_layout(const ResolveStoryRequest& request, Duration timeou
     if (!reply) return callback(reply.error());
     observe_cluster_time(reply->cluster_time, send_time);
     add_coordinators(reply->coordinators);
-    cache_layout(request.path, reply->layout);
-    callback(reply->layout);
+    callback(cache_layout(request.path, reply->layout));
   });
 }
 
@@ -90,10 +89,13 @@ void Session::add_coordinators(const std::vector<Address>& addresses) {
   }
 }
 
-void Session::cache_layout(const std::string& path, const StoryLayout& layout) {
+const StoryLayout& Session::cache_layout(const std::string& path, StoryLayout layout) {
   for (const PartitionRoute& route : layout.routes) update_route(route);
   if (layouts_.size() >= kMaxCachedLayoutCount) layouts_.clear();
-  layouts_[path] = layout;
+  StoryLayout& cached = layouts_[path];
+  if (cached.story.id == layout.story.id)
+    layout.expired_through = std::max(layout.expired_through, cached.expired_through);
+  return cached = std::move(layout);
 }
 
 void Session::invalidate_story(const std::string& path) { layouts_.erase(path); }

@@ -56,7 +56,8 @@ class Session {
   void resolve_story(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback);
   // Always asks a coordinator. The cached layout remains if that fails.
   void fetch_story_layout(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback);
-  void cache_layout(const std::string& path, const StoryLayout& layout);
+  // Returns the cached copy, whose `expired_through` does not decrease if a coordinator with an older cache answers.
+  const StoryLayout& cache_layout(const std::string& path, StoryLayout layout);
   void invalidate_story(const std::string& path);
 
   // Returns the newest known route, or null. The pointer is valid until control returns to the event loop.

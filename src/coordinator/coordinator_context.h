@@ -3,6 +3,7 @@
 #include "client/session.h"
 #include "coordinator/cluster/cluster_monitor.h"
 #include "coordinator/coordinator_options.h"
+#include "coordinator/stories/cache_confirmer.h"
 #include "coordinator/stories/story_cache.h"
 #include "metadata/keys.h"
 #include "role/node_context.h"
@@ -28,6 +29,7 @@ struct CoordinatorContext {
   Session session{node.runtime, {node.self.address}};
   ClusterMonitor cluster{node, session};
   StoryCache stories{node.runtime, node.metadata};
+  CacheConfirmer confirmer{node, session, cluster, stories};
   RecordCache<QuotaRecord> quotas{node.runtime, node.metadata, kQuotaPrefix};
 };
 

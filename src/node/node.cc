@@ -279,6 +279,7 @@ void Node::start_role() {
   context_ = std::make_unique<NodeContext>(NodeContext{runtime_, server_, metadata, *clock_, identity_.cluster, self_,
                                                        options_.data_directory, clock_->list_references()});
   if (unknown_ranges_) context_->unknown_ranges = *unknown_ranges_;
+  context_->metadata_generation = identity_.recoveries.size();
   context_->new_catalog_heads = catalog_heads;
   health_service_.emplace(*context_);
   context_->health->add_check(std::bind_front(&LocalMirror::report_problems, &*local_mirror_));

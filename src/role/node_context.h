@@ -38,6 +38,7 @@ struct NodeContext {
   std::shared_ptr<HealthChecks> health = std::make_shared<HealthChecks>();
   std::shared_ptr<KeeperStatistics> keeper_statistics = std::make_shared<KeeperStatistics>();
   std::vector<TimeRange> unknown_ranges;  // Only on a coordinator: those of the UnknownTimeRecord.
+  uint64_t metadata_generation = 0;       // See ClusterRecord::recoveries.
   // Only on a coordinator: the sealed CatalogHeads that the node's mirror has received since the role last took them.
   std::shared_ptr<std::map<StoryId, std::string>> new_catalog_heads =
       std::make_shared<std::map<StoryId, std::string>>();

@@ -91,8 +91,9 @@ struct ListStoryRecordsRequest {
 
 struct GetStoryStatusesReply {
   std::vector<StoryStatus> statuses;  // In any order. Omits stories whose status could not be determined.
+  bool is_confirmed = false;          // Otherwise each `retention` may have changed long ago.
 
-  STORYLOG_FIELDS((1, statuses))
+  STORYLOG_FIELDS((1, statuses), (2, is_confirmed))
 };
 
 struct GetStoryStatusesRequest {

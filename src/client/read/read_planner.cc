@@ -152,8 +152,7 @@ void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& repl
   if (reply) {
     StoryLayout& layout = plan_.stories[index];
     if (!reply->layout) return finish_planning(make_error(ErrorCode::kExpired, "{} was deleted", layout.story.path));
-    layout = *reply->layout;
-    session_.cache_layout(layout.story.path, layout);
+    layout = session_.cache_layout(reply->layout->story.path, *reply->layout);
   }
   refresh_layouts();
   finish_if_resolved();

@@ -11,8 +11,8 @@ namespace storylog {
 // Proves that a story which the cache lacks does not exist, with one read of etcd for all concurrent callers. Readers
 // that poll for thousands of future stories would otherwise saturate etcd, and so delay the creation of those stories.
 //
-// Every transaction that creates a story also writes kLastCreationKey. A cache that has reached the revision of that
-// key therefore has every story.
+// Every transaction that creates or deletes a story, or changes its retention, also writes kLastCreationKey. A cache
+// that has reached the revision of that key therefore has every story, and all of those changes.
 class CreationBarrier {
  public:
   // The arguments must outlive the barrier.

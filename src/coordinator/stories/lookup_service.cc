@@ -1,5 +1,6 @@
 #include "coordinator/stories/lookup_service.h"
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 
@@ -31,14 +32,42 @@ Error make_overload_error() {
   return make_error(ErrorCode::kOverloaded, "the coordinator has {} pending story lookups", kMaxPathReadCount);
 }
 
+bool has_retention(const StoryRecord* record) { return record != nullptr && record->retention; }
+
+// Each overload returns whether the caller uses an `expired_through` that advances with time.
+bool reports_expiry(const StoryCache& stories, const ResolveStoryRequest& request) {
+  return !request.creates_if_missing && has_retention(stories.find_story(request.path));
+}
+
+bool reports_expiry(const StoryCache& stories, const GetStoryRequest& request) {
+  return has_retention(stories.find_story(request.story));
+}
+
+bool reports_expiry(const StoryCache& stories, const GetStoryStatusesRequest& request) {
+  return !request.bypasses_cache &&
+         std::ranges::any_of(request.stories, [&](StoryId story) { return has_retention(stories.find_story(story)); });
+}
+
 }  // namespace
+
+template <typename Request>
+void LookupService::register_confirmed_handler(
+    void (LookupService::*handler)(const Request&, const Responder<typename Request::Reply>&)) {
+  context_.node.server.register_handler<Request>(
+      [this, handler](const Request& request, const Responder<typename Request::Reply>& responder) {
+        context_.confirmer.wait_for_confirmation(
+            reports_expiry(context_.stories, request) ? CacheConfirmer::kMaxExpiryAge : CacheConfirmer::kMaxAge,
+            [=, this] { (this->*handler)(request, responder); });
+      });
+}
 
 LookupService::LookupService(CoordinatorContext& context, StoryDriver& driver) : context_(context), driver_(driver) {
   RpcServer& server = context.node.server;
-  server.register_handler<ResolveStoryRequest>(std::bind_front(&LookupService::resolve_story, this));
+  context.confirmer.start_confirmations();
+  register_confirmed_handler(&LookupService::resolve_story);
   server.register_handler<DelegateCreationRequest>(std::bind_front(&LookupService::create_delegated_story, this));
-  server.register_handler<GetStoryRequest>(std::bind_front(&LookupService::get_story, this));
-  server.register_handler<GetStoryStatusesRequest>(std::bind_front(&LookupService::get_story_statuses, this));
+  register_confirmed_handler(&LookupService::get_story);
+  register_confirmed_handler(&LookupService::get_story_statuses);
   server.register_handler<ListStoryRecordsRequest>(std::bind_front(&LookupService::list_story_records, this));
   server.register_handler<GetRouteRequest>(
       [this](const GetRouteRequest& request, const Responder<PartitionRoute>& responder) {
@@ -67,7 +96,7 @@ void LookupService::resolve_story(const ResolveStoryRequest& request, const Resp
 
 void LookupService::resolve_uncached_story(const ResolveStoryRequest& request,
                                            const Responder<ResolveStoryReply>& responder) {
-  barrier_.wait_for_creations([=, this](const Result<bool>& is_cache_current) {
+  context_.confirmer.wait_for_creations([=, this](const Result<bool>& is_cache_current) {
     if (!is_cache_current) return responder.send_error(is_cache_current.error());
     if (context_.stories.find_story(request.path) != nullptr) return resolve_story(request, responder);
     if (*is_cache_current) return responder.send_error(make_missing_story_error(request.path, nullptr));
@@ -130,7 +159,7 @@ Result<ResolveStoryReply> LookupService::make_resolve_reply(const ResolveStoryRe
 void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCallback& callback) {
   const auto report_record = [=, this](Result<StoryRecord> record) {
     if (!record) return callback(record.error());
-    if (!bypasses_cache) record->expired_through = get_expired_through(*record, context_.node.clock);
+    if (!bypasses_cache) record->expired_through = context_.confirmer.get_expired_through(*record);
     const bool is_deleted = record->story.id != story || record->state == StoryState::kDeleted;
     callback(is_deleted ? std::nullopt : std::optional(*record));
   };
@@ -182,6 +211,7 @@ void LookupService::get_story_statuses(const GetStoryStatusesRequest& request,
   }
   if (request.stories.empty()) return responder.send_reply({});
   const auto reply = std::make_shared<GetStoryStatusesReply>();
+  reply->is_confirmed = request.bypasses_cache || context_.confirmer.is_confirmed(CacheConfirmer::kMaxAge);
   const auto pending_count = std::make_shared<size_t>(request.stories.size());
   for (const StoryId story : request.stories) {
     find_story(story, request.bypasses_cache, [=](const Result<std::optional<StoryRecord>>& record) {

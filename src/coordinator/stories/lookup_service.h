@@ -2,14 +2,13 @@
 
 #include <string>
 
-#include "coordinator/stories/creation_barrier.h"
 #include "coordinator/stories/story_driver.h"
 #include "runtime/request_coalescer.h"
 
 namespace storylog {
 
-// Tells clients, keepers and mergers where stories and partitions are. Positive answers come from the caches; a story
-// is reported as missing or deleted only on the evidence of the store.
+// Tells clients, keepers and mergers where stories and partitions are. Positive answers come from the caches, which
+// CacheConfirmer keeps recent; a story is reported as missing or deleted only on the evidence of the store.
 class LookupService {
  public:
   // Registers the handlers.
@@ -19,6 +18,10 @@ class LookupService {
   // Yields nullopt for a deleted story.
   using StoryCallback = Callback<std::optional<StoryRecord>>;
 
+  // Registers a handler that runs after a confirmation of the cache that is recent enough for the request.
+  template <typename Request>
+  void register_confirmed_handler(void (LookupService::*handler)(const Request&,
+                                                                 const Responder<typename Request::Reply>&));
   void resolve_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
   void resolve_uncached_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
   Callback<StoryRecord> make_resolve_sender(const ResolveStoryRequest& request,
@@ -30,7 +33,7 @@ class LookupService {
   void get_story(const GetStoryRequest& request, const Responder<GetStoryReply>& responder);
   void get_story_statuses(const GetStoryStatusesRequest& request, const Responder<GetStoryStatusesReply>& responder);
   void list_story_records(const ListStoryRecordsRequest& request, const Responder<ListStoryRecordsReply>& responder);
-  // The yielded `expired_through` is current. With `bypasses_cache`, it is also stored.
+  // The yielded `expired_through` is as of the last confirmation. With `bypasses_cache`, it is current and stored.
   void find_story(StoryId story, bool bypasses_cache, const StoryCallback& callback);
   Result<PartitionRoute> get_route(PartitionId partition) const;
   ListMergersReply list_mergers();
@@ -38,7 +41,6 @@ class LookupService {
   CoordinatorContext& context_;
   StoryDriver& driver_;
   RequestCoalescer<std::string, ResolveStoryReply> creations_;  // By path.
-  CreationBarrier barrier_{context_.node.runtime, context_.node.metadata, context_.stories.get_records()};
   size_t pending_path_read_count_ = 0;
 };
 

@@ -14,7 +14,6 @@ using Wait = StoryDriver::Wait;
 constexpr size_t kPageSize = 1000;
 constexpr Duration kMinAcceptanceWindow = 1ms;
 constexpr Duration kMaxAcceptanceWindow = 1h;
-constexpr Duration kAnnouncementTimeout = 1s;
 
 Result<void> validate_settings(const StorySettings& settings) {
   const Duration window = settings.acceptance_window.value_or(kMinAcceptanceWindow);
@@ -112,11 +111,13 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
   register_story_handler(&StoryAdminService::widen_window);
   context.node.server.register_handler<ListStoriesRequest>(
       [this](const ListStoriesRequest& request, const Responder<Page<StorySummary>>& responder) {
-        responder.send_result(list_stories(context_.stories, request, responder));
+        context_.confirmer.wait_for_confirmation(
+            0s, [=, this] { responder.send_result(list_stories(context_.stories, request, responder)); });
       });
   context.node.server.register_handler<ListChroniclesRequest>(
       [this](const ListChroniclesRequest& request, const Responder<Page<ChronicleSummary>>& responder) {
-        responder.send_reply(list_chronicles(context_.stories, request, responder));
+        context_.confirmer.wait_for_confirmation(
+            0s, [=, this] { responder.send_reply(list_chronicles(context_.stories, request, responder)); });
       });
 }
 
@@ -208,19 +209,8 @@ void StoryAdminService::store_retention(const SetRetentionRequest& request, Stor
 }
 
 void StoryAdminService::announce_change(const Callback<StoryRecord>& callback, const Result<StoryRecord>& record) {
-  std::vector<Address> peers;
-  for (const NodeStatus& coordinator : context_.cluster.get_coordinators()) {
-    if (coordinator.is_live && coordinator.node.name != context_.node.self.name)
-      peers.push_back(coordinator.node.address);
-  }
-  if (!record || peers.empty()) return callback(record);
-  const auto pending_count = std::make_shared<size_t>(peers.size());
-  for (const Address& peer : peers) {
-    context_.session.get_rpc_client().call(peer, GetStoryStatusesRequest{{record->story.id}, true},
-                                           kAnnouncementTimeout, [=](const Result<GetStoryStatusesReply>& /*reply*/) {
-                                             if (--*pending_count == 0) callback(record);
-                                           });
-  }
+  if (!record) return callback(record);
+  context_.confirmer.announce_story(record->story.path, [=] { callback(record); });
 }
 
 void StoryAdminService::change_active_story(const std::string& path, StoryDriver::StoryChange change, Wait wait,

@@ -26,7 +26,7 @@ class StoryAdminService {
 
   // Requires that no shard of `story` has a `min_retention` above the new retention.
   void store_retention(const SetRetentionRequest& request, StoryId story, const Responder<StorySummary>& responder);
-  // Makes the other coordinators read the story from the store, whose watch may lag, and then calls `callback`.
+  // Sends the record to the other coordinators, and then calls `callback`.
   void announce_change(const Callback<StoryRecord>& callback, const Result<StoryRecord>& record);
   // Finishes the story's creation, and then applies `change` if the story is active.
   void change_active_story(const std::string& path, StoryDriver::StoryChange change, StoryDriver::Wait wait,

@@ -30,6 +30,12 @@ void check_transition(const StoryRecord& previous, const StoryRecord& next) {
   }
 }
 
+// Returns whether the change is one that CreationBarrier waits for.
+bool needs_barrier(const StoryRecord& previous, const StoryRecord& next) {
+  const bool advances_deletion = next.state != previous.state && next.state >= StoryState::kDeleting;
+  return next.story.id != previous.story.id || advances_deletion || next.retention != previous.retention;
+}
+
 template <typename Map>
 typename Map::mapped_type get_value_or_zero(const Map& map, const typename Map::key_type& key) {
   const auto entry = map.find(key);
@@ -52,8 +58,10 @@ void StoryCache::update_story(const CallbackScope& scope, const std::string& pat
                                                            Transaction& transaction) {
     const StoryRecord previous = record.value_or(StoryRecord{.state = StoryState::kDeleted});
     const bool is_changed = mutation(record, transaction);
-    if (is_changed) check_transition(previous, *record);
-    return is_changed;
+    if (!is_changed) return false;
+    check_transition(previous, *record);
+    if (needs_barrier(previous, *record)) transaction.writes.push_back({std::string(kLastCreationKey), ""});
+    return true;
   };
   update_record<StoryRecord>(
       store_, scope, key, records_.get_stored_record(key), std::move(checked_mutation),

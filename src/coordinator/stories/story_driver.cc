@@ -80,7 +80,6 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
     if (supplies_timestamps) record->story.is_window_narrow = false;
     record->story.may_repeat_claims = may_repeat_claims;
     transaction.writes.push_back({make_story_path_key(record->story.id), serialize_versioned(StoryPathRecord{path})});
-    transaction.writes.push_back({std::string(kLastCreationKey), ""});
     return true;
   };
   const auto on_created = [=, this, callback = std::move(callback)](Result<StoryRecord> record) {

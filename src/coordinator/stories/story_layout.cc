@@ -12,7 +12,7 @@ StoryLayout make_story_layout(CoordinatorContext& context, const StoryRecord& re
   constexpr size_t kMergerCount = 4;
   StoryLayout layout{.story = record.story,
                      .shards = record.shards,
-                     .expired_through = get_expired_through(record, context.node.clock),
+                     .expired_through = context.confirmer.get_expired_through(record),
                      .mergers = rank_mergers(record.story.id, context.cluster.get_mergers(), kMergerCount)};
   layout.unknown_ranges = list_unknown_ranges(record);
   layout.cluster_unknown_ranges = context.node.unknown_ranges;

@@ -17,11 +17,12 @@ bool is_settled(const StoryRecord& record) {
   return is_active(record) && record.handoffs.empty() && record.shards.size() == record.target_shard_count;
 }
 
-Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock) {
+Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock, Duration record_age) {
   if (!record.retention || record.state == StoryState::kCreating) return record.expired_through;
   // A writer's id horizon must lie between the expired and the open range.
   const Duration min_retention = record.story.acceptance_window + kMinRetention / 2;
-  const Timestamp cutoff = clock.subtract_running_time(std::max(*record.retention, min_retention));
+  const Duration retention = std::max(*record.retention, min_retention);
+  const Timestamp cutoff = clock.subtract_running_time(retention + std::min(record_age, Duration::max() - retention));
   return cutoff > record.story.created_at ? std::max(cutoff, record.expired_through) : record.expired_through;
 }
 

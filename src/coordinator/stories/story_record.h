@@ -22,8 +22,9 @@ inline bool is_listed(const StoryRecord& record) {
 // Returns whether no creation, resharding or deletion is unfinished.
 bool is_settled(const StoryRecord& record);
 
-// Returns the time below which reads are kExpired. Nothing may be discarded below it until the record stores it.
-Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock);
+// Returns the time below which events had expired `record_age` ago, when `record` was current. Nothing may be discarded
+// below it until the record stores it.
+Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock, Duration record_age = {});
 
 StorySummary summarize_story(const StoryRecord& record);
 

@@ -41,7 +41,10 @@ void ExpiryChecker::send_request(Queue& queue) {
   const auto on_reply = [this, &queue, waiters = std::move(waiters)](const Result<GetStoryStatusesReply>& reply) {
     std::map<StoryId, std::optional<StoryStatus>> statuses;
     if (reply) {
-      for (const StoryStatus& status : reply->statuses) statuses[status.story] = status;
+      for (const StoryStatus& status : reply->statuses) {
+        // Without an expiry, a status serves only to set the shard's min_retention, which must not be outdated.
+        if (reply->is_confirmed || status.expired_through != Timestamp()) statuses[status.story] = status;
+      }
     }
     for (const auto& [story, callbacks] : waiters) {
       for (const StatusCallback& callback : callbacks) callback(statuses[story]);

@@ -31,7 +31,7 @@ class LostSuccessor : public TierCluster {
 };
 
 TEST_F(LostSuccessor, MergersPublishTheSurvivingEventsAndTheLostRange) {
-  scenario_.keeper_count = 12;
+  scenario_.keeper_count = 30;  // So that the random placement spares a keeper of the first shard.
   options_.merge_after = 20s;
   // The events lie above the handoff time, so no publication below that time trims the first shard.
   start_cluster({.acceptance_window = 1s});

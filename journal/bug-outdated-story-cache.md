@@ -1,0 +1,41 @@
+# A coordinator without etcd applied outdated retentions
+
+**Found by** two independent testers, of the reads and of request histories.
+
+**Symptom.** One of three coordinators could not reach etcd. After a retention was removed through another one, replays through
+the first were `complete` without the retained events, and a finished claim was listed as free. It also served the events of a
+deleted story and of a shortened retention, omitted new stories from `story list`, and refused appends to a re-created story.
+
+**Cause.** Lookups were answered from a cache of any age, and the cutoff was that cache's retention subtracted from the current
+time. The announcement of a change only asked the other coordinators to read etcd.
+
+**Fix.** `CacheConfirmer` proves how recent the cache is, through etcd or else through another coordinator, which supplies the
+missing records. A retention is applied only up to that time, so a reported cutoff is one that has really passed.
+[The manual](../docs/internals/coordinator.md#age-of-the-story-cache) has the rules. The other users of the cutoff:
+
+| User | State |
+|---|---|
+| Clients, claims, `write_backup` | They never compute a cutoff. A client's cached one now never decreases |
+| Keepers | They free an id only on a cutoff stored in etcd. They now take `min_retention` only from a confirmed cache |
+| Mergers | They delete only on a cutoff stored in etcd, as before |
+
+**Cost.** Each coordinator reads one etcd key twice a second, and once more for each group of concurrent lookups of stories with
+a retention. Those lookups take 30 ms longer on a coordinator that is cut off from etcd. The first lookups of an etcd outage wait
+up to 250 ms, and no event expires during it. There are two new requests between coordinators.
+
+**Tests.** `tests/unit/coordinator/outdated_cache_test.cc`.
+
+## What cannot be fixed
+
+A client or keeper that reaches no coordinator still reads an event that has expired since its last lookup. So does one that
+reaches only a coordinator which is cut off from etcd and from all other coordinators. Such a process sees the same messages in
+three cases: all coordinators or etcd are down; it is cut off and the retention was removed; it is cut off and the event has
+expired. In the first two, it must return the event, because reads continue without coordinators and without etcd, and nothing
+expires early. Omitting the event would be the bug above. Failing would stop every read and claim of every story in each such
+outage, since any story may have been given a retention. The exposure ends when the mergers record the expiry.
+`KnownIssueClientWithoutCoordinatorReadsExpiredEvent` shows it.
+
+## Untried
+
+`set-retention` stores the old retention's cutoff as of the start of its transaction. Events that pass the cutoff before the
+commit can be reported as expired, and are then retained. Nothing is deleted and no id is freed on such a report.

@@ -1,0 +1,195 @@
+#include "coordinator/stories/cache_confirmer.h"
+
+#include <algorithm>
+
+#include "coordinator/stories/story_record.h"
+#include "core/coverage.h"
+#include "metadata/keys.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kConfirmationInterval = 500ms;
+// How long the metadata store may take before the other coordinators are asked too.
+constexpr Duration kPeerDelay = 30ms;
+constexpr Duration kPeerTimeout = 1s;
+// Counts from the oldest unsuccessful request, so only the first lookups of an outage wait that long.
+constexpr Duration kConfirmationTimeout = 250ms;
+// Exceeds the hedge delay of a lookup, so that a client prefers a coordinator which this one cannot reach.
+constexpr Duration kPartitionDelay = 50ms;
+constexpr Duration kWaiterPollInterval = 10ms;
+constexpr size_t kMaxPageRecordCount = 500;
+constexpr size_t kMaxExaminedRecordCount = 50'000;
+
+}  // namespace
+
+CacheConfirmer::CacheConfirmer(const NodeContext& node, Session& session, ClusterMonitor& cluster, StoryCache& stories)
+    : node_(node), session_(session), cluster_(cluster), stories_(stories) {}
+
+void CacheConfirmer::start_confirmations() {
+  node_.server.register_handler<ListStoryChangesRequest>(std::bind_front(&CacheConfirmer::list_changes, this));
+  node_.server.register_handler<AnnounceStoryRequest>(
+      [this](const AnnounceStoryRequest& request, const Responder<EmptyReply>& responder) {
+        if (auto valid = check_generation(request.metadata_generation); !valid)
+          return responder.send_error(valid.error());
+        stories_.observe_story(request.version.record, request.version.revision);
+        responder.send_reply({});
+      });
+  confirmation_timer_.emplace(node_.runtime, kConfirmationInterval, [this] { request_confirmation(); });
+  request_confirmation();
+}
+
+Timestamp CacheConfirmer::get_expired_through(const StoryRecord& record) const {
+  // `record` may be a copy from before the confirmation.
+  const StoryRecord* cached = stories_.find_story(record.story.id);
+  if (cached == nullptr || !cached->retention || !confirmation_) return record.expired_through;
+  const Duration age = std::max<Duration>(node_.clock.get_confirmed_time() - confirmation_->cluster_time, 0s);
+  return std::max(record.expired_through, storylog::get_expired_through(*cached, node_.clock, age));
+}
+
+void CacheConfirmer::wait_for_confirmation(Duration max_age, Task on_done) {
+  if (is_confirmed(max_age)) return on_done();
+  request_confirmation();
+  const bool reaches_all_peers = std::ranges::all_of(cluster_.get_coordinators(), &NodeStatus::is_live);
+  add_waiter(get_time() - max_age, reaches_all_peers ? 0ms : kPartitionDelay, std::move(on_done));
+}
+
+void CacheConfirmer::add_waiter(MonotonicTime min_start_time, Duration min_timeout, Task on_done) {
+  const MonotonicTime now = get_time();
+  const MonotonicTime deadline = std::max(request_time_.value_or(now) + kConfirmationTimeout, now + min_timeout);
+  if (deadline <= now) return on_done();
+  waiters_.push_back({min_start_time, deadline, std::move(on_done)});
+  if (!waiter_timer_->is_pending()) waiter_timer_->start(kWaiterPollInterval, [this] { resume_waiters(); });
+}
+
+void CacheConfirmer::resume_waiters() {
+  std::list<Waiter> due_waiters;
+  const MonotonicTime now = get_time();
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    const auto waiter = next++;
+    if (is_confirmed_since(waiter->min_start_time) || now >= waiter->deadline)
+      due_waiters.splice(due_waiters.end(), waiters_, waiter);
+  }
+  if (!waiters_.empty()) {
+    // The last confirmation may have begun before the remaining calls.
+    request_confirmation();
+    waiter_timer_->start(kWaiterPollInterval, [this] { resume_waiters(); });
+  }
+  for (const Waiter& waiter : due_waiters) waiter.on_done();
+}
+
+void CacheConfirmer::request_confirmation() {
+  if (!request_time_) request_time_ = get_time();
+  read_store();
+  if (!peer_timer_->is_pending()) peer_timer_->start(kPeerDelay, [this] { ask_peers(); });
+}
+
+void CacheConfirmer::read_store() {
+  if (std::exchange(is_reading_store_, true)) return;
+  const Confirmation confirmation{get_time(), node_.clock.get_confirmed_time()};
+  barrier_.wait_for_creations([this, confirmation](const Result<bool>& is_current) {
+    is_reading_store_ = false;
+    if (is_current && *is_current) record_confirmation(confirmation);
+  });
+}
+
+void CacheConfirmer::ask_peers() {
+  for (const NodeStatus& peer : cluster_.get_coordinators()) {
+    if (peer.node.name != node_.self.name && pending_peers_.insert(peer.node.address).second)
+      request_changes(peer.node.address, {node_.metadata_generation, get_revision()}, std::nullopt);
+  }
+}
+
+void CacheConfirmer::request_changes(const Address& peer, const ListStoryChangesRequest& request,
+                                     std::optional<PeerState> state) {
+  const auto on_reply = [=, this, send_time = get_time()](const Result<ListStoryChangesReply>& reply) mutable {
+    if (!reply) return void(pending_peers_.erase(peer));
+    for (const StoryVersion& version : reply->versions) stories_.observe_story(version.record, version.revision);
+    if (!state) {
+      state = {reply->revision};
+      if (reply->confirmation_age) state->confirmation = {send_time - *reply->confirmation_age, reply->confirmed_time};
+    }
+    if (reply->next_key)
+      return request_changes(peer, {request.metadata_generation, request.known_revision, *reply->next_key}, state);
+    pending_peers_.erase(peer);
+    peer_revision_ = std::max(peer_revision_, state->revision);
+    if (!state->confirmation) return;
+    STORYLOG_COVER("coordinator.cache_confirmed_by_peer");
+    record_confirmation(*state->confirmation);
+  };
+  session_.get_rpc_client().call(peer, request, kPeerTimeout, scope_.bind(on_reply));
+}
+
+void CacheConfirmer::record_confirmation(const Confirmation& confirmation) {
+  if (is_confirmed_since(confirmation.start_time)) return;
+  confirmation_ = confirmation;
+  if (request_time_ && confirmation.start_time >= *request_time_ - kMaxExpiryAge) {
+    request_time_.reset();
+    peer_timer_->cancel();
+  }
+  resume_waiters();
+}
+
+void CacheConfirmer::announce_story(const std::string& path, const Task& on_done) {
+  const StoredRecord<StoryRecord> stored = stories_.get_records().get_stored_record(make_story_key(path));
+  if (!stored.record) return on_done();
+  const AnnounceStoryRequest request{node_.metadata_generation, {*stored.record, stored.revision}};
+  const auto pending_count = std::make_shared<size_t>(1);
+  const auto finish_call = [=] {
+    if (--*pending_count == 0) on_done();
+  };
+  for (const NodeStatus& peer : cluster_.get_coordinators()) {
+    if (peer.node.name == node_.self.name) continue;
+    if (peer.is_live) ++*pending_count;
+    session_.get_rpc_client().call(peer.node.address, request, kPeerTimeout,
+                                   [finish_call, is_awaited = peer.is_live](const Result<EmptyReply>& /*reply*/) {
+                                     if (is_awaited) finish_call();
+                                   });
+  }
+  finish_call();
+}
+
+// A coordinator that is cut off from etcd does not notice a recovery, after which revisions start over.
+Result<void> CacheConfirmer::check_generation(uint64_t metadata_generation) const {
+  if (metadata_generation == node_.metadata_generation) return {};
+  return make_error(ErrorCode::kUnavailable, "metadata_generation={} differs from this coordinator's, which is {}",
+                    metadata_generation, node_.metadata_generation);
+}
+
+void CacheConfirmer::list_changes(const ListStoryChangesRequest& request,
+                                  const Responder<ListStoryChangesReply>& responder) {
+  if (auto valid = check_generation(request.metadata_generation); !valid) return responder.send_error(valid.error());
+  const MonotonicTime arrival_time = get_time();
+  const auto send_reply = [=, this] { responder.send_reply(make_changes_reply(request, arrival_time)); };
+  // Asking the other coordinators in turn would never end while the store is down.
+  const bool is_store_overdue = request_time_ && arrival_time - *request_time_ >= kPeerDelay;
+  if (!request.start_key.empty() || is_store_overdue) return send_reply();
+  const Confirmation confirmation{arrival_time, node_.clock.get_confirmed_time()};
+  barrier_.wait_for_creations([=, this](const Result<bool>& is_current) {
+    if (is_current && *is_current) record_confirmation(confirmation);
+    send_reply();
+  });
+}
+
+ListStoryChangesReply CacheConfirmer::make_changes_reply(const ListStoryChangesRequest& request,
+                                                         MonotonicTime arrival_time) const {
+  ListStoryChangesReply reply{.revision = get_revision()};
+  if (confirmation_) {
+    reply.confirmed_time = confirmation_->cluster_time;
+    reply.confirmation_age = std::max<Duration>(arrival_time - confirmation_->start_time, 0s);
+  }
+  if (reply.revision <= request.known_revision) return reply;
+  const auto& entries = stories_.get_records().get_entries();
+  size_t examined_count = 0;
+  for (auto entry = entries.lower_bound(request.start_key); entry != entries.end(); ++entry) {
+    if (reply.versions.size() == kMaxPageRecordCount || examined_count++ == kMaxExaminedRecordCount) {
+      reply.next_key = entry->first;
+      break;
+    }
+    const auto& [record, revision] = entry->second;
+    if (revision > request.known_revision) reply.versions.push_back({record, revision});
+  }
+  return reply;
+}
+
+}  // namespace storylog

@@ -1,0 +1,56 @@
+// Requests with which coordinators keep each other's story caches current. See CacheConfirmer.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/fields.h"
+#include "rpc/message.h"
+#include "schema/story.h"
+
+namespace storylog {
+
+struct StoryVersion {
+  StoryRecord record;
+  Revision revision;  // At which the metadata store has had `record`.
+
+  STORYLOG_FIELDS((1, record), (2, revision))
+};
+
+// Reports a deletion or a change of the retention.
+struct AnnounceStoryRequest {
+  static constexpr MethodId kMethod = 85;
+  using Reply = EmptyReply;
+
+  uint64_t metadata_generation = 0;
+  StoryVersion version;
+
+  STORYLOG_FIELDS((1, metadata_generation), (2, version))
+};
+
+struct ListStoryChangesReply {
+  std::vector<StoryVersion> versions;
+  std::optional<std::string> next_key;  // Absent in the last page.
+  Revision revision;                    // The sender's cache has every change through it.
+  // The sender's last confirmation: its cluster time, and how long before the arrival of the request it began.
+  Timestamp confirmed_time;
+  std::optional<Duration> confirmation_age;
+
+  STORYLOG_FIELDS((1, versions), (2, next_key), (3, revision), (4, confirmed_time), (5, confirmation_age))
+};
+
+// Returns one page of the cached records that have changed after `known_revision`.
+struct ListStoryChangesRequest {
+  static constexpr MethodId kMethod = 86;
+  using Reply = ListStoryChangesReply;
+
+  uint64_t metadata_generation = 0;
+  Revision known_revision;
+  std::string start_key;
+
+  STORYLOG_FIELDS((1, metadata_generation), (2, known_revision), (3, start_key))
+};
+
+}  // namespace storylog

@@ -1,0 +1,171 @@
+// A coordinator that cannot reach the metadata store.
+#include <gtest/gtest-spi.h>
+
+#include "schema/admin_messages.h"
+#include "unit/coordinator/cluster_fixture.h"
+
+namespace storylog {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+
+class OutdatedCacheTest : public ClusterFixture {
+ protected:
+  static constexpr const char* kStory = "lab/sweep";
+
+  void SetUp() override {
+    start_cluster(3, 3);
+    for (simulation::Host& host : cluster_->get_hosts()) {
+      if (host.role == NodeRole::kCoordinator) coordinator_names_.push_back(host.get_name());
+    }
+  }
+
+  void cut_link(const std::string& first, const std::string& second) {
+    simulator_.get_network().cut_link(first, second);
+    simulator_.get_network().cut_link(second, first);
+  }
+
+  // Lets the following calls of the fixture come from a new client, which reaches only one coordinator.
+  void use_coordinator(size_t index) {
+    const std::string name = fmt::format("client-of-{}-{}", index, ++client_count_);
+    SimulatedProcess& process = simulator_.start_process(name);
+    session_ = &process.emplace<Session>(process, std::vector{cluster_->get_coordinators().at(index)});
+    for (const std::string& coordinator : coordinator_names_) {
+      if (coordinator != coordinator_names_.at(index)) cut_link(name, coordinator);
+    }
+  }
+
+  void create_story_with_event(Duration retention) {
+    ASSERT_THAT(call_coordinator(CreateStoryRequest{kStory, {.retention = retention}}), Succeeds());
+    ASSERT_THAT(append_event(kStory, "first"), Succeeds());
+    simulator_.run_for(1s);
+  }
+
+  void cut_off_first_coordinator(bool includes_peers) {
+    cut_link(coordinator_names_[0], SimulatedMetadata::kMachineName);
+    for (size_t index = 1; includes_peers && index < coordinator_names_.size(); ++index)
+      cut_link(coordinator_names_[0], coordinator_names_[index]);
+    simulator_.run_for(10s);
+    use_coordinator(1);
+  }
+
+  std::vector<std::string> coordinator_names_;
+  size_t client_count_ = 0;
+};
+
+TEST_F(OutdatedCacheTest, RemovedRetentionExpiresNothing) {
+  create_story_with_event(30s);
+  cut_off_first_coordinator(false);
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 0s}), Succeeds());
+  simulator_.run_for(40s);
+  use_coordinator(0);
+  expect_operation_ids(kStory, {"first"});
+  expect_operation_ids("lab", {"first"}, {.start = Timestamp()});
+}
+
+TEST_F(OutdatedCacheTest, RemovedRetentionExpiresNothingWithoutOtherCoordinators) {
+  create_story_with_event(30s);
+  cut_off_first_coordinator(true);
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 0s}), Succeeds());
+  simulator_.run_for(40s);
+  use_coordinator(0);
+  expect_operation_ids(kStory, {"first"});
+  expect_operation_ids("lab", {"first"}, {.start = Timestamp()});
+}
+
+TEST_F(OutdatedCacheTest, ShortenedRetentionApplies) {
+  create_story_with_event(0s);
+  cut_off_first_coordinator(false);
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 15s}), Succeeds());
+  use_coordinator(0);
+  expect_operation_ids(kStory, {"first"});
+  simulator_.run_for(5s);
+  expect_operation_ids(kStory, {});
+}
+
+TEST_F(OutdatedCacheTest, ClientsPreferCoordinatorWithConfirmedCache) {
+  create_story_with_event(0s);
+  cut_off_first_coordinator(true);
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 1s}), Succeeds());
+  SimulatedProcess& process = simulator_.start_process("reader");
+  for (int index = 0; index < 12; ++index) {
+    session_ = &process.emplace<Session>(process, cluster_->get_coordinators());
+    expect_operation_ids(kStory, {});
+  }
+}
+
+TEST_F(OutdatedCacheTest, DeletionAndCreationApply) {
+  create_story_with_event(0s);
+  cut_off_first_coordinator(false);
+  ASSERT_THAT(delete_story(kStory), Succeeds());
+  use_coordinator(0);
+  expect_operation_ids("lab", {}, {.skip_expired = true});
+
+  use_coordinator(1);
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{kStory}), Succeeds());
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/new"}), Succeeds());
+  use_coordinator(0);
+  EXPECT_THAT(call_coordinator(ListStoriesRequest{"lab"})->items,
+              ElementsAre(Field(&StorySummary::path, "lab/new"), Field(&StorySummary::path, kStory)));
+  EXPECT_THAT(append_event(kStory, "second"), Succeeds());
+  expect_operation_ids(kStory, {"second"});
+}
+
+TEST_F(OutdatedCacheTest, ReceivesChangesOfSeveralPages) {
+  constexpr size_t kStoryCount = 700;
+  cut_off_first_coordinator(true);
+  size_t created_count = 0;
+  for (size_t index = 0; index < kStoryCount; ++index) {
+    session_->call_coordinator(CreateStoryRequest{fmt::format("lab/{}", index)}, kTimeout,
+                               [&](const Result<StorySummary>& summary) { created_count += summary ? 1 : 0; });
+  }
+  ASSERT_TRUE(wait_until([&] { return created_count == kStoryCount; }));
+  simulator_.get_network().heal_link(coordinator_names_[0], coordinator_names_[1]);
+  simulator_.get_network().heal_link(coordinator_names_[1], coordinator_names_[0]);
+  use_coordinator(0);
+  EXPECT_TRUE(wait_until([&] { return call_coordinator(ListStoriesRequest{"lab"})->items.size() == kStoryCount; }));
+}
+
+TEST_F(OutdatedCacheTest, ReadsAndAppendsContinueWithoutMetadataStore) {
+  create_story_with_event(20s);
+  simulator_.run_for(20s);
+  ASSERT_THAT(append_event(kStory, "second"), Succeeds());
+  simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+  simulator_.run_for(5s);
+  use_coordinator(0);
+  const Timestamp start_time = simulator_.get_time();
+  ASSERT_THAT(append_event(kStory, "third"), Succeeds());
+  expect_operation_ids(kStory, {"second", "third"});
+  EXPECT_LT(simulator_.get_time() - start_time, 200ms);
+}
+
+TEST_F(OutdatedCacheTest, ClientKeepsExpiryThatItHasSeen) {
+  create_story_with_event(15s);
+  cut_off_first_coordinator(true);
+  simulator_.run_for(10s);
+  expect_operation_ids(kStory, {});
+  const std::string client_name = "client-of-1-1";
+  cut_link(client_name, coordinator_names_[1]);
+  simulator_.get_network().heal_link(client_name, coordinator_names_[0]);
+  simulator_.get_network().heal_link(coordinator_names_[0], client_name);
+  for (int index = 0; index < 5; ++index) {
+    expect_operation_ids(kStory, {});
+    simulator_.run_for(1s);
+  }
+}
+
+// See journal/bug-outdated-story-cache.md.
+TEST_F(OutdatedCacheTest, KnownIssueClientWithoutCoordinatorReadsExpiredEvent) {
+  use_coordinator(0);
+  create_story_with_event(5s);
+  expect_operation_ids(kStory, {"first"});
+  cut_link("client-of-0-1", coordinator_names_[0]);
+  simulator_.run_for(5s);
+  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
+  ASSERT_THAT(operation_ids, Succeeds());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
+}
+
+}  // namespace
+}  // namespace storylog
