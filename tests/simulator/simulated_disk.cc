@@ -17,7 +17,6 @@ std::string get_parent_path(const std::string& path) { return path.substr(0, std
 void SimulatedInode::write(uint64_t offset, std::string bytes) {
   overwrite_bytes(content_, offset, bytes);
   unsynced_changes_.push_back({offset, std::move(bytes)});
-  is_written_since_power_loss_ = true;
 }
 
 void SimulatedInode::truncate() {
@@ -71,7 +70,6 @@ void SimulatedInode::lose_power(SeededRandom& random) {
     }
   }
   content_ = durable_content_;
-  is_written_since_power_loss_ = false;
 }
 
 uint64_t SimulatedDisk::get_used_bytes() const {

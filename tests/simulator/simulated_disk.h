@@ -27,7 +27,6 @@ class SimulatedInode {
   void flip_bit(uint64_t bit_index);
   // Durably removes the bytes from `offset` on, or overwrites them with zeros.
   void damage_end(uint64_t offset, bool keeps_size);
-  bool is_written_since_power_loss() const { return is_written_since_power_loss_; }
   // Keeps none, all or random fragments of the unsynced changes.
   void lose_power(SeededRandom& random);
 
@@ -41,7 +40,6 @@ class SimulatedInode {
   std::string durable_content_;
   std::vector<Change> unsynced_changes_;
   uint64_t last_synced_offset_ = 0;
-  bool is_written_since_power_loss_ = false;
 };
 
 struct DiskImage {

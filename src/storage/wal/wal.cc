@@ -170,7 +170,7 @@ void Wal::submit_active_batch() {
           if (auto outcome = write_and_sync(write); !outcome || *outcome != WriteOutcome::kSynced) return outcome;
         }
         if (active_batch_.progress_slot.empty()) return WriteOutcome::kSynced;
-        const Result<void> written = progress_.write_slot(active_batch_.progress_slot);
+        const Result<void> written = progress_.store_next_slot(active_batch_.progress_slot);
         return written ? WriteOutcome::kSynced : classify_write_error(written.error());
       },
       [this](const Result<WriteOutcome>& outcome) { finish_active_batch(outcome); });
@@ -210,7 +210,6 @@ void Wal::finish_active_batch(const Result<WriteOutcome>& outcome) {
     return retry_timer_->start(kDiskFullRetryDelay, [this] { submit_active_batch(); });
   }
   Batch batch = std::exchange(active_batch_, {});
-  if (!batch.progress_slot.empty()) progress_.schedule_sync(std::move(batch.progress_slot));
   if (!batch.writes.empty()) prepare_next_file(batch.writes.back());
   record_sync_duration();
   sync_start_time_.reset();

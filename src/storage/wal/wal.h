@@ -71,7 +71,7 @@ class Wal {
   struct Batch {
     std::vector<FileWrite> writes;
     std::vector<Task> waiters;
-    std::string progress_slot;  // Written after the syncs, and before any waiter runs.
+    std::string progress_slot;  // Stored after the syncs, and before any waiter runs.
   };
   enum class WriteOutcome { kSynced, kDiskFull };
 

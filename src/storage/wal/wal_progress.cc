@@ -15,8 +15,8 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kSlotBytes = 64 * kKiB;
-constexpr size_t kSlotCount = 3;  // Slots 1 and 2 are synced alternately.
-constexpr size_t kUnsyncedSlotIndex = 0;
+constexpr size_t kSlotCount = 3;  // Slots 1 and 2 are written alternately.
+constexpr size_t kCopySlotIndex = 0;
 constexpr size_t kHistoryOffset = kSlotCount * kSlotBytes;
 constexpr Duration kDiskFullRetryDelay = 100ms;
 
@@ -56,7 +56,6 @@ WalProgress::WalProgress(Runtime& runtime, std::string path, ClusterId cluster)
       path_(std::move(path)),
       cluster_(cluster),
       retry_timer_(runtime.create_timer()),
-      sync_timer_(runtime, kSyncInterval, [this] { sync_slot(); }),
       worker_(runtime.create_worker_pool("wal-progress", 1)) {}
 
 Result<WalProgress::LoadedSlot> WalProgress::read_newest_slot() const {
@@ -165,8 +164,12 @@ std::string WalProgress::encode_slot() {
   return slot;
 }
 
-Result<void> WalProgress::write_slot(std::string_view slot) const {
-  return file_->write(kUnsyncedSlotIndex * kSlotBytes, {&slot, 1});
+Result<void> WalProgress::store_next_slot(std::string_view slot) {
+  const size_t index = state_.index == 1 ? 2 : 1;
+  Result<void> stored = file_->write(kCopySlotIndex * kSlotBytes, {&slot, 1});
+  if (stored) stored = store_slot(index, slot, false);
+  if (stored) state_.index = index;
+  return stored;
 }
 
 Result<void> WalProgress::store_slot(size_t slot_index, std::string_view slot, bool is_new_file) {
@@ -182,21 +185,6 @@ Result<void> WalProgress::store_slot(size_t slot_index, std::string_view slot, b
   if (result) result = file_->write(slot_index * kSlotBytes, {&slot, 1});
   if (result) result = file_->sync();
   return result && must_open ? file_system_.sync_directory(std::filesystem::path(path_).parent_path()) : result;
-}
-
-void WalProgress::sync_slot() {
-  if (unsynced_slot_.empty() || std::exchange(is_syncing_, true)) return;
-  const size_t index = state_.index == 1 ? 2 : 1;
-  worker_->compute_result(
-      [this, index, slot = std::exchange(unsynced_slot_, {})] { return store_slot(index, slot, false); },
-      [this, index](const Result<void>& stored) {
-        is_syncing_ = false;
-        if (stored) {
-          state_.index = index;
-        } else if (stored.error().code != ErrorCode::kOverloaded) {
-          runtime_.terminate_process(stored.error());
-        }
-      });
 }
 
 bool WalProgress::covers_incarnation(IncarnationId incarnation) const {

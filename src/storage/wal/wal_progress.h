@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/periodic_timer.h"
+#include "runtime/runtime.h"
 #include "storage/wal/wal_format.h"
 
 namespace storylog {
@@ -16,14 +16,12 @@ namespace storylog {
 //
 // Invariants:
 // - The file never names an entry that was not durable, so a torn write is never reported as damage.
-// - The file names an entry before the entry is acknowledged. That write is not synced, which would add an fsync to
-//   each commit; a copy is synced every kSyncInterval. Only a power loss can therefore make the file lag.
-// - One of the two synced slots is intact after any power loss, so a file without an intact slot has been damaged.
+// - The file durably names an entry before the entry is acknowledged, in two slots. That takes a second fsync, because
+//   evidence that may precede its entry could not tell damage from a torn write.
+// - One of the two alternating slots is intact after any power loss, so a file without an intact slot has been damaged.
 //   The earlier incarnations are then unknown, and none of their logs counts as whole.
 class WalProgress {
  public:
-  static constexpr Duration kSyncInterval = 100ms;
-
   WalProgress(Runtime& runtime, std::string path, ClusterId cluster);
 
   // Reads the file, and calls `on_loaded`. No other method may be called before that.
@@ -36,10 +34,8 @@ class WalProgress {
   void add_recovered_record(const WalRecord& record, bool follows_torn_write);
   // Returns a slot's content. It may be stored once all records added so far are durable.
   std::string encode_slot();
-  // Stores `slot` without a sync. Blocks; calls must not overlap.
-  Result<void> write_slot(std::string_view slot) const;
-  // Makes `slot`, which was passed to write_slot, durable with the next periodic sync.
-  void schedule_sync(std::string slot) { unsynced_slot_ = std::move(slot); }
+  // Makes `slot` durable. Blocks; calls must not overlap.
+  Result<void> store_next_slot(std::string_view slot);
 
   // Returns whether the file has covered all writes of `incarnation`.
   bool covers_incarnation(IncarnationId incarnation) const;
@@ -63,21 +59,18 @@ class WalProgress {
   Result<LoadedSlot> read_newest_slot() const;
   // Blocks. Creates the file if `is_new_file`.
   Result<void> store_slot(size_t slot_index, std::string_view slot, bool is_new_file);
-  void sync_slot();
 
   Runtime& runtime_;
   FileSystem& file_system_;
   const std::string path_;
   const ClusterId cluster_;
   std::shared_ptr<File> file_;
-  LoadedSlot state_;  // Its index is that of the slot that was synced last.
+  LoadedSlot
+      state_;  // Its index is that of the slot that was synced last; only store_next_slot uses it after the start.
   // The last consecutive indexes that were recovered of each log.
   std::map<std::pair<PartitionId, Epoch>, IndexRange> recovered_ranges_;
-  std::string unsynced_slot_;
-  bool is_syncing_ = false;
   bool is_disk_full_ = false;
   std::unique_ptr<Timer> retry_timer_;
-  PeriodicTimer sync_timer_;
   std::unique_ptr<WorkerPool> worker_;
 };
 

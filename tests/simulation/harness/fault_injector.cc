@@ -237,12 +237,9 @@ void FaultInjector::damage_log_ends(Host& host, Duration duration) {
     const bool is_selected = &keeper == &host || (scenario_.exceeds_fault_model && random_.draw_bool(0.8));
     if (!is_selected || keeper.role != NodeRole::kKeeper || !may_damage_disk(keeper)) continue;
     SimulatedDisk& disk = keeper.machine.get_disk();
-    const std::shared_ptr<SimulatedInode> progress = disk.find_file("/data/wal_progress");
-    // The writes of the last moments before a power loss have no evidence.
-    if (!progress || (scenario_.exceeds_fault_model && !progress->is_written_since_power_loss())) continue;
+    if (!disk.find_file("/data/wal_progress")) continue;
     STORYLOG_COVER("fault.damaged_log_end");
     kill_process(keeper, duration);
-    progress->sync();
     keeper.disk_damage = DiskDamage::kCorrupted;
     damage_log_end(disk, "/data/wal", random_);
   }

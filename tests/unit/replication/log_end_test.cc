@@ -1,5 +1,6 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulator/log_damage.h"
-#include "storage/wal/wal_progress.h"
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -45,11 +46,22 @@ TEST_P(LogEndTest, KeepsEveryEntryOrReportsDataLossAfterAllLogsAreDamaged) {
   EXPECT_NE(is_committing, reports_data_loss());
 }
 
+TEST_P(LogEndTest, KeepsEveryEntryOrReportsDataLossAfterAllLogsAndOneSlotAreDamagedInAPowerLoss) {
+  run_until_next_commit();
+  for (const size_t index : homes_) get_machine(index).cut_power();
+  for (const size_t index : homes_) {
+    damage_log(index);
+    get_machine(index).get_disk().find_file("/data/wal_progress")->flip_bit(GetParam() % 3 * 8 * 64 * kKiB);
+  }
+  const bool is_committing = restart_keepers();
+  EXPECT_NE(is_committing, reports_data_loss());
+}
+
 TEST_P(LogEndTest, ReportsDataLossAfterAPowerLossIfOlderWritesAreMissing) {
   run_until_next_commit();
   std::vector<DiskImage> images;
   for (const size_t index : homes_) images.push_back(get_machine(index).get_disk().take_snapshot());
-  simulator_.run_for(WalProgress::kSyncInterval + options_.idle_interval * 2);
+  simulator_.run_for(100ms + options_.idle_interval * 2);
   for (const size_t index : homes_) {
     get_machine(index).cut_power();
     SimulatedDisk& disk = get_machine(index).get_disk();
@@ -72,6 +84,23 @@ TEST_P(LogEndTest, ReportsDataLossIfTheEvidenceIsDamagedToo) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LogEndTest, testing::Range(1, 25));
+
+using LogRollbackTest = PartitionFixture;
+
+// See journal/bug-log-end-evidence.md.
+TEST_F(LogRollbackTest, KnownIssueRollbackOfAllDisksWithinOneRunIsDataLoss) {
+  std::vector<DiskImage> images;
+  for (const size_t index : homes_) images.push_back(get_machine(index).get_disk().take_snapshot());
+  simulator_.run_for(1s);
+  for (const size_t index : homes_) get_machine(index).cut_power();
+  applied_log_.clear();  // Otherwise each replaced entry is a failure of its own.
+  for (const size_t index : homes_) {
+    get_machine(index).get_disk().restore_snapshot(images[index]);
+    start_keeper(index);
+  }
+  simulator_.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(0).get_log()->check_readable()), "check_readable");
+}
 
 }  // namespace
 }  // namespace storylog

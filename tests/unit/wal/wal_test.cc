@@ -148,7 +148,7 @@ TEST_F(WalTest, ProgressNamesEverySyncedRecordAndOnlyDurableOnes) {
     start_process();
     const LogIndex log_end = wal_->get_progress().get_log_end({1}, {1});
     ASSERT_TRUE(log_end == 0 || locations_.contains(log_end));
-    ASSERT_TRUE(loses_power || synced_indexes_.empty() || log_end >= synced_indexes_.back());
+    ASSERT_TRUE(synced_indexes_.empty() || log_end >= synced_indexes_.back());
     ASSERT_TRUE(wal_->get_progress().covers_incarnation({start_count_ - 1}));
     machine_.kill_processes();
   }
