@@ -11,6 +11,7 @@ import ipaddress
 import json
 import os
 import re
+import sys
 import types
 import uuid
 from collections.abc import Collection, Iterable, Set
@@ -24,6 +25,10 @@ _TEXT_TYPES = (uuid.UUID, decimal.Decimal, fractions.Fraction, ipaddress.IPv4Add
 _TEXT_TYPE_NAMES = {("numpy", "dtype"), ("numpy", "longdouble"), ("torch", "device"), ("torch", "dtype")}
 # The form that src/json/json_normalizer.h specifies.
 _NON_FINITE_NUMBER = re.compile(rb'(?<!\\)"(NaN|-?Infinity)"\t(?!\s*:)')
+_SURROGATE = re.compile("[\ud800-\udfff]")
+_SECONDS_PER_NUMPY_UNIT = {"W": 604800, "D": 86400, "h": 3600, "m": 60} | {
+    unit: fractions.Fraction(1, 1000**index) for index, unit in enumerate(["s", "ms", "us", "ns", "ps", "fs", "as"])
+}
 
 
 def encode_payload(payload: object) -> bytes:
@@ -31,7 +36,7 @@ def encode_payload(payload: object) -> bytes:
         return _encode_text(payload)
     if isinstance(payload, bytearray | memoryview):
         return bytes(payload)
-    text = _encode_text(encode_json(payload))
+    text = _encode_json_bytes(payload)
     return _native.normalize_json(text) if b"NaN" in text or b"Infinity" in text else text
 
 
@@ -40,11 +45,22 @@ def decode_json(payload: bytes) -> Any:
 
 
 def encode_json(value: object) -> str:
+    return _encode_json_bytes(value).decode()
+
+
+def _encode_json_bytes(value: object) -> bytes:
+    # The encoder has no hook for keys. It refuses some, and others can have the same text.
     try:
-        return _ENCODER.encode(value)
-    except TypeError:  # The encoder has no hook for keys.
+        text = _ENCODER.encode(value).encode()
+        if not _native.may_repeat_key(text):
+            return text
+    except (TypeError, UnicodeEncodeError):
         pass
-    return _ENCODER.encode(_convert_recursively(value))
+    return _encode_text(_ENCODER.encode(_convert_recursively(value)))
+
+
+def _has_surrogate(text: str) -> bool:
+    return not text.isascii() and _SURROGATE.search(text) is not None
 
 
 def _encode_text(text: str) -> bytes:
@@ -59,14 +75,14 @@ def _convert_recursively(value: object) -> object:
         return value
     if isinstance(value, list | tuple):
         return [_convert_recursively(element) for element in value]
-    if isinstance(value, dict) and all(isinstance(key, str) for key in value):
+    if isinstance(value, dict) and all(isinstance(key, str) and not _has_surrogate(key) for key in value):
         return {key: _convert_recursively(member) for key, member in value.items()}
     return _convert_recursively(_convert_value(value))
 
 
 def _convert_key(key: object) -> str:
     key = _convert_recursively(key)
-    return key if isinstance(key, str) else encode_json(key)
+    return _encode_text(key if isinstance(key, str) else encode_json(key)).decode()
 
 
 def _get_attributes(value: object, fields: Iterable[Any]) -> dict[str, object]:
@@ -95,9 +111,25 @@ def _convert_value(value: Any) -> object:
         return list(value) if value.ndim else {name: value[name] for name in field_names}
     if _is_text_type(value.__class__):
         return str(value)
+    numpy = sys.modules.get("numpy")
+    if numpy and isinstance(value, numpy.ndarray | numpy.generic) and value.dtype.kind in "mM":
+        return list(value) if value.ndim else _convert_numpy_time(value, *numpy.datetime_data(value.dtype))
     if hasattr(value, "tolist"):
         return value.tolist()
     return _convert_standard_value(value)
+
+
+def _convert_numpy_time(value: Any, unit: str, step_count: int) -> object:
+    converted = value.tolist()
+    # An integer is a count of steps, for a value that the datetime module cannot represent.
+    if not isinstance(converted, int) or unit == "generic":
+        return converted
+    if value.dtype.kind == "M":
+        microseconds = value.astype("datetime64[us]") if _SECONDS_PER_NUMPY_UNIT.get(unit, 1) < 1e-6 else None
+        return microseconds if microseconds is not None and microseconds == value else str(value)
+    if unit not in _SECONDS_PER_NUMPY_UNIT:
+        raise TypeError(f"payload contains a {value.dtype}, which has no fixed number of seconds")
+    return float(converted * step_count * _SECONDS_PER_NUMPY_UNIT[unit])
 
 
 @functools.lru_cache(maxsize=256)
@@ -109,7 +141,7 @@ def _is_text_type(value_type: type) -> bool:
 
 def _convert_standard_value(value: object) -> object:
     if isinstance(value, timedelta):
-        return value.total_seconds()
+        return value / timedelta(seconds=1)  # pandas's total_seconds drops nanoseconds.
     if hasattr(value, "isoformat"):
         return value.isoformat()
     if isinstance(value, os.PathLike):

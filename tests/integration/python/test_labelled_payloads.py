@@ -21,8 +21,23 @@ numpy = pytest.importorskip("numpy")
         ),
         ([pandas.NA, pandas.Timedelta("2s"), numpy.longdouble(0.5)], [None, 2, "0.5"]),
         (numpy.array([[1, 2]]), [[1, 2]]),
+        ([numpy.timedelta64(1_500_000_000, "ns"), numpy.timedelta64(1500, "ms")], [1.5, 1.5]),
+        ([numpy.timedelta64(3, "10ps"), pandas.Timedelta(1)], [3e-11, 1e-9]),
+        (numpy.array([[2_000_000_000, "NaT"]], dtype="m8[ns]"), [[2, None]]),
+        (
+            numpy.array(["2027-01-08T09:00:00.000000001", "NaT"], dtype="M8[ns]"),
+            ["2027-01-08T09:00:00.000000001", None],
+        ),
+        ([numpy.datetime64("2027-01-08T09:00", "us"), numpy.datetime64("12000")], ["2027-01-08T09:00:00", "12000"]),
+        ([numpy.datetime64("2027-01-08T09:00", "ns")], ["2027-01-08T09:00:00"]),
+        (numpy.array([(10**9,)], dtype=[("duration", "m8[ns]")]), [{"duration": 1}]),
     ],
 )
 def test_labels_are_stored(story, payload, expected_value):
     story.append(payload)
     assert story.replay().events[0].json() == expected_value
+
+
+def test_a_duration_without_a_fixed_length_is_refused(story):
+    with pytest.raises(TypeError, match="no fixed number of seconds"):
+        story.append(numpy.timedelta64(1, "M"))
