@@ -15,6 +15,7 @@ from pydantic import Field
 from . import aio
 from ._mcp_claims import ClaimTools
 from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors, encode_lost_ranges
+from ._mcp_transport import open_standard_streams
 from ._native import format_event_json, format_timestamp, format_verdict_json, resolve_time
 from ._payloads import encode_json
 from ._reading import ReplayOptions
@@ -159,6 +160,10 @@ class _StrictServer(FastMCP):
                         f"unknown argument {unknown_names[0]!r}; {name} takes {', '.join(parameters)}"
                     )
         return await super().call_tool(name, arguments)
+
+    async def run_stdio_async(self) -> None:
+        async with open_standard_streams() as (requests, replies):
+            await self._mcp_server.run(requests, replies, self._mcp_server.create_initialization_options())
 
 
 async def _serve_tools(endpoint: str | None) -> None:

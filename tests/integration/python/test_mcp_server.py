@@ -1,5 +1,6 @@
 import asyncio
 import json
+import subprocess
 import sys
 from pathlib import Path
 
@@ -158,3 +159,24 @@ def test_claims_renews_finishes_and_lists(run_session, story):
         assert [claim["operation_id"] for claim in page["claims"] + rest["claims"]] == ["launch", *other_ids]
 
     run_session(use_session)
+
+
+def test_answers_calls_that_the_parser_of_the_library_refuses(shared_cluster, story):
+    command = [sys.executable, "-m", "storylog.mcp_server", "--endpoint", shared_cluster.endpoint]
+    pipes = dict.fromkeys(("stdin", "stdout"), subprocess.PIPE)
+    with subprocess.Popen(command, cwd=Path(storylog.__file__).parents[1], text=True, **pipes) as server:
+
+        def send_request(method, **parameters):
+            request = {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}
+            print(json.dumps(request), file=server.stdin, flush=True)
+            return json.loads(server.stdout.readline())
+
+        def append_payload(payload):
+            return send_request("tools/call", name="append", arguments={"story": story.path, "payload": payload})
+
+        client_information = {"name": "test", "version": "1"}
+        send_request("initialize", protocolVersion="2025-03-26", capabilities={}, clientInfo=client_information)
+        print(json.dumps({"jsonrpc": "2.0", "method": "notifications/initialized"}), file=server.stdin)
+        assert not append_payload("\ude00 \\ud83d \U0001f600 \ud83d")["result"]["isError"]
+        assert "recursion limit" in append_payload(json.loads("[" * 300 + "]" * 300))["error"]["message"]
+    assert [event.payload.decode() for event in story.replay().events] == ["\ufffd \\ud83d \U0001f600 \ufffd"]

@@ -1,0 +1,49 @@
+"""Standard input and output for the MCP server. The library drops a line that its parser refuses, without a reply."""
+
+import contextlib
+import io
+import json
+import re
+import sys
+from collections.abc import AsyncIterator
+from typing import Any, cast
+
+import anyio
+from mcp.server.stdio import stdio_server
+from mcp.shared.message import SessionMessage
+from mcp.types import INVALID_REQUEST, ErrorData, JSONRPCError, JSONRPCMessage
+from pydantic import ValidationError
+
+# Matches an escaped backslash and a whole pair too, so that neither is taken for an unpaired surrogate.
+_ESCAPE = re.compile(r"\\\\|\\u[dD][89abAB]\w\w\\u[dD][c-fC-F]\w\w|(\\u[dD][89a-fA-F][0-9a-fA-F]{2})")
+
+
+def _replace_unpaired_surrogates(line: str) -> str:
+    return _ESCAPE.sub(lambda match: r"\ufffd" if match[1] else match[0], line)
+
+
+def _make_refusal(line: str) -> JSONRPCError | None:
+    """Return the reply to a request that has an id, but that the library cannot parse."""
+    try:
+        JSONRPCMessage.model_validate_json(line)
+    except ValidationError as error:
+        refusal = ErrorData(code=INVALID_REQUEST, message=error.errors()[0]["msg"])
+        with contextlib.suppress(ValueError, LookupError, TypeError, RecursionError):
+            return JSONRPCError(jsonrpc="2.0", id=json.loads(line, strict=False)["id"], error=refusal)
+    return None
+
+
+@contextlib.asynccontextmanager
+async def open_standard_streams() -> AsyncIterator[tuple[Any, Any]]:
+    """Yield the streams of requests and of replies."""
+
+    async def read_lines() -> AsyncIterator[str]:
+        async for raw_line in anyio.wrap_file(io.TextIOWrapper(sys.stdin.buffer, encoding="utf-8", errors="replace")):
+            line = _replace_unpaired_surrogates(raw_line)
+            if refusal := _make_refusal(line):
+                await replies.send(SessionMessage(JSONRPCMessage(refusal)))
+            else:
+                yield line
+
+    async with stdio_server(cast(Any, read_lines())) as (requests, replies):
+        yield requests, replies
