@@ -27,6 +27,12 @@ class Credentials:
     token_file: FilePath | None
 
 
+def make_absolute(path: FilePath) -> str:
+    """Resolve `path` against the working directory. An empty path, which means none, stays empty."""
+    path = os.fsdecode(path)
+    return path if not path or os.path.isabs(path) else os.path.join(os.getcwd(), path)
+
+
 class Connection:
     """Owns a C++ client. Everything made from the client refers to it, so that it is not closed while in use."""
 
@@ -45,6 +51,12 @@ class Connection:
             os.fsencode(credentials.token_file or ""),
             bool(flush_on_signal),
         )
+        # A forked child may have another working directory.
+        credentials = Credentials(
+            make_absolute(credentials.ca_file or os.environ.get("STORYLOG_CA_FILE", "")),
+            credentials.token,
+            make_absolute(credentials.token_file or ""),
+        )
         self.reconnect = functools.partial(Connection, endpoint, timeout, credentials, flush_on_signal)
         if flush_on_signal:
             _wrap_signal_function()
@@ -57,6 +69,9 @@ class Connection:
         except KeyboardInterrupt:
             _close_and_print_failures(self.client, 0)
             raise
+
+    def close_and_print_failures(self) -> None:
+        _close_and_print_failures(self.client, None)
 
     def close_after_interrupt(self) -> None:
         _close_and_print_failures(self.client, _FLUSH_TIMEOUT_AFTER_INTERRUPT_NS)
@@ -94,6 +109,26 @@ def _schedule_final_flush() -> None:
     _native.flush_after_finalization(clients, _FLUSH_TIMEOUT_AFTER_INTERRUPT_NS if was_interrupted else None)
 
 
+class _HandlerReset:
+    """Gives the signals that have a Python handler the native one, once the last exit handler has returned.
+
+    Finalization would give them their default action, which ends the process without a flush. The atexit module
+    releases its handlers, and so this object, after it has run them all.
+    """
+
+    _is_exiting = False
+
+    def __call__(self) -> None:
+        self._is_exiting = True
+
+    def __del__(self) -> None:
+        if not self._is_exiting or not _connections or threading.current_thread() is not threading.main_thread():
+            return
+        for signal_number in (signal.SIGTERM, signal.SIGHUP, signal.SIGINT):
+            if callable(signal.getsignal(signal_number)):
+                signal.signal(signal_number, signal.SIG_DFL)
+
+
 def _is_forked_child() -> bool:
     return multiprocessing.parent_process() is not None and multiprocessing.get_start_method() != "spawn"
 
@@ -101,17 +136,29 @@ def _is_forked_child() -> bool:
 def _flush_in_forked_child() -> None:
     """Flush a forked multiprocessing child, which joins its threads after its finalizers and then calls os._exit."""
     global _has_run_finalizer
-    if not _connections or not _is_forked_child():
+    if not _is_forked_child():
         return
     try:
         _has_run_finalizer = True
-        threading._shutdown()  # type: ignore[attr-defined]
+        threading._shutdown()  # type: ignore[attr-defined]  # These threads may connect yet.
     finally:
         try:
-            if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+            if _connections and signal.getsignal(signal.SIGINT) is signal.default_int_handler:
                 signal.signal(signal.SIGINT, signal.SIG_DFL)  # Lets Ctrl-C end the flush.
         finally:
             _native.flush_clients()
+
+
+def _wrap_stream_flush() -> None:
+    """Flush in a child's last step too, since a thread may import this module after the finalizers have run."""
+    flush_streams = multiprocessing.util._flush_std_streams  # type: ignore[attr-defined]
+
+    def flush_clients_and_streams() -> None:
+        if _connections and not _has_run_finalizer and not threading.current_thread().is_alive():
+            _flush_in_forked_child()
+        flush_streams()
+
+    multiprocessing.util._flush_std_streams = flush_clients_and_streams  # type: ignore[attr-defined]
 
 
 def _flush_if_finalizer_was_skipped() -> None:
@@ -121,6 +168,8 @@ def _flush_if_finalizer_was_skipped() -> None:
 
 
 def _register_child_finalizer(_: object = None) -> None:
+    global _has_run_finalizer
+    _has_run_finalizer = False
     if multiprocessing.parent_process() is not None:
         multiprocessing.util.Finalize(None, _flush_in_forked_child, exitpriority=-sys.maxsize)
 
@@ -128,8 +177,10 @@ def _register_child_finalizer(_: object = None) -> None:
 _connections: weakref.WeakSet[Connection] = weakref.WeakSet()
 _has_run_finalizer = False
 atexit.register(_schedule_final_flush)
+atexit.register(_HandlerReset())
 with contextlib.suppress(RuntimeError):  # The interpreter is already shutting down.
     threading._register_atexit(_flush_if_finalizer_was_skipped)  # type: ignore[attr-defined]
 # A child discards all finalizers when it starts, which can be before or after it imports this module.
 _register_child_finalizer()
+_wrap_stream_flush()
 multiprocessing.util.register_after_fork(_connections, _register_child_finalizer)

@@ -8,6 +8,7 @@ from datetime import datetime, timezone
 from typing import Any
 
 from . import aio
+from ._connection import make_absolute
 from ._payloads import encode_json, encode_payload
 from .client import Story, Writer
 from .errors import StorylogError
@@ -33,7 +34,10 @@ class LoggingHandler(logging.Handler):
     ) -> None:
         connection = story._connection if isinstance(story, Story) else story._dispatcher.connection
         self._story = Story(connection, story.path)
-        self._writer_options = writer_options
+        if (spool_directory := writer_options.get("spool_directory")) is None:
+            spool_directory = os.environ.get("STORYLOG_SPOOL_DIRECTORY", "")
+        # A forked child may have another working directory.
+        self._writer_options = writer_options | {"spool_directory": make_absolute(spool_directory)}
         self._writer = self._story.writer(**writer_options)
         self._process_id = os.getpid()
         self._run_id = run_id
