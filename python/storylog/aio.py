@@ -6,6 +6,7 @@ A client belongs to the event loop that connected it. Cancelling an append or a 
 from __future__ import annotations
 
 import asyncio
+import signal
 from collections.abc import Awaitable, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
@@ -37,12 +38,23 @@ if TYPE_CHECKING:
 
 
 _Item = TypeVar("_Item")
-# asyncio.run turns Ctrl-C into a cancellation.
-_INTERRUPTS = (KeyboardInterrupt, asyncio.CancelledError)
+
+
+def _is_interrupt(exception: BaseException | None) -> bool:
+    """Return whether `exception` is due to Ctrl-C, which asyncio.run turns into a cancellation."""
+    if not isinstance(exception, asyncio.CancelledError):
+        return isinstance(exception, KeyboardInterrupt)
+    # From Python 3.11 on, a method of asyncio.Runner handles the first SIGINT and cancels the main task. The other
+    # tasks are cancelled while KeyboardInterrupt propagates.
+    runner = getattr(getattr(signal.getsignal(signal.SIGINT), "func", None), "__self__", None)
+    return getattr(runner, "_interrupt_count", 0) > 0 or _is_interrupt(exception.__context__)
 
 
 class EventStream(BufferedStream, Generic[_Item]):
-    """Iterates over a scan or a follow with `async for`. A cancelled step loses no event."""
+    """Iterates over a scan or a follow with `async for`. A cancelled step loses no event.
+
+    Of tasks that share the stream, one gets each event.
+    """
 
     def __init__(self, dispatcher: Dispatcher, reader: _native.Reader, yields_progress: bool) -> None:
         super().__init__(reader, yields_progress)
@@ -71,8 +83,11 @@ class EventStream(BufferedStream, Generic[_Item]):
     async def _read_batch(self) -> None:
         if self._pending_batch is None:
             self._pending_batch = self._dispatcher.start_operation(self._reader.start_read)
-        self._add_batch(await asyncio.shield(self._pending_batch))
-        self._pending_batch = None
+        pending_batch = self._pending_batch
+        batch = await asyncio.shield(pending_batch)
+        if self._pending_batch is pending_batch:  # Otherwise another task has added it.
+            self._add_batch(batch)
+            self._pending_batch = None
 
 
 class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | ProgressMark]]):
@@ -118,6 +133,8 @@ class Writer:
     def __init__(self, dispatcher: Dispatcher, writer: _native.Writer) -> None:
         self._dispatcher = dispatcher
         self._writer = writer
+        self._waiter_lock = asyncio.Lock()  # Keeps the order of the calls that wait for capacity.
+        self._waiter_count = 0
 
     async def append(
         self,
@@ -130,9 +147,18 @@ class Writer:
     ) -> AppendFuture:
         """Buffer an event, first waiting while the buffer is full. Raise instead if earlier events have failed."""
         event = convert_event(payload, kind, run_id, operation_id, timestamp)
-        while not self._writer.has_capacity():
-            await self._dispatcher.start_operation(self._writer.start_capacity_wait)
+        if self._waiter_count or not self._writer.has_capacity():
+            await self._wait_for_capacity()
         return AppendFuture(self._dispatcher, self._writer.append(event))
+
+    async def _wait_for_capacity(self) -> None:
+        self._waiter_count += 1
+        try:
+            async with self._waiter_lock:
+                while not self._writer.has_capacity():
+                    await self._dispatcher.start_operation(self._writer.start_capacity_wait)
+        finally:
+            self._waiter_count -= 1
 
     async def resend(self, failed_events: Iterable[FailedEvent]) -> None:
         """Buffer an error's `failed_events` again, with their operation ids. Call it before the next `append`."""
@@ -140,6 +166,9 @@ class Writer:
 
     async def flush(self) -> None:
         """Wait for the results of the buffered events. If any failed, raise an error with `failed_events`."""
+        if self._waiter_count:
+            async with self._waiter_lock:  # The earlier appends are then in the buffer.
+                pass
         await self._dispatcher.start_operation(self._writer.start_flush)
         self._writer.raise_failures()
 
@@ -149,7 +178,7 @@ class Writer:
         return self
 
     async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
-        if not isinstance(exception, _INTERRUPTS):
+        if not isinstance(exception, KeyboardInterrupt | asyncio.CancelledError):
             with merge_failed_events(exception):
                 await self.flush()
 
@@ -229,20 +258,30 @@ class Client:
 
     async def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
-        timeout_ns = convert_optional_duration("timeout", timeout)
-        try:
-            await self._dispatcher.start_operation(self._connection.client.start_close, timeout_ns)
-        except asyncio.CancelledError:
-            await asyncio.to_thread(self._connection.close_after_interrupt)
-            raise
+        await self._wait_for_close(timeout)
         self._connection.close(timeout)
+
+    async def _wait_for_close(self, timeout: Duration | None) -> None:
+        timeout_ns = convert_optional_duration("timeout", timeout)
+        closed = self._dispatcher.start_operation(self._connection.client.start_close, timeout_ns)
+        try:
+            await asyncio.shield(closed)
+        except asyncio.CancelledError as cancellation:
+            if _is_interrupt(cancellation):
+                await asyncio.to_thread(self._connection.close_after_interrupt)
+            else:
+                closed.add_done_callback(lambda _: self._connection.close_and_print_failures())
+            raise
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
-        if isinstance(exception, _INTERRUPTS):
+        if _is_interrupt(exception):
             await asyncio.to_thread(self._connection.close_after_interrupt)
+        elif isinstance(exception, asyncio.CancelledError):
+            await self._wait_for_close(None)
+            self._connection.close_and_print_failures()  # Raising them would undo the cancellation.
         else:
             with merge_failed_events(exception):
                 await self.close()

@@ -1,9 +1,11 @@
 import asyncio
+import itertools
 import signal
 
 import pytest
 
 import storylog
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -80,3 +82,58 @@ def test_error_of_a_with_block_lists_every_failed_event(shared_cluster, story):
     with pytest.raises(storylog.OutsideAcceptanceWindowError) as caught:
         asyncio.run(run_writers())
     assert [event.payload for event in caught.value.failed_events] == [b"block", b"writer", b"client"]
+
+
+def test_tasks_that_share_a_stream_get_each_event_once(run_with_story):
+    async def run_scenario(story):
+        await asyncio.gather(*(story.append(index) for index in range(100)))
+        stream = story.scan()
+
+        async def read_values():
+            return [event.json() async for event in stream]
+
+        values = await asyncio.gather(*(read_values() for _ in range(4)))
+        assert sorted(itertools.chain(*values)) == list(range(100))
+
+    run_with_story(run_scenario)
+
+
+def test_appends_that_wait_for_capacity_keep_their_order_and_are_flushed(run_with_story):
+    async def run_scenario(story):
+        writer = story.writer(max_buffered_bytes=1)
+        first_future = await writer.append(0)
+        tasks = [asyncio.create_task(writer.append(index)) for index in range(1, 5)]
+        await asyncio.sleep(0)
+        wait_until(first_future.done)  # There is capacity now, but the loop has not woken the tasks.
+        tasks.append(asyncio.create_task(writer.append(5)))
+        await asyncio.sleep(0)
+        await writer.flush()
+        assert [event.json() for event in (await story.replay()).events] == list(range(6))
+
+    run_with_story(run_scenario)
+
+
+@pytest.mark.parametrize("is_closing", [False, True])
+def test_a_cancellation_withdraws_no_buffered_event(cluster, is_closing):
+    async def run_writer(is_buffered):
+        async with storylog.aio.connect(cluster.endpoint) as client:
+            await client.story("lab/run").append(0)
+            await asyncio.to_thread(cluster.stop_nodes)
+            await client.story("lab/run").writer().append(1)
+            is_buffered.set()
+            if not is_closing:
+                await asyncio.Future()
+
+    async def cancel_writer():
+        is_buffered = asyncio.Event()
+        task = asyncio.create_task(run_writer(is_buffered))
+        await is_buffered.wait()
+        task.cancel()
+        await asyncio.wait([task], timeout=2)  # Ctrl-C ends a flush after 1 s.
+        await asyncio.to_thread(cluster.run_local_command, "start")
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    asyncio.run(cancel_writer())
+    with storylog.connect(cluster.endpoint) as client:
+        wait_until(lambda: len(client.story("lab/run").replay(wait=60, timeout=60).events) == 2)

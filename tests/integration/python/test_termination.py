@@ -89,6 +89,93 @@ def test_child_flushes_after_its_threads_have_ended(count_stored_events, start_m
     assert count_stored_events(source) == 100
 
 
+@pytest.mark.parametrize("start_method", START_METHODS)
+@pytest.mark.parametrize("first_step", ["import storylog", "pass"])
+def test_child_flushes_a_thread_that_connects_after_its_target(count_stored_events, start_method, first_step):
+    source = f"""
+        def connect_after_main_thread():
+            threading.main_thread().join()
+            open_writer()
+            log_events()
+
+        def run_child():
+            {first_step}
+            threading.Thread(target=connect_after_main_thread).start()
+
+        if __name__ == "__main__":
+            multiprocessing.get_context({start_method!r}).Process(target=run_child).start()
+    """
+    assert count_stored_events(source) == 100
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
+def test_signal_during_finalization_flushes_despite_a_python_handler(count_stored_events, signal_number):
+    source = f"""
+        class Run:
+            def __del__(self, raise_signal=signal.raise_signal):
+                for index in range(100):
+                    self.writer.append(b"")
+                raise_signal({signal_number})
+
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        atexit.register(lambda: callable(signal.getsignal({signal_number})) or print("the handler is gone"))
+        open_writer()
+        writer.append("").result()
+        run = Run()
+        run.writer = writer
+    """
+    assert count_stored_events(source, -signal_number) == 101
+
+
+@pytest.mark.parametrize("last_step", ["await asyncio.Future()", "pass"], ids=["running", "closing"])
+@pytest.mark.parametrize("entry_point", ["run_writer", "run_writer_task"])
+def test_interrupt_bounds_the_flush_of_an_asyncio_client(cluster, signal_keepers, start_script, entry_point, last_step):
+    source = f"""
+        import asyncio, storylog
+
+        async def run_writer():
+            async with storylog.aio.connect() as client:
+                writer = client.story("lab/run").writer()
+                await (await writer.append(""))
+                input("connected\\n")
+                await writer.append("")
+                asyncio.get_running_loop().call_soon(print, "buffered")
+                {last_step}
+
+        async def run_writer_task():
+            await asyncio.wait([asyncio.create_task(run_writer())])
+
+        asyncio.run({entry_point}())
+    """
+    process = start_script(source, cluster)
+    assert process.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    print(file=process.stdin, flush=True)
+    assert process.stdout.readline() == "buffered\n"
+    process.send_signal(signal.SIGINT)
+    assert process.wait(60) == -signal.SIGINT  # The writer's own timeout is 120 s.
+    assert "a buffered append failed" in process.stderr.read()
+
+
+def test_logging_handler_of_a_child_keeps_its_spool_directory(count_stored_events, tmp_path):
+    source = f"""
+        import logging, storylog, warnings
+        warnings.filterwarnings("ignore", "This process .* is multi-threaded")
+
+        def run_child():
+            os.chdir("other")
+            logging.warning("child")
+
+        os.chdir({str(tmp_path)!r})
+        os.mkdir("other")
+        story = storylog.connect().story(os.environ["STORY"])
+        logging.getLogger().addHandler(storylog.LoggingHandler(story, spool_directory="spool"))
+        multiprocessing.get_context("fork").Process(target=run_child).start()
+    """
+    assert count_stored_events(source) == 1
+    assert not list((tmp_path / "other").iterdir())
+
+
 @pytest.mark.parametrize("start_method", ["forkserver", "spawn"])
 def test_child_flushes_a_writer_that_an_import_opened(count_stored_events, start_method):
     source = f"""
