@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include <algorithm>
+#include <cstdlib>
 #include <span>
 
 #include "core/format.h"
@@ -98,7 +99,8 @@ void Command::add_flag(const std::string& name, bool& target, const std::string&
 }
 
 void Command::add_connection_options(ConnectionArguments& target) {
-  target.endpoint = "127.0.0.1:7400";
+  // The parser ignores an empty variable. That usually means a failed lookup, and the default may be another cluster.
+  target.endpoint = std::getenv("STORYLOG_ENDPOINT") != nullptr ? "" : "127.0.0.1:7400";
   parser_->add_option("--endpoint", target.endpoint, "Coordinator addresses")
       ->type_name("HOST:PORT[,...]")
       ->transform(unescape_argument)

@@ -8,6 +8,8 @@
 namespace storylog {
 
 Result<std::vector<Address>> parse_endpoint(std::string_view endpoint) {
+  if (endpoint.empty())
+    return Error{ErrorCode::kInvalidArgument, "the endpoint, or STORYLOG_ENDPOINT, is empty; expected HOST:PORT[,...]"};
   std::vector<Address> addresses;
   boost::split(addresses, endpoint, [](char character) { return character == ','; });
   for (Address& address : addresses) {
