@@ -55,7 +55,8 @@ class HugePageAllocator final : public SysAllocator {
 // The allocator is never destroyed, because memory is allocated until the process ends.
 void install_huge_page_allocator() { MallocExtension::instance()->SetSystemAllocator(new HugePageAllocator); }
 
-void start_releasing_free_memory() { io::start_background_thread(release_free_memory).detach(); }
+// Without the thread, the process only keeps more memory.
+void start_releasing_free_memory() { std::ignore = io::start_detached_thread(release_free_memory); }
 #else
 void install_huge_page_allocator() {}
 void start_releasing_free_memory() {}

@@ -43,7 +43,12 @@ Result<Client> client::open_client(std::string_view endpoint, ClientOptions opti
   if (!decorator) return decorator.error();
   Duration timeout = options.connect_timeout.value_or(kDefaultTimeout);
   if (!requires_reply) timeout = std::min(timeout, kOptionalReplyTimeout);
-  auto thread = std::make_shared<ClientThread>(std::move(*coordinators), *decorator, std::move(options));
+  std::shared_ptr<ClientThread> thread;
+  try {
+    thread = std::make_shared<ClientThread>(std::move(*coordinators), *decorator, std::move(options));
+  } catch (const std::system_error& error) {
+    return Error{ErrorCode::kUnavailable, error.what()};
+  }
   // Any cheap request that only coordinators serve would do.
   using Reply = ListMergersRequest::Reply;
   const Result<Reply> reply = thread->run_operation<Reply>([timeout](Session& session, Callback<Reply> callback) {

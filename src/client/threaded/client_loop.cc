@@ -21,6 +21,7 @@ ClientLoop::ClientLoop(std::vector<Address> coordinators, const NetworkDecorator
     : fork_count_(get_fork_count()),
       runtime_(std::make_unique<LinuxRuntime>(decorator)),
       session_(std::make_unique<Session>(*runtime_, std::move(coordinators))) {
+  runtime_->allow_inline_jobs();
   session_->get_read_state().budget = &get_process_read_budget();
 }
 

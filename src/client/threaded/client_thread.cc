@@ -6,10 +6,10 @@
 namespace storylog {
 
 ClientThread::ClientThread(std::vector<Address> coordinators, const NetworkDecorator& decorator, ClientOptions options)
-    : options_(std::move(options)),
-      loop_(std::make_shared<client::ClientLoop>(std::move(coordinators), decorator)),
-      thread_(
-          std::make_unique<std::thread>(io::start_background_thread([loop = loop_] { loop->run_until_closed(); }))) {
+    : options_(std::move(options)), loop_(std::make_shared<client::ClientLoop>(std::move(coordinators), decorator)) {
+  Result<std::thread> thread = io::start_background_thread([loop = loop_] { loop->run_until_closed(); });
+  if (!thread) throw std::system_error(EAGAIN, std::generic_category(), "cannot start the client's thread");
+  thread_ = std::make_unique<std::thread>(std::move(*thread));
   client::register_client(loop_);
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/threaded/client_loop.h"
+#include "client/threaded/process_exit.h"
 #include "client/threaded/spool_registry.h"
 #include "storylog/client.h"
 
@@ -21,6 +22,7 @@ class ClientThread {
   template <typename T>
   using Operation = std::function<void(Session&, Callback<T>)>;
 
+  // Throws std::system_error if the process has no file descriptors or no threads left.
   ClientThread(std::vector<Address> coordinators, const NetworkDecorator& decorator, ClientOptions options);
   ~ClientThread();
 
@@ -50,8 +52,12 @@ class ClientThread {
   template <typename T, typename E = Error, typename Function>
   Result<T, E> wait_for_callback(const Function& start) {
     if (auto allowed = check_can_block(); !allowed) return E{allowed.error()};
-    const auto completion = std::make_shared<Completion<Result<T, E>>>();
-    start([completion](Result<T, E> result) { completion->set_value(std::move(result)); });
+    std::shared_ptr<Completion<Result<T, E>>> completion;
+    {
+      const client::SignalDeferral deferral;
+      completion = std::make_shared<Completion<Result<T, E>>>();
+      start([completion](Result<T, E> result) { completion->set_value(std::move(result)); });
+    }
     return std::move(wait_for_value(*completion));
   }
 

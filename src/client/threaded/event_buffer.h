@@ -25,13 +25,12 @@ class EventBuffer {
 
   virtual ~EventBuffer() = default;
 
-  // Returns true for the first call only.
-  bool record_first_use() { return !is_used_.test() && !is_used_.test_and_set(); }
-
   virtual Result<void> check_open() const { return {}; }
   // Buffers `event` regardless of capacity. Moves from `receiver` only on success. Earlier failures are
   // returned only if `receiver` is a completion.
   virtual AddResult add_event(const NewEvent& event, ResultReceiver& receiver) = 0;
+  // An earlier attempt may have stored the event that is added next with `completion`, so its failure must say so.
+  virtual void record_unknown_outcome(const std::string& /*operation_id*/, Completion<AppendResult>& /*completion*/) {}
   virtual FlushResult take_failures() = 0;
   // Makes the buffered events stop waiting for a tick.
   virtual void request_flush() = 0;
@@ -41,14 +40,13 @@ class EventBuffer {
   virtual void notify_on_capacity(Task task) = 0;
   virtual void notify_when_flushed(Task task) = 0;
 
+  std::atomic<bool> has_signal_handlers = false;  // An append to this buffer has installed them.
+
  protected:
   static void deliver_result(const ResultReceiver& receiver, AppendResult result) {
     if (const auto* callback = std::get_if<AppendCallback>(&receiver)) return (*callback)(std::move(result));
     std::get<1>(receiver)->set_value(std::move(result));
   }
-
- private:
-  std::atomic_flag is_used_;
 };
 
 }  // namespace storylog

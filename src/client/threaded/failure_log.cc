@@ -34,6 +34,15 @@ WriterError make_unbuffered_error(const NewEvent& event, const Error& error) {
   return make_writer_error({make_failed_event(make_event_view(event), make_refusal(event, error))});
 }
 
+void keep_outcome_unknown(AppendError& error) {
+  // With the last two, a keeper has looked the operation id up.
+  if (error.code == ErrorCode::kOutcomeUnknown || error.code == ErrorCode::kOperationIdConflict ||
+      error.code == ErrorCode::kOutsideAcceptanceWindow) {
+    return;
+  }
+  error = make_append_error(error, {.unanswered_attempt_count = 1}, error.operation_id);
+}
+
 void print_notice(std::string_view text) {
   const std::string line = fmt::format("storylog: {}\n", text);
   pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};

@@ -17,6 +17,8 @@ FailedEvent make_failed_event(const EventView& event, AppendError error);
 // These describe the failure of an event that was never buffered.
 AppendError make_refusal(const NewEvent& event, const Error& error);
 WriterError make_unbuffered_error(const NewEvent& event, const Error& error);
+// Adjusts the error of an event that an earlier attempt may have stored.
+void keep_outcome_unknown(AppendError& error);
 
 // Writes a line to standard error, unless that would block.
 void print_notice(std::string_view text);

@@ -5,6 +5,7 @@
 #include <semaphore.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <csignal>
@@ -27,7 +28,8 @@ struct ProcessState {
   const pid_t process_id = ::getpid();
   std::mutex mutex;
   std::vector<std::weak_ptr<ClientLoop>> loops;
-  std::once_flag installation;
+  std::mutex installation_mutex;
+  bool has_reported_failure = false;  // To start the signal thread.
   std::atomic<bool> has_signal_thread = false;
   std::atomic<int> pending_signal = 0;
   sem_t signal_semaphore{};
@@ -115,16 +117,51 @@ void flush_clients(std::optional<Duration> timeout) {
   for (const auto& loop : loops) loop->get_failure_log().print_failures();
 }
 
+// Runs `task` on its own thread, and waits for up to `timeout`. Returns false if no thread can be started.
+bool run_with_timeout(Task task, Duration timeout) {
+  std::packaged_task<void()> packaged_task(std::move(task));
+  const std::future<void> finished = packaged_task.get_future();
+  if (!io::start_detached_thread(std::move(packaged_task))) return false;
+  finished.wait_for(timeout);
+  return true;
+}
+
+void schedule_kill(std::chrono::seconds delay) {
+  sigevent event{.sigev_signo = SIGKILL, .sigev_notify = SIGEV_SIGNAL};
+  const itimerspec setting{.it_value = {.tv_sec = delay.count()}};
+  timer_t timer{};
+  if (::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) ::timer_settime(timer, 0, &setting, nullptr);
+}
+
 [[noreturn]] void wait_for_signal(ProcessState& state) {
+  constexpr auto kFlushTimeout = std::chrono::ceil<std::chrono::seconds>(kTerminationTimeout + 1s);
   while (::sem_wait(&state.signal_semaphore) != 0) continue;
-  // Either step may block forever, for example on a full standard error. The futures are never destroyed.
-  const auto stopped = std::async(std::launch::async, [] {
-    if (const auto stop_program = termination_hook.load()) stop_program();
-  });
-  stopped.wait_for(kProgramStopTimeout / 2);
-  const auto closed = std::async(std::launch::async, flush_clients, kTerminationTimeout);
-  closed.wait_for(kTerminationTimeout + 1s);
+  // Either step may block forever, for example on a full standard error.
+  if (const auto stop_program = termination_hook.load()) run_with_timeout(stop_program, kProgramStopTimeout / 2);
+  if (!run_with_timeout([] { flush_clients(kTerminationTimeout); }, kFlushTimeout)) {
+    schedule_kill(kFlushTimeout);
+    flush_clients(kTerminationTimeout);
+  }
   end_process(state.pending_signal);
+}
+
+bool is_program_handler(int signal_number) {
+  struct sigaction action {};
+  ::sigaction(signal_number, nullptr, &action);
+  return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN && action.sa_handler != handle_signal;
+}
+
+// The answer is at most one tick of the kernel's clock old, which keeps system calls out of most appends.
+bool has_program_handler() {
+  static std::atomic<Duration> check_time{Duration()};
+  static std::atomic<bool> has_handler = false;
+  timespec time{};
+  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  if (const Duration now = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec); check_time.load() != now) {
+    has_handler = std::ranges::any_of(kTerminatingSignals, is_program_handler);
+    check_time = now;
+  }
+  return has_handler;
 }
 
 }  // namespace
@@ -136,18 +173,42 @@ void register_client(const std::shared_ptr<ClientLoop>& loop) {
   state.loops.push_back(loop);
 }
 
-void install_exit_handler() {
-  [[maybe_unused]] static const int kRegistration = std::atexit([] { flush_all_clients(std::nullopt); });
+SignalDeferral::SignalDeferral() {
+  // A program with a termination hook is an interpreter, whose handlers only set a flag.
+  if (termination_hook != nullptr || !has_program_handler()) return;
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal_number : kTerminatingSignals) ::sigaddset(&signals, signal_number);
+  ::pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_.emplace());
 }
 
-void install_signal_handlers() {
+SignalDeferral::~SignalDeferral() {
+  if (previous_mask_) ::pthread_sigmask(SIG_SETMASK, &*previous_mask_, nullptr);
+}
+
+void install_exit_handler(AppendSource source) {
+  static std::array<std::atomic_flag, 2> is_registered;
+  std::atomic_flag& flag = is_registered.at(static_cast<size_t>(source));
+  if (!flag.test() && !flag.test_and_set()) std::atexit([] { flush_all_clients(std::nullopt); });
+}
+
+bool install_signal_handlers() {
   ProcessState& state = get_state();
-  std::call_once(state.installation, [&state] {
-    ::dlopen(find_library_path(handle_signal), RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
-    io::start_background_thread([&state] { wait_for_signal(state); }).detach();
-    state.has_signal_thread = true;
-  });
+  {
+    const std::lock_guard lock(state.installation_mutex);
+    if (!state.has_signal_thread) {
+      const Result<void> started = io::start_detached_thread([&state] { wait_for_signal(state); });
+      if (!started) {
+        if (!std::exchange(state.has_reported_failure, true))
+          print_notice(fmt::format("a signal cannot flush the writers yet: {}", started.error().message));
+        return false;
+      }
+      ::dlopen(find_library_path(handle_signal), RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
+      state.has_signal_thread = true;
+    }
+  }
   restore_signal_handlers();
+  return true;
 }
 
 void restore_signal_handlers() {

@@ -5,6 +5,7 @@
 // are closed within kTerminationTimeout, and the signal's default action follows. Failures go to standard error.
 #pragma once
 
+#include <csignal>
 #include <memory>
 #include <optional>
 
@@ -16,11 +17,28 @@ constexpr Duration kTerminationTimeout = 3s;
 
 void register_client(const std::shared_ptr<ClientLoop>& loop);
 
-void install_exit_handler();
+// Blocks the terminating signals on this thread if the program handles any. Its handler may call std::exit, whose flush
+// needs the locks that the client holds meanwhile.
+class SignalDeferral {
+ public:
+  SignalDeferral();
+  SignalDeferral(const SignalDeferral&) = delete;
+  SignalDeferral& operator=(const SignalDeferral&) = delete;
+  ~SignalDeferral();
+
+ private:
+  std::optional<sigset_t> previous_mask_;
+};
+
+enum class AppendSource { kWriter, kStory };
+
+// The first call for each source registers a flush, which so precedes the destruction of all older static objects.
+void install_exit_handler(AppendSource source);
 // Replaces the actions that end the process at once: the default action, and the SIGTERM handler of a PyTorch
 // DataLoader worker. The new handler stands for the replaced action, so it also ends the process if another handler
 // calls it. The library that contains the client stays loaded from then on.
-void install_signal_handlers();
+// Returns false, and replaces nothing, if it cannot start the thread that flushes.
+bool install_signal_handlers();
 // Repeats install_signal_handlers if this process has called it.
 void restore_signal_handlers();
 

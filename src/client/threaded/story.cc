@@ -26,6 +26,8 @@ AppendResult Story::append(const NewEvent& event, Duration timeout) const {
 }
 
 void Story::append(const NewEvent& event, Duration timeout, AppendCallback callback) const {
+  client::install_exit_handler(client::AppendSource::kStory);
+  const client::SignalDeferral deferral;
   if (buffer_->has_capacity()) return buffer_->add_direct_event(event, timeout, std::move(callback));
   callback(
       client::make_refusal(event, make_error(ErrorCode::kOverloaded, "pending appends to story {:?} exceed {} bytes",
@@ -33,7 +35,7 @@ void Story::append(const NewEvent& event, Duration timeout, AppendCallback callb
 }
 
 Writer Story::writer(const WriterOptions& options) const {
-  client::install_exit_handler();
+  client::install_exit_handler(client::AppendSource::kWriter);
   const std::string directory = client::select_spool_directory(options.spool_directory);
   if (!directory.empty() && thread_->get_loop()->check_process())
     return {thread_, thread_->get_spools().open_spool(thread_->get_loop(), paths_.front(), directory, options)};

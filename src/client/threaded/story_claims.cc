@@ -6,6 +6,8 @@ namespace storylog {
 namespace {
 
 void start_claim_operation(client::ClientLoop& loop, const ClaimRequest& request, const ClaimCallback& callback) {
+  client::install_exit_handler(client::AppendSource::kStory);
+  const client::SignalDeferral deferral;
   const Result<void> posted = loop.post_task([&loop, request, callback] {
     const uint64_t id = loop.allocate_object_id();
     const auto write = loop.begin_write([&loop, id] { loop.get_object<ClaimOperation>(id).cancel_claim(); });

@@ -65,6 +65,23 @@ void WriteBuffer::add_direct_event(const NewEvent& event, Duration timeout, Appe
   }
 }
 
+void WriteBuffer::record_unknown_outcome(const std::string& operation_id, Completion<AppendResult>& completion) {
+  if (!loop_->check_process()) return;
+  completion.add_observer([buffer = shared_from_this(), operation_id](const AppendResult& result) {
+    const std::lock_guard lock(buffer->unknown_id_mutex_);
+    if (result) buffer->unknown_ids_.erase(operation_id);
+  });
+  const std::lock_guard lock(unknown_id_mutex_);
+  unknown_ids_.insert(operation_id);
+}
+
+void WriteBuffer::log_failure(FailedEvent failure) {
+  std::unique_lock lock(unknown_id_mutex_);
+  if (unknown_ids_.erase(failure.error.operation_id) > 0) client::keep_outcome_unknown(failure.error);
+  lock.unlock();
+  loop_->get_failure_log().add_failure(id_, std::move(failure));
+}
+
 FlushResult WriteBuffer::take_failures() {
   if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
   const std::lock_guard lock(mutex_);  // Excludes fail_remaining_events.
@@ -143,7 +160,7 @@ StoryWriter& WriteBuffer::get_writer() {
   const auto on_failure = [this](const EventView& event, const AppendError& error) {
     FailedEvent failure = client::make_failed_event(event, error);
     if (options_.is_ordered && is_retryable(error.code)) return unindexed_failures_.push_back(std::move(failure));
-    loop_->get_failure_log().add_failure(id_, std::move(failure));
+    log_failure(std::move(failure));
   };
   const StoryWriterOptions options{
       .is_ordered = options_.is_ordered, .waits_for_tick = waits_for_tick_, .on_failure = on_failure};
@@ -255,16 +272,14 @@ void WriteBuffer::fail_remaining_events() {
   std::vector<std::pair<const ResultReceiver*, AppendError>> results;
   {
     const std::lock_guard lock(mutex_);
-    client::FailureLog& log = loop_->get_failure_log();
-    for (auto& [index, failure] : std::exchange(indexed_failures_, {})) log.add_failure(id_, std::move(failure));
+    for (auto& [index, failure] : std::exchange(indexed_failures_, {})) log_failure(std::move(failure));
     for (Submission& submission : submissions_) {
       auto append = submission.appends.begin();
       const std::string records = std::exchange(submission.records, {});
       for (const EventView event : EventRecords(records)) {
         const auto& [receiver, refusal] =
             results.emplace_back(&append++->receiver, AppendError{error, std::string(event.operation_id)});
-        if (!std::holds_alternative<AppendCallback>(*receiver))
-          log.add_failure(id_, client::make_failed_event(event, refusal));
+        if (!std::holds_alternative<AppendCallback>(*receiver)) log_failure(client::make_failed_event(event, refusal));
         submission.is_sealed = true;
         ++submission.finished_count;
       }

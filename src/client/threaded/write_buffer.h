@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   void add_direct_event(const NewEvent& event, Duration timeout, AppendCallback callback);
 
   AddResult add_event(const NewEvent& event, ResultReceiver& receiver) override;
+  void record_unknown_outcome(const std::string& operation_id, Completion<AppendResult>& completion) override;
   FlushResult take_failures() override;
   void request_flush() override;
   bool has_capacity() const override { return buffered_bytes_ <= options_.max_buffered_bytes; }
@@ -59,6 +61,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   AddResult buffer_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver);
   Result<void> open_submission();
   void post_wait();
+  void log_failure(FailedEvent failure);
 
   // These functions are for the loop's thread.
   StoryWriter& get_writer();
@@ -80,7 +83,6 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   const std::string story_path_;
   const WriterOptions options_;
   const bool waits_for_tick_;
-  std::atomic_flag is_used_;
 
   // Only the loop uses these. A submission stays open until the tick, so that its later events need no wake-up.
   Submission* delayed_submission_ = nullptr;
@@ -102,6 +104,9 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   std::list<Submission> submissions_;
   std::atomic<size_t> buffered_bytes_ = 0;
   std::vector<Task> capacity_waiters_;
+
+  std::mutex unknown_id_mutex_;
+  std::set<std::string> unknown_ids_;  // Of the resent events that an earlier attempt may have stored.
 };
 
 // Describes the failure of an event that was never buffered.

@@ -8,7 +8,8 @@ namespace {
 
 // By its first append, a program has usually set its own handlers.
 void install_signal_handlers_once(const ClientThread& thread, EventBuffer& buffer) {
-  if (thread.get_options().flush_on_signal && buffer.record_first_use()) client::install_signal_handlers();
+  if (thread.get_options().flush_on_signal && !buffer.has_signal_handlers && client::install_signal_handlers())
+    buffer.has_signal_handlers = true;
 }
 
 Result<void> wait_for_capacity(ClientThread& thread, EventBuffer& buffer) {
@@ -23,6 +24,7 @@ AppendFuture::AppendFuture(std::shared_ptr<ClientThread> thread, std::weak_ptr<E
     : thread_(std::move(thread)), buffer_(std::move(buffer)), completion_(std::move(completion)) {}
 
 void AppendFuture::request_flush() const {
+  const client::SignalDeferral deferral;
   if (const auto buffer = buffer_.lock(); buffer && !is_ready()) buffer->request_flush();
 }
 
@@ -56,6 +58,7 @@ Result<AppendFuture, WriterError> Writer::append(const NewEvent& event) const {
   install_signal_handlers_once(*thread_, *buffer_);
   if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready)
     return client::make_unbuffered_error(event, ready.error());
+  const client::SignalDeferral deferral;
   auto completion = std::make_shared<Completion<AppendResult>>();
   EventBuffer::ResultReceiver receiver = completion;
   if (auto added = buffer_->add_event(event, receiver); !added) return static_cast<const WriterError&>(added.error());
@@ -66,6 +69,7 @@ void Writer::append(const NewEvent& event, AppendCallback callback) const {
   install_signal_handlers_once(*thread_, *buffer_);
   if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready)
     return callback(client::make_refusal(event, ready.error()));
+  const client::SignalDeferral deferral;
   EventBuffer::ResultReceiver receiver = std::move(callback);
   if (auto added = buffer_->add_event(event, receiver); !added)
     std::get<AppendCallback>(receiver)(client::make_refusal(event, added.error()));
@@ -73,13 +77,18 @@ void Writer::append(const NewEvent& event, AppendCallback callback) const {
 
 FlushResult Writer::resend(const std::vector<FailedEvent>& events) const {
   install_signal_handlers_once(*thread_, *buffer_);
+  const client::SignalDeferral deferral;
   for (auto failed = events.begin(); failed != events.end(); ++failed) {
     NewEvent event{failed->payload, failed->kind, failed->run_id, std::nullopt, failed->timestamp};
     if (!failed->error.operation_id.empty()) event.operation_id = failed->error.operation_id;
-    EventBuffer::ResultReceiver receiver = std::make_shared<Completion<AppendResult>>();
+    const auto completion = std::make_shared<Completion<AppendResult>>();
+    const bool may_be_stored = failed->error.code == ErrorCode::kOutcomeUnknown;
+    if (may_be_stored) buffer_->record_unknown_outcome(failed->error.operation_id, *completion);
+    EventBuffer::ResultReceiver receiver = completion;
     const AddResult added = buffer_->add_event(event, receiver);
     if (added) continue;
     std::vector<FailedEvent> remaining_events = added.error().failed_events;
+    if (may_be_stored && added.error().lists_own_event) client::keep_outcome_unknown(remaining_events.back().error);
     remaining_events.insert(remaining_events.end(), added.error().lists_own_event ? failed + 1 : failed, events.end());
     return client::make_writer_error(std::move(remaining_events));
   }

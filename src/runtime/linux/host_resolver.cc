@@ -66,7 +66,11 @@ Duration HostResolver::refresh_addresses(const void* subscriber, Task on_finishe
   if (!state.is_running) {
     const Duration interval = state.has_failed_since_lookup ? kRefreshIntervalAfterFailure : kRefreshInterval;
     if (state.is_numeric || now < state.finish_time + interval) return 0s;
-    start_background_thread([shared_state = state_] { shared_state->run_lookup(); }).detach();
+    if (const Result<void> started = start_detached_thread([shared = state_] { shared->run_lookup(); }); !started) {
+      if (!state.addresses) state.addresses = add_error_context(started.error(), "cannot resolve " + state.address);
+      state.finish_time = now;
+      return 0s;
+    }
     state.is_running = true;
     state.start_time = now;
   }

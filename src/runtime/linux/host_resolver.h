@@ -12,7 +12,8 @@ namespace storylog::io {
 // Copies share their state.
 //
 // getaddrinfo has no timeout and cannot be cancelled. It therefore runs on a detached thread, one at a time, and a
-// silent name server delays neither other hosts nor the destructor. While it is silent, its last answer is used.
+// silent name server delays neither other hosts nor the destructor. While it is silent, or while no thread can be
+// started, its last answer is used.
 class HostResolver {
  public:
   explicit HostResolver(const Address& address);

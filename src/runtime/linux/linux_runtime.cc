@@ -32,6 +32,7 @@ struct LinuxRuntime::State {
   std::unique_ptr<Network> decorated_network;
   FileDescriptor signal_descriptor;
   io::EventHandler signal_handler;
+  bool allows_inline_jobs = false;
 };
 
 LinuxRuntime::LinuxRuntime(const NetworkDecorator& decorator) : state_(std::make_unique<State>()) {
@@ -47,6 +48,8 @@ void LinuxRuntime::stop() { state_->loop.stop(); }
 void LinuxRuntime::post_from_any_thread(Task task) { state_->loop.post_from_any_thread(std::move(task)); }
 
 void LinuxRuntime::set_poll_interval(Duration interval) { state_->loop.set_poll_interval(interval); }
+
+void LinuxRuntime::allow_inline_jobs() { state_->allows_inline_jobs = true; }
 
 void LinuxRuntime::handle_termination_signals(Task task) {
   sigset_t signals;
@@ -77,7 +80,7 @@ void LinuxRuntime::post_task(Task task) { state_->loop.post_task(std::move(task)
 std::unique_ptr<Timer> LinuxRuntime::create_timer() { return std::make_unique<io::LoopTimer>(state_->loop); }
 
 std::unique_ptr<WorkerPool> LinuxRuntime::create_worker_pool(std::string_view name, size_t thread_count) {
-  return std::make_unique<io::ThreadPool>(state_->loop, name, thread_count);
+  return std::make_unique<io::ThreadPool>(state_->loop, name, thread_count, state_->allows_inline_jobs);
 }
 
 Network& LinuxRuntime::get_network() {

@@ -24,6 +24,8 @@ class LinuxRuntime final : public Runtime {
   // While events arrive concurrently, polls at most once per `interval`, which saves a wakeup per event.
   // Under high load the interval doubles. Timers may be late by as much.
   void set_poll_interval(Duration interval);
+  // Makes later worker pools run their jobs on the loop while they cannot start any thread.
+  void allow_inline_jobs();
   // Runs `task` on each SIGTERM and SIGINT. Call it at most once, while worker pools own all other threads.
   void handle_termination_signals(Task task);
 

@@ -4,19 +4,35 @@
 
 #include <tuple>
 
+#include "core/logging.h"
 #include "runtime/linux/background_thread.h"
 
 namespace storylog::io {
 
-ThreadPool::ThreadPool(EventLoop& loop, std::string_view name, size_t thread_count) : loop_(loop) {
-  constexpr size_t kMaxThreadNameBytes = 15;
-  const std::string thread_name(name.substr(0, kMaxThreadNameBytes));
+ThreadPool::ThreadPool(EventLoop& loop, std::string_view name, size_t thread_count, bool allows_inline_jobs)
+    : loop_(loop),
+      name_(name),
+      thread_count_(thread_count),
+      allows_inline_jobs_(allows_inline_jobs),
+      retry_timer_(loop) {
   // The first use of a scope modifies it. Later ones only read it, so the threads can bind completions concurrently.
   std::ignore = completion_scope_.create_observer();
   threads_.reserve(thread_count);
-  while (threads_.size() < thread_count) {
-    std::thread& thread = threads_.emplace_back(start_background_thread([this] { run_jobs(); }));
-    ::pthread_setname_np(thread.native_handle(), thread_name.c_str());
+  start_threads(/*is_retry=*/false);
+}
+
+void ThreadPool::start_threads(bool is_retry) {
+  constexpr size_t kMaxThreadNameBytes = 15;
+  constexpr Duration kRetryDelay = 1s;
+  while (threads_.size() < thread_count_) {
+    Result<std::thread> thread = start_background_thread([this] { run_jobs(); });
+    if (!thread) {
+      if (!is_retry && !allows_inline_jobs_)
+        write_log(LogLevel::kWarning, fmt::format("the worker pool {} waits for threads: {}", name_, thread.error()));
+      return retry_timer_.start(kRetryDelay, [this] { start_threads(/*is_retry=*/true); });
+    }
+    ::pthread_setname_np(thread->native_handle(), name_.substr(0, kMaxThreadNameBytes).c_str());
+    threads_.push_back(std::move(*thread));
   }
 }
 
@@ -30,6 +46,7 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::submit_job(Task job, Task on_complete) {
+  if (allows_inline_jobs_ && threads_.empty()) return run_job({std::move(job), std::move(on_complete)});
   {
     const std::lock_guard lock(mutex_);
     queue_.push_back({std::move(job), std::move(on_complete)});
@@ -47,10 +64,12 @@ std::optional<ThreadPool::QueuedJob> ThreadPool::wait_for_job() {
 }
 
 void ThreadPool::run_jobs() {
-  while (std::optional<QueuedJob> queued_job = wait_for_job()) {
-    std::exchange(queued_job->job, {})();
-    if (queued_job->on_complete) loop_.post_from_any_thread(completion_scope_.bind(std::move(queued_job->on_complete)));
-  }
+  while (std::optional<QueuedJob> queued_job = wait_for_job()) run_job(std::move(*queued_job));
+}
+
+void ThreadPool::run_job(QueuedJob queued_job) {
+  std::exchange(queued_job.job, {})();
+  if (queued_job.on_complete) loop_.post_from_any_thread(completion_scope_.bind(std::move(queued_job.on_complete)));
 }
 
 }  // namespace storylog::io

@@ -13,9 +13,12 @@
 namespace storylog::io {
 
 // Runs jobs on its own threads, and their completions on `loop`. Destruction waits for the running jobs only.
+//
+// It retries the threads that it cannot start. While it has none, its jobs wait, or, with `allows_inline_jobs`, run
+// inside submit_job.
 class ThreadPool final : public WorkerPool {
  public:
-  ThreadPool(EventLoop& loop, std::string_view name, size_t thread_count);
+  ThreadPool(EventLoop& loop, std::string_view name, size_t thread_count, bool allows_inline_jobs);
   ~ThreadPool() override;
 
   void submit_job(Task job, Task on_complete) override;
@@ -27,9 +30,15 @@ class ThreadPool final : public WorkerPool {
   };
 
   std::optional<QueuedJob> wait_for_job();
+  void start_threads(bool is_retry);
   void run_jobs();
+  void run_job(QueuedJob queued_job);
 
   EventLoop& loop_;
+  const std::string name_;
+  const size_t thread_count_;
+  const bool allows_inline_jobs_;
+  LoopTimer retry_timer_;
   CallbackScope completion_scope_;
   std::mutex mutex_;
   std::condition_variable queue_changed_;

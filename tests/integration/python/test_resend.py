@@ -1,6 +1,7 @@
 """Writers without a spool during an outage."""
 
 import signal
+import socket
 import time
 
 import pytest
@@ -48,3 +49,20 @@ def test_a_wait_names_its_events(cluster, signal_keepers, capfd):
     with pytest.raises(storylog.OutcomeUnknownError):
         client.close(timeout=2)
     assert 'for the cluster to acknowledge 5 events of story "lab/run"' in capfd.readouterr().err
+
+
+def test_a_resent_event_that_may_be_stored_keeps_its_unknown_outcome(cluster, signal_keepers):
+    with storylog.connect(cluster.endpoint) as client:
+        story = client.story("lab/run")
+        story.append(0)
+        signal_keepers(signal.SIGSTOP)
+        with pytest.raises(storylog.OutcomeUnknownError) as caught, story.writer(timeout=2) as writer:
+            writer.append(1)
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        with storylog.connect(f"127.0.0.1:{closed_socket.getsockname()[1]}") as client:
+            writer = client.story("lab/run").writer(timeout=0.1)
+            for _ in range(2):
+                writer.resend(caught.value.failed_events)
+                with pytest.raises(storylog.OutcomeUnknownError) as caught:
+                    writer.flush()

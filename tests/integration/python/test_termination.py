@@ -424,3 +424,75 @@ def test_flushes_between_ticks_wait_for_every_earlier_event(count_stored_events)
             assert all(future.done() for future in futures)
     """
     assert count_stored_events(source, 0) == 4000
+
+
+THREAD_LIMIT = """
+        import ctypes, storylog
+
+        def set_stack_size(size_bytes):
+            libc, attributes = ctypes.CDLL(None), ctypes.create_string_buffer(256)
+            libc.pthread_attr_init(attributes)
+            libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(size_bytes))
+            assert libc.pthread_setattr_default_np(attributes) == 0
+
+        def forbid_threads():
+            set_stack_size(1 << 60)  # pthread_create then fails as it does at RLIMIT_NPROC, also for root.
+"""
+
+
+@pytest.mark.parametrize(
+    ("last_step", "expected_status"), [("pass", 0), ("os.kill(os.getpid(), 15); time.sleep(60)", -signal.SIGTERM)]
+)
+def test_burst_is_stored_at_the_thread_limit(count_stored_events, last_step, expected_status):
+    source = f"""
+        open_writer()
+        writer.append("").result()
+        forbid_threads()
+        for index in range(3000):
+            writer.append(f"step {{index}} " * 200)
+        writer.flush()
+        log_events()
+        {last_step}
+    """
+    assert count_stored_events(THREAD_LIMIT + source, expected_status) == 3101
+
+
+def test_calls_that_need_a_thread_report_the_thread_limit(start_script, story):
+    source = """
+        open_writer()
+        forbid_threads()
+        try:
+            storylog.connect()
+        except storylog.UnavailableError as error:
+            print(error)
+        writer.append("").result()
+        set_stack_size(8 << 20)
+        log_events()
+        os.kill(os.getpid(), signal.SIGTERM)
+    """
+    process = start_script(THREAD_LIMIT + source)
+    output, error_output = process.communicate(timeout=60)
+    assert "cannot start the client's thread" in output
+    assert "a signal cannot flush the writers yet" in error_output
+    assert (process.returncode, len(story.replay().events)) == (-signal.SIGTERM, 101)
+
+
+def test_spooling_writer_reconnects_to_a_host_name_at_the_thread_limit(cluster, start_script, tmp_path):
+    source = f"""
+        client = storylog.connect({cluster.endpoint.replace("127.0.0.1", "localhost")!r})
+        writer = client.story("lab/run").writer(spool_directory={str(tmp_path / "spool")!r})
+        writer.append(0).result()
+        forbid_threads()
+        input("connected\\n")
+        future = writer.append(1)
+        writer.flush()
+        print("spooled")
+        future.result()
+    """
+    process = start_script(THREAD_LIMIT + source, cluster)
+    assert process.stdout.readline() == "connected\n"
+    cluster.stop_nodes()
+    print(file=process.stdin, flush=True)
+    assert process.stdout.readline() == "spooled\n"
+    cluster.run_local_command("start")
+    assert process.wait(60) == 0

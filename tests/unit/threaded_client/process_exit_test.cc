@@ -1,9 +1,11 @@
 #include <dlfcn.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <csignal>
 
+#include "core/units.h"
 #include "unreachable_client.h"
 
 namespace storylog {
@@ -40,6 +42,33 @@ TEST(ProcessExitDeathTest, ExitWaitsForTheResultsOfBufferedEvents) {
     std::exit(7);
   };
   EXPECT_EXIT(run_program(), testing::ExitedWithCode(7), "a buffered append failed: UNAVAILABLE: the append timed out");
+}
+
+TEST(ProcessExitDeathTest, ExitWaitsForCallbacksWithoutAWriter) {
+  const auto run_program = [](bool is_claim) {
+    const Story story = create_unreachable_client({}).story("chronicle/story");
+    const auto on_result = [](const auto&) { std::fputs("the callback ran", stderr); };
+    is_claim ? story.claim("task", "owner", 100ms, on_result) : story.append({"pending"}, 100ms, on_result);
+    std::exit(7);
+  };
+  EXPECT_EXIT(run_program(false), testing::ExitedWithCode(7), "the callback ran");
+  EXPECT_EXIT(run_program(true), testing::ExitedWithCode(7), "the callback ran");
+}
+
+TEST(ProcessExitDeathTest, HandlerThatCallsExitDoesNotDeadlockWithAnAppend) {
+  const auto run_program = [] {
+    ::alarm(60);
+    std::signal(SIGTERM, [](int) { std::exit(7); });  // NOLINT(bugprone-signal-handler)
+    const Writer writer = buffer_failing_event(1ms);
+    // A page fault raises SIGTERM while the append holds its lock to copy the payload.
+    static void* const kPage = ::mmap(nullptr, kKiB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    std::signal(SIGSEGV, [](int) {
+      ::mprotect(kPage, kKiB, PROT_READ);  // NOLINT(bugprone-signal-handler)
+      std::raise(SIGTERM);
+    });
+    while (true) std::ignore = writer.append({std::string_view(static_cast<const char*>(kPage), kKiB)});
+  };
+  EXPECT_EXIT(run_program(), testing::ExitedWithCode(7), "a buffered append failed: UNAVAILABLE");
 }
 
 TEST(ProcessExitDeathTest, UnhandledSignalEndsTheProcessAfterABoundedFlush) {
