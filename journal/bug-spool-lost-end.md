@@ -10,5 +10,6 @@
 - **Cost.** Spool format 2, which 0.3.0 refuses and leaves untouched. Spools of 0.3.0 are still sent
   (`tests/upgrade/test_released_spools.py`), but do not record their end. The unsynced last seconds of a killed writer have no
   recorded end either.
-- **Test.** `test_damage_to_the_synced_end_is_reported`. `test_a_torn_last_record_is_ignored` asserted the bug: it truncated the
+- **Tests.** `test_damage_to_the_synced_end_is_reported` and `SpoolLogTest.AnUnreadablePageDamagesOnlyItsEvents`.
+  `test_a_torn_last_record_is_ignored` asserted the bug: it truncated the
   synced log of a closed writer. It now adds a part of a frame after the synced end, as a killed append does.
