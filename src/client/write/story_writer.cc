@@ -31,6 +31,7 @@ Duration get_deadline_resolution(Duration timeout) {
 
 constexpr int kMinTicksPerTimeout = 8;
 constexpr Duration kFutureTimestampRetryDelay = 100ms;
+constexpr Duration kDeletedStoryRetryDelay = 100ms;
 constexpr Duration kLayoutWaitInterval = 50ms;
 constexpr Duration kLayoutRefreshTimeout = 2s;
 
@@ -206,7 +207,11 @@ class StoryWriter::Implementation final : ShardSender::Owner {
       is_stopped_ = true;
       return;
     }
-    if (!layout || layout->story.id == story_id_) fail_deleted_story_events();
+    if (!layout && !is_retryable(layout.error().code)) {
+      fail_deleted_story_events(layout.error());
+    } else if (!layout || layout->story.id == story_id_) {
+      schedule_deleted_story_retry();
+    }
     if (layout) return adopt_layout(*layout);
     layout_error_message_ = layout.error().message;
     if (!is_retryable(layout.error().code)) fail_unresolved_events(MonotonicTime::max(), layout.error());
@@ -242,14 +247,33 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   Error make_deletion_error() const { return make_error(ErrorCode::kNotFound, "story {:?} was deleted", story_path_); }
 
-  void fail_deleted_story_events() {
-    const Error error = make_deletion_error();
+  std::list<AppendBatch> take_deleted_story_batches() {
+    std::list<AppendBatch> batches;
     for (auto next_sender = senders_.begin(); next_sender != senders_.end();) {
       const auto sender = next_sender++;
       if (!is_awaiting_new_story(sender->first, sender->second)) continue;
-      for (AppendBatch& batch : sender->second.take_batches()) handle_failure(std::move(batch), error);
+      batches.splice(batches.end(), sender->second.take_batches());
       senders_.erase(sender);
     }
+    return batches;
+  }
+
+  void fail_deleted_story_events(const Error& cause) {
+    const bool is_missing = cause.code == ErrorCode::kNotFound || cause.code == ErrorCode::kExpired;
+    for (AppendBatch& batch : take_deleted_story_batches())
+      handle_failure(std::move(batch), is_missing ? make_deletion_error() : cause);
+  }
+
+  // A coordinator that is silent, or that does not know of the deletion yet, cannot say whether a new story exists.
+  void schedule_deleted_story_retry() {
+    const auto is_awaiting = [this](const auto& entry) { return is_awaiting_new_story(entry.first, entry.second); };
+    if (std::ranges::none_of(senders_, is_awaiting) || std::exchange(is_deleted_story_retry_scheduled_, true)) return;
+    session_.schedule_task(kDeletedStoryRetryDelay, scope_.bind([this] {
+      is_deleted_story_retry_scheduled_ = false;
+      std::list<AppendBatch> batches = take_deleted_story_batches();
+      reroute_batches(batches);
+      schedule_step();
+    }));
   }
 
   void remove_ended_senders() {
@@ -262,7 +286,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
         std::list<AppendBatch> batches = sender.take_batches();
         senders_.erase(current_sender);
         reroute_batches(batches);
-      } else {
+      } else if (!is_deleted_story_retry_scheduled_) {
         refresh_layout();
       }
     }
@@ -405,6 +429,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   StoryId story_id_;
   std::optional<client::ShardMap> shard_map_;  // Absent until the story is resolved.
   bool is_resolving_ = false;
+  bool is_deleted_story_retry_scheduled_ = false;
   std::string layout_error_message_ = "no coordinator has resolved it; see 'storylog status'";
   std::unique_ptr<Timer> layout_timer_;
   std::vector<HeldEvent> unresolved_events_;

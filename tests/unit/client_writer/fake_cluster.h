@@ -37,6 +37,7 @@ struct FakeCluster {
 
   Simulator simulator;
   SimulatedProcess* coordinator = nullptr;
+  std::optional<StoryLayout> stale_layout;  // If set, the coordinator resolves every path to it.
   std::vector<SimulatedProcess*> keepers;
 
   StoryId story_id{1};

@@ -600,6 +600,32 @@ TEST_F(StoryWriterTest, FailsWhileTheStoryIsDeletedAndResumesWhenItIsCreatedAgai
   EXPECT_TRUE(append_and_wait({"created again"}));
 }
 
+TEST_F(StoryWriterTest, DoesNotReportARecreatedStoryAsDeletedWithoutACurrentCoordinator) {
+  open_story();
+  for (const bool is_coordinator_stale : {false, true}) {
+    if (is_coordinator_stale) {
+      stale_layout = StoryLayout{{story_id, "chronicle/story"}, open_shards};
+    } else {
+      coordinator->pause();
+    }
+    reshard_story(0);
+    ++story_id.value;
+    reshard_story(1);
+    std::optional<AppendResult> short_result;
+    std::optional<AppendResult> long_result;
+    const size_t previous_resolve_count = resolve_count;
+    writer->append_event({"short"}, 3s, [&](AppendResult result) { short_result = std::move(result); });
+    writer->append_event({"long"}, 60s, [&](AppendResult result) { long_result = std::move(result); });
+    simulator.run_for(10s);
+    EXPECT_EQ(short_result.value().error().code, ErrorCode::kUnavailable);
+    EXPECT_FALSE(long_result);
+    EXPECT_LE(resolve_count - previous_resolve_count, 110U);
+    is_coordinator_stale ? stale_layout.reset() : coordinator->resume();
+    simulator.run_for(10s);
+    EXPECT_TRUE(long_result.value());
+  }
+}
+
 TEST_F(StoryWriterTest, DoesNotRetryAnUnansweredAppendInARecreatedStory) {
   open_story();
   loses_reply = [&](const AppendRequest&) {
