@@ -134,8 +134,8 @@ void ArchiveSource::skip_to_last_events() {
   for (uint64_t event_count = 0; event_count < query_.selection.last_count && first_counted != steps_.begin();) {
     const auto step = std::prev(first_counted);
     if (step->status && step->blocks) {
-      if (const Result<RecordBuffer> records = read_blocks(*step))
-        event_count += *count_event_records(records->view_records());
+      if (const Result<RecordWindow> window = read_blocks(*step))
+        event_count += *count_event_records(window->records.view_records());
     } else if (Result<Steps> parts = step->status ? open_extent(*step) : step->status.error()) {
       steps_.splice(steps_.erase(step), *parts);
       continue;
@@ -164,12 +164,26 @@ void ArchiveSource::open_first_extents(size_t step_count) {
   }
 }
 
-Result<RecordBuffer> ArchiveSource::read_blocks(Step& step) const {
+Result<RecordWindow> ArchiveSource::read_blocks(Step& step) const {
   const BlockRead& blocks = step.blocks.value();
-  const Result<std::string> bytes = read_archived_ranges(store_, step.extent.file, blocks.ranges, step.rewritten_file);
   SegmentQuery query = query_;
   query.targets = step.targets;
-  return bytes ? decode_to_buffer(blocks, *bytes, query) : bytes.error();
+  const auto read_bytes = [&](const BlockRead& read) {
+    return read_archived_ranges(store_, step.extent.file, read.ranges, step.rewritten_file);
+  };
+  if (!blocks.is_oversized()) {
+    const Result<std::string> bytes = read_bytes(blocks);
+    Result<RecordBuffer> records = bytes ? decode_to_buffer(blocks, *bytes, query) : bytes.error();
+    if (!records) return records.error();
+    return RecordWindow{std::move(*records)};
+  }
+  if (!step.decoder) step.decoder = std::make_shared<WindowDecoder>(blocks, query);
+  step.decoder->start_window(query.start);
+  while (const BlockRead* part = step.decoder->get_next_part()) {
+    const Result<std::string> bytes = read_bytes(*part);
+    if (auto added = bytes ? step.decoder->add_part(*bytes) : bytes.error(); !added) return added.error();
+  }
+  return step.decoder->take_window();
 }
 
 void ArchiveSource::fetch_pages(size_t max_bytes, size_t thread_count) {
@@ -178,7 +192,7 @@ void ArchiveSource::fetch_pages(size_t max_bytes, size_t thread_count) {
     if (query_.selection.mode == SelectionMode::kLatest) target_latest_events(thread_count);
   }
   open_first_extents(thread_count);
-  std::vector<std::future<Result<RecordBuffer>>> reads;
+  std::vector<std::future<Result<RecordWindow>>> reads;
   size_t size_bytes = 0;
   for (Step& step : steps_) {
     if (!step.blocks || !step.status || reads.size() == thread_count) break;
@@ -190,18 +204,18 @@ void ArchiveSource::fetch_pages(size_t max_bytes, size_t thread_count) {
 }
 
 void ArchiveSource::append_pages(size_t max_bytes) {
-  for (Result<RecordBuffer>& page : std::exchange(fetched_pages_, {})) {
+  for (Result<RecordWindow>& page : std::exchange(fetched_pages_, {})) {
     Step& step = steps_.front();
-    if (page && page->get_size_bytes() > 0) {
+    if (page && page->records.get_size_bytes() > 0) {
+      auto& [buffer, next_position] = *page;
       // The copy lets the rest of the page be freed.
-      const bool is_partial = page->get_size_bytes() > max_bytes;
-      SharedBytes records = page->take_records(max_bytes);
+      const bool is_partial = buffer.get_size_bytes() > max_bytes;
+      SharedBytes records = buffer.take_records(max_bytes);
       if (is_partial) records = SharedBytes(std::string(records.view()));
-      const bool has_remainder = page->get_size_bytes() > 0;
-      const StoryPosition next_position =
-          has_remainder ? get_position_before(page->get_first_event()) : StoryPosition{step.blocks.value().end};
-      step.status = append_page(std::move(records), next_position, complete_through_);
-      if (has_remainder) break;
+      if (buffer.get_size_bytes() > 0) next_position = get_position_before(buffer.get_first_event());
+      step.status = append_page(std::move(records), next_position.value_or(StoryPosition{step.blocks.value().end}),
+                                complete_through_);
+      if (next_position) break;
     }
     if (!page) step.status = describe_error(step, page.error());
     if (!step.status) break;

@@ -9,7 +9,7 @@
 #include "client/read/page_buffer.h"
 #include "merger/files/archive_objects.h"
 #include "recovery/archived_stories.h"
-#include "storage/segment/record_buffer.h"
+#include "storage/segment/window_decoder.h"
 
 namespace storylog {
 
@@ -44,6 +44,7 @@ class ArchiveSource : public PageBuffer {
     Result<void> status;
     bool has_surviving_events = false;           // The extent is a lost range whose segment has not been tried yet.
     std::shared_ptr<const ReadTargets> targets;  // From the run table of the extent or of a manifest above it.
+    std::shared_ptr<WindowDecoder> decoder;      // Once oversized `blocks` have been read.
   };
   using Steps = std::list<Step>;
 
@@ -58,7 +59,8 @@ class ArchiveSource : public PageBuffer {
   // Merges the run tables of the steps, so that each reads only the runs that end in it.
   void target_latest_events(size_t thread_count);
   void open_first_extents(size_t step_count);
-  Result<RecordBuffer> read_blocks(Step& step) const;
+  // Returns the events from the fetch position on: all of them, unless the blocks are oversized.
+  Result<RecordWindow> read_blocks(Step& step) const;
   Error describe_error(const Step& step, const Error& cause) const;
 
   ObjectStore& store_;
@@ -67,7 +69,7 @@ class ArchiveSource : public PageBuffer {
   SegmentQuery query_;  // Its start is the fetch position.
   Steps steps_;
   bool has_fetched_ = false;
-  std::vector<Result<RecordBuffer>> fetched_pages_;  // Of the first steps.
+  std::vector<Result<RecordWindow>> fetched_pages_;  // Of the first steps.
 };
 
 }  // namespace storylog

@@ -29,7 +29,7 @@ struct ReadTierReply {
   StoryPosition next_position;
   Timestamp merged_through;  // The lower tiers hold everything below it, as far as this merger knows.
   Timestamp archived_through;
-  // If the request asked for blocks, the attachment consists of these instead. They may hold events outside the page.
+  // If there are any, the attachment consists of these instead. They may hold events outside the page.
   std::vector<SegmentBlock> blocks;
   std::vector<TierSlice> slices;       // Some of what follows. If there are any, the merger does not read ahead.
   std::vector<TimeRange> lost_ranges;  // Those that overlap the page, if the request includes them.
@@ -53,8 +53,8 @@ struct ReadTierRequest {
   uint32_t max_bytes = kMiB;
   std::optional<Tier> tier;     // Reads from that tier alone. Every tier holds a closed range without events.
   bool accepts_slices = false;  // The caller would read a large remainder in concurrent slices.
-  // Asks for the stored blocks of whole row groups, of which the first may exceed `max_bytes`. Requires an empty
-  // filter and no selection.
+  // Asks for the stored blocks of whole row groups, of which the first may exceed `max_bytes`. An oversized row
+  // group is sent as event records nevertheless. Requires an empty filter and no selection.
   bool requests_blocks = false;
   bool includes_lost_ranges = false;  // Returns the surviving events of a lost range instead of kDataLoss.
   EventSelection selection;

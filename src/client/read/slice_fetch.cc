@@ -9,6 +9,7 @@ namespace {
 
 Result<void> check_block_page(const Result<ReadTierReply>& reply, const StoryPosition& position, size_t size_bytes) {
   if (Result<void> valid = check_progress(reply, position); !valid) return valid;
+  if (reply->blocks.empty()) return {};
   size_t expected_bytes = 0;
   for (const SegmentBlock& block : reply->blocks) expected_bytes += block.bytes.size_bytes;
   if (size_bytes == expected_bytes) return {};
@@ -66,6 +67,12 @@ void SliceFetch::handle_call_failure(const Error& error) {
 }
 
 void SliceFetch::decode_page(const ReadTierReply& reply, SharedBytes bytes) {
+  if (reply.blocks.empty()) {
+    size_bytes_ = bytes.size();
+    const Result<size_t> record_count = count_event_records(bytes.view());
+    if (!record_count) return finish_fetch(Error{ErrorCode::kDataLoss, record_count.error().message});
+    return finish_fetch(RecordBuffer(std::move(bytes)));
+  }
   BlockRead read{.blocks = reply.blocks};
   for (const SegmentBlock& block : read.blocks) read.record_bytes += block.record_bytes;
   size_bytes_ = read.record_bytes;

@@ -16,7 +16,7 @@ constexpr Duration kMergerHedgeDelay = 250ms;
 // Fails unless `reply` is a page that ends after `position`.
 Result<void> check_progress(const Result<ReadTierReply>& reply, const StoryPosition& position);
 
-// Fetches the first page of a slice as segment blocks, and decodes it.
+// Fetches the first page of a slice as segment blocks, and decodes it. The merger decodes an oversized row group.
 class SliceFetch final : private HedgedCall::Handler {
  public:
   // A page ends at a row group boundary, and this is the size of a full row group.

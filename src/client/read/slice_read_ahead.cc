@@ -57,13 +57,14 @@ void SliceReadAhead::split_range(RangeIterator range, const ReadTierReply& reply
   // Unless it has listed slices, `merger` is reading ahead for this request.
   if (listed_through < range->slice.end) slices.push_back({.end = range->slice.end, .mergers = {merger}});
   range->slice = {reply.next_position.timestamp, std::min(range->slice.estimated_bytes, SliceFetch::kPageBytes)};
+  range->page_end = reply.next_position;
   insert_ranges(std::next(range), reply.next_position, slices);
 }
 
 Result<SliceReadAhead::Page> SliceReadAhead::take_page(size_t max_bytes) {
   Result<RecordBuffer>& records = *ranges_.front().fetch->get_result();
   if (!records) return records.error();
-  Page page{.next_position = {ranges_.front().slice.end}};
+  Page page{.next_position = ranges_.front().page_end};
   if (records->get_size_bytes() > 0) page.records = records->take_records(max_bytes);
   if (records->get_size_bytes() > 0) {
     page.next_position = get_position_before(records->get_first_event());

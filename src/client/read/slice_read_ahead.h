@@ -39,6 +39,7 @@ class SliceReadAhead {
     StoryPosition start;
     TierSlice slice;
     std::unique_ptr<SliceFetch> fetch;
+    StoryPosition page_end;  // Known after the reply. It may lie among equal timestamps.
   };
   using RangeIterator = std::list<Range>::iterator;
 

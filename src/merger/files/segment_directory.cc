@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/logging.h"
+#include "runtime/file_range.h"
 
 namespace storylog {
 namespace {
@@ -10,11 +11,7 @@ namespace {
 constexpr std::string_view kTemporarySuffix = ".tmp";
 
 ByteRangeReader make_reader(File& handle) {
-  return [&handle](ByteRange range) -> Result<std::string> {
-    std::string bytes(range.size_bytes, '\0');
-    if (auto read = handle.read(range.offset, bytes); !read) return read.error();
-    return bytes;
-  };
+  return [&handle](ByteRange range) { return read_file_range(handle, range.offset, range.size_bytes); };
 }
 
 Result<SegmentFileTable> read_table(SegmentFileId file, File& handle) {

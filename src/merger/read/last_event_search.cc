@@ -46,7 +46,7 @@ class EventCounter : public std::enable_shared_from_this<EventCounter> {
   void count_segment(const SegmentIndex& index) {
     // The index also counts the events of damaged blocks, which a read with includes_lost_ranges skips.
     if (!is_empty_filter(request_.filter) || request_.includes_lost_ranges) {
-      reads_ = plan_block_reads(index, {request_.position, request_.end, request_.filter});
+      reads_ = split_oversized_reads(plan_block_reads(index, {request_.position, request_.end, request_.filter}));
       std::erase_if(reads_, [](const BlockRead& read) { return read.blocks.empty(); });
       return reads_.empty() ? continue_before(index.start) : count_last_read();
     }

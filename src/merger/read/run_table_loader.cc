@@ -86,7 +86,8 @@ void RunTableLoader::fetch_table(StoryId story, const Extent& extent, Timestamp 
 void RunTableLoader::derive_table(const Extent& extent, const SegmentIndex& index, Timestamp end,
                                   const Callback<std::string>& callback) {
   STORYLOG_COVER("merger.run_table_derived");
-  const auto reads = std::make_shared<const std::vector<BlockRead>>(plan_block_reads(index, {.end = end}));
+  const auto reads =
+      std::make_shared<const std::vector<BlockRead>>(split_oversized_reads(plan_block_reads(index, {.end = end})));
   const auto tables = std::make_shared<std::vector<std::string>>();
   const auto derive_part = [=, this](size_t read_index, const Callback<void>& on_done) {
     const auto decode = [=](const std::string& bytes) { return derive_run_table((*reads)[read_index], bytes, end); };

@@ -1,6 +1,7 @@
 #include "merger/read/tier_scan.h"
 
 #include "core/coverage.h"
+#include "core/logging.h"
 #include "core/serialization.h"
 #include "runtime/post_result.h"
 
@@ -77,7 +78,7 @@ bool TierScan::can_serve(const ReadTierRequest& request) const {
 
 size_t TierScan::get_buffered_bytes() const {
   size_t size_bytes = 0;
-  for (const auto& read : reads_) size_bytes += read->is_started || read->content ? read->blocks.record_bytes : 0;
+  for (const auto& read : reads_) size_bytes += read->is_started || read->content ? read->get_size_bytes() : 0;
   return size_bytes;
 }
 
@@ -233,7 +234,7 @@ void TierScan::start_reads() {
   for (size_t index = 0; index < std::min(get_usable_window_size(), reads_.size()) && size_bytes < kMaxReadAheadBytes;
        ++index) {
     const std::shared_ptr<PendingRead>& read = reads_[index];
-    size_bytes += read->blocks.record_bytes;
+    size_bytes += read->get_size_bytes();
     if (read->content || std::exchange(read->is_started, true)) continue;
     const auto on_fetched = [this, read](Result<ReadContent> content) {
       if (content && !missing_ids_.empty()) {
@@ -251,6 +252,12 @@ void TierScan::start_reads() {
       tiers_.runtime.post_task(scope_.bind([on_fetched] { on_fetched(ReadContent()); }));
       continue;
     }
+    if (read->blocks.is_oversized()) {
+      if (!read->decoder) read->decoder = std::make_shared<WindowDecoder>(read->blocks, *read->query);
+      read->decoder->start_window(std::max(request_.position, read->query->start));
+      fetch_window(read, on_fetched);
+      continue;
+    }
     const bool keeps_blocks = request_.requests_blocks;
     auto decode = [blocks = read->blocks, query = read->query, keeps_blocks](std::string bytes) {
       return make_content(blocks, std::move(bytes), *query, keeps_blocks);
@@ -261,12 +268,30 @@ void TierScan::start_reads() {
   }
 }
 
+void TierScan::fetch_window(const std::shared_ptr<PendingRead>& read, const Callback<ReadContent>& callback) {
+  using OptionalWindow = std::optional<RecordWindow>;
+  const auto add_part = [decoder = read->decoder](const std::string& bytes) -> Result<OptionalWindow> {
+    if (auto added = decoder->add_part(bytes); !added) return added.error();
+    return decoder->get_next_part() != nullptr ? std::nullopt : OptionalWindow(decoder->take_window());
+  };
+  const auto on_added = [this, read, callback](Result<OptionalWindow> window) {
+    if (!window) return callback(window.error());
+    if (!*window) return fetch_window(read, callback);
+    callback(ReadContent{.records = std::move((*window)->records), .next_window = (*window)->next_position});
+  };
+  // A window starts at an event, or is the first one, so it needs at least one part.
+  const BlockRead* part = read->decoder->get_next_part();
+  STORYLOG_CHECK(part != nullptr);
+  tiers_.fetcher.fetch_ranges<OptionalWindow>(read->extent, part->ranges, add_part, scope_.bind(on_added));
+}
+
 void TierScan::deliver_page() {
   if (!callback_ || !has_page()) return;
   const Result<ReadContent>& content = *reads_.front()->content;
   if (!content) return finish_call(describe_failure(*reads_.front(), content.error()));
   TierPage page = take_page();
-  if (request_.accepts_slices) page.slices = split_remainder();
+  // Another scan of an oversized read would have to decode all of its parts again.
+  if (request_.accepts_slices && (reads_.empty() || !reads_.front()->decoder)) page.slices = split_remainder();
   finish_call(std::move(page));
 }
 
@@ -290,10 +315,12 @@ TierPage TierScan::take_page() {
   size_t record_bytes = 0;
   while (has_page() && *reads_.front()->content) {
     const BlockRead& read = reads_.front()->blocks;
-    auto& [records, block_bytes] = **reads_.front()->content;
+    auto& [records, block_bytes, next_window] = **reads_.front()->content;
     record_bytes += block_bytes.empty() ? records.get_size_bytes() : read.record_bytes;
     // Only the first part of a page may be partial, so that large reads are sent without a copy.
     if (!parts.empty() && record_bytes > max_page_bytes_) break;
+    const bool changes_format = blocks.empty() ? !block_bytes.empty() : records.get_size_bytes() > 0;
+    if (!parts.empty() && changes_format) break;
     if (const Extent& extent = reads_.front()->extent; extent.is_lost)
       lost_ranges.push_back({extent.start, extent.end});
     if (!block_bytes.empty()) {
@@ -303,6 +330,12 @@ TierPage TierScan::take_page() {
     if (records.get_size_bytes() > 0) parts.push_back(records.take_records(max_page_bytes_));
     if (records.get_size_bytes() > 0) {
       request_.position = get_position_before(records.get_first_event());
+      break;
+    }
+    if (next_window) {
+      request_.position = *next_window;
+      reads_.front()->content.reset();
+      reads_.front()->is_started = false;
       break;
     }
     request_.position = {read.end};

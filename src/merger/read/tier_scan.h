@@ -9,12 +9,12 @@
 #include "merger/read/slice_list.h"
 #include "merger/tiers.h"
 #include "schema/merger_messages.h"
-#include "storage/segment/record_buffer.h"
+#include "storage/segment/window_decoder.h"
 
 namespace storylog {
 
 struct TierPage {
-  SharedBytes records;  // Or the bytes of `blocks`, if the request asked for them.
+  SharedBytes records;  // Or the bytes of `blocks`, if it has any.
   StoryPosition next_position;
   CatalogRecordPointer record;
   std::vector<SegmentBlock> blocks;
@@ -26,6 +26,7 @@ struct TierPage {
 struct ReadContent {
   RecordBuffer records;
   SharedBytes block_bytes;
+  std::optional<StoryPosition> next_window;  // Where an oversized read continues after `records`.
 };
 
 // Reads one story's published range page by page. It is a pipeline that locates segments, loads their indexes, and
@@ -66,6 +67,9 @@ class TierScan {
     BlockRead blocks;
     std::optional<Result<ReadContent>> content;
     bool is_started = false;
+    std::shared_ptr<WindowDecoder> decoder;  // Of an oversized read that has been started.
+
+    size_t get_size_bytes() const { return std::min(blocks.record_bytes, WindowDecoder::kWindowBytes); }
   };
 
   Timestamp get_last_needed_end() const { return plan_ ? plan_->times.find_previous_end(end_) : end_; }
@@ -81,6 +85,8 @@ class TierScan {
   bool may_need_range(Timestamp start, Timestamp end) const;
   void queue_planned_reads();
   void start_reads();
+  // Fetches the parts that the current window of an oversized read needs.
+  void fetch_window(const std::shared_ptr<PendingRead>& read, const Callback<ReadContent>& callback);
   void deliver_page();
   // Adds the unreadable range to a kDataLoss error.
   Error describe_failure(const PendingRead& read, Error error) const;

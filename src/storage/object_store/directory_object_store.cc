@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "core/format.h"
+#include "runtime/file_range.h"
 #include "storage/object_keys.h"
 #include "storage/object_store/shared_path_reader.h"
 
@@ -43,10 +44,7 @@ class DirectoryObjectStore final : public ObjectStore {
 
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) override {
     const Result<std::shared_ptr<File>> file = reader_.open_file(get_path(key));
-    if (!file) return file.error();
-    std::string content(size_bytes, '\0');
-    if (const Result<void> result = (*file)->read(offset, content); !result) return result.error();
-    return content;
+    return file ? read_file_range(**file, offset, size_bytes) : file.error();
   }
 
   Result<void> evict_cached_object(const std::string& key) override {

@@ -139,14 +139,19 @@ ValueBounds compute_bounds(std::span<const EventView* const> events, std::string
 // Returns the total size of the payloads.
 Result<size_t> decode_headers(std::string_view frame, uint32_t event_count, const EventFilter& filter,
                               std::span<char> buffer, std::vector<EventView>& events) {
-  const Result<std::string> content = decompress_zstd_frame(frame);
+  // The columns of an event take less than twice its record.
+  const Result<std::string> content = decompress_zstd_frame(frame, 2 * buffer.size() + kKiB);
   if (!content) return content.error();
   const Result<HeaderColumns> columns = deserialize<HeaderColumns>(*content);
   if (!columns) return Error{ErrorCode::kDataLoss, columns.error().message};
   try {
     HeaderDecoder decoder(*columns, buffer);
+    size_t record_bytes = 0;
     for (uint32_t index = 0; index < event_count; ++index) {
       const EventView& event = decoder.read_event();
+      // Repeated text takes no space in `buffer`, but does in the event records.
+      record_bytes += event.get_record_size();
+      if (record_bytes > buffer.size()) throw std::out_of_range("the event records exceed record_bytes");
       if (matches_filter(filter, event.kind, event.run_id)) events.push_back(event);
     }
     return decoder.get_payload_bytes();

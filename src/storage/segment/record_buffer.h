@@ -15,7 +15,9 @@ namespace storylog {
 class RecordBuffer {
  public:
   RecordBuffer() = default;
-  explicit RecordBuffer(std::string records) : records_(std::move(records)) {
+  // Both require valid records.
+  explicit RecordBuffer(std::string records) : RecordBuffer(SharedBytes(std::move(records))) {}
+  explicit RecordBuffer(SharedBytes records) : records_(std::move(records)) {
     for (const EventView event : EventRecords(records_.view())) {
       record_ends_.push_back(event.payload.end() - records_.data());
     }

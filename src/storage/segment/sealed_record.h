@@ -12,8 +12,10 @@ namespace storylog {
 // Returns kDataLoss, naming `subject`, unless compute_hash64(bytes) equals `expected_checksum`.
 Result<void> verify_checksum(std::string_view subject, std::string_view bytes, uint64_t expected_checksum);
 
+constexpr size_t kMaxSealedContentBytes = 256 * kMiB;
+
 std::string seal_bytes(std::string_view content);
-Result<std::string> unseal_bytes(std::string_view sealed, size_t max_content_bytes = 256 * kMiB);
+Result<std::string> unseal_bytes(std::string_view sealed, size_t max_content_bytes = kMaxSealedContentBytes);
 
 template <typename Record>
 std::string seal_record(const Record& record) {
@@ -22,8 +24,8 @@ std::string seal_record(const Record& record) {
 
 // Returns kDataLoss if `sealed` is damaged or has another format version.
 template <typename Record>
-Result<Record> unseal_record(std::string_view sealed) {
-  const Result<std::string> content = unseal_bytes(sealed);
+Result<Record> unseal_record(std::string_view sealed, size_t max_content_bytes = kMaxSealedContentBytes) {
+  const Result<std::string> content = unseal_bytes(sealed, max_content_bytes);
   if (!content) return content.error();
   Result<Record> record = deserialize_versioned<Record>(*content);
   if (!record) return Error{ErrorCode::kDataLoss, record.error().message};

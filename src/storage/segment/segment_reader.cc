@@ -16,6 +16,33 @@ constexpr size_t kReadRecordBytes = kMiB;
 constexpr size_t kReadRangeCount = 8;
 // Saving less than this is not worth another request.
 constexpr size_t kRequestCostBytes = 16 * kKiB;
+// The writer ends a block with the event that takes it to 128 KiB.
+constexpr size_t kMaxBlockRecordBytes = 2 * kMaxPayloadBytes;
+// The entry of a block, with its four bounds, has less than this multiple of the size of the smallest block.
+constexpr size_t kMaxIndexExpansion = 32;
+
+// Readers allocate what an index declares, and a checksum does not prove that a correct writer made it.
+Result<void> validate_sizes(const SegmentIndex& index, uint64_t segment_bytes) {
+  uint64_t unused_bytes = segment_bytes;
+  const auto take_range = [&](ByteRange range) {
+    if (range.size_bytes > unused_bytes || range.offset > segment_bytes - range.size_bytes) return false;
+    unused_bytes -= range.size_bytes;
+    return true;
+  };
+  bool do_ranges_fit =
+      take_range(index.run_table) && std::ranges::all_of(index.id_sections, take_range, &IdSection::bytes);
+  for (const RowGroup& row_group : index.row_groups) {
+    for (const SegmentBlock& block : row_group.blocks) {
+      if (block.record_bytes > kMaxBlockRecordBytes) {
+        return make_error(ErrorCode::kDataLoss, "the segment index has a block with record_bytes={}; the limit is {}",
+                          block.record_bytes, kMaxBlockRecordBytes);
+      }
+      do_ranges_fit = do_ranges_fit && take_range(block.bytes);
+    }
+  }
+  if (do_ranges_fit) return {};
+  return make_error(ErrorCode::kDataLoss, "the ranges in the segment index exceed size_bytes={}", segment_bytes);
+}
 
 bool may_match(const ValueBounds& bounds, const std::vector<std::string>& values) {
   return values.empty() || std::ranges::any_of(values, [&](const std::string& value) {
@@ -113,11 +140,15 @@ ByteRange get_index_range(const Extent& extent) {
 
 Result<SegmentIndex> decode_segment_index(std::string_view tail, StoryId story, const Extent& extent) {
   tail.remove_prefix(tail.size() - std::min<size_t>(tail.size(), extent.index_size_bytes));
-  Result<SegmentIndex> index = unseal_record<SegmentIndex>(tail);
-  if (index && (index->story != story || index->start != extent.start || index->end != extent.end)) {
+  Result<SegmentIndex> index = unseal_record<SegmentIndex>(
+      tail,
+      kMaxIndexExpansion * std::min<uint64_t>(extent.bytes.size_bytes, kMaxSealedContentBytes / kMaxIndexExpansion));
+  if (!index) return index;
+  if (index->story != story || index->start != extent.start || index->end != extent.end) {
     return make_error(ErrorCode::kDataLoss, "segment holds story={} [{}, {}), expected story={} [{}, {})", index->story,
                       index->start, index->end, story, extent.start, extent.end);
   }
+  if (auto valid = validate_sizes(*index, extent.bytes.size_bytes); !valid) return valid.error();
   return index;
 }
 
@@ -167,6 +198,23 @@ std::vector<BlockRead> plan_block_reads(const SegmentIndex& index, const Segment
   return reads;
 }
 
+std::vector<BlockRead> split_oversized_reads(std::vector<BlockRead> reads) {
+  std::vector<BlockRead> parts;
+  for (BlockRead& read : reads) {
+    if (!read.is_oversized()) {
+      parts.push_back(std::move(read));
+      continue;
+    }
+    const BlockRead empty_part{.end = read.end, .start = read.start};
+    parts.push_back(empty_part);
+    for (const SegmentBlock& block : read.blocks) {
+      if (parts.back().record_bytes >= kMaxReadRecordBytes / 2) parts.push_back(empty_part);
+      add_block(parts.back(), block);
+    }
+  }
+  return parts;
+}
+
 bool should_read_run_table(const SegmentIndex& index, const SegmentQuery& query, std::span<const BlockRead> reads) {
   const SelectionMode mode = query.selection.mode;
   if (query.filter.run_ids.empty() || (mode != SelectionMode::kAll && mode != SelectionMode::kLast)) return false;
@@ -196,6 +244,10 @@ Result<void> verify_block_read(const BlockRead& read, std::string_view bytes) {
 }
 
 Result<std::string> decode_block_read(const BlockRead& read, std::string_view bytes, const SegmentQuery& query) {
+  if (read.is_oversized()) {
+    return make_error(ErrorCode::kDataLoss, "the blocks declare record_bytes={}; the limit is {}", read.record_bytes,
+                      kMaxReadRecordBytes);
+  }
   // Unlike a string or vector, this leaves the buffer uninitialized.
   const auto buffer = std::make_unique_for_overwrite<char[]>(read.record_bytes);  // NOLINT(*-avoid-c-arrays)
   std::span<char> free_space(buffer.get(), read.record_bytes);
@@ -256,7 +308,7 @@ Result<std::string> read_run_table(std::span<const EncodedSegment> segments) {
       tables.push_back(read_range(segment.index.run_table));
       continue;
     }
-    for (const BlockRead& read : plan_block_reads(segment.index, {})) {
+    for (const BlockRead& read : split_oversized_reads(plan_block_reads(segment.index, {}))) {
       Result<std::string> table = derive_run_table(read, *read_byte_ranges(read.ranges, read_range), Timestamp::max());
       if (!table) return table;
       tables.push_back(std::move(*table));

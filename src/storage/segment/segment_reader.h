@@ -9,6 +9,7 @@
 
 #include "core/story_position.h"
 #include "core/time_set.h"
+#include "core/units.h"
 #include "schema/event_selection.h"
 #include "storage/segment/run_table.h"
 #include "storage/segment/segment_index.h"
@@ -34,6 +35,9 @@ struct SegmentQuery {
   std::shared_ptr<const ReadTargets> targets;  // Null if the events can be anywhere.
 };
 
+// The largest read that is decoded at once.
+constexpr size_t kMaxReadRecordBytes = 8 * kMiB;
+
 // The blocks that may hold a query's events, from the previous read's end up to `end`.
 struct BlockRead {
   Timestamp end;
@@ -41,6 +45,9 @@ struct BlockRead {
   std::vector<ByteRange> ranges;  // Of the blocks, with adjacent ones joined.
   size_t record_bytes = 0;        // Bounds the size of the decoded events.
   Timestamp start;                // No event of the blocks is earlier.
+
+  // A row group never separates equal timestamps, so it can have any size. Such a read needs a WindowDecoder.
+  bool is_oversized() const { return record_bytes > kMaxReadRecordBytes; }
 };
 
 // A range beyond the end yields fewer bytes, which then fail their checksum.
@@ -50,14 +57,17 @@ std::string_view get_section(std::string_view bytes, ByteRange range);
 ByteRange get_index_range(const Extent& extent);
 
 // `tail` is any suffix of the segment that includes its index. Also verifies that the index describes `story` and the
-// time range of `extent`.
+// time range of `extent`, and that its sizes are possible.
 Result<SegmentIndex> decode_segment_index(std::string_view tail, StoryId story, const Extent& extent);
 
 // Verifies every checksum of the whole segment `bytes`.
 Result<EncodedSegment> verify_segment(std::string bytes, StoryId story, const Extent& extent);
 
-// Returns at least one read, each of a few MiB of events at most. The last ends at min(index.end, query.end).
+// Returns at least one read, each of a few MiB of events unless it is oversized. The last ends at min(index.end,
+// query.end).
 std::vector<BlockRead> plan_block_reads(const SegmentIndex& index, const SegmentQuery& query);
+// Replaces each oversized read by parts that all have its time range, and whose events are in no order across parts.
+std::vector<BlockRead> split_oversized_reads(std::vector<BlockRead> reads);
 // Returns whether plan_run_reads can save enough of `reads` to pay for fetching the segment's run table.
 bool should_read_run_table(const SegmentIndex& index, const SegmentQuery& query, std::span<const BlockRead> reads);
 // Like plan_block_reads, without the blocks in which the segment's `run_table` rules out the filter's runs.
@@ -68,6 +78,7 @@ Result<std::vector<BlockRead>> plan_run_reads(const SegmentIndex& index, const S
 Result<void> verify_block_read(const BlockRead& read, std::string_view bytes);
 
 // Returns the selected events as event records in story order. `bytes` is the concatenation of read.ranges.
+// Fails if `read` is oversized.
 Result<std::string> decode_block_read(const BlockRead& read, std::string_view bytes, const SegmentQuery& query);
 
 // Returns the encoded run table of the read's events below `end`. It decompresses no payloads.

@@ -1,5 +1,4 @@
 // A segment whose index is arbitrary, but has valid checksums.
-#include "core/units.h"
 #include "fuzz/event_generation.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "storage/segment/sealed_record.h"
@@ -17,7 +16,6 @@ void append_index(EncodedSegment& segment) {
   for (RowGroup& row_group : segment.index.row_groups) {
     for (SegmentBlock& block : row_group.blocks) {
       block.checksum = compute_hash64(get_range(segment.bytes, block.bytes));
-      block.record_bytes %= 64 * kKiB;  // The reader allocates whatever an index with a valid checksum declares.
     }
   }
   const std::string sealed_index = seal_record(segment.index);

@@ -96,6 +96,28 @@ TEST_F(ArchiveScanTest, MergesInTheGlobalOrderWithAnyBudget) {
   }
 }
 
+TEST_F(ArchiveScanTest, ReadsAnOversizedRowGroup) {
+  stories_.resize(1);
+  events_.clear();
+  const std::string payload(32 * kKiB, 'p');
+  for (int index = 0; index < 1200; ++index)
+    events_.emplace_back(make_timestamp(50), stories_[0].record.story.path, fmt::format("{:04}", index));
+  std::vector<EventView> events;
+  events.reserve(events_.size());
+  for (const auto& [timestamp, path, id] : events_)
+    events.push_back({timestamp, id, "", std::string_view(id).substr(3), payload});
+  SegmentFileDraft draft;
+  draft.add_segment(encode_segment({1}, make_timestamp(0), make_timestamp(400), events, ""));
+  stories_[0].catalog.extents = {write_file(draft)};
+  for (const size_t max_bytes : {16 * kMiB, 256 * kMiB}) EXPECT_EQ(check_scan(0, 1000, 400, max_bytes), std::nullopt);
+}
+
+TEST_F(ArchiveScanTest, ReportsAnExtentThatExceedsItsObject) {
+  Extent& manifest = stories_[0].catalog.extents[0];
+  manifest.bytes.size_bytes = uint64_t{1} << 50;
+  EXPECT_EQ(check_scan(0, 1000, 0), ErrorCode::kDataLoss);
+}
+
 TEST_F(ArchiveScanTest, SelectsTheSameEventsWithRunTablesAsAFullScan) {
   ArchivedStory story{.record = {.story = {.id = {100}, .path = "c/runs"}}};
   Manifest manifest{{100}};

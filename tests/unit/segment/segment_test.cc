@@ -3,9 +3,11 @@
 #include "bench/events/event_generator.h"
 #include "core/operation_id.h"
 #include "core/units.h"
+#include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_file.h"
 #include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
+#include "storage/segment/window_decoder.h"
 
 namespace storylog {
 namespace {
@@ -138,6 +140,71 @@ TEST(Segment, RejectsTheSegmentOfAnotherStoryOrRange) {
 bool is_valid_file(const std::string& bytes, SegmentFileId file = kFile) {
   const Result<SegmentFileTable> table = read_file_table(file, bytes.size(), make_reader(bytes));
   return table && verify_file_content(*table, make_reader(bytes));
+}
+
+TEST(Segment, RejectsImpossibleSizesWithAValidChecksum) {
+  const std::vector<std::function<void(SegmentIndex&)>> edits = {
+      [](SegmentIndex& index) { index.row_groups[0].blocks[0].record_bytes = UINT32_MAX; },
+      [](SegmentIndex& index) { index.row_groups[0].blocks[0].bytes.size_bytes = uint64_t{1} << 40; },
+      [](SegmentIndex& index) { index.row_groups[0].blocks[0].bytes.offset = UINT64_MAX; },
+      [](SegmentIndex& index) { index.row_groups.resize(100, RowGroup(index.row_groups[0])); },
+      [](SegmentIndex& index) { index.row_groups[0].blocks.resize(100'000); },
+      [](SegmentIndex& index) { index.run_table.size_bytes = uint64_t{1} << 40; },
+      [](SegmentIndex& index) {
+        index.id_sections.push_back({.bytes = {0, uint64_t{1} << 40}});
+      }};
+  for (const auto& edit_index : edits) {
+    EncodedSegment segment = encode_range(generate_records(10), kStart, kEnd);
+    edit_index(segment.index);
+    const std::string sealed_index = seal_record(segment.index);
+    segment.bytes.replace(segment.bytes.size() - segment.index_size_bytes, std::string::npos, sealed_index);
+    segment.index_size_bytes = sealed_index.size();
+    const Result<SegmentIndex> index = decode_segment_index(segment.bytes, kStory, make_extent(segment));
+    ASSERT_FALSE(index) << &edit_index - edits.data();
+    EXPECT_EQ(index.error().code, ErrorCode::kDataLoss);
+  }
+}
+
+TEST(Segment, DecodesNoMoreThanABlockDeclares) {
+  const std::string kind(kMaxNameBytes, 'k');
+  std::string records;
+  for (int index = 0; index < 100; ++index) append_event_record(records, {kStart + index * 1us, "id", kind, kind, ""});
+  const EncodedSegment segment = encode_range(records, kStart, kEnd);
+  BlockRead read = plan_block_reads(segment.index, {}).at(0);
+  ASSERT_TRUE(decode_block_read(read, segment.bytes, {}));
+  for (const uint32_t record_bytes : {2000U, UINT32_MAX}) {
+    read.record_bytes = read.blocks.at(0).record_bytes = record_bytes;
+    EXPECT_FALSE(decode_block_read(read, segment.bytes, {}));
+  }
+}
+
+TEST(Segment, DecodesAnOversizedRowGroupInBoundedWindows) {
+  const std::string payload(32 * kKiB, 'p');
+  for (const int run_count : {1, 7}) {
+    std::string records;
+    for (int index = 0; index < 2000; ++index)
+      append_event_record(records,
+                          {kStart, fmt::format("{:04}", index), "", std::to_string(index % run_count), payload});
+    const EncodedSegment segment = encode_range(records, kStart, kEnd);
+    const std::vector<BlockRead> reads = plan_block_reads(segment.index, {});
+    ASSERT_TRUE(reads.at(0).is_oversized());
+    WindowDecoder decoder(reads[0], {});
+    std::string actual;
+    size_t decoded_bytes = 0;
+    for (std::optional position = StoryPosition(); position;) {
+      decoder.start_window(*position);
+      while (const BlockRead* part = decoder.get_next_part()) {
+        decoded_bytes += part->record_bytes;
+        ASSERT_TRUE(decoder.add_part(*read_byte_ranges(part->ranges, make_reader(segment.bytes))));
+      }
+      const RecordWindow window = decoder.take_window();
+      ASSERT_LE(window.records.get_size_bytes(), WindowDecoder::kWindowBytes);
+      actual += window.records.view_records();
+      position = window.next_position;
+    }
+    EXPECT_TRUE(actual == records);
+    EXPECT_LT(decoded_bytes, (run_count == 1 ? 3 : 5) * records.size());
+  }
 }
 
 TEST(SegmentFile, DetectsDamageTruncationAndRenaming) {

@@ -127,5 +127,41 @@ TEST_F(ReadLoad, AChronicleReplayIncludesStoriesFromEverySliceOfItsRegistry) {
   EXPECT_EQ(event_count, kStoryCount - 1);
 }
 
+TEST_F(ReadLoad, EveryTierServesMoreThanAMessageOfEventsAtOneTimestamp) {
+  constexpr size_t kBatchEventCount = 140;
+  options_.archive_after = 30s;
+  start_cluster({.acceptance_window = 10s});
+  simulator_.run_for(1s);
+  for (int batch = 0; batch < 3; ++batch) {
+    const Timestamp timestamp = session_->estimate_cluster_time();
+    size_t acknowledged_count = 0;
+    for (size_t index = 0; index < kBatchEventCount; ++index) {
+      std::string payload;
+      while (payload.size() < 256 * kKiB) payload += view_bytes(session_->get_runtime().generate_random());
+      const std::string id = fmt::format("{}-{:03}", batch, index);
+      const std::string run_id = std::to_string(index % 3);
+      append_event_record(expected_records_, {timestamp, id, "", run_id, payload});
+      writer_->append_event({.payload = payload, .run_id = run_id, .operation_id = id, .timestamp = timestamp},
+                            [&](const AppendResult& result) { acknowledged_count += result ? 1 : 0; });
+    }
+    ASSERT_TRUE(simulator_.run_until([&] { return acknowledged_count == kBatchEventCount; }));
+    end_ = timestamp + 1ns;
+  }
+  const auto expect_replays = [&](Tier tier) {
+    for (const EventFilter& filter : {EventFilter{}, EventFilter{.run_ids = {"0", "1", "2"}}}) {
+      const Result<std::string> records = replay_story({.end = end_, .filter = filter, .tier = tier});
+      ASSERT_TRUE(records) << records.error().message;
+      EXPECT_TRUE(*records == expected_records_);
+    }
+    const std::string last_records = *replay_story({.end = end_, .tier = tier, .skip_lost = true, .last = 100});
+    EXPECT_EQ(*count_event_records(last_records), 100);
+    EXPECT_TRUE(expected_records_.ends_with(last_records));
+  };
+  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().merged_through >= end_; }));
+  expect_replays(Tier::kMerged);
+  wait_until_archived();
+  expect_replays(Tier::kArchive);
+}
+
 }  // namespace
 }  // namespace storylog::simulation
