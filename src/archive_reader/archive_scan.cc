@@ -24,6 +24,7 @@ ArchiveScan::ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, siz
 
 void ArchiveScan::add_story(const ArchivedStory& story, Timestamp start, const EventFilter& filter,
                             Timestamp complete_through) {
+  if (skips_lost_) queries_.push_back({story, start, filter, complete_through});
   if (start >= end_) return;
   const StoryIndex index = ++story_count_;
   const SegmentQuery query{{start}, end_, filter, selector_.get_selection()};
@@ -34,10 +35,23 @@ void ArchiveScan::add_story(const ArchivedStory& story, Timestamp start, const E
 Result<EventBatch> ArchiveScan::read_batch() {
   while (true) {
     if (std::optional<EventBatch> selected = selector_.take_batch()) return std::move(*selected);
-    Result<EventBatch> batch = read_unselected_batch();
+    Result<EventBatch> batch = repetition_ ? repetition_->read_batch() : read_unselected_batch();
     if (!batch) return batch;
+    const Verdict verdict = batch->verdict.value_or(Verdict());
     if (auto added = selector_.add_batch(std::move(*batch)); !added) return added.error();
+    const auto affects_selection = std::bind_front(&EventSelector::may_depend_on_range, &selector_);
+    if (!repetition_ && std::ranges::any_of(verdict.lost_ranges, affects_selection)) start_repetition(verdict);
   }
+}
+
+void ArchiveScan::start_repetition(const Verdict& verdict) {
+  selector_ = EventSelector(selector_.get_selection(), kPageBytes);
+  repetition_ =
+      std::make_unique<ArchiveScan>(store_, verdict.start, end_, usage_.max_buffered_bytes, EventSelection(), true);
+  for (const std::string& path : verdict.skipped_stories) repetition_->add_skipped_story(path);
+  for (const LostRange& range : verdict.lost_ranges) repetition_->add_lost_range(range);
+  for (const StoryQuery& query : queries_)
+    repetition_->add_story(query.story, query.start, query.filter, query.complete_through);
 }
 
 Result<EventBatch> ArchiveScan::read_unselected_batch() {

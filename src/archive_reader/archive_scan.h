@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "archive_reader/archive_source.h"
 #include "client/read/event_selector.h"
@@ -16,7 +17,8 @@ class ArchiveScan {
   ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, size_t max_buffered_bytes = kDefaultBufferedBytes,
               const EventSelection& selection = {}, bool skips_lost = false);
 
-  // Adds the events from `start` on. The archive has all of them below `complete_through`.
+  // Adds the events from `start` on. The archive has all of them below `complete_through`. `story` must outlive
+  // the scan.
   void add_story(const ArchivedStory& story, Timestamp start, const EventFilter& filter, Timestamp complete_through);
   void add_skipped_story(const std::string& story_path) { tracker_.add_skipped_story(story_path); }
   void add_lost_range(const LostRange& range) { tracker_.add_lost_range(range); }
@@ -25,6 +27,15 @@ class ArchiveScan {
   Result<EventBatch> read_batch();
 
  private:
+  struct StoryQuery {
+    const ArchivedStory& story;
+    Timestamp start;
+    EventFilter filter;
+    Timestamp complete_through;
+  };
+
+  // A source may have omitted an event in favour of a later one that is lost, so this reads all events.
+  void start_repetition(const Verdict& verdict);
   Result<EventBatch> read_unselected_batch();
   // Returns the source that the interleaving waits for, and those that it will need soon.
   std::vector<ArchiveSource*> select_sources();
@@ -39,6 +50,8 @@ class ArchiveScan {
   ReadUsage usage_;
   StoryIndex story_count_ = 0;
   std::map<StoryIndex, ArchiveSource> sources_;
+  std::vector<StoryQuery> queries_;
+  std::unique_ptr<ArchiveScan> repetition_;  // Replaces the sources.
 };
 
 }  // namespace storylog

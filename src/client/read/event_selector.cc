@@ -69,6 +69,12 @@ Result<void> EventSelector::add_batch(EventBatch batch) {
   return {};
 }
 
+bool EventSelector::may_depend_on_range(const LostRange& range) const {
+  if (selection_.mode != SelectionMode::kLast) return selection_.mode == SelectionMode::kLatest;
+  if (held_events_.size() < selection_.last_count) return true;
+  return !held_events_.empty() && range.end > decode_event_record(held_events_.front().bytes.data()).timestamp;
+}
+
 void EventSelector::hold_last_events(const std::vector<Event>& events) {
   for (const Event& event : std::span(events).last(std::min<size_t>(events.size(), selection_.last_count))) {
     replace_event(held_events_.emplace_back(), event);

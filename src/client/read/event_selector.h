@@ -23,6 +23,9 @@ class EventSelector {
   const EventSelection& get_selection() const { return selection_; }
   size_t get_held_count() const { return held_events_.size(); }
   size_t get_held_bytes() const { return held_bytes_; }
+  // Returns whether an event of `range` could have been selected instead of an earlier one. A source that has omitted
+  // the earlier event has then shortened the answer. Requires that all events have been added, and none taken.
+  bool may_depend_on_range(const LostRange& range) const;
   // Requires that take_batch has nothing to return. Fails if the selected events exceed the memory limit.
   Result<void> add_batch(EventBatch batch);
   // Returns nothing if it needs another batch. The last events are known only once the verdict has been added.
@@ -40,8 +43,8 @@ class EventSelector {
   void replace_event(HeldEvent& held, const Event& event);
   EventBatch take_held_events();
 
-  const EventSelection selection_;
-  const size_t page_bytes_;
+  EventSelection selection_;
+  size_t page_bytes_;
   std::optional<EventBatch> ready_batch_;  // It follows `held_events_`.
   std::deque<HeldEvent> held_events_;
   std::unordered_map<std::string, size_t> latest_indexes_;  // Into `held_events_`, until the verdict.

@@ -12,6 +12,7 @@
 #include "client/read/read_budget.h"
 #include "client/read/verdict_tracker.h"
 #include "client/session.h"
+#include "core/time_set.h"
 #include "runtime/callback_scope.h"
 #include "schema/event_selection.h"
 #include "schema/read_messages.h"
@@ -37,6 +38,7 @@ struct ReadParameters {
   EventSelection selection;
   MonotonicTime start_time;  // A layout that was requested since then is as good as a new one.
   uint32_t max_batch_bytes = UINT32_MAX;
+  TimeSet unselected_times;  // Mergers apply `selection` only between its ranges, to each gap separately.
 
   uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
 };

@@ -36,7 +36,7 @@ void SelectingScan::start_attempt() {
   scan_.reset();
   if (suffix_lengths_.empty()) {
     phase_ = Phase::kWholeRange;
-    scan_ = std::make_unique<RangeScan>(session_, std::move(plan_), on_update_);
+    scan_ = std::make_unique<RangeScan>(session_, plan_.parameters.skips_lost ? plan_ : std::move(plan_), on_update_);
     return;
   }
   ReadPlan suffix = plan_;
@@ -68,15 +68,32 @@ Result<void> SelectingScan::handle_batch(Result<EventBatch> batch) {
   if (phase_ == Phase::kSuffix) return handle_suffix_batch(std::move(*batch));
   const std::optional<Verdict>& verdict = batch->verdict;
   if (phase_ == Phase::kPrefix) return verdict ? handle_prefix_verdict(*verdict) : Result<void>();
-  if (verdict) scan_.reset();
-  return selector_->add_batch(std::move(*batch));
+  if (!verdict) return selector_->add_batch(std::move(*batch));
+  scan_.reset();
+  const std::vector<LostRange> lost_ranges = verdict->lost_ranges;
+  Result<void> added = selector_->add_batch(std::move(*batch));
+  if (added && exclude_lost_ranges(lost_ranges)) start_attempt();
+  return added;
+}
+
+bool SelectingScan::exclude_lost_ranges(const std::vector<LostRange>& lost_ranges) {
+  constexpr int kMaxRepetitionCount = 4;
+  TimeSet& times = plan_.parameters.unselected_times;
+  if (std::ranges::none_of(lost_ranges, [&](const LostRange& range) {
+        return selector_->may_depend_on_range(range) && !times.contains_range(range.start, range.end);
+      }))
+    return false;
+  for (const LostRange& range : lost_ranges) times.add_range(range.start, range.end);
+  if (++repetition_count_ == kMaxRepetitionCount) times.add_range(Timestamp::min(), Timestamp::max());
+  return true;
 }
 
 Result<void> SelectingScan::handle_suffix_batch(EventBatch batch) {
   Result<void> added = selector_->add_batch({.events = std::exchange(batch.events, {})});
   if (!added || !batch.verdict) return added;
   const Timestamp start = batch.verdict->start;
-  if (selector_->get_held_count() < plan_.parameters.selection.last_count || batch.complete_through < start) {
+  if (exclude_lost_ranges(batch.verdict->lost_ranges) ||
+      selector_->get_held_count() < plan_.parameters.selection.last_count || batch.complete_through < start) {
     start_attempt();
     return {};
   }

@@ -6,6 +6,16 @@ namespace {
 // A caller that sets a smaller page_bytes needs few events, or has little memory.
 constexpr size_t kMinReadAheadPageBytes = 256 * kKiB;
 
+// Ends `request` at the next boundary of `unselected_times`, and removes its selection if it lies inside of them.
+void limit_selection(ReadTierRequest& request, const TimeSet& unselected_times) {
+  const Timestamp start = request.position.timestamp;
+  const auto range = unselected_times.get_starts_by_end().upper_bound(start);
+  if (range == unselected_times.get_starts_by_end().end()) return;
+  const auto [range_end, range_start] = *range;
+  request.end = std::min(request.end, range_start > start ? range_start : range_end);
+  if (range_start <= start && request.selection.mode != SelectionMode::kOperationIds) request.selection = {};
+}
+
 }  // namespace
 
 TierSource::TierSource(ReadContext& context, const StorySelection& story, Observer& observer, StoryPosition position,
@@ -46,15 +56,16 @@ void TierSource::append_read_ahead_pages() {
 }
 
 void TierSource::send_attempt(const NodeEndpoint& node) {
-  const ReadTierRequest request{.story = story_.layout.story.id,
-                                .position = buffer_.get_fetch_position(),
-                                .end = buffer_.get_end(),
-                                .filter = story_.filter,
-                                .max_bytes = buffer_.get_page_size_bytes(),
-                                .tier = story_.tier,
-                                .accepts_slices = can_read_ahead(),
-                                .includes_lost_ranges = story_.skips_lost,
-                                .selection = story_.selection};
+  ReadTierRequest request{.story = story_.layout.story.id,
+                          .position = buffer_.get_fetch_position(),
+                          .end = buffer_.get_end(),
+                          .filter = story_.filter,
+                          .max_bytes = buffer_.get_page_size_bytes(),
+                          .tier = story_.tier,
+                          .accepts_slices = can_read_ahead(),
+                          .includes_lost_ranges = story_.skips_lost,
+                          .selection = story_.selection};
+  limit_selection(request, context_.get_parameters().unselected_times);
   context_.get_session().get_rpc_client().call(
       node.address, request, HedgedCall::kAttemptTimeout,
       call_.get_scope().bind([this, node_name = node.name](const Result<ReadTierReply>& reply, SharedBytes records) {

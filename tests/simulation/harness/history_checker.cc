@@ -54,9 +54,9 @@ bool is_selected(const ReadCall& read, const StoredEvent& event) {
 
 auto get_run_key(const StoredEvent& event) { return std::tie(event.story, event.content.run_id, event.content.kind); }
 
-bool has_lost_range(const ReadCall& read, const StoredEvent& event, Timestamp max_start) {
+bool has_lost_range(const ReadCall& read, const StoredEvent& event) {
   return std::ranges::any_of(read.lost_ranges, [&](const LostRange& range) {
-    return is_in_source(event.story, range.story) && range.start <= max_start && event.timestamp < range.end;
+    return is_in_source(event.story, range.story) && range.start <= event.timestamp && event.timestamp < range.end;
   });
 }
 
@@ -65,11 +65,9 @@ bool is_superseded(const ReadCall& read, const StoredEvent& event) {
   if (read.selection.mode == SelectionMode::kLast && !read.events.empty() && event < read.events.front().event)
     return read.events.size() == read.selection.last_count || !read.verdict;
   if (read.selection.mode != SelectionMode::kLatest) return false;
-  // A run table may know of a later event that is lost.
-  return !read.verdict || has_lost_range(read, event, Timestamp::max()) ||
-         std::ranges::any_of(read.events, [&](const ReadEvent& returned) {
-           return returned.event > event && get_run_key(returned.event) == get_run_key(event);
-         });
+  return !read.verdict || std::ranges::any_of(read.events, [&](const ReadEvent& returned) {
+    return returned.event > event && get_run_key(returned.event) == get_run_key(event);
+  });
 }
 
 class HistoryChecker {
@@ -349,7 +347,7 @@ class HistoryChecker {
       if (has_later_event && next_returned->event == *event) {
         ++next_returned;
       } else if (may_skip_event(read, *event) || may_precede_default_start(read, *event) ||
-                 has_lost_range(read, *event, event->timestamp) || is_superseded(read, *event)) {
+                 has_lost_range(read, *event) || is_superseded(read, *event)) {
         continue;
       } else if (event->timestamp < read.complete_through || (has_later_event && !next_returned->is_provisional)) {
         return report_violation("final: {} is missing from {}", describe_event(*event), describe_read(read));

@@ -118,6 +118,26 @@ TEST_F(ArchiveScanTest, ReportsAnExtentThatExceedsItsObject) {
   EXPECT_EQ(check_scan(0, 1000, 0), ErrorCode::kDataLoss);
 }
 
+TEST_F(ArchiveScanTest, LatestWithSkipLostReturnsTheLastSurvivingEvent) {
+  ArchivedStory story{.record = {.story = {.id = {100}, .path = "c/runs"}}};
+  std::string payload;
+  while (payload.size() < 16 * kKiB) payload += view_bytes(random_());
+  for (const Duration start : {0s, 1s}) {
+    const std::vector<EventView> events = {{Timestamp(start), start == 0s ? "surviving" : "lost", "", "run", payload}};
+    SegmentFileDraft draft;
+    draft.add_segment(encode_segment({100}, Timestamp(start), Timestamp(start + 1s), events, ""));
+    if (start == 1s) draft.content[100] ^= 1;
+    story.catalog.extents.push_back(write_file(draft));
+  }
+  story.catalog.merged_through = Timestamp(2s);
+  ArchiveScan scan(*store_, {}, Timestamp(2s), 64 * kMiB, {SelectionMode::kLatest}, /*skips_lost=*/true);
+  scan.add_story(story, {}, {}, Timestamp(2s));
+  const EventBatch batch = *scan.read_batch();
+  ASSERT_EQ(batch.events.size(), 1);
+  EXPECT_EQ(batch.events[0].operation_id, "surviving");
+  EXPECT_EQ(batch.verdict.value().lost_ranges.size(), 1);
+}
+
 TEST_F(ArchiveScanTest, SelectsTheSameEventsWithRunTablesAsAFullScan) {
   ArchivedStory story{.record = {.story = {.id = {100}, .path = "c/runs"}}};
   Manifest manifest{{100}};

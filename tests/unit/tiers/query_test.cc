@@ -295,5 +295,42 @@ TEST_F(Query, LastWithSkipLostDoesNotCountTheEventsOfADamagedBlock) {
   }
 }
 
+TEST_F(Query, LatestWithSkipLostReturnsTheLastSurvivingEventOfARun) {
+  start_cluster();
+  archive_rounds(3, 200, kKiB);
+  // The segment's run table remains intact, and still names the last event of the run "long".
+  const Extent damaged = get_catalog_record().extents.back();
+  std::string& object = simulator_.get_object_store().get_objects().at(make_archive_key(damaged.file));
+  object.at(damaged.bytes.offset + 100) ^= 1;
+  object.at(damaged.bytes.offset + damaged.bytes.size_bytes / 2) ^= 1;
+  restart_mergers();
+  std::erase_if(events_, [&](const auto& event) { return event.first >= damaged.start; });
+  const ReplayOptions options{.skip_lost = true, .latest = true};
+  const ReplayOutcome outcome = run_replay(options);
+  ASSERT_TRUE(outcome.verdict);
+  EXPECT_EQ(outcome.operation_ids, list_expected_ids(options));
+  EXPECT_EQ(outcome.verdict->lost_ranges.size(), 1);
+}
+
+TEST_F(Query, LastWithSkipLostReplacesEventsThatAreLostDuringTheReplay) {
+  start_cluster();
+  archive_rounds(4, 200, kKiB);
+  const Extent lost = get_catalog_record().extents.back();
+  const ReplayOptions options{.page_bytes = 4 * kKiB, .skip_lost = true, .last = 500};
+  // The count reads the last segment first, and the scan reads it last.
+  SimulatedObjectStore& store = simulator_.get_object_store();
+  const uint64_t counted_bytes = store.get_read_bytes() + 2 * lost.bytes.size_bytes;
+  const std::function<void()> remove_counted_object = [&] {
+    if (store.get_read_bytes() < counted_bytes) return simulator_.schedule_task(10us, remove_counted_object);
+    store.get_objects().erase(make_archive_key(lost.file));
+  };
+  remove_counted_object();
+  const ReplayOutcome outcome = run_replay(options);
+  ASSERT_TRUE(outcome.verdict);
+  ASSERT_EQ(outcome.verdict->lost_ranges.size(), 1);
+  std::erase_if(events_, [&](const auto& event) { return event.first >= lost.start; });
+  EXPECT_EQ(outcome.operation_ids, list_expected_ids(options));
+}
+
 }  // namespace
 }  // namespace storylog::simulation
