@@ -58,6 +58,7 @@ class _EventPage:
                 reply["next_page"] = {"start": last["timestamp"], "after": [last["story"], last["operation_id"]]}
                 # Which events are the last ones depends on the end.
                 reply["next_page"] |= {"end": verdict["end"]} if pins_end else {}
+                reply["next_page"] |= {"skip_expired": True} if verdict.get("skipped_stories") else {}
         return encode_json(reply | {"events": self.events})
 
 
@@ -108,6 +109,7 @@ class _Tools:
         last: Annotated[int, Field(ge=1)] | None = None,
         latest: bool = False,
         operation_ids: list[str] | None = None,
+        skip_expired: bool = False,
         skip_lost: bool = False,
         after: Annotated[list[str], Field(min_length=2, max_length=2)] | None = None,
         max_events: Annotated[int, Field(ge=1, le=1000)] = 100,
@@ -117,6 +119,7 @@ class _Tools:
         Times are RFC 3339, "now" or "now-5m"; `start` defaults to the oldest retained time.
         Use at most one of `last` (the last N events), `latest` (the last event of each run_id and kind, which is the
         current state of every run) and `operation_ids`. They are fast on long stories too.
+        `skip_expired` reads across EXPIRED, and lists the `skipped_stories`.
         `skip_lost` reads across DATA_LOSS, and lists the `lost_ranges`.
         Only the verdict "complete" proves that the reply has every matching event and that none will be added.
         With "incomplete", that holds only below `complete_through`.
@@ -129,7 +132,13 @@ class _Tools:
         with convert_errors():
             source = self._client.stories([path])
             options = ReplayOptions(
-                kinds=kinds, run_ids=run_ids, last=last, latest=latest, operation_ids=operation_ids, skip_lost=skip_lost
+                kinds=kinds,
+                run_ids=run_ids,
+                last=last,
+                latest=latest,
+                operation_ids=operation_ids,
+                skip_expired=skip_expired,
+                skip_lost=skip_lost,
             )
             async with source.scan(start or None, end, **options) as stream:
                 async for event in stream:
@@ -138,7 +147,14 @@ class _Tools:
                     page.add_event(event)
                     # After a provisional event, only the scan's verdict has complete_through.
                     if page.truncated_event and not (event.provisional or last or latest):
-                        return page.encode_reply(encode_lost_ranges(stream.lost_ranges))
+                        verdict = encode_lost_ranges(stream.lost_ranges)
+                        if skip_expired or not start:
+                            # Only a verdict lists them, and a replay that selects no event gets one cheaply.
+                            result = await source.replay(
+                                start or None, end, operation_ids=[], wait=0, skip_expired=True, skip_lost=True
+                            )
+                            verdict |= {"skipped_stories": result.skipped_stories} if result.skipped_stories else {}
+                        return page.encode_reply(verdict)
                 return page.encode_reply(json.loads(format_verdict_json(stream.verdict)), pins_end=bool(last or latest))
 
 

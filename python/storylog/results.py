@@ -100,7 +100,7 @@ class Verdict:
     """If incomplete, when the range is expected to close."""
     overdue_keepers: list[str]
     skipped_stories: list[str]
-    """The expired or deleted stories that `skip_expired` omitted."""
+    """The expired or deleted stories that `skip_expired` or the default start omitted."""
     lost_ranges: list[LostRange]
     """The ranges that `skip_lost` has read across. With any, `complete` is false."""
 

@@ -7,8 +7,9 @@
 namespace storylog {
 
 RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
-    : context_(session, std::move(plan.parameters), std::move(on_update)),
-      starts_at_retained_times_(plan.starts_at_retained_times) {
+    : context_(session, std::move(plan.parameters), std::move(on_update)) {
+  context_.set_source_count(plan.stories.size() + plan.registries.size());
+  for (const std::string& path : plan.deleted_paths) context_.get_tracker().add_skipped_story(path);
   for (const auto* layouts : {&plan.stories, &plan.registries}) {
     for (const StoryLayout& layout : *layouts) {
       for (const TimeRange& range : layout.unknown_ranges)
@@ -27,18 +28,13 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
   StoryPosition start = get_story_position(context_.get_parameters().start, layout.story.path);
   // The registry lists an earlier story with the same path separately.
   if (role == StoryRole::kChronicleMember) start = std::max(start, {layout.story.created_at, {}});
-  if (start.timestamp < layout.expired_through) report_expiry(layout, role);
+  if (start.timestamp < layout.expired_through) {
+    context_.report_expired_story(layout.story.path, role == StoryRole::kNamed ? Timestamp() : layout.story.created_at,
+                                  fmt::format("has expired below {}", layout.expired_through));
+  }
   start = std::max(start, {layout.expired_through, {}});
   ++story_count_;
   stories_.try_emplace(story_count_, context_, std::move(layout), role, story_count_, start);
-}
-
-void RangeScan::report_expiry(const StoryLayout& layout, StoryRole role) {
-  if (role == StoryRole::kNamed && starts_at_retained_times_) {
-    context_.get_tracker().add_skipped_story(layout.story.path);
-  } else {
-    context_.report_expired_story(layout.story.path, fmt::format("has expired below {}", layout.expired_through));
-  }
 }
 
 std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {

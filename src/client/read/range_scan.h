@@ -14,8 +14,8 @@ namespace storylog {
 struct ReadPlan {
   ReadParameters parameters;
   std::vector<StoryLayout> stories;
-  std::vector<StoryLayout> registries;    // One for each chronicle that is read as a whole.
-  bool starts_at_retained_times = false;  // Each of `stories` starts at its own oldest retained time.
+  std::vector<StoryLayout> registries;     // One for each chronicle that is read as a whole.
+  std::vector<std::string> deleted_paths;  // The named stories that the read skips.
 };
 
 // Interleaves the stories of a plan into batches. An update visits only the stories that have changed, or whose next
@@ -33,7 +33,6 @@ class RangeScan {
 
  private:
   void add_story(StoryLayout layout, StoryRole role);
-  void report_expiry(const StoryLayout& layout, StoryRole role);
   std::optional<Result<EventBatch>> take_batch();
   void raise_min_timestamp(const EventBatch& batch);
   void mark_waiting_stories();
@@ -41,7 +40,6 @@ class RangeScan {
   void update_story(StoryIndex index);
 
   ReadContext context_;
-  bool starts_at_retained_times_;
   std::vector<std::unique_ptr<RegistryReader>> registries_;
   std::map<StoryIndex, StoryReader> stories_;
   StoryIndex story_count_ = 0;

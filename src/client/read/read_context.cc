@@ -70,9 +70,17 @@ void ReadContext::report_lost_range(const std::string& story_path, const TimeRan
   fail_read(add_error_context(make_lost_range_error(range, source), "cannot read " + story_path));
 }
 
-void ReadContext::report_expired_story(const std::string& story_path, std::string_view cause) {
+void ReadContext::report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause) {
   tracker_.add_skipped_story(story_path);
-  if (!parameters_.skips_expired) fail_read(make_expiry_error(story_path, cause));
+  // A follow lists no stories, so it must not silently miss the events of one that was created while it lagged.
+  const bool is_default_start =
+      parameters_.starts_at_retained_times &&
+      (!is_follow() || created_at <= session_.convert_to_cluster_time(parameters_.start_time));
+  if (!parameters_.skips_expired && !is_default_start) fail_read(make_expiry_error(story_path, cause));
+}
+
+bool ReadContext::remove_deleted_source() {
+  return parameters_.skips_expired && (--source_count_ > 0 || parameters_.end <= session_.estimate_cluster_time());
 }
 
 Duration ReadContext::get_remaining_wait(Duration acceptance_window) const {

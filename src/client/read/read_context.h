@@ -38,7 +38,8 @@ struct ReadParameters {
   EventSelection selection;
   MonotonicTime start_time;  // A layout that was requested since then is as good as a new one.
   uint32_t max_batch_bytes = UINT32_MAX;
-  TimeSet unselected_times;  // Mergers apply `selection` only between its ranges, to each gap separately.
+  bool starts_at_retained_times = false;  // Each story starts at its own oldest retained time.
+  TimeSet unselected_times;               // Mergers apply `selection` only between its ranges, to each gap separately.
 
   uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
 };
@@ -89,8 +90,13 @@ class ReadContext {
 
   // Ends the read. Only the first error is kept.
   void fail_read(Error error);
-  // Lists the story as skipped if the read allows that, and otherwise ends the read with kExpired.
-  void report_expired_story(const std::string& story_path, std::string_view cause);
+  // For a story that lacks the start of its range. Lists it as skipped if the read allows that, and otherwise ends the
+  // read with kExpired. `created_at` may be the epoch for a story that is older than the read.
+  void report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause);
+  // Counts the named stories and the chronicles, which tell the read how far its range has closed.
+  void set_source_count(size_t source_count) { source_count_ = source_count; }
+  // Returns whether the read continues without one more of its named stories.
+  bool remove_deleted_source();
   // If the read overlaps `range`, lists that if the read allows it, and otherwise ends the read with kDataLoss.
   void report_lost_range(const std::string& story_path, const TimeRange& range);
 
@@ -120,6 +126,7 @@ class ReadContext {
   Timestamp busy_until_;
   boost::intrusive::list<DemandListener, boost::intrusive::constant_time_size<false>> demand_listeners_;
   std::vector<StoryIndex> due_stories_;
+  size_t source_count_ = 0;
   bool is_update_scheduled_ = false;
   std::unique_ptr<Timer> deadline_timer_;
   CallbackScope scope_;

@@ -117,24 +117,44 @@ void ReadPlanner::resolve_next_path() {
                                     .expected_story = specification_.pinned_story};
   queued_paths_.pop_back();
   session_.resolve_story(request, plan_.parameters.timeout,
-                         scope_.bind([this](Result<StoryLayout> layout) { handle_layout(std::move(layout)); }));
+                         scope_.bind(std::bind_front(&ReadPlanner::handle_layout, this, request.path)));
 }
 
-void ReadPlanner::handle_layout(Result<StoryLayout> layout) {
-  if (!layout) return finish_planning(layout.error());
-  if (specification_.pinned_story) {
-    layout->expired_through = {};
-    layout->unknown_ranges.clear();
+void ReadPlanner::handle_layout(const std::string& path, Result<StoryLayout> layout) {
+  if (layout) {
+    if (specification_.pinned_story) {
+      layout->expired_through = {};
+      layout->unknown_ranges.clear();
+    }
+    const bool is_chronicle = layout->story.path.ends_with('/') && !specification_.pinned_story;
+    (is_chronicle ? plan_.registries : plan_.stories).push_back(std::move(*layout));
+  } else if (layout.error().code == ErrorCode::kExpired && plan_.parameters.skips_expired) {
+    plan_.deleted_paths.push_back(path);
+  } else {
+    return finish_planning(layout.error());
   }
-  const bool is_chronicle = layout->story.path.ends_with('/') && !specification_.pinned_story;
-  (is_chronicle ? plan_.registries : plan_.stories).push_back(std::move(*layout));
   if (!queued_paths_.empty()) resolve_next_path();
   if (--unresolved_path_count_ > 0) return;
+  if (plan_.stories.empty() && plan_.registries.empty()) return plan_empty_read();
   if (specification_.pinned_story) next_refresh_index_ = plan_.stories.size();
   refresh_layouts();
   if (is_coordinator_suspect(session_))
     session_.schedule_task(kShortRefreshWait, refresh_scope_.bind([this] { abandon_refresh(); }));
   resolve_now();
+}
+
+void ReadPlanner::plan_empty_read() {
+  const std::string& path = plan_.deleted_paths.front();
+  // The reply has the cluster time.
+  const ResolveStoryRequest request{.path = get_source_path(std::string(get_chronicle_name(path)))};
+  session_.fetch_story_layout(
+      request, plan_.parameters.timeout, scope_.bind([this, path](const Result<StoryLayout>& registry) {
+        if (!registry) return finish_planning(registry.error());
+        const Timestamp now = session_.estimate_cluster_time();
+        const Result<void> valid = set_range(now);
+        const bool has_ended = !valid || plan_.parameters.end <= now;
+        finish_planning(has_ended ? valid : make_error(ErrorCode::kExpired, "{} was deleted", path));
+      }));
 }
 
 void ReadPlanner::refresh_layouts() {
@@ -191,7 +211,7 @@ Result<void> ReadPlanner::set_range(Timestamp now) {
   end = resolve_bound(specification_.end, now);
   if (specification_.cursor) return {};
   start = specification_.start ? resolve_bound(*specification_.start, now) : std::min(get_oldest_retained_time(), end);
-  plan_.starts_at_retained_times = !specification_.start && start < end;
+  plan_.parameters.starts_at_retained_times = !specification_.start && start < end;
   // The caller's clock may be ahead of the cluster's, so a start after "now" selects an empty range.
   if (is_relative(specification_.end) && end == now) end = std::max(start, end);
   if (start > end) return make_error(ErrorCode::kInvalidArgument, "start={} is after end={}", start, end);

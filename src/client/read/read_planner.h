@@ -32,7 +32,9 @@ class ReadPlanner {
  private:
   void start_planning();
   void resolve_next_path();
-  void handle_layout(Result<StoryLayout> layout);
+  void handle_layout(const std::string& path, Result<StoryLayout> layout);
+  // Plans a read whose stories are all deleted. It has nothing to wait for, so its range must have ended.
+  void plan_empty_read();
   void refresh_layouts();
   void handle_refresh(size_t index, const Result<GetStoryReply>& reply);
   void abandon_refresh();

@@ -55,7 +55,8 @@ void RegistryReader::apply_record(const StoryRecord& record, Timestamp lost_thro
   const StoryDescriptor& story = record.story;
   // Earlier stories with this path have no record. They were deleted at or before its expired_through.
   if (start < record.expired_through && start < parameters.end) {
-    context_.report_expired_story(story.path, fmt::format("has expired below {}", record.expired_through));
+    context_.report_expired_story(story.path, story.created_at,
+                                  fmt::format("has expired below {}", record.expired_through));
   }
   const bool is_irrelevant = record.state == StoryState::kDeleted && record.deleted_at <= start;
   if (is_irrelevant || record.expired_through != Timestamp()) {
@@ -185,7 +186,7 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   }
   const ReadParameters& parameters = context_.get_parameters();
   if (parameters.start.timestamp < parameters.end)
-    context_.report_expired_story(pending.mapped().get_story_path(), "was deleted");
+    context_.report_expired_story(pending.mapped().get_story_path(), pending.mapped().get_floor(), "was deleted");
 }
 
 }  // namespace storylog

@@ -128,7 +128,7 @@ void StoryReader::handle_shard_end(const ShardEnd& shard_end) {
   for (const ShardDescriptor& successor : shard_end.successors) add_shard(successor, shard_end.handoff_time);
   // Updates the session's cache, so that later reads start at the successors.
   if (visited_shards_.size() > known_shard_count) fetch_layout([](const Result<StoryLayout>&) {});
-  if (shard_end.successors.empty() && role_ != StoryRole::kChronicleMember) handle_deletion();
+  if (shard_end.successors.empty() && role_ != StoryRole::kChronicleMember) report_deletion();
 }
 
 void StoryReader::handle_trim(Timestamp trimmed_through) {
@@ -174,8 +174,9 @@ void StoryReader::refresh_layout() {
     is_refreshing_layout_ = false;
     if (layout) {
       replace_layout(std::move(*layout));
-    } else if (layout.error().code == ErrorCode::kExpired) {
-      handle_deletion();
+    } else if (layout.error().code == ErrorCode::kExpired && report_deletion()) {
+      expiration_.reset();
+      close_sources();
     }
     if (expiration_) context_.fail_read(*expiration_);
   }));
@@ -217,14 +218,15 @@ void StoryReader::replace_layout(StoryLayout layout) {
   open_sources();
 }
 
-void StoryReader::handle_deletion() {
+bool StoryReader::report_deletion() {
   STORYLOG_COVER("read.story_deleted");
-  if (role_ != StoryRole::kChronicleMember || !context_.get_parameters().skips_expired) {
-    return context_.fail_read(make_error(ErrorCode::kExpired, "{} was deleted", get_path()));
-  }
+  if (is_skipped_as_deleted_) return true;
+  is_skipped_as_deleted_ = role_ == StoryRole::kNamed
+                               ? context_.remove_deleted_source()
+                               : role_ == StoryRole::kChronicleMember && context_.get_parameters().skips_expired;
   context_.get_tracker().add_skipped_story(get_path());
-  expiration_.reset();
-  close_sources();
+  if (!is_skipped_as_deleted_) context_.fail_read(make_error(ErrorCode::kExpired, "{} was deleted", get_path()));
+  return is_skipped_as_deleted_;
 }
 
 }  // namespace storylog

@@ -11,8 +11,8 @@ namespace storylog {
 
 // Why a read includes a story.
 enum class StoryRole {
-  kNamed,            // Its deletion ends the read with kExpired.
-  kRegistry,         // Like kNamed, and is read without the filter, from any tier.
+  kNamed,            // Its deletion ends the read with kExpired, unless the read can skip it.
+  kRegistry,         // Its deletion ends the read. It is read without the filter, from any tier.
   kChronicleMember,  // Its deletion is an error only if it removed events that the read still needs.
 };
 
@@ -61,7 +61,8 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   bool repeats_reopening(const StoryLayout& layout) const;
   bool can_replace_removed_shard(const StoryLayout& layout) const;
   void replace_layout(StoryLayout layout);
-  void handle_deletion();
+  // Returns whether the read continues.
+  bool report_deletion();
   TierSource::Observer& get_tier_observer() { return *this; }
   const std::string& get_path() const { return story_.layout.story.path; }
 
@@ -79,6 +80,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   MonotonicTime first_reopening_time_;
   MonotonicTime last_reopening_time_;
   bool is_refreshing_layout_ = false;
+  bool is_skipped_as_deleted_ = false;
   std::optional<Error> expiration_;  // Reported by the tier source, and not yet skipped.
   std::function<void(Timestamp)> on_data_loss_;
   CallbackScope scope_;

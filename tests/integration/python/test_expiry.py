@@ -62,8 +62,10 @@ def test_replay_of_a_chronicle_and_an_expiring_story_omits_nothing(client, chron
 
     assert client.stories([f"{chronicle_name}-other", scratch_path]).replay(wait=60).events == events
     with pytest.raises(storylog.ExpiredError):
-        client.chronicle(chronicle_name).replay()
-    assert client.chronicle(chronicle_name).replay(skip_expired=True, wait=60).events == campaign_events
+        client.chronicle(chronicle_name).replay(start=0)
+    for options in [{}, {"start": 0, "skip_expired": True}]:
+        result = client.chronicle(chronicle_name).replay(wait=60, **options)
+        assert (result.events, result.skipped_stories) == (campaign_events, [scratch_path])
 
 
 @pytest.mark.parametrize("tier", ["keeper", "merged"])

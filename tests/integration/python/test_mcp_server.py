@@ -180,3 +180,17 @@ def test_answers_calls_that_the_parser_of_the_library_refuses(shared_cluster, st
         assert not append_payload("\ude00 \\ud83d \U0001f600 \ud83d")["result"]["isError"]
         assert "recursion limit" in append_payload(json.loads("[" * 300 + "]" * 300))["error"]["message"]
     assert [event.payload.decode() for event in story.replay().events] == ["\ufffd \\ud83d \U0001f600 \ufffd"]
+
+
+@pytest.mark.parametrize("arguments", [{}, {"start": "now-1h", "skip_expired": True}])
+def test_pages_of_a_chronicle_list_its_deleted_story(run_session, client, story, chronicle_name, arguments):
+    for payload in "abc":
+        story.append(payload)
+    deleted_path = f"{chronicle_name}/deleted"
+    client.story(deleted_path).append("x")
+    client.admin().delete_story(deleted_path)
+
+    pages = run_session(lambda session: read_pages(session, path=chronicle_name, max_events=1, **arguments))
+
+    assert [event["payload"] for page in pages for event in page["events"]] == list("abc")
+    assert [page["skipped_stories"] for page in pages] == [[deleted_path]] * len(pages)

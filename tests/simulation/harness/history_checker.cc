@@ -319,9 +319,9 @@ class HistoryChecker {
     });
   }
 
-  // By default, each named story starts at its own oldest retained time.
+  // By default, each story starts at its own oldest retained time.
   bool may_precede_default_start(const ReadCall& read, const StoredEvent& event) const {
-    if (read.start != Timestamp{} || std::ranges::count(read.sources, event.story) == 0) return false;
+    if (read.start != Timestamp{}) return false;
     if (!is_deleted(event.story) && !may_have_expired(event.story, event.timestamp, read.return_time)) return false;
     if (read.verdict && event.timestamp >= read.verdict->start &&
         std::ranges::count(read.verdict->skipped_stories, event.story) == 0)

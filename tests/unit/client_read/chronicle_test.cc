@@ -22,13 +22,15 @@ TEST_F(ChronicleTest, NamesADeletedStoryOnlyIfTheRangeOverlapsIt) {
   const Timestamp deletion_time = simulator.get_time();
   append_events(5);
 
-  const auto failed_read = run_replay({}, {"c"});
+  const auto failed_read = run_replay({.start = Timestamp()}, {"c"});
   EXPECT_EQ(failed_read->get_error_code(), ErrorCode::kExpired);
   EXPECT_THAT(failed_read->error.value().message, testing::HasSubstr("c/deleted"));
 
-  const auto skipping_read = run_replay({.skip_expired = true}, {"c"});
-  expect_complete(*skipping_read, "c/");
-  EXPECT_THAT(skipping_read->verdict.value().skipped_stories, testing::ElementsAre("c/deleted"));
+  for (const ReplayOptions& options : {ReplayOptions{}, ReplayOptions{.start = Timestamp(), .skip_expired = true}}) {
+    const auto skipping_read = run_replay(options, {"c"});
+    expect_complete(*skipping_read, "c/");
+    EXPECT_THAT(skipping_read->verdict.value().skipped_stories, testing::ElementsAre("c/deleted"));
+  }
 
   expect_complete(*run_replay({.start = deletion_time}, {"c"}), "c/");
   expect_complete(*run_replay({.end = deletion_time - 100ms}, {"c"}), "c/");
