@@ -84,6 +84,12 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
 Result<void> TierSource::accept_reply(const Result<ReadTierReply>& reply, SharedBytes records) {
   if (Result<void> valid = check_progress(reply, buffer_.get_fetch_position()); !valid) return valid;
   for (const TimeRange& range : reply->lost_ranges) context_.report_lost_range(story_.layout.story.path, range);
+  // Beyond merged_through, each reply reports only how far the story has closed by now.
+  const Timestamp closed_through = reply->next_position.timestamp;
+  if (story_.tier && closed_through > reply->merged_through && closed_through < buffer_.get_end() &&
+      context_.get_remaining_wait(story_.layout.story.acceptance_window) == 0ns) {
+    return make_error(ErrorCode::kNotFound, "the range from {} is open, or in the keeper tier", closed_through);
+  }
   return append_page(std::move(records), reply->next_position);
 }
 

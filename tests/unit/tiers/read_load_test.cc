@@ -163,5 +163,18 @@ TEST_F(ReadLoad, EveryTierServesMoreThanAMessageOfEventsAtOneTimestamp) {
   expect_replays(Tier::kArchive);
 }
 
+TEST_F(ReadLoad, AReplayOfOneTierWaitsOnlyForARangeThatIsDue) {
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  for (const Duration wait : {0s, 5s}) {
+    const Timestamp start_time = simulator_.get_time();
+    EXPECT_EQ(replay_story({.end = Now{1min}, .wait = wait, .tier = Tier::kArchive}).error().code,
+              ErrorCode::kNotFound);
+    EXPECT_LT(simulator_.get_time() - start_time, 1s);
+  }
+  EXPECT_TRUE(replay_story({.end = Now{2s}, .wait = 5s, .tier = Tier::kArchive}));
+}
+
 }  // namespace
 }  // namespace storylog::simulation
