@@ -157,11 +157,16 @@ void ReadPlanner::plan_empty_read() {
       }));
 }
 
+StoryLayout& ReadPlanner::get_layout(size_t index) {
+  return index < plan_.stories.size() ? plan_.stories[index] : plan_.registries[index - plan_.stories.size()];
+}
+
 void ReadPlanner::refresh_layouts() {
-  while (next_refresh_index_ < plan_.stories.size() && refresh_count_ < ReadUsage::kMaxRequestCount) {
+  const size_t layout_count = plan_.stories.size() + plan_.registries.size();
+  while (next_refresh_index_ < layout_count && refresh_count_ < ReadUsage::kMaxRequestCount) {
     const size_t index = next_refresh_index_++;
     ++refresh_count_;
-    start_layout_refresh(session_, plan_.stories[index].story.id,
+    start_layout_refresh(session_, get_layout(index).story.id,
                          refresh_scope_.bind(std::bind_front(&ReadPlanner::handle_refresh, this, index)));
   }
 }
@@ -169,8 +174,12 @@ void ReadPlanner::refresh_layouts() {
 void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& reply) {
   if (is_unanswered(reply)) return abandon_refresh();
   --refresh_count_;
+  // A read of an empty range may send no other request that checks the token.
+  if (!reply &&
+      (reply.error().code == ErrorCode::kUnauthenticated || reply.error().code == ErrorCode::kPermissionDenied))
+    return finish_planning(reply.error());
   if (reply) {
-    StoryLayout& layout = plan_.stories[index];
+    StoryLayout& layout = get_layout(index);
     if (!reply->layout) return finish_planning(make_error(ErrorCode::kExpired, "{} was deleted", layout.story.path));
     layout = session_.cache_layout(reply->layout->story.path, *reply->layout);
   }

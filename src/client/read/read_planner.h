@@ -35,6 +35,8 @@ class ReadPlanner {
   void handle_layout(const std::string& path, Result<StoryLayout> layout);
   // Plans a read whose stories are all deleted. It has nothing to wait for, so its range must have ended.
   void plan_empty_read();
+  // The registries follow the stories.
+  StoryLayout& get_layout(size_t index);
   void refresh_layouts();
   void handle_refresh(size_t index, const Result<GetStoryReply>& reply);
   void abandon_refresh();

@@ -96,3 +96,17 @@ def test_token_is_verified_before_the_body_is_read(secure_cluster, resource):
         client.send_request(
             make_story_url("upload", resource), b"{", expected_status, headers={"Content-Length": "999"}
         )
+
+
+@pytest.mark.parametrize("path", [make_story_url("empty-range"), "/v1/chronicles/empty-range/events"])
+def test_replay_of_an_empty_range_needs_the_read_right(secure_cluster, path):
+    url = f"{path}?start=0&end=2020-01-01T00:00:00Z"
+    token = secure_cluster.create_token("--read", "empty-range")
+    reader = create_client(secure_cluster, token["token"])
+    writer = create_client(secure_cluster, secure_cluster.create_token("--write", "empty-range")["token"])
+    writer.send_request(make_story_url("empty-range"), EVENT)
+
+    reader.send_request(url)
+    writer.send_request(url, expected_status=403)
+    secure_cluster.run_admin_command("token", "revoke", token["id"])
+    reader.send_request(url, expected_status=401)
