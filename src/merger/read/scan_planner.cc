@@ -7,7 +7,9 @@
 namespace storylog {
 namespace {
 
-constexpr size_t kMaxPendingCount = 1024;
+// Running plans share the disks and the workers, so a higher limit would let all of them outlast their callers.
+constexpr size_t kMaxRunningCount = 32;
+constexpr size_t kMaxQueuedCount = 1024;
 // Well below a client's timeout. Work that would take longer is divided over several pages.
 constexpr Duration kMaxPlanningDuration = 1s;
 
@@ -22,13 +24,34 @@ bool ScanPlanner::needs_plan(const ReadTierRequest& request) {
 }
 
 void ScanPlanner::plan_scan(const ReadTierRequest& request, const Callback<ScanPlanPointer>& callback) {
-  if (pending_count_ >= kMaxPendingCount) {
+  if (queued_plans_.size() >= kMaxQueuedCount) {
     return post_result(tiers_.runtime, callback,
-                       make_error(ErrorCode::kOverloaded, "{} tier reads are being planned", pending_count_));
+                       make_error(ErrorCode::kOverloaded, "{} tier reads wait for a plan", queued_plans_.size()));
   }
-  ++pending_count_;
+  queued_plans_.push_back({request, callback, tiers_.get_monotonic_time()});
+  start_plans();
+}
+
+void ScanPlanner::start_plans() {
+  while (!queued_plans_.empty()) {
+    const bool is_overdue = tiers_.get_monotonic_time() - queued_plans_.front().queued_at > kMaxReadQueueDelay;
+    if (!is_overdue && running_count_ == kMaxRunningCount) return;
+    const QueuedPlan plan = std::move(queued_plans_.front());
+    queued_plans_.pop_front();
+    if (!is_overdue) {
+      start_plan(plan.request, plan.callback);
+      continue;
+    }
+    post_result(tiers_.runtime, plan.callback,
+                make_error(ErrorCode::kOverloaded, "the tier read waited more than {} for a plan", kMaxReadQueueDelay));
+  }
+}
+
+void ScanPlanner::start_plan(const ReadTierRequest& request, const Callback<ScanPlanPointer>& callback) {
+  ++running_count_;
   const auto on_planned = [this, callback](const Result<ScanPlanPointer>& plan) {
-    --pending_count_;
+    --running_count_;
+    start_plans();
     // Only a scan can confirm that a range has expired or is lost.
     callback(plan || is_retryable(plan.error().code) ? plan : ScanPlanPointer());
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "merger/read/extent_survey.h"
@@ -18,6 +19,10 @@ struct ScanPlan {
   IdTimes id_times;
 };
 using ScanPlanPointer = std::shared_ptr<const ScanPlan>;
+
+// A request that has been queued for longer is refused. Its caller has asked another merger or timed out, and serving
+// it would delay the remaining requests as long.
+constexpr Duration kMaxReadQueueDelay = 1s;
 
 // Plans the scans that have a filter or a selection, from the id index, the run tables and the segment indexes.
 class ScanPlanner {
@@ -38,13 +43,22 @@ class ScanPlanner {
   };
   using AttemptPointer = std::shared_ptr<Attempt>;
 
+  struct QueuedPlan {
+    ReadTierRequest request;
+    Callback<ScanPlanPointer> callback;
+    MonotonicTime queued_at;
+  };
+
+  void start_plans();
+  void start_plan(const ReadTierRequest& request, const Callback<ScanPlanPointer>& callback);
   void start_attempt(const ReadTierRequest& request, Freshness freshness, const Callback<ScanPlanPointer>& callback);
   void find_targets(const AttemptPointer& attempt, const ExtentSurvey& survey);
   static void finish_plan(Attempt& attempt);
 
   Tiers& tiers_;
   SegmentCache& segments_;
-  size_t pending_count_ = 0;
+  std::deque<QueuedPlan> queued_plans_;
+  size_t running_count_ = 0;
 };
 
 }  // namespace storylog

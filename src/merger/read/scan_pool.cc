@@ -1,6 +1,7 @@
 #include "merger/read/scan_pool.h"
 
 #include "core/coverage.h"
+#include "core/serialization.h"
 #include "runtime/post_result.h"
 
 namespace storylog {
@@ -11,15 +12,43 @@ constexpr size_t kMaxQueuedCallCount = 2048;
 constexpr size_t kMaxIdleScanCount = 512;
 constexpr size_t kMaxIdleBytes = 256 * kMiB;
 constexpr Duration kIdleTimeout = 10s;
-constexpr Duration kMaxQueueDelay = 1s;
+constexpr size_t kMaxRetryCount = 256;
 constexpr int kMaxAttemptCount = 4;
+
+std::string make_request_key(ReadTierRequest request) {
+  request.max_bytes = 0;
+  return serialize(request);
+}
 
 }  // namespace
 
 ScanPool::ScanPool(Tiers& tiers)
     : tiers_(tiers), segments_(tiers.fetcher), eviction_timer_(tiers.runtime, 1s, [this] { evict_idle_scans(); }) {}
 
+// A retry that started again would add load, and would never get a page that takes longer than an attempt.
 void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback) {
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  const auto [entry, is_new] = pending_requests_.try_emplace(make_request_key(request), PendingRequest{now});
+  if (!is_new) {
+    PendingRequest& pending = entry->second;
+    if (now - pending.arrival_time < kMaxReadQueueDelay) return serve_request(std::move(request), std::move(callback));
+    if (pending.retries.size() < kMaxRetryCount) return pending.retries.push_back(std::move(callback));
+    return post_result(tiers_.runtime, std::move(callback),
+                       make_error(ErrorCode::kOverloaded, "{} tier reads wait for the same page", kMaxRetryCount));
+  }
+  auto on_page = [this, entry = entry, position = request.position,
+                  callback = std::move(callback)](const Result<TierPage>& page) {
+    const auto pending = pending_requests_.extract(entry);
+    callback(page);
+    // The range may have reached the tier before a retry arrived.
+    const bool may_be_outdated = page ? page->next_position == position : page.error().code == ErrorCode::kNotFound;
+    for (const Callback<TierPage>& retry : pending.mapped().retries)
+      may_be_outdated ? retry(Error{ErrorCode::kUnavailable, "the range was not in the tier"}) : retry(page);
+  };
+  serve_request(std::move(request), std::move(on_page));
+}
+
+void ScanPool::serve_request(ReadTierRequest request, Callback<TierPage> callback) {
   if (!ScanPlanner::needs_plan(request)) return queue_call(std::move(request), nullptr, std::move(callback));
   if (const auto idle = find_idle_scan(request); idle != idle_scans_.end())
     return queue_call(std::move(request), idle->scan->get_plan(), std::move(callback));
@@ -42,13 +71,12 @@ void ScanPool::queue_call(ReadTierRequest request, ScanPlanPointer plan, Callbac
   start_calls();
 }
 
-// Their callers have asked another merger or timed out, and serving them would delay the remaining calls as long.
 void ScanPool::reject_overdue_calls() {
   const MonotonicTime now = tiers_.runtime.get_monotonic_time();
-  while (!queued_calls_.empty() && now - queued_calls_.front().queued_at > kMaxQueueDelay) {
+  while (!queued_calls_.empty() && now - queued_calls_.front().queued_at > kMaxReadQueueDelay) {
     STORYLOG_COVER("merger.read_shed");
     post_result(tiers_.runtime, std::move(queued_calls_.front().callback),
-                make_error(ErrorCode::kOverloaded, "the tier read was queued for more than {}", kMaxQueueDelay));
+                make_error(ErrorCode::kOverloaded, "the tier read was queued for more than {}", kMaxReadQueueDelay));
     queued_calls_.pop_front();
   }
 }

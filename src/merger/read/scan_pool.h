@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -33,6 +34,13 @@ class ScanPool {
     MonotonicTime used_at;
   };
 
+  // A request that is being served, and its repetitions by callers whose attempts have timed out.
+  struct PendingRequest {
+    MonotonicTime arrival_time;
+    std::vector<Callback<TierPage>> retries;
+  };
+
+  void serve_request(ReadTierRequest request, Callback<TierPage> callback);
   void queue_call(ReadTierRequest request, ScanPlanPointer plan, Callback<TierPage> callback);
   void reject_overdue_calls();
   void start_calls();
@@ -46,6 +54,7 @@ class ScanPool {
   Tiers& tiers_;
   SegmentCache segments_;
   ScanPlanner planner_{tiers_, segments_};
+  std::map<std::string, PendingRequest> pending_requests_;  // By their encoding without `max_bytes`.
   std::list<Call> queued_calls_;
   std::list<Call> running_calls_;
   std::list<IdleScan> idle_scans_;  // The most recently used is first.

@@ -1,5 +1,6 @@
 #include <list>
 
+#include "client/read/hedged_call.h"
 #include "client/read/range_reader.h"
 #include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"
@@ -174,6 +175,48 @@ TEST_F(ReadLoad, AReplayOfOneTierWaitsOnlyForARangeThatIsDue) {
     EXPECT_LT(simulator_.get_time() - start_time, 1s);
   }
   EXPECT_TRUE(replay_story({.end = Now{2s}, .wait = 5s, .tier = Tier::kArchive}));
+}
+
+TEST_F(ReadLoad, RetriesOfASlowPageShareItsWork) {
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  DiskFaults& faults = find_owner().machine.get_disk().get_faults();
+  faults.job_latency = {2s, 2s};
+  const ReadTierRequest request{.story = layout_.story.id, .end = end_};
+  std::optional<Result<ReadTierReply>> reply;
+  // The page takes longer than any one attempt.
+  for (int attempt = 0; attempt < 20 && !(reply && *reply); ++attempt) {
+    reply = wait_for_result<ReadTierReply>([&](auto callback) {
+      session_->get_rpc_client().call(layout_.mergers.front().address, request, 1500ms, callback);
+    });
+  }
+  EXPECT_TRUE(*reply) << reply->error().message;
+}
+
+TEST_F(ReadLoad, ShedsPlansThatWouldOutlastTheirCallers) {
+  constexpr size_t kReadCount = 600;
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  find_owner().machine.get_disk().get_faults().job_latency = {100ms, 100ms};
+  size_t page_count = 0;
+  size_t overload_count = 0;
+  for (size_t index = 0; index < kReadCount; ++index) {
+    // Counting the last events of a run reads the segment, so the plans compete for the workers.
+    const ReadTierRequest request{.story = layout_.story.id,
+                                  .end = end_,
+                                  .filter = {.kinds = {"", std::to_string(index)}},
+                                  .selection = {SelectionMode::kLast, 1}};
+    session_->get_rpc_client().call(layout_.mergers.front().address, request, HedgedCall::kAttemptTimeout,
+                                    [&](const Result<ReadTierReply>& reply) {
+                                      page_count += reply ? 1 : 0;
+                                      overload_count += !reply && reply.error().code == ErrorCode::kOverloaded ? 1 : 0;
+                                    });
+  }
+  simulator_.run_for(2 * HedgedCall::kAttemptTimeout);
+  EXPECT_GT(page_count, 0);
+  EXPECT_EQ(page_count + overload_count, kReadCount);
 }
 
 }  // namespace
