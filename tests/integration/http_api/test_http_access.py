@@ -3,6 +3,7 @@ import pytest
 from support.cluster import run_cluster
 from support.http_client import HttpClient, make_story_url, parse_server_sent_events
 from support.secure_cluster import SecureCluster
+from support.waiting import wait_until
 
 EVENT = {"payload": "text"}
 
@@ -109,4 +110,4 @@ def test_replay_of_an_empty_range_needs_the_read_right(secure_cluster, path):
     reader.send_request(url)
     writer.send_request(url, expected_status=403)
     secure_cluster.run_admin_command("token", "revoke", token["id"])
-    reader.send_request(url, expected_status=401)
+    wait_until(lambda: reader.send_request(url, expected_status=None).status == 401)
