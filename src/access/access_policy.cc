@@ -137,6 +137,7 @@ void AccessPolicy::add_keeper_rules() {
   allow_any_token<FollowRequest>();
   allow_any_token<ResolveNowRequest>();
   allow_any_token<DescribeShardRequest>();
+  allow_any_token<FenceClaimsRequest>();
 }
 
 void AccessPolicy::add_merger_rules() {

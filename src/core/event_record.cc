@@ -39,6 +39,14 @@ Result<void> validate_event(const EventView& event) {
   return validate_text_field("run_id", event.run_id);
 }
 
+bool can_affect_claim(const EventView& event) {
+  constexpr size_t kHashEnd = kClaimStepPrefix.size() + 32;
+  const std::string_view id = event.operation_id;
+  if (event.kind == kClaimKind) return true;
+  return id.starts_with(kClaimStepPrefix) &&
+         id.find_first_not_of("0123456789abcdef", kClaimStepPrefix.size()) == kHashEnd && id[kHashEnd] == '/';
+}
+
 void append_event_record(std::string& records, const EventView& event) {
   records.append(view_bytes(get_nanoseconds(event.timestamp)));
   records.append(view_bytes(static_cast<uint32_t>(event.payload.size())));

@@ -17,6 +17,8 @@ namespace storylog {
 
 // The kind of a claim's event, whose payload is the JSON object {"owner": OWNER, "nonce": NONCE}.
 constexpr std::string_view kClaimKind = "claim";
+// The id of each later event of a claim is this prefix, 32 hexadecimal digits, a slash and a number.
+constexpr std::string_view kClaimStepPrefix = "claim/";
 
 constexpr size_t kEventHeaderBytes = 15;
 
@@ -39,6 +41,9 @@ struct EventView {
 
 // Checks the size limits and that the text fields are UTF-8.
 Result<void> validate_event(const EventView& event);
+
+// Returns whether `event` has the kind of a claim's event, or an id that a claim's next event may need.
+bool can_affect_claim(const EventView& event);
 
 // Requires that the field sizes are within their limits.
 void append_event_record(std::string& records, const EventView& event);

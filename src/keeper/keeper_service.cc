@@ -78,6 +78,7 @@ void KeeperService::register_handlers() {
   register_partition_handler<TrimStoriesRequest>();
   register_partition_handler<AcceptShardLossRequest>();
   register_partition_handler<LowerMinRetentionRequest>();
+  register_partition_handler<FenceClaimsRequest>();
   register_partition_handler<WidenShardWindowRequest>();
   register_partition_handler<RestoreShardRequest>(get_shard_partition);
   register_partition_handler<CreateShardRequest>(get_shard_partition);

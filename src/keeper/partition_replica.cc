@@ -112,9 +112,9 @@ bool PartitionReplica::authorize_append(AppendCall& call) const {
   }
   if (!call.responder.require_right(Right::kWrite, path)) return false;
   if (call.responder.has_right(Right::kRead, path)) return true;
-  // A claim is an event of this kind, whichever interface appends it, and it needs both rights.
+  // A claim needs both rights, whichever interface appends its event.
   for (const EventView event : EventRecords(call.records.view())) {
-    if (event.kind != kClaimKind) continue;
+    if (!can_affect_claim(event)) continue;
     call.request.claim_refusal =
         call.responder.get_rights()->check_right(Right::kRead, get_chronicle_name(path)).error();
     break;
@@ -186,6 +186,17 @@ void PartitionReplica::handle_request(ResolveNowRequest request, Responder<Resol
   // The leader cannot check the client's rights.
   if (find_record(request.shard) != nullptr && try_forward_request(request, responder)) return;
   handle_request<ResolveNowRequest>(request, std::move(responder));
+}
+
+// An unknown shard is rejected here, because the rights cannot be checked for it.
+void PartitionReplica::handle_request(FenceClaimsRequest request, Responder<ControlReply> responder) {
+  const StoredShard* shard = partition_.state.find_shard(request.shard);
+  if (shard == nullptr)
+    return send_rejection(responder,
+                          leadership_ ? make_not_open_rejection(request.shard) : make_not_leader_rejection());
+  const std::string& path = shard->record.story.path;
+  if (!responder.require_right(Right::kWrite, path) || !responder.require_right(Right::kRead, path)) return;
+  if (!try_forward_request(request, responder)) handle_request<FenceClaimsRequest>(request, std::move(responder));
 }
 
 void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {

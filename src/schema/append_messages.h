@@ -106,15 +106,18 @@ struct AppendRequest {
   uint64_t dictionary_hash = 0;     // Of the writer's dictionary, or 0. If the request is compressed, it uses that one.
   bool accepts_dictionary = false;  // The reply may have another one.
   // If set, a new event is refused with kExpired unless the story has kept every id from this time on. The epoch
-  // stands for the story's creation, and any other time before that is refused too.
+  // stands for the story's creation, and any other time before that is refused too. See also FenceClaimsRequest.
   std::optional<Timestamp> required_ids_from;
-  // Set by the keeper that checks the client's rights, if they do not suffice for events of kind kClaimKind.
+  // A new event is refused with kInvalidArgument if the story may have had a shorter retention.
+  Duration required_retention{};
+  // Set by the keeper that checks the client's rights, if they do not suffice for events that satisfy can_affect_claim.
   std::optional<Error> claim_refusal;
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
                   (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
-                  (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from), (50, claim_refusal))
+                  (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from), (41, required_retention),
+                  (50, claim_refusal))
 };
 
 }  // namespace storylog

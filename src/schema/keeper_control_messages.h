@@ -194,6 +194,19 @@ struct LowerMinRetentionRequest {
   STORYLOG_FIELDS((1, partition), (2, shard), (3, min_retention))
 };
 
+// From the reply on, an open shard refuses each append whose `required_ids_from` is below `expired_through`.
+struct FenceClaimsRequest {
+  static constexpr MethodId kMethod = 47;
+  using Reply = ControlReply;
+
+  PartitionId partition;
+  ShardId shard;
+  Timestamp expired_through;  // As a coordinator has reported it.
+  bool allows_forwarding = false;
+
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, expired_through), (4, allows_forwarding))
+};
+
 // Tells an open shard that its story's window is no longer narrow.
 struct WidenShardWindowRequest {
   static constexpr MethodId kMethod = 45;

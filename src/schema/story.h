@@ -102,9 +102,10 @@ struct StoryLayout {
   std::vector<NodeEndpoint> mergers;      // Entry points to the lower tiers, in order of preference.
   std::vector<TimeRange> unknown_ranges;  // See list_unknown_ranges.
   std::vector<TimeRange> cluster_unknown_ranges;
+  std::optional<Duration> retention;  // Absent if events never expire.
 
   STORYLOG_FIELDS((1, story), (2, shards), (3, routes), (4, expired_through), (5, mergers), (20, unknown_ranges),
-                  (21, cluster_unknown_ranges))
+                  (21, cluster_unknown_ranges), (30, retention))
 };
 
 // A story passes through these states in order.

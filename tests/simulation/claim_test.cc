@@ -1,86 +1,8 @@
 // Claims, leases and conditions on a simulated cluster.
-#include <gmock/gmock.h>
-
-#include "client/claims/claim_operation.h"
-#include "schema/admin_messages.h"
-#include "simulation/harness/simulated_cluster.h"
+#include "simulation/claim_fixture.h"
 
 namespace storylog::simulation {
 namespace {
-
-constexpr const char* kStory = "chronicle/story";
-constexpr Duration kRetention = 20s;
-
-Scenario make_scenario() {
-  Scenario scenario{
-      .keeper_count = 3, .coordinator_count = 1, .merger_count = 2, .node_options = {.data_directory = "/data"}};
-  scenario.node_options.coordinator.retention = kRetention;
-  scenario.node_options.merger.merge_after = 500ms;
-  scenario.node_options.merger.collect_interval = 1s;
-  return scenario;
-}
-
-struct ClaimTest : testing::Test {
-  // The session knows nothing of the claim.
-  Session& start_session() {
-    return sessions.emplace_back(simulator.start_process(fmt::format("agent-{}", sessions.size())),
-                                 cluster.get_coordinators());
-  }
-
-  ClaimResult run_operation(
-      Session& session, const ClaimRequest& request, const Task& during_call = [] {}) {
-    std::optional<ClaimResult> result;
-    const ClaimOperation operation(session, request, [&](ClaimResult claim) { result.emplace(std::move(claim)); });
-    during_call();
-    EXPECT_TRUE(simulator.run_until([&] { return result.has_value(); }));
-    return result.value();
-  }
-
-  ClaimResult take_claim(Session& session, const std::string& owner, const ClaimOptions& options = {}) {
-    return run_operation(session, {kStory, {claim_id, owner}, ClaimAction::kTake, options});
-  }
-
-  ClaimResult update_claim(Session& session, ClaimAction action, const ClaimOptions& options = {}) {
-    return run_operation(session, {kStory, {claim_id, "first", 1}, action, options});
-  }
-
-  void renew_claim(size_t count, Duration interval) {
-    for (; count > 0; --count) {
-      simulator.run_for(interval);
-      ASSERT_TRUE(update_claim(first, ClaimAction::kRenew));
-    }
-  }
-
-  Timestamp append_event(const NewEvent& event) {
-    std::optional<AppendResult> result;
-    StoryWriter writer(second, kStory, {});
-    writer.append_event(event, [&](AppendResult appended) { result = std::move(appended); });
-    simulator.run_until([&] { return result.has_value(); });
-    return result.value()->timestamp;
-  }
-
-  // The keepers receive the requests of `first`, but it receives no reply.
-  void cut_replies() {
-    for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) simulator.get_network().cut_link(keeper, "agent-0");
-  }
-
-  template <typename Request>
-  typename Request::Reply call_coordinator(const Request& request) {
-    std::optional<Result<typename Request::Reply>> reply;
-    second.call_coordinator(request, 10s, [&](auto result) { reply = std::move(result); });
-    simulator.run_until([&] { return reply.has_value(); });
-    return *reply.value();
-  }
-
-  const std::string claim_id = std::string(kMaxNameBytes, 'x');
-  Simulator simulator;
-  const Scenario scenario = make_scenario();
-  WorkloadState workload;
-  SimulatedCluster cluster{simulator, scenario, workload};
-  std::deque<Session> sessions;
-  Session& first = start_session();
-  Session& second = start_session();
-};
 
 TEST_F(ClaimTest, LoserLearnsTheOwner) {
   const std::string owner = R"(agent "17" \ é)";
@@ -140,7 +62,7 @@ TEST_F(ClaimTest, FinishWithUnknownOutcomeCanBeRepeated) {
 }
 
 TEST_F(ClaimTest, FindsTheNewestOfManyStepsInAFewLookups) {
-  ASSERT_TRUE(take_claim(first, "first", {.lease = 1h, .payload = "configuration"})->won);
+  ASSERT_TRUE(take_claim(first, "first", {.lease = kRetention - 1s, .payload = "configuration"})->won);
   const Timestamp start_time = simulator.get_time();
   renew_claim(1000, 0ms);
   const Duration renewal_duration = (simulator.get_time() - start_time) / 1000;
@@ -188,7 +110,7 @@ TEST_F(ClaimTest, LateRenewalOutlastsTheRetentionOfThePreviousSteps) {
 }
 
 TEST_F(ClaimTest, FinishOutlastsTheRetentionOfItsTake) {
-  ASSERT_TRUE(take_claim(first, "first", {.lease = 1h})->won);
+  ASSERT_TRUE(take_claim(first, "first", {.lease = kRetention - 1s})->won);
   simulator.run_for(kRetention - 2s);
   ASSERT_TRUE(update_claim(first, ClaimAction::kFinish));
   simulator.run_for(kRetention - 2s);
@@ -196,7 +118,7 @@ TEST_F(ClaimTest, FinishOutlastsTheRetentionOfItsTake) {
 }
 
 TEST_F(ClaimTest, FinishOfALongClaimOutlastsTheRetentionOfThePreviousSteps) {
-  ASSERT_TRUE(take_claim(first, "first", {.lease = 1h})->won);
+  ASSERT_TRUE(take_claim(first, "first", {.lease = kRetention - 1s})->won);
   renew_claim(100, 1ms);
   simulator.run_for(kRetention - 2s);
   ASSERT_EQ(update_claim(first, ClaimAction::kFinish, {.payload = "1"})->state, ClaimState::kFinished);
@@ -208,7 +130,7 @@ TEST_F(ClaimTest, FinishOfALongClaimOutlastsTheRetentionOfThePreviousSteps) {
 
 TEST_F(ClaimTest, ReplacedOwnerCannotFinishAfterTheTakeoverHasExpired) {
   ASSERT_TRUE(take_claim(first, "first", {.lease = 1ms})->won);
-  ASSERT_TRUE(take_claim(second, "second", {.lease = 1h})->won);
+  ASSERT_TRUE(take_claim(second, "second", {.lease = kRetention - 1s})->won);
   for (size_t count = 0; count < 8; ++count) {
     simulator.run_for(5s);
     ASSERT_TRUE(run_operation(second, {kStory, {claim_id, "second", 2}, ClaimAction::kRenew}));
@@ -219,10 +141,10 @@ TEST_F(ClaimTest, ReplacedOwnerCannotFinishAfterTheTakeoverHasExpired) {
 }
 
 TEST_F(ClaimTest, OwnerCannotFinishInARecreatedStory) {
-  ASSERT_TRUE(take_claim(first, "first", {.lease = 1h})->won);
+  ASSERT_TRUE(take_claim(first, "first", {.lease = kRetention - 1s})->won);
   call_coordinator(DeleteStoryRequest{kStory, call_coordinator(DescribeStoryRequest{kStory}).layout.story.id});
   call_coordinator(CreateStoryRequest{kStory});
-  ASSERT_TRUE(take_claim(second, "second", {.lease = 1h})->won);
+  ASSERT_TRUE(take_claim(second, "second", {.lease = kRetention - 1s})->won);
   const ClaimResult result = update_claim(first, ClaimAction::kFinish);
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kLeaseLost) << result.error().message;
@@ -244,7 +166,7 @@ TEST_F(ClaimTest, LateEventBeforeTheStampMakesAStoredTakeStale) {
   EXPECT_EQ(winner.generation, 1);
 }
 
-TEST_F(ClaimTest, StaleTakeIsNotReportedAsTheOwnerAfterItsRangeHasExpired) {
+TEST_F(ClaimTest, StaleTakeLeavesTheClaimFreeAfterItsRangeHasExpired) {
   call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 8s}});
   simulator.run_for(10s);
   const Timestamp view_time = append_event({}) - 6s;
@@ -254,19 +176,119 @@ TEST_F(ClaimTest, StaleTakeIsNotReportedAsTheOwnerAfterItsRangeHasExpired) {
     append_event({.kind = "probe", .timestamp = view_time});
   });
   ASSERT_TRUE(claim->stale);
-  while (call_coordinator(DescribeStoryRequest{kStory}).layout.expired_through <= view_time + 2s)
-    simulator.run_for(100ms);
+  wait_for_expiry(view_time + 2s);
+  EXPECT_TRUE(get_status().complete);
+  EXPECT_EQ(get_status().state, ClaimState::kFree);
+  EXPECT_TRUE(take_claim(start_session(), "second")->won);
+}
 
-  const ClaimResult result = take_claim(start_session(), "second");
+TEST_F(ClaimTest, WinnerIsReportedAsTheOwnerAfterItsRangeHasExpired) {
+  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 8s}});
+  simulator.run_for(10s);
+  const Timestamp view_time = append_event({}) - 6s;
+  ASSERT_TRUE(take_claim(first, "first", {.unchanged_since = view_time, .kinds = {"probe"}, .timeout = 15s})->won);
+  wait_for_expiry(view_time + 2s);
+  const ClaimResult loser = take_claim(start_session(), "second", {.timeout = 1s});
+  ASSERT_TRUE(loser) << loser.error().message;
+  EXPECT_EQ(loser->owner, "first");
+  EXPECT_TRUE(loser->complete);
+}
+
+TEST_F(ClaimTest, AbandonedTakeIsNotReportedAsTheOwnerAfterItsRangeHasExpired) {
+  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 8s}});
+  simulator.run_for(10s);
+  const Timestamp view_time = append_event({}) - 6s;
+  {
+    const ClaimOptions options{.unchanged_since = view_time, .kinds = {"probe"}, .timeout = 15s};
+    const ClaimOperation operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [](auto) {});
+    simulator.run_for(500ms);
+    append_event({.kind = "probe", .timestamp = view_time});
+  }
+  wait_for_expiry(view_time + 2s);
+  const ClaimResult result = take_claim(start_session(), "second", {.timeout = 1s});
   ASSERT_FALSE(result) << "owner=" << result->owner;
   EXPECT_EQ(result.error().code, ErrorCode::kExpired);
-  std::optional<Result<std::vector<ClaimStatus>>> statuses;
-  const ClaimListing listing(start_session(), kStory, std::nullopt, 10s,
-                             [&](auto listed) { statuses = std::move(listed); });
-  simulator.run_until([&] { return statuses.has_value(); });
-  EXPECT_FALSE(statuses.value()->at(0).complete);
-  simulator.run_for(10s);
-  EXPECT_TRUE(take_claim(start_session(), "second")->won);
+  EXPECT_FALSE(list_claims(std::nullopt)->at(0).complete);
+  EXPECT_TRUE(take_claim(start_session(), "second", {.timeout = 10s})->won);
+}
+
+TEST_F(ClaimTest, StaleTakeLeavesAnExpiredLeaseToItsOwner) {
+  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1s}});
+  const Claim original = *take_claim(first, "first", {.lease = 1ms, .run_id = "run", .payload = "configuration"});
+  for (const bool is_abandoned : {true, true, false}) {
+    const Timestamp view_time = append_event({}) + 1ns;
+    std::optional<ClaimResult> result;
+    const ClaimOptions options{.lease = 5s, .unchanged_since = view_time, .kinds = {"probe"}, .payload = "other"};
+    const ClaimOperation operation(start_session(), {kStory, {claim_id, "second"}, ClaimAction::kTake, options},
+                                   [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+    simulator.run_for(500ms);
+    append_event({.kind = "probe", .timestamp = view_time});
+    if (is_abandoned) continue;
+    simulator.run_until([&] { return result.has_value(); });
+    EXPECT_TRUE(result.value()->stale);
+  }
+  for (const ClaimStatus& status : {get_status(), list_claims(std::nullopt)->at(0)}) {
+    EXPECT_EQ(status.state, ClaimState::kExpired);
+    EXPECT_EQ(std::tie(status.owner, status.generation, status.expires_at, status.run_id, status.payload),
+              std::tie(original.owner, original.generation, original.expires_at, original.run_id, original.payload));
+  }
+  const ClaimResult finished = update_claim(first, ClaimAction::kFinish, {.payload = "1"});
+  ASSERT_TRUE(finished) << finished.error().message;
+  EXPECT_EQ(finished->payload, "configuration");
+}
+
+TEST_F(ClaimTest, LeaseOfAConditionalTakeStartsWhenItsRangeIsFinal) {
+  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 8s}});
+  const ClaimOptions options{.lease = 3s, .unchanged_since = append_event({}) + 1ns, .kinds = {"probe"}};
+  const Claim claim = *run_operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [&] {
+    simulator.run_for(4s);
+    EXPECT_FALSE(take_claim(second, "second")->won);
+  });
+  EXPECT_TRUE(claim.won);
+  EXPECT_EQ(claim.state, ClaimState::kHeld);
+  EXPECT_GT(claim.expires_at, append_event({}) + 2s);
+}
+
+TEST_F(ClaimTest, ConditionalTakeReportsALeaseThatExpiredDuringTheCall) {
+  const ClaimOptions options{.lease = 1ns, .unchanged_since = append_event({}) + 1ns};
+  EXPECT_EQ(take_claim(first, "first", options)->state, ClaimState::kExpired);
+}
+
+TEST_F(ClaimTest, EventWithTheTimestampOfATakeCountsIfItIsOrderedBeforeIt) {
+  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1s}});
+  for (const auto& [probe_id, expected_state] : {std::pair("a", ClaimState::kFree), {"z", ClaimState::kHeld}}) {
+    claim_id = fmt::format("m{}", probe_id);
+    const Timestamp timestamp = append_event({});
+    const std::string payload = fmt::format(
+        R"({{"owner":"first","nonce":"0","unchanged_since":"{}","kinds":["probe"]}})", format_timestamp(timestamp));
+    append_event({.payload = payload, .kind = "claim", .operation_id = claim_id, .timestamp = timestamp});
+    append_event({.kind = "probe", .operation_id = probe_id, .timestamp = timestamp});
+    EXPECT_EQ(get_status().state, expected_state);
+  }
+}
+
+TEST_F(ClaimTest, RefusesAFutureConditionOnANewStory) {
+  const ClaimResult result = take_claim(first, "first", {.unchanged_since = *parse_timestamp("2200-01-01T00:00:00Z")});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(ClaimTest, ConflictWithAFutureEventDoesNotDelayLaterStamps) {
+  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1h}});
+  const Timestamp timestamp = append_event({.operation_id = claim_id, .timestamp = append_event({}) + 50min});
+  const AppendError error = take_claim(second, "second").error();
+  EXPECT_EQ(error.code, ErrorCode::kOperationIdConflict);
+  EXPECT_EQ(error.timestamp, timestamp);
+  EXPECT_TRUE(run_operation(second, {kStory, {"other", "second"}}));
+}
+
+TEST_F(ClaimTest, ReportsADeletedStoryAtOnce) {
+  ASSERT_TRUE(take_claim(first, "first")->won);
+  call_coordinator(DeleteStoryRequest{kStory, call_coordinator(DescribeStoryRequest{kStory}).layout.story.id});
+  const auto is_deleted = testing::AnyOf(ErrorCode::kExpired, ErrorCode::kNotFound);
+  EXPECT_THAT(list_claims(std::nullopt).error().code, is_deleted);
+  EXPECT_THAT(list_claims(std::vector{claim_id}).error().code, is_deleted);
+  EXPECT_THAT(take_claim(first, "first").error().code, is_deleted);
 }
 
 TEST_F(ClaimTest, ConditionThatCannotBeDecidedInTimeStoresNothing) {

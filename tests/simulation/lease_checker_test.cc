@@ -62,6 +62,17 @@ TEST_F(LeaseCheckerTest, DetectsOutdatedStatus) {
   expect_violation("lease: call");
 }
 
+TEST_F(LeaseCheckerTest, DetectsOneExtraStepOfALongClaim) {
+  for (size_t count = 0; count < 30; ++count) add_call(ClaimAction::kRenew, 2);
+  const auto add_step = [&] {
+    events.insert({.timestamp = Timestamp(std::chrono::minutes(events.size())), .content = {"claim"}});
+  };
+  for (size_t count = 0; count < history.leases.size(); ++count) add_step();
+  EXPECT_THAT(check_leases(history, events), testing::Not(testing::Contains(testing::StartsWith("refused"))));
+  add_step();
+  expect_violation("refused means absent");
+}
+
 TEST_F(LeaseCheckerTest, DetectsWinnerWithStaleView) {
   history.leases[1].unchanged_since = make_timestamp(15);
   expect_violation("unchanged since");

@@ -16,6 +16,26 @@ namespace {
 constexpr Duration kMaxLease = std::chrono::days(100 * 365);
 // The step's event holds it even if every byte needs a six-byte escape.
 constexpr size_t kMaxClaimPayloadBytes = 128 * kKiB;
+constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kLayoutTimeout = 500ms;
+
+// Returns the latest stamp that keeps the claim's lifetime within kMaxAnchorLag of the step's.
+std::optional<Timestamp> compute_max_stamp(const ClaimStep& step) {
+  const Timestamp anchor_time = client::compute_max_anchor_time(step.number);
+  if (step.is_checkpoint || anchor_time > Timestamp::max() - client::kMaxAnchorLag) return std::nullopt;
+  return anchor_time + client::kMaxAnchorLag;
+}
+
+// Returns a time at or before every take whose payload the claim's status may need.
+std::optional<Timestamp> find_take_time(const client::ClaimView& view) {
+  const ClaimStep* step = view.find_effective_step();
+  return step == nullptr ? std::nullopt : std::optional(step->take_timestamp);
+}
+
+// A shorter retention could end the claim during its lease.
+Duration compute_required_retention(const ClaimStep& step) {
+  return step.lease ? step.lease_delay + *step.lease + client::kRetentionMargin : 0ns;
+}
 
 }  // namespace
 
@@ -38,6 +58,7 @@ void ClaimOperation::cancel_claim() {
   if (!callback_ || std::exchange(is_cancelled_, true)) return;
   if (phase_ == Phase::kAppending) return writer_->cancel_appends();
   search_.reset();
+  fence_.reset();
   condition_check_.reset();
   scope_.cancel_callbacks();
   session_.get_runtime().post_task(scope_.bind([this] {
@@ -78,7 +99,7 @@ void ClaimOperation::start_operation() {
   if (cached != nullptr) view_ = *cached;
   if (request_.action == ClaimAction::kTake && !view_.newest) return decide_take();
   if (request_.action != ClaimAction::kTake && is_holder()) return append_step(make_next_step());
-  start_search(0, view_.newest ? std::optional(view_.newest->take_timestamp) : std::nullopt);
+  start_search(0, find_take_time(view_));
 }
 
 void ClaimOperation::start_search(client::StepNumber stored_number, std::optional<Timestamp> start) {
@@ -87,47 +108,100 @@ void ClaimOperation::start_search(client::StepNumber stored_number, std::optiona
   const client::ClaimSearchRequest request{request_.story_path, std::vector{view_.claim_id}, request_.options.timeout,
                                            stored_number, start};
   search_ = std::make_unique<client::ClaimSearch>(session_, request, [this](Result<client::ClaimSnapshot> snapshot) {
-    if (!snapshot) return fail_claim(snapshot.error());
-    view_ = std::move(snapshot->views.front());
-    view_time_ = snapshot->time;
-    if (conflict_timestamp_ && !view_.is_complete && (!view_.newest || view_.newest->timestamp < conflict_timestamp_)) {
-      return fail_claim(make_error(ErrorCode::kDataLoss, "operation_id {:?} is taken, but its event at {} is lost",
-                                   view_.claim_id, *conflict_timestamp_));
-    }
-    if (request_.action != ClaimAction::kTake) return decide_update();
-    // After the lease has expired, a takeover is correct whether or not the condition held.
-    if (!snapshot->condition_errors.empty() && view_.make_status(view_time_).state == ClaimState::kHeld) {
-      const Error& error = snapshot->condition_errors.at(view_.claim_id);
-      return fail_claim(
-          make_error(error.code, "the owner of claim {:?} is unknown: {}", view_.claim_id, error.message));
-    }
-    decide_take();
+    snapshot ? handle_snapshot(std::move(*snapshot)) : fail_claim(snapshot.error());
   });
+}
+
+// The last search is outdated, or the story is about to expire a step that it found.
+void ClaimOperation::retry_search() {
+  phase_ = Phase::kReading;
+  if (is_cancelled_) return fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"});
+  if (session_.get_time_until(deadline_) == 0ns) {
+    return fail_claim(make_error(ErrorCode::kUnavailable, "the events of claim {:?} kept expiring until timeout={}",
+                                 view_.claim_id, request_.options.timeout));
+  }
+  session_.schedule_task(kRetryDelay, scope_.bind([this] { start_search(0, std::nullopt); }));
+}
+
+void ClaimOperation::handle_snapshot(client::ClaimSnapshot snapshot) {
+  view_ = snapshot.views.front();
+  view_time_ = snapshot.time;
+  // No search finds an event with a supplied timestamp in the future.
+  if (view_time_ != Timestamp() && conflict_timestamp_ > view_time_ + kMaxStampLead) {
+    const client::StepNumber next_number = view_.newest ? view_.newest->compute_next_number() : 0;
+    if (next_number == conflict_number_) {
+      return fail_claim(make_error(ErrorCode::kOperationIdConflict,
+                                   "operation_id {:?} belongs to an event at the future time {} that is not a claim",
+                                   client::format_step_id(view_.claim_id, next_number), conflict_timestamp_.value()));
+    }
+    conflict_timestamp_.reset();
+  }
+  if (conflict_timestamp_ && !view_.is_complete && (!view_.newest || view_.newest->timestamp < conflict_timestamp_)) {
+    return fail_claim(make_error(ErrorCode::kDataLoss, "operation_id {:?} is taken, but its event at {} is lost",
+                                 view_.claim_id, *conflict_timestamp_));
+  }
+  if (request_.action != ClaimAction::kTake) return decide_update();
+  // After the lease has expired, a takeover is correct whether or not the condition held.
+  if (!snapshot.condition_errors.empty() && view_.make_status(view_time_).state == ClaimState::kHeld) {
+    const Error& error = snapshot.condition_errors.at(view_.claim_id);
+    // The take expires soon after its range.
+    if (error.code == ErrorCode::kExpired &&
+        view_.compute_anchor_time() - snapshot.expired_through < session_.get_time_until(deadline_))
+      return retry_search();
+    return fail_claim(make_error(error.code, "the owner of claim {:?} is unknown: {}", view_.claim_id, error.message));
+  }
+  unfenced_snapshot_.reset();
+  if (!view_.newest && snapshot.expired_through != Timestamp()) unfenced_snapshot_ = std::move(snapshot);
+  decide_take();
+}
+
+void ClaimOperation::resolve_story(std::function<void(const StoryLayout&)> on_layout) {
+  session_.resolve_story({.path = request_.story_path, .creates_if_missing = true}, request_.options.timeout,
+                         scope_.bind([this, on_layout = std::move(on_layout)](const Result<StoryLayout>& layout) {
+                           layout ? on_layout(*layout) : fail_claim(layout.error());
+                         }));
 }
 
 void ClaimOperation::decide_take() {
   const ClaimStatus status = view_.make_status(view_time_);
   if (status.state == ClaimState::kHeld || status.state == ClaimState::kFinished) return finish_claim(Claim{status});
   ClaimStep take = make_next_step();
-  if (!take.unchanged_since) return append_step(std::move(take));
+  if (!take.unchanged_since) return append_take(std::move(take));
   if (is_stale_) return finish_claim(Claim{status, /*won=*/false, /*stale=*/true});
-  // A call that is stale already stores nothing. Otherwise the step names only the range that is left to check.
+  // Only an existing story has a time and an acceptance window that the condition can be checked against.
+  resolve_story([this, take](const StoryLayout&) { check_condition(take); });
+}
+
+// A call that is stale already stores nothing. Otherwise the step names only the range that is left to check.
+void ClaimOperation::check_condition(const ClaimStep& take) {
+  const auto on_outcome = [this, take](const Result<ConditionCheck::Outcome>& outcome) {
+    if (!outcome) return fail_claim(outcome.error());
+    is_stale_ = outcome->is_stale;
+    if (is_stale_) return search_ ? decide_take() : start_search(0, std::nullopt);
+    resolve_story([this, take = take, start = outcome->unchanged_through](const StoryLayout& layout) mutable {
+      take.unchanged_since = start;
+      if (take.lease) take.lease_delay = layout.story.get_open_duration();
+      append_take(std::move(take));
+    });
+  };
   condition_check_ =
-      std::make_unique<ConditionCheck>(session_, request_.story_path, take, request_.options.timeout,
-                                       [this, take](const Result<ConditionCheck::Outcome>& outcome) mutable {
-                                         if (!outcome) return fail_claim(outcome.error());
-                                         is_stale_ = outcome->is_stale;
-                                         if (is_stale_) return search_ ? decide_take() : start_search(0, std::nullopt);
-                                         take.unchanged_since = outcome->unchanged_through;
-                                         append_step(std::move(take));
-                                       });
+      std::make_unique<ConditionCheck>(session_, request_.story_path, take, request_.options.timeout, on_outcome);
+}
+
+void ClaimOperation::append_take(ClaimStep take) {
+  if (!unfenced_snapshot_) return append_step(std::move(take));
+  fence_ = std::make_unique<client::ClaimFence>(session_, request_.story_path, *unfenced_snapshot_,
+                                                request_.options.timeout, [this, take](const Result<bool>& is_free) {
+                                                  if (!is_free) return fail_claim(is_free.error());
+                                                  *is_free ? append_step(take) : retry_search();
+                                                });
 }
 
 void ClaimOperation::decide_update() {
   if (is_holder()) return append_step(make_next_step());
   const ClaimStatus status = view_.make_status(view_time_);
-  if (is_own_step_newest() && view_.newest.value().action == request_.action &&
-      view_.newest.value().payload == request_.options.payload) {
+  const ClaimStep* own_step = find_own_step();
+  if (own_step != nullptr && own_step->action == request_.action && own_step->payload == request_.options.payload) {
     STORYLOG_COVER("claim.update_repeated");
     return finish_claim(Claim{status, /*won=*/true});
   }
@@ -145,65 +219,93 @@ void ClaimOperation::decide_update() {
                         view_.claim_id, holder.generation, cause));
 }
 
-bool ClaimOperation::is_own_step_newest() const {
-  return view_.newest && !view_.is_stale && view_.newest->owner == request_.holder.owner &&
-         view_.newest->generation == request_.holder.generation;
+const ClaimStep* ClaimOperation::find_own_step() const {
+  const ClaimStep* step = view_.find_effective_step();
+  if (step == nullptr || step->owner != request_.holder.owner) return nullptr;
+  return step->generation == request_.holder.generation ? step : nullptr;
 }
 
 bool ClaimOperation::is_holder() const {
-  if (!is_own_step_newest()) return false;
-  return view_.newest.value().action == ClaimAction::kTake || view_.newest.value().action == ClaimAction::kRenew;
+  const ClaimStep* step = find_own_step();
+  return step != nullptr && (step->action == ClaimAction::kTake || step->action == ClaimAction::kRenew);
+}
+
+// Returns a checkpoint's fields, except that `is_checkpoint` is false.
+ClaimStep ClaimOperation::make_successor() const {
+  ClaimStep step{.claim_id = view_.claim_id,
+                 .owner = request_.holder.owner,
+                 .generation = view_.make_status(view_time_).generation};
+  if (!view_.newest) return step;
+  step.number = view_.newest->compute_next_number();
+  // The later numbers then differ from those of an expired claim with this id, whose last events may still be retained.
+  if (step.number == client::kLastConsecutiveStep) step.number_base = get_nanoseconds(view_.newest->timestamp);
+  if (const ClaimStep* effective = view_.find_effective_step()) {
+    ClaimStep previous = *effective;
+    previous.previous.reset();
+    previous.payload.reset();
+    step.run_id = previous.run_id;
+    step.previous = std::make_shared<const ClaimStep>(std::move(previous));
+  }
+  return step;
+}
+
+ClaimStep ClaimOperation::make_checkpoint() const {
+  ClaimStep step = make_successor();
+  step.is_checkpoint = true;
+  return step;
 }
 
 ClaimStep ClaimOperation::make_next_step() const {
   const ClaimOptions& options = request_.options;
-  ClaimStep step{.claim_id = view_.claim_id,
-                 .number = view_.newest ? view_.newest->compute_next_number() : 0,
-                 .action = request_.action,
-                 .owner = request_.holder.owner,
-                 .generation = view_.make_status(view_time_).generation + 1,
-                 .run_id = options.run_id,
-                 .lease = options.lease,
-                 .unchanged_since = options.unchanged_since,
-                 .kinds = options.kinds,
-                 .payload = options.payload};
-  step.take_number = step.number;
-  if (step.action == ClaimAction::kTake) return step;
-  const ClaimStep& previous = view_.newest.value();
-  step.generation = previous.generation;
-  step.run_id = previous.run_id;
-  step.take_number = previous.take_number;
-  step.take_timestamp = previous.take_timestamp;
-  // A search finds this finish only while its predecessor is retained, so a renewal directly precedes it.
-  if (step.action == ClaimAction::kFinish && step.number > client::kLastConsecutiveStep &&
-      !has_renewed_before_finish_) {
-    step.action = ClaimAction::kRenew;
-    step.payload.reset();
+  ClaimStep step = make_successor();
+  step.action = request_.action;
+  step.lease = options.lease;
+  step.unchanged_since = options.unchanged_since;
+  step.kinds = options.kinds;
+  step.payload = options.payload;
+  if (step.action == ClaimAction::kTake) {
+    ++step.generation;
+    step.run_id = options.run_id;
+    step.take_number = step.number;
+  } else {
+    step.take_number = step.previous->take_number;
+    step.take_timestamp = step.previous->take_timestamp;
+    if (step.action == ClaimAction::kRenew && !step.lease) step.lease = step.previous->lease;
   }
-  if (step.action == ClaimAction::kRenew && !step.lease) step.lease = previous.lease;
+  if (!step.unchanged_since) step.previous.reset();
   return step;
 }
 
+// A step that comes long after its number would end with its predecessor. A checkpoint, which changes nothing, takes
+// that number instead. So it does not matter whether the call continues after it.
 void ClaimOperation::append_step(ClaimStep step) {
   if (writer_ && session_.get_time_until(deadline_) == 0ns) {
     return fail_claim(make_error(ErrorCode::kUnavailable, "claim {:?} kept changing until the timeout of {}",
                                  view_.claim_id, request_.options.timeout));
   }
+  const std::optional<Timestamp> max_stamp = compute_max_stamp(step);
+  if (max_stamp && session_.estimate_cluster_time() > *max_stamp) step = make_checkpoint();
+  send_step(step);
+}
+
+void ClaimOperation::send_step(const ClaimStep& step) {
   phase_ = Phase::kAppending;
-  // Any other step with this number was stored from `previous_time` on.
-  const Timestamp previous_time = view_.newest ? view_.newest->timestamp : view_time_;
   // So the stamp follows the previous step and, for a takeover, the expiry, whatever any clock shows.
-  session_.raise_min_timestamp(std::max(previous_time, view_time_));
+  session_.raise_min_timestamp(std::max(view_.newest ? view_.newest->timestamp : Timestamp(), view_time_));
+  // Any other step with this number was stored from `required_ids_from` on.
   writer_ = std::make_unique<StoryWriter>(
       session_, request_.story_path,
-      StoryWriterOptions{.timeout = request_.options.timeout, .required_ids_from = previous_time});
+      StoryWriterOptions{.timeout = request_.options.timeout,
+                         .required_ids_from = view_.newest ? view_.compute_anchor_time() : view_time_,
+                         .required_retention = has_checked_retention_ ? 0ns : compute_required_retention(step),
+                         .max_deadline = compute_max_stamp(step).value_or(Timestamp::max())});
 
   std::string nonce = fmt::format("{:016x}", session_.get_runtime().generate_random());
   nonce += fmt::format("{:016x}", session_.get_runtime().generate_random());
   const std::string payload = client::encode_step(step, nonce);
   const std::string step_id = client::format_step_id(step.claim_id, step.number);
   writer_->append_event({.payload = payload, .kind = kClaimKind, .run_id = step.run_id, .operation_id = step_id},
-                        [this, step](const AppendResult& result) mutable {
+                        [this, step = step](const AppendResult& result) mutable {
                           if (!result) return handle_append_error(step, result.error());
                           step.timestamp = result->timestamp;
                           handle_stored_step(std::move(step));
@@ -211,66 +313,80 @@ void ClaimOperation::append_step(ClaimStep step) {
 }
 
 void ClaimOperation::handle_append_error(const ClaimStep& step, const AppendError& error) {
-  if (is_renewing_) {
-    phase_ = Phase::kConfirming;
-    // Another call's step serves the purpose of the renewal.
-    return error.timestamp ? report_stored_step() : fail_claim(error);
-  }
+  // The outcome holds without the checkpoint, and another call's step records it too.
+  if (is_recording_condition_) return report_stored_step();
+  phase_ = Phase::kReading;
   conflict_timestamp_ = error.timestamp;
-  if (error.timestamp) return start_search(step.number, view_.newest ? view_.newest->take_timestamp : *error.timestamp);
-  if (error.code == ErrorCode::kExpired) return start_search(0, std::nullopt);
+  conflict_number_ = step.number;
+  if (error.timestamp) return start_search(step.number, view_.newest ? find_take_time(view_) : error.timestamp);
+  if (error.code == ErrorCode::kExpired) return search_ ? retry_search() : start_search(0, std::nullopt);
+  if (!is_cancelled_ && error.code == ErrorCode::kInvalidArgument && step.lease && !has_checked_retention_)
+    return check_retention(step);
+  const bool may_be_late = error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded;
+  if (!is_cancelled_ && may_be_late && compute_max_stamp(step) && session_.get_time_until(deadline_) > 0ns)
+    return send_step(make_checkpoint());
   Error renamed = error;  // A caller retries with the id of the claim, not that of the step.
   const std::string step_id = client::format_step_id(step.claim_id, step.number);
   if (const size_t offset = renamed.message.find(step_id); offset != std::string::npos)
     renamed.message.replace(offset, step_id.size(), step.claim_id);
+  if (step.is_checkpoint && renamed.code == ErrorCode::kOutcomeUnknown) {
+    renamed = make_error(ErrorCode::kUnavailable, "claim {:?} is unchanged, because its checkpoint failed: {}",
+                         step.claim_id, renamed.message);
+  }
   fail_claim(std::move(renamed));
+}
+
+// A keeper knows only the shortest retention that the story has had.
+void ClaimOperation::check_retention(const ClaimStep& step) {
+  const auto on_layout = [this, step](const StoryLayout& layout) {
+    const Duration required_retention = compute_required_retention(step);
+    if (layout.retention && *layout.retention < required_retention) {
+      return fail_claim(make_error(ErrorCode::kInvalidArgument,
+                                   "lease={} needs a retention of at least {}, but story {} has retention={}",
+                                   step.lease.value(), required_retention, request_.story_path, *layout.retention));
+    }
+    has_checked_retention_ = true;
+    append_step(step);
+  };
+  // If no coordinator answers, the cached layout decides.
+  session_.fetch_story_layout({.path = request_.story_path}, std::min(kLayoutTimeout, request_.options.timeout / 2),
+                              scope_.bind([this, on_layout](const Result<StoryLayout>&) { resolve_story(on_layout); }));
 }
 
 void ClaimOperation::handle_stored_step(ClaimStep step) {
   STORYLOG_CHECK(!view_.newest || step.timestamp > view_.newest->timestamp, "stamp={}", step.timestamp);
-  phase_ = Phase::kConfirming;
-  if (step.action == ClaimAction::kTake) step.take_timestamp = step.timestamp;
-  if (view_.newest) step_interval_ = step.timestamp - view_.newest->timestamp;
+  if (step.is_take()) step.take_timestamp = step.timestamp;
   view_.add_step(step);
   view_.is_complete = true;
-  if (request_.action == ClaimAction::kFinish && step.action == ClaimAction::kRenew) {
-    has_renewed_before_finish_ = true;
-    phase_ = Phase::kReading;  // The finish has not been sent, so a failure has a known outcome.
-    if (is_cancelled_) return fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"});
-    return append_step(make_next_step());
-  }
-  if (!step.unchanged_since) return renew_late_step();
+  if (is_recording_condition_ || (!step.is_checkpoint && !step.unchanged_since)) return report_stored_step();
+  phase_ = step.is_checkpoint ? Phase::kReading : Phase::kConfirming;
   if (is_cancelled_) return fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"});
-  condition_check_ = std::make_unique<ConditionCheck>(session_, request_.story_path, step, request_.options.timeout,
-                                                      [this](const Result<ConditionCheck::Outcome>& outcome) {
-                                                        if (!outcome) return fail_claim(outcome.error());
-                                                        view_.is_stale = outcome->is_stale;
-                                                        renew_late_step();
-                                                      });
+  if (step.is_checkpoint) {
+    STORYLOG_COVER("claim.late_step_checkpointed");
+    session_.get_read_state().claims.insert_view(request_.story_path, view_);
+    return request_.action == ClaimAction::kTake ? decide_take() : decide_update();
+  }
+  condition_check_ =
+      std::make_unique<ConditionCheck>(session_, request_.story_path, step, request_.options.timeout,
+                                       [this](const Result<ConditionCheck::Outcome>& outcome) {
+                                         outcome ? record_condition(outcome->is_stale) : fail_claim(outcome.error());
+                                       });
 }
 
-// A search finds a newest step whose number is a time only while its predecessor is retained. An old predecessor may
-// expire during the new lease, and another call could then win, so a renewal follows such a step.
-void ClaimOperation::renew_late_step() {
-  const ClaimStep& step = view_.newest.value();
-  const bool starts_lease = step.action == ClaimAction::kTake || step.action == ClaimAction::kRenew;
-  const bool is_late = step_interval_ > std::max(client::kLateStepInterval, step.lease.value_or(0ns));
-  if (!starts_lease || !is_late || is_renewing_ || view_.is_stale || step.number <= client::kLastConsecutiveStep)
-    return report_stored_step();
-  if (is_cancelled_) return fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"});
-  ClaimStep renewal = step;
-  renewal.number = step.compute_next_number();
-  renewal.action = ClaimAction::kRenew;
-  renewal.unchanged_since.reset();
-  renewal.kinds.clear();
-  renewal.payload.reset();
-  is_renewing_ = true;
-  append_step(std::move(renewal));
+// The take's range expires before the take, and may be lost. After a checkpoint, no other call needs to read it.
+void ClaimOperation::record_condition(bool is_stale) {
+  view_.is_stale = is_stale_ = is_stale;
+  const ClaimStep& take = view_.newest.value();
+  if (!is_stale && take.timestamp - take.unchanged_since.value() <= client::kMaxAnchorLag) return report_stored_step();
+  is_recording_condition_ = true;
+  send_step(make_checkpoint());
 }
 
 void ClaimOperation::report_stored_step() {
   session_.get_read_state().claims.insert_view(request_.story_path, view_);
-  finish_claim(Claim{view_.make_status(view_.newest.value().timestamp), !view_.is_stale, view_.is_stale});
+  Timestamp now = view_.newest.value().timestamp;
+  if (request_.options.unchanged_since) now = std::max(now, session_.estimate_cluster_time());  // The call has waited.
+  finish_claim(Claim{view_.make_status(now), !is_stale_, is_stale_});
 }
 
 void ClaimOperation::fail_claim(Error error) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "client/claims/claim_fence.h"
 #include "client/claims/claim_search.h"
 #include "client/write/story_writer.h"
 
@@ -36,15 +37,24 @@ class ClaimOperation {
   Result<void> validate_request() const;
   void start_operation();
   void start_search(client::StepNumber stored_number, std::optional<Timestamp> start);
+  void retry_search();
+  void handle_snapshot(client::ClaimSnapshot snapshot);
+  void resolve_story(std::function<void(const StoryLayout&)> on_layout);
   void decide_take();
+  void check_condition(const client::ClaimStep& take);
+  void append_take(client::ClaimStep take);
   void decide_update();
-  bool is_own_step_newest() const;
+  const client::ClaimStep* find_own_step() const;
   bool is_holder() const;
+  client::ClaimStep make_successor() const;
   client::ClaimStep make_next_step() const;
+  client::ClaimStep make_checkpoint() const;
   void append_step(client::ClaimStep step);
+  void send_step(const client::ClaimStep& step);
   void handle_append_error(const client::ClaimStep& step, const AppendError& error);
+  void check_retention(const client::ClaimStep& step);
   void handle_stored_step(client::ClaimStep step);
-  void renew_late_step();
+  void record_condition(bool is_stale);
   void report_stored_step();
   void fail_claim(Error error);
   void finish_claim(ClaimResult result);
@@ -54,15 +64,17 @@ class ClaimOperation {
   ClaimCallback callback_;
   Phase phase_ = Phase::kReading;
   bool is_cancelled_ = false;
-  bool is_stale_ = false;     // The condition failed before the call stored a step.
-  bool is_renewing_ = false;  // The requested step is stored, and renew_late_step has added another.
-  bool has_renewed_before_finish_ = false;
-  Duration step_interval_{};  // From the previous step to the stored one.
+  bool is_stale_ = false;                // The call's condition has failed.
+  bool is_recording_condition_ = false;  // The take is stored and evaluated, and a checkpoint follows it.
+  bool has_checked_retention_ = false;
   MonotonicTime deadline_;
   client::ClaimView view_;
   Timestamp view_time_;  // See ClaimSnapshot::time. The epoch until the claim has been read.
   std::optional<Timestamp> conflict_timestamp_;
+  client::StepNumber conflict_number_ = 0;
+  std::optional<client::ClaimSnapshot> unfenced_snapshot_;  // It has no step, but some may have expired.
   std::unique_ptr<client::ClaimSearch> search_;
+  std::unique_ptr<client::ClaimFence> fence_;
   std::unique_ptr<client::ConditionCheck> condition_check_;
   std::unique_ptr<StoryWriter> writer_;
   CallbackScope scope_;

@@ -22,6 +22,8 @@ constexpr uint64_t kNarrowConsecutiveCount = 3;
 constexpr Duration kMaxExpiryAdvance = 1s;
 constexpr Duration kRestartDelay = 20ms;
 
+bool has_step_from(const ClaimView& view, Timestamp time) { return view.newest && view.newest->timestamp >= time; }
+
 }  // namespace
 
 ClaimSearch::ClaimSearch(Session& session, ClaimSearchRequest request, Callback<ClaimSnapshot> callback)
@@ -48,22 +50,27 @@ Result<void> ClaimSearch::validate_request() const {
 void ClaimSearch::start_search() {
   entries_.clear();
   end_.reset();
+  expired_through_ = {};
   if (!request_.claim_ids) return start_read({.filter = {.kinds = {std::string(kClaimKind)}}});
   for (const std::string& claim_id : *request_.claim_ids) entries_[claim_id].view.claim_id = claim_id;
   start_lookup();
 }
 
-bool ClaimSearch::has_unprobed_gap(const Entry& entry) const {
-  if (entry.view.newest && entry.view.newest->timestamp >= gap_end_) return false;
-  return gap_end_ > entry.probed_gap_end + kMaxExpiryAdvance;
+bool ClaimSearch::has_unprobed_expiry(const Entry& entry) const {
+  return !has_step_from(entry.view, expired_through_) && expired_through_ > entry.probed_expiry + kMaxExpiryAdvance;
+}
+
+bool ClaimSearch::has_unprobed_loss(const Entry& entry) const {
+  return !has_step_from(entry.view, lost_through_) && lost_through_ > entry.probed_loss;
 }
 
 bool ClaimSearch::is_resolved(const Entry& entry) const {
   if (!request_.claim_ids) return true;
   const auto is_probed = [&](StepNumber number) { return std::ranges::binary_search(entry.probed_numbers, number); };
   const std::optional<ClaimStep>& newest = entry.view.newest;
-  if (has_unprobed_gap(entry)) return false;
+  if (has_unprobed_expiry(entry) || has_unprobed_loss(entry)) return false;
   if (!newest) return is_probed(0);
+  if (newest->previous && !is_probed(newest->previous->take_number)) return false;
   return is_probed(newest->compute_next_number()) && is_probed(newest->take_number);
 }
 
@@ -77,10 +84,17 @@ std::vector<StepNumber> ClaimSearch::choose_numbers(Entry& entry) {
     const ClaimView* cached = session_.get_read_state().claims.find_view(request_.story_path, entry.view.claim_id);
     if (cached != nullptr) add_following_numbers(cached->newest.value(), numbers);
   }
-  if (!entry.probed_numbers.empty() && has_unprobed_gap(entry)) {
+  if (!entry.probed_numbers.empty() && (has_unprobed_expiry(entry) || has_unprobed_loss(entry))) {
     for (StepNumber number = 1; number <= kLastConsecutiveStep; ++number) numbers.push_back(number);
-    add_step_numbers_around(gap_end_, end_.value(), kNarrowMultipleCount, numbers);
-    entry.probed_gap_end = gap_end_;
+    if (has_unprobed_expiry(entry)) {
+      add_anchor_numbers(created_at_, expired_through_, expired_through_ + kMaxExpiryAdvance, numbers);
+      entry.probed_expiry = expired_through_;
+    }
+    if (has_unprobed_loss(entry)) {
+      add_step_numbers_around(lost_through_, end_.value(), kNarrowMultipleCount, numbers);
+      add_anchor_numbers(created_at_, lost_through_, lost_through_, numbers);
+      entry.probed_loss = lost_through_;
+    }
   }
   std::ranges::sort(numbers);
   numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
@@ -93,6 +107,7 @@ std::vector<StepNumber> ClaimSearch::choose_numbers(Entry& entry) {
 void ClaimSearch::add_following_numbers(const ClaimStep& step, std::vector<StepNumber>& numbers) const {
   const bool is_wide = entries_.size() <= kMaxWideSearchClaimCount;
   numbers.insert(numbers.end(), {step.take_number, step.number, step.compute_next_number()});
+  if (step.previous) numbers.push_back(step.previous->take_number);
   if (step.number >= kLastConsecutiveStep) {
     return add_step_numbers_around(step.timestamp, end_.value_or(session_.estimate_cluster_time()),
                                    is_wide ? kWideMultipleCount : kNarrowMultipleCount, numbers);
@@ -112,6 +127,11 @@ void ClaimSearch::start_lookup() {
   }
   if (!step_ids.empty()) return start_read({.operation_ids = std::move(step_ids)});
   for (auto& [claim_id, entry] : entries_) {
+    entry.view.story_created_at = created_at_;
+    // Not every search finds such a step, so none reports it.
+    if (entry.view.newest && entry.view.compute_anchor_time() < expired_through_)
+      entry.view = {.claim_id = claim_id, .story_created_at = created_at_};
+    if (!entry.view.newest && entry.id_conflict) return finish_search(*entry.id_conflict);
     if (entry.view.newest && entry.view.newest->unchanged_since) unchecked_views_.push_back(&entry.view);
   }
   check_conditions();
@@ -121,6 +141,8 @@ void ClaimSearch::start_read(ReplayOptions options) {
   options.timeout = session_.get_time_until(deadline_);
   if (options.timeout < 1ms)
     return finish_search(make_error(ErrorCode::kUnavailable, "reading the claim timed out after {}", request_.timeout));
+  // A supplied timestamp may lie in the future. As the start, it would become the read's end, and so `time`.
+  if (request_.start > session_.get_min_timestamp()) request_.start.reset();
   options.start = request_.start;
   if (end_) options.end = *end_;
   options.wait = 0ms;        // A provisional event is committed too.
@@ -142,9 +164,15 @@ void ClaimSearch::handle_batch(const EventBatch& batch) {
       entries_[step->claim_id].view.claim_id = step->claim_id;
     }
     if (!step || !entries_.contains(step->claim_id)) {
-      return finish_search(make_error(ErrorCode::kOperationIdConflict,
-                                      "operation_id {:?} belongs to an event of kind {:?} that is not a claim",
-                                      event.operation_id, event.kind));
+      Error error = make_error(ErrorCode::kOperationIdConflict,
+                               "operation_id {:?} belongs to an event of kind {:?} that is not a claim",
+                               event.operation_id, event.kind);
+      // Any writer can reuse the id of a claim whose first step has expired, which must not affect the claim.
+      const auto entry = entries_.find(std::string(event.operation_id));
+      if (entry == entries_.end()) return finish_search(std::move(error));
+      if (request_.start) return restart_search();
+      entry->second.id_conflict = std::move(error);
+      continue;
     }
     ClaimView& view = entries_.at(step->claim_id).view;
     view.add_step(std::move(*step));
@@ -155,21 +183,30 @@ void ClaimSearch::handle_batch(const EventBatch& batch) {
 void ClaimSearch::handle_verdict(const Verdict& verdict) {
   // Without its leader, a replica may lack acknowledged steps.
   if (end_ && !verdict.overdue_keepers.empty()) return restart_search();
+  // A keeper whose clock is behind may still stamp below the end.
+  if (!end_) open_from_ = std::max(verdict.complete_through, verdict.end - 2 * kMaxStampLead);
   end_ = verdict.end;
   for (const LostRange& range : verdict.lost_ranges) lost_through_ = std::max(lost_through_, range.end);
+  const Timestamp retained_from = request_.start ? Timestamp() : verdict.start;
   session_.resolve_story({.path = request_.story_path}, request_.timeout,
-                         scope_.bind([this](const Result<StoryLayout>& layout) {
+                         scope_.bind([this, retained_from](const Result<StoryLayout>& layout) {
                            if (!layout) return handle_read_error(layout.error());
-                           if (layout->expired_through > layout->story.created_at) gap_end_ = layout->expired_through;
-                           gap_end_ = std::max(gap_end_, lost_through_);
+                           created_at_ = layout->story.created_at;
+                           const Timestamp expiry = std::max(layout->expired_through, retained_from);
+                           if (expiry > created_at_) expired_through_ = std::max(expired_through_, expiry);
                            start_lookup();
                          }));
 }
 
 void ClaimSearch::handle_read_error(const Error& error) {
-  if (error.code == ErrorCode::kExpired) return restart_search();
-  if (error.code != ErrorCode::kNotFound) return finish_search(error);
-  end_ ? restart_search() : finish_search(make_snapshot());
+  if (error.code == ErrorCode::kNotFound) return end_ ? restart_search() : finish_search(make_snapshot());
+  if (error.code != ErrorCode::kExpired) return finish_search(error);
+  // The read has dropped the cached layout. Only a deleted story fails to resolve with kExpired.
+  session_.resolve_story({.path = request_.story_path}, request_.timeout,
+                         scope_.bind([this](const Result<StoryLayout>& layout) {
+                           const bool is_deleted = !layout && layout.error().code == ErrorCode::kExpired;
+                           is_deleted ? finish_search(layout.error()) : restart_search();
+                         }));
 }
 
 void ClaimSearch::restart_search() {
@@ -198,7 +235,8 @@ void ClaimSearch::handle_condition(ClaimView& view, const Result<ConditionCheck:
 }
 
 ClaimSnapshot ClaimSearch::make_snapshot() {
-  ClaimSnapshot snapshot{.time = end_.value_or(Timestamp())};
+  ClaimSnapshot snapshot{
+      .time = end_.value_or(Timestamp()), .open_from = open_from_, .expired_through = expired_through_};
   for (auto& [claim_id, entry] : entries_) {
     ClaimView& view = entry.view;
     view.is_complete = lost_through_ <= (view.newest ? view.newest->timestamp : Timestamp());
@@ -207,7 +245,7 @@ ClaimSnapshot ClaimSearch::make_snapshot() {
       snapshot.condition_errors.emplace(claim_id, *entry.condition_error);
     }
     session_.get_read_state().claims.insert_view(request_.story_path, view);
-    if (!request_.claim_ids) snapshot.views.push_back(std::move(view));
+    if (!request_.claim_ids && view.newest) snapshot.views.push_back(std::move(view));
   }
   if (!request_.claim_ids) return snapshot;
   for (const std::string& claim_id : *request_.claim_ids) snapshot.views.push_back(entries_.at(claim_id).view);

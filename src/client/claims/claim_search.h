@@ -25,6 +25,8 @@ struct ClaimSnapshot {
   // The views have every step that was acknowledged before it, and the session's later stamps are above it. The epoch
   // if the story does not exist.
   Timestamp time;
+  Timestamp open_from;        // No step with a lower stamp is stored after the search began.
+  Timestamp expired_through;  // No claim with a lower anchor time is reported. The epoch if no event has expired.
   // By claim id, the kExpired or kDataLoss error of each newest take whose condition can no longer be evaluated.
   std::map<std::string, Error> condition_errors{};
 };
@@ -39,13 +41,16 @@ class ClaimSearch {
   struct Entry {
     ClaimView view;
     std::vector<StepNumber> probed_numbers;  // Sorted.
-    Timestamp probed_gap_end;
+    Timestamp probed_expiry;
+    Timestamp probed_loss;
     std::optional<Error> condition_error;
+    std::optional<Error> id_conflict;  // The claim's id belongs to an event that is not a step.
   };
 
   Result<void> validate_request() const;
   void start_search();
-  bool has_unprobed_gap(const Entry& entry) const;
+  bool has_unprobed_expiry(const Entry& entry) const;
+  bool has_unprobed_loss(const Entry& entry) const;
   bool is_resolved(const Entry& entry) const;
   std::vector<StepNumber> choose_numbers(Entry& entry);
   void add_following_numbers(const ClaimStep& step, std::vector<StepNumber>& numbers) const;
@@ -67,7 +72,10 @@ class ClaimSearch {
   MonotonicTime deadline_;
   std::map<std::string, Entry> entries_;
   std::optional<Timestamp> end_;  // Fixed by the first read, so that a busy owner cannot prolong the search.
-  Timestamp gap_end_;             // Of the story's last expired or lost range, after which a claim may continue.
+  Timestamp open_from_;
+  Timestamp created_at_;
+  // The ends of the story's expired range and of its last lost range, after each of which a claim may continue.
+  Timestamp expired_through_;
   Timestamp lost_through_;
   std::unique_ptr<RangeReader> reader_;
   std::vector<ClaimView*> unchecked_views_;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "client/claims/claim_step.h"
 #include "core/lru_cache.h"
@@ -13,12 +14,16 @@ namespace storylog::client {
 struct ClaimView {
   std::string claim_id;
   std::optional<ClaimStep> newest;
-  std::optional<ClaimStep> take;  // The newest take, which may belong to an earlier generation than `newest`.
-  bool is_stale = false;          // `newest` is a take whose condition failed.
-  bool is_complete = true;        // No lost range follows `newest`.
+  std::vector<ClaimStep> takes;  // Those of `newest` and its `previous` step, as far as they were found.
+  bool is_stale = false;         // `newest` is a take whose condition failed.
+  bool is_complete = true;       // No lost range follows `newest`.
+  Timestamp story_created_at;    // The epoch until the claim has been read.
 
   void add_step(ClaimStep step);
-  bool has_current_take() const { return take && newest && take->timestamp == newest->take_timestamp; }
+  // Returns the step that determines the state, or null. A checkpoint or a stale take leaves that to its `previous`.
+  const ClaimStep* find_effective_step() const;
+  // Requires `newest`. The claim ends when the story expires this time.
+  Timestamp compute_anchor_time() const;
   // `now` decides between kHeld and kExpired.
   ClaimStatus make_status(Timestamp now) const;
 };

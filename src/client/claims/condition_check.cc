@@ -9,13 +9,16 @@ namespace storylog::client {
 ConditionCheck::ConditionCheck(Session& session, const std::string& story_path, const ClaimStep& take, Duration timeout,
                                Callback<Outcome> callback)
     : session_(session),
+      claim_id_(take.claim_id),
+      step_id_(format_step_id(take.claim_id, take.number)),
+      take_timestamp_(take.timestamp),
       unchanged_since_(take.unchanged_since.value()),
       is_stored_(take.timestamp != Timestamp()),
       timeout_(timeout),
       callback_(std::move(callback)),
       reader_(session, std::vector{story_path},
               ReplayOptions{.start = is_stored_ ? std::min(unchanged_since_, take.timestamp) : unchanged_since_,
-                            .end = is_stored_ ? TimeBound(take.timestamp) : Now{},
+                            .end = is_stored_ ? TimeBound(take.timestamp + 1ns) : Now{},
                             .filter = {.kinds = take.kinds},
                             .wait = is_stored_ ? timeout : 0ms,
                             .timeout = timeout,
@@ -30,11 +33,19 @@ void ConditionCheck::read_next_batch() {
   });
 }
 
+bool ConditionCheck::violates_condition(const Event& event) const {
+  if (event.timestamp < unchanged_since_) return false;
+  if (event.timestamp == take_timestamp_ && event.operation_id >= step_id_) return false;
+  // The call itself may have needed a checkpoint before its take.
+  const std::optional<ClaimStep> step = decode_step(event);
+  return !step || !step->is_checkpoint || step->claim_id != claim_id_;
+}
+
 std::optional<Result<ConditionCheck::Outcome>> ConditionCheck::evaluate_batch(const Result<EventBatch>& batch) const {
-  if (!batch && batch.error().code == ErrorCode::kNotFound && !is_stored_)
-    return Outcome{.unchanged_through = unchanged_since_};
   if (!batch) return make_error(batch.error().code, "checking unchanged_since failed: {}", batch.error().message);
-  if (!batch->events.empty()) return Outcome{.is_stale = true};  // A provisional event is committed too.
+  // A provisional event is committed too.
+  if (std::ranges::any_of(batch->events, [this](const Event& event) { return violates_condition(event); }))
+    return Outcome{.is_stale = true};
   if (!batch->verdict) return std::nullopt;
   const Verdict& verdict = *batch->verdict;
   if (!is_stored_ && unchanged_since_ > session_.get_min_timestamp() + kMaxStampLead) {

@@ -23,10 +23,14 @@ class ConditionCheck {
 
  private:
   void read_next_batch();
+  bool violates_condition(const Event& event) const;
   // Returns nothing if another batch is needed.
   std::optional<Result<Outcome>> evaluate_batch(const Result<EventBatch>& batch) const;
 
   Session& session_;
+  const std::string claim_id_;
+  const std::string step_id_;
+  const Timestamp take_timestamp_;
   const Timestamp unchanged_since_;
   const bool is_stored_;
   const Duration timeout_;

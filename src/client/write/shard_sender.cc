@@ -46,11 +46,12 @@ void reserve_events(AppendBatch& batch, size_t first_record_bytes, bool is_bulk)
 
 }  // namespace
 
-ShardSender::ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard)
+ShardSender::ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard, Duration id_lookback)
     : session_(session),
       owner_(owner),
       shard_(shard),
       target_(session, shard.partition, [this] { resend_batches(); }),
+      id_lookback_(id_lookback),
       tick_timer_(session.get_runtime().create_timer()),
       retry_timer_(session.get_runtime().create_timer()),
       progress_timer_(session.get_runtime().create_timer()) {}

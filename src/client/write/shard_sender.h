@@ -38,7 +38,8 @@ class ShardSender {
     virtual void refresh_layout() = 0;
   };
 
-  ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard);
+  // `id_lookback` applies until a reply has one; see AppendReply.
+  ShardSender(Session& session, Owner& owner, const ShardDescriptor& shard, Duration id_lookback);
 
   // Queues the event, and returns whether it needs a send_batches call. Otherwise it is sent at its tick.
   // Without `tick_time`, the earlier events stop waiting too.
@@ -106,7 +107,7 @@ class ShardSender {
   uint64_t last_sequence_ = 0;
   MonotonicTime last_progress_time_;
   Timestamp closed_through_;  // Of the shard, according to its replies.
-  Duration id_lookback_ = kDefaultIdLookback;
+  Duration id_lookback_;
 
   // An attempt failed. Nothing is sent until the others are answered and `retry_timer_` has expired.
   bool is_recovering_ = false;

@@ -35,6 +35,16 @@ constexpr Duration kDeletedStoryRetryDelay = 100ms;
 constexpr Duration kLayoutWaitInterval = 50ms;
 constexpr Duration kLayoutRefreshTimeout = 2s;
 
+// An unanswered first attempt fixes the id horizon, so it must be valid before any reply has an id_lookback. It lies
+// between the expired and the open range.
+Duration compute_id_lookback(const StoryLayout& layout, Timestamp now) {
+  const Duration window = layout.story.acceptance_window;
+  Duration retained_duration = layout.retention.value_or(Duration::max());
+  if (layout.expired_through > layout.story.created_at)
+    retained_duration = std::min(retained_duration, now - layout.expired_through);
+  return window + std::min(kDefaultIdLookback, std::max(retained_duration - window, kMinRetention / 2) / 2);
+}
+
 Error make_cancellation_error() { return {ErrorCode::kUnavailable, "the append was cancelled"}; }
 
 }  // namespace
@@ -112,7 +122,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     }
     if (local_deadline < deadline_.local_time || local_deadline > deadline_reuse_limit_) {
       const Duration timeout = local_deadline - runtime_.get_monotonic_time();
-      deadline_ = {local_deadline, session_.convert_to_cluster_time(local_deadline)};
+      deadline_ = {local_deadline, std::min(session_.convert_to_cluster_time(local_deadline), options_.max_deadline)};
       deadline_reuse_limit_ = local_deadline + get_deadline_resolution(timeout);
     }
     if (options_.is_ordered && append.is_keeper_stamped) append.run = compute_hash64(event.run_id);
@@ -130,7 +140,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   ShardSender& get_sender(const ShardDescriptor& shard) {
-    return senders_.try_emplace(shard.id, session_, static_cast<Owner&>(*this), shard).first->second;
+    return senders_.try_emplace(shard.id, session_, static_cast<Owner&>(*this), shard, id_lookback_).first->second;
   }
 
   void dispatch_event(HeldEvent& event) {
@@ -219,6 +229,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   void adopt_layout(const StoryLayout& layout) {
     story_id_ = layout.story.id;
+    id_lookback_ = compute_id_lookback(layout, session_.estimate_cluster_time());
     shard_map_.emplace(layout.shards);
     layout_timer_.reset();
     for (auto& [shard, sender] : senders_) {
@@ -310,6 +321,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     AppendRequest request{
         .partition = shard.partition, .shard = shard.id, .writer = writer_id_, .sequence = ++request_count_};
     request.required_ids_from = options_.required_ids_from;
+    request.required_retention = options_.required_retention;
     if (shard.routes_by_writer && !shard.hash_range.contains(0))
       request.id_owner = shard_map_->find_shard(0).get_reference();
     return request;
@@ -427,6 +439,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   Duration tick_{};  // Of the last acknowledgement.
 
   StoryId story_id_;
+  Duration id_lookback_{};                     // For new senders.
   std::optional<client::ShardMap> shard_map_;  // Absent until the story is resolved.
   bool is_resolving_ = false;
   bool is_deleted_story_retry_scheduled_ = false;

@@ -14,6 +14,7 @@ StoryLayout make_story_layout(CoordinatorContext& context, const StoryRecord& re
                      .shards = record.shards,
                      .expired_through = context.confirmer.get_expired_through(record),
                      .mergers = rank_mergers(record.story.id, context.cluster.get_mergers(), kMergerCount)};
+  layout.retention = record.retention;
   layout.unknown_ranges = list_unknown_ranges(record);
   layout.cluster_unknown_ranges = context.node.unknown_ranges;
   const auto& partitions = context.cluster.get_view().partitions;

@@ -110,9 +110,15 @@ Result<void> CheckedAppend::validate_id_horizon(const StoredShard& shard, Timest
 
 Result<void> CheckedAppend::check_required_ids(const StoredShard& shard) const {
   if (!call_.request.required_ids_from) return {};
+  if (const Duration retention = shard.record.min_retention.value_or(kMinRetention);
+      retention < call_.request.required_retention) {
+    return make_error(ErrorCode::kInvalidArgument, "the story's retention may be {}, but required_retention is {}",
+                      retention, call_.request.required_retention);
+  }
   const Timestamp created_at = shard.record.story.created_at;
   const Timestamp required_from = *call_.request.required_ids_from;
-  const Timestamp kept_from = std::max(created_at, id_check_.get_min_id_horizon(shard));
+  const Timestamp kept_from =
+      std::max({created_at, id_check_.get_min_id_horizon(shard), shard.record.claims_expired_through});
   if (kept_from <= (required_from == Timestamp() ? created_at : required_from)) return {};
   return make_error(ErrorCode::kExpired, "the operation ids of the events before {} have expired", kept_from);
 }
@@ -130,7 +136,7 @@ bool CheckedAppend::needs_stamp(const StoredShard& shard, const EventRefusals& r
 EventRefusals CheckedAppend::list_initial_refusals(const StoredShard& shard) const {
   EventRefusals refusals(events_.size());
   if (const std::optional<Error>& error = call_.request.claim_refusal)
-    refusals.refuse_claims(*error, [&](size_t index) { return events_[index].kind == kClaimKind; });
+    refusals.refuse_claims(*error, [&](size_t index) { return can_affect_claim(events_[index]); });
   const auto is_new = [&](size_t index) { return is_new_event(shard, index); };
   if (id_check_failure_) {
     refusals.defer_events(*id_check_failure_, is_new);

@@ -387,6 +387,19 @@ Result<ControlReply> ShardCommands::execute_request(const WidenShardWindowReques
   return ControlReply();
 }
 
+Result<ControlReply> ShardCommands::execute_request(const FenceClaimsRequest& request) {
+  if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
+  if (const Timestamp now = partition_.log.advance_clock(); request.expired_through > now) {
+    return ControlReply{make_unavailable_rejection(
+        fmt::format("expired_through={} is after the keeper's time, {}", request.expired_through, now))};
+  }
+  ShardRecord record = *proposer_.find_shard(request.shard);
+  if (request.expired_through <= record.claims_expired_through) return ControlReply();
+  record.claims_expired_through = request.expired_through;
+  proposer_.update_shard(std::move(record));
+  return ControlReply();
+}
+
 Result<ControlReply> ShardCommands::execute_request(const LowerMinRetentionRequest& request) {
   if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
   ShardRecord record = *proposer_.find_shard(request.shard);

@@ -61,7 +61,8 @@ ShardInheritance ShardRecord::get_inheritance() const {
           min_retention,
           highest_bound,
           story.is_window_narrow,
-          lost_events_pending_at};
+          lost_events_pending_at,
+          claims_expired_through};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
@@ -77,6 +78,7 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   accepted_loss_through = std::max(accepted_loss_through, inheritance.accepted_loss_through);
   lost_events_pending_at = std::max(lost_events_pending_at, inheritance.lost_events_pending_at);
   ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
+  claims_expired_through = std::max(claims_expired_through, inheritance.claims_expired_through);
   highest_bound = std::max(highest_bound, inheritance.highest_bound);
   predecessors.push_back(inheritance.predecessor);
   remove_trimmed_predecessors(*this);

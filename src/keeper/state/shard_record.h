@@ -53,7 +53,8 @@ struct ShardRecord {
   Timestamp lost_events_pending_at;  // The partition clock at the last StoryWatermark::has_pending_lost_events.
   // No younger event has expired. Absent if unknown, as in a restored shard or one that an earlier release logged.
   std::optional<Duration> min_retention;
-  Timestamp widened_at;  // The shard was closed through it when its narrow window was widened.
+  Timestamp widened_at;              // The shard was closed through it when its narrow window was widened.
+  Timestamp claims_expired_through;  // The highest FenceClaimsRequest::expired_through.
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
@@ -92,7 +93,8 @@ struct ShardRecord {
                   (7, trimmed_through), (8, skipped_ids_through), (9, prefetched_ids_through), (10, changed_at),
                   (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
                   (15, highest_bound), (16, widened_at), (20, is_suspended), (21, lost_range), (22, lost_through),
-                  (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at))
+                  (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at),
+                  (30, claims_expired_through))
 };
 
 }  // namespace storylog::keeper

@@ -23,7 +23,7 @@ SINGLE_STORY, SPLIT_STORY, WIDE_STORY = STORIES = ["agents/single", "agents/spli
 EXPIRING_STORY = "agents-expiring/claims"
 SPOOL_STORIES = [SPLIT_STORY, SPLIT_STORY, SINGLE_STORY, f"{QUOTA_CHRONICLE}/limited"]
 LEASE_NS = 300_000_000
-RETENTION_NS = 20_000_000_000
+RETENTION_NS = 10_000_000_000
 TRANSIENT_ERRORS = (storylog.UnavailableError, storylog.OverloadedError, storylog.OutcomeUnknownError)
 
 

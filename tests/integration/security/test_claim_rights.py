@@ -6,6 +6,7 @@ import pytest
 
 import storylog
 from support.http_client import HttpClient, make_story_url
+from support.waiting import wait_until
 
 FORGED_PAYLOAD = json.dumps({"owner": "forged", "nonce": "0" * 32}, separators=(",", ":"))
 
@@ -48,6 +49,28 @@ def test_write_only_token_cannot_forge_a_claim_inside_a_batch(secure_cluster, ch
     results = secure_cluster.run_command(token, "append", path, "--file=-", stdin=lines, expected_status=1).records
     assert [result.get("error") for result in results] == [None] * 100 + ["PERMISSION_DENIED"] + [None] * 100
     assert secure_cluster.run_admin_command("claim", path, "launch", "--owner=agent").record["won"]
+
+
+def test_write_only_token_cannot_take_the_id_of_a_claims_next_event(secure_cluster, chronicle):
+    run_admin_command, path = secure_cluster.run_admin_command, f"{chronicle}/story"
+    for story in (f"{chronicle}/other", path):
+        run_admin_command("claim", story, "launch", "--owner=agent")
+    run_admin_command("claims", "release", f"{chronicle}/other", "launch", "--owner=agent", "--generation=1")
+    step_id = run_admin_command("replay", f"{chronicle}/other").records[1]["operation_id"]
+    token = secure_cluster.create_token(f"--write={chronicle}")["token"]
+    result = secure_cluster.run_command(token, "append", path, "x", f"--operation-id={step_id}", expected_status=1)
+    assert result.record["error"] == "PERMISSION_DENIED"
+    secure_cluster.run_command(token, "append", path, "x", "--operation-id=claim/launch/1")
+    run_admin_command("claims", "finish", path, "launch", "--owner=agent", "--generation=1")
+
+
+def test_token_claims_in_a_story_with_expired_events(secure_cluster, chronicle):
+    path = f"{chronicle}/expiring"
+    secure_cluster.run_admin_command("story", "create", path, "--retention=2s")
+    token = secure_cluster.create_token(f"--write={chronicle}", f"--read={chronicle}")["token"]
+    with secure_cluster.connect_client(token) as client:
+        assert client.story(path).claim("launch", "first").won
+        assert wait_until(lambda: client.story(path).claim("launch", "second")).generation == 1
 
 
 def test_write_only_token_learns_no_stored_content(secure_cluster, chronicle):

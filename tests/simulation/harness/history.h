@@ -20,7 +20,8 @@ constexpr Duration kClockJump = std::chrono::days(8);
 struct EventContent {
   std::string kind;
   std::string run_id;
-  uint64_t payload_hash = 0;  // Payloads differ unless one call retries another.
+  uint64_t payload_hash = 0;                        // Payloads differ unless one call retries another.
+  std::optional<std::string> checkpointed_claim{};  // The id of the claim whose checkpoint the event is.
 
   auto operator<=>(const EventContent&) const = default;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 #include <tuple>
-#include <utility>
 
 #include "client/claims/claim_step.h"
 #include "core/format.h"
@@ -59,11 +58,15 @@ class LeaseChecker {
     return call == calls_.end() ? nullptr : *call;
   }
 
+  bool is_own_checkpoint(const StoredEvent& event) const {
+    return event.content.checkpointed_claim == calls_.front()->operation_id;
+  }
+
   bool has_matching_event(const LeaseCall& take, Timestamp end) const {
     if (!take.unchanged_since || *take.unchanged_since >= end) return false;
     return std::any_of(events_.lower_bound({*take.unchanged_since}), events_.lower_bound({end}),
                        [&](const StoredEvent& event) {
-                         return event.story == take.story &&
+                         return event.story == take.story && !is_own_checkpoint(event) &&
                                 (take.kinds.empty() || std::ranges::count(take.kinds, event.content.kind) > 0);
                        });
   }
@@ -123,22 +126,17 @@ class LeaseChecker {
     const auto may_have_stored = [](const LeaseCall* call) {
       return call->stale || (call->action && may_have_succeeded(*call, *call->action));
     };
-    // A call follows a late step with a renewal, so the two count as one.
-    int64_t step_count = 0;
-    std::optional<Timestamp> previous_time;
-    for (const StoredEvent& event : events_) {
-      if (!is_claim_step(event, *calls_.front())) continue;
-      if (event.timestamp - previous_time.value_or(event.timestamp) <= client::kLateStepInterval ||
-          std::cmp_less_equal(step_count, client::kLastConsecutiveStep))
-        ++step_count;
-      previous_time = event.timestamp;
-    }
-    // After the consecutive steps, a finish call first stores a renewal, even if the finish then fails.
-    const int64_t finish_count =
-        std::ranges::count_if(calls_, [](const LeaseCall* call) { return call->action == ClaimAction::kFinish; });
-    step_count -= std::clamp<int64_t>(step_count - int64_t{client::kLastConsecutiveStep + 1}, 0, finish_count);
+    // A repeated release or finish stores nothing.
+    const auto has_stored = [](const LeaseCall* call) {
+      return call->won && (call->action == ClaimAction::kTake || call->action == ClaimAction::kRenew);
+    };
+    const int64_t step_count = std::ranges::count_if(events_, [&](const StoredEvent& event) {
+      return is_claim_step(event, *calls_.front()) && !is_own_checkpoint(event);
+    });
     if (step_count > std::ranges::count_if(calls_, may_have_stored))
       report_violation("refused means absent: there are more steps than calls for", *calls_.front());
+    if (history_.has_final_replay && !history_.may_lose_data && step_count < std::ranges::count_if(calls_, has_stored))
+      report_violation("durable: there are fewer steps than successful calls for", *calls_.front());
   }
 
   const History& history_;

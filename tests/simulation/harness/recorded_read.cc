@@ -1,5 +1,6 @@
 #include "simulation/harness/recorded_read.h"
 
+#include "client/claims/claim_step.h"
 #include "client/read/event_selector.h"
 #include "core/coverage.h"
 #include "core/logging.h"
@@ -105,6 +106,8 @@ void RecordedRead::handle_error(const Error& error) {
 void RecordedRead::record_event(const Event& event) {
   if (event.provisional) STORYLOG_COVER("workload.provisional_event");
   EventContent content{std::string(event.kind), std::string(event.run_id), compute_hash64(event.payload)};
+  if (const auto step = client::decode_step(event); step && step->is_checkpoint)
+    content.checkpointed_claim = step->claim_id;
   call_.events.push_back(
       {.event = {event.timestamp, std::string(event.story), std::string(event.operation_id), std::move(content)},
        .is_provisional = event.provisional,

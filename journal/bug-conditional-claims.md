@@ -1,0 +1,21 @@
+# Conditional claims: expired leases, evicted owners and unreadable ranges
+
+**Found by** independent testers of the contracts (1), of request histories (2, 4) and of the connectors (5). The manual listed 3.
+
+| | How it showed | Cause | Fix | Test in `ClaimTest` |
+|---|---|---|---|---|
+| 1 | With a window of 8 s and a lease of 3 s, two calls returned `won` and `held` 1 ms apart | The lease ran while the call waited, and the state was that at the step's stamp | The lease starts after the window (`lease_delay`), and the state is that at the return | `LeaseOfAConditionalTakeStartsWhenItsRangeIsFinal`, `ConditionalTakeReportsALeaseThatExpiredDuringTheCall` |
+| 2 | After another call ended as `stale`, the owner of an expired lease got `LEASE_LOST` | A stale take made the claim free | The take carries the `previous` state | `StaleTakeLeavesAnExpiredLeaseToItsOwner` |
+| 3 | Once a take's range had expired, other takes failed with `EXPIRED` | Every client had to evaluate the range again | The caller records the outcome in a checkpoint | `StaleTakeLeavesTheClaimFreeAfterItsRangeHasExpired`, `WinnerIsReportedAsTheOwnerAfterItsRangeHasExpired` |
+| 4 | By the code, an earlier-ordered event with the take's timestamp was missed | The range ended below that timestamp | It ends at the take's position in the order | `EventWithTheTimestampOfATakeCountsIfItIsOrderedBeforeIt` |
+| 5 | A future `unchanged_since` won on a story that did not exist | The first check was skipped | The call creates the story first | `RefusesAFutureConditionOnANewStory` |
+
+**Cost.** A stored stale take, and a winning one whose range exceeds 250 ms, store one more event.
+
+**What remains of 3.** If the caller dies before its checkpoint and the range then becomes unreadable, no stored data says whether
+the take won. Counting it as stale could give two owners, since others may have reported it as the owner, and counting it as valid
+could break the condition. Other takes therefore still fail, or wait if the take expires within their timeout
+(`AbandonedTakeIsNotReportedAsTheOwnerAfterItsRangeHasExpired`). The same holds for a winner's range of up to 250 ms that is lost
+while its take survives. A stale take of 0.3.0 has no `previous` state, and still leaves the claim free.
+
+**Untried.** A window that is widened during the call is not added to the lease, so that call can return `expired`.

@@ -1,0 +1,159 @@
+// Claims whose events expire.
+#include "simulation/claim_fixture.h"
+
+namespace storylog::simulation {
+namespace {
+
+struct ClaimExpiryTest : ClaimTest {
+  void set_retention(Duration retention) { call_coordinator(SetRetentionRequest{kStory, retention}); }
+
+  // Returns the stamp of the last renewal.
+  Timestamp hold_claim(Duration lease, size_t renewal_count, Duration interval) {
+    EXPECT_TRUE(take_claim(first, "first", {.lease = lease})->won);
+    renew_claim(renewal_count - 1, interval);
+    simulator.run_for(interval);
+    return update_claim(first, ClaimAction::kRenew)->expires_at.value() - lease;
+  }
+};
+
+TEST_F(ClaimExpiryTest, ReplacedOwnerCannotFinishAfterItsStepsHaveExpired) {
+  for (const uint32_t shard_count : {1, 4, 2}) {
+    claim_id = fmt::format("job-{}", shard_count);
+    wait_for_expiry(hold_claim(10s, 12, 9s));
+    ASSERT_TRUE(take_claim(second, "second", {.lease = 10s})->won);
+    call_coordinator(ReshardStoryRequest{kStory, shard_count});
+    const ClaimResult result = update_claim(first, ClaimAction::kFinish);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kLeaseLost);
+  }
+}
+
+TEST_F(ClaimExpiryTest, EitherAFinishOrAConcurrentTakeSucceedsAfterTheExpiry) {
+  call_coordinator(CreateStoryRequest{kStory, {.retention = 2s}});
+  size_t finish_count = 0;
+  constexpr size_t kRoundCount = 30;
+  Duration take_duration{};
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    claim_id = fmt::format("job-{}", round);
+    wait_for_expiry(hold_claim(1s, 10, 900ms));
+    std::optional<ClaimResult> finish;
+    const Timestamp start_time = simulator.get_time();
+    const ClaimResult take = run_operation(second, {kStory, {claim_id, "second"}}, [&] {
+      if (round == 0) return;
+      simulator.run_for(take_duration * (round - 1) / (kRoundCount - 2));
+      finish.emplace(update_claim(first, ClaimAction::kFinish));
+    });
+    ASSERT_TRUE(take) << take.error().message;
+    if (round == 0) take_duration = simulator.get_time() - start_time;
+    const bool is_finished = finish && *finish;
+    ASSERT_NE(take->won, is_finished) << "round=" << round;
+    finish_count += is_finished ? 1 : 0;
+  }
+  EXPECT_GT(finish_count, 0);
+}
+
+TEST_F(ClaimExpiryTest, LeaseOfALongClaimHoldsAfterEveryPause) {
+  call_coordinator(CreateStoryRequest{kStory, {.retention = 3s}});
+  for (Duration pause = 0ms; pause < 2500ms; pause += 200ms) {
+    claim_id = fmt::format("job-{}", pause);
+    hold_claim(2500ms, 80, 1ms);
+    renew_claim(1, pause);
+    simulator.run_for(2400ms);
+    ASSERT_EQ(take_claim(start_session(), "second")->owner, "first") << claim_id;
+  }
+}
+
+TEST_F(ClaimExpiryTest, ReportedLeaseHoldsWhereverItsCallEnds) {
+  size_t abandoned_win_count = 0;
+  Duration duration = 1ms;
+  for (size_t round = 0; abandoned_win_count < 3; ++round) {
+    ASSERT_LT(round, 100);
+    claim_id = fmt::format("job-{}", round);
+    bool has_returned = false;
+    hold_claim(1s, 80, 1ms);
+    simulator.run_for(kRetention - 2s);
+    {
+      const ClaimOperation operation(second, {kStory, {claim_id, "second"}, ClaimAction::kTake, {.lease = 10s}},
+                                     [&](const ClaimResult&) { has_returned = true; });
+      simulator.run_for(duration);
+    }
+    duration = has_returned ? duration * 3 / 4 : duration * 9 / 8;
+    simulator.run_for(100ms);
+    if (get_status().owner != "second") continue;
+    abandoned_win_count += has_returned ? 0 : 1;
+    simulator.run_for(9s);
+    ASSERT_EQ(take_claim(start_session(), "third")->owner, "second") << claim_id;
+  }
+}
+
+TEST_F(ClaimExpiryTest, CheckpointDoesNotMakeItsOwnCallStale) {
+  hold_claim(1s, 80, 1ms);
+  simulator.run_for(10s);
+  EXPECT_TRUE(take_claim(second, "second", {.unchanged_since = append_event({}) + 1ns})->won);
+}
+
+TEST_F(ClaimExpiryTest, RefusesALeaseThatOutlastsTheRetention) {
+  ASSERT_TRUE(take_claim(first, "first", {.lease = 10s})->won);
+  const auto expect_refusal = [](const ClaimResult& result) {
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument);
+    EXPECT_THAT(result.error().message, testing::HasSubstr("needs a retention of at least"));
+  };
+  expect_refusal(run_operation(first, {kStory, {"other", "first"}, ClaimAction::kTake, {.lease = kRetention}}));
+  expect_refusal(update_claim(first, ClaimAction::kRenew, {.lease = 1min}));
+  set_retention(1h);
+  EXPECT_TRUE(update_claim(first, ClaimAction::kRenew, {.lease = 1min}));
+  set_retention(30s);
+  expect_refusal(update_claim(first, ClaimAction::kRenew));
+  EXPECT_TRUE(update_claim(first, ClaimAction::kFinish));
+}
+
+TEST_F(ClaimExpiryTest, EventThatReusesTheIdOfAnExpiredFirstStepDoesNotAffectTheClaim) {
+  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 5s}});
+  for (const Duration lead : {0s, 4s}) {
+    claim_id = fmt::format("job-{}", lead);
+    hold_claim(10s, 3, 9s);
+    append_event({.operation_id = claim_id, .timestamp = append_event({}) + lead});
+    const ClaimResult loser = take_claim(start_session(), "second");
+    ASSERT_TRUE(loser) << loser.error().message;
+    EXPECT_EQ(loser->owner, "first");
+    EXPECT_TRUE(update_claim(start_session(), ClaimAction::kFinish));
+  }
+}
+
+TEST_F(ClaimExpiryTest, ContinuesALongClaimOfRelease030) {
+  client::ClaimStep step{.claim_id = claim_id};
+  step.take_timestamp = step.timestamp = append_event(
+      {.payload = R"({"owner":"first","nonce":"0","lease":"5s"})", .kind = "claim", .operation_id = claim_id});
+  const std::string payload = fmt::format(R"({{"owner":"first","nonce":"0","id":"{}","action":"renew","generation":1,)"
+                                          R"("take_step":"0","taken_at":"{}","lease":"5s"}})",
+                                          claim_id, format_timestamp(step.take_timestamp));
+  for (size_t count = 0; count < 60; ++count) {
+    simulator.run_for(1s);
+    step.number = step.compute_next_number();
+    step.timestamp = append_event(
+        {.payload = payload, .kind = "claim", .operation_id = client::format_step_id(claim_id, step.number)});
+    ASSERT_EQ(get_status().expires_at, step.timestamp + 5s) << "count=" << count;
+  }
+  simulator.run_for(kRetention - 2s);
+  ASSERT_TRUE(update_claim(start_session(), ClaimAction::kFinish, {.payload = "1"}));
+  EXPECT_EQ(get_status().result, "1");
+}
+
+TEST_F(ClaimExpiryTest, NewClientRetriesItsFirstAppendAfterALostReply) {
+  wait_for_expiry(append_event({.operation_id = "expired"}));
+  append_event({.operation_id = "expired"});                        // The keeper learns of the expiry.
+  ASSERT_TRUE(run_operation(first, {kStory, {"other", "first"}}));  // Opens the connections.
+  cut_replies();
+  std::optional<AppendResult> result;
+  StoryWriter writer(first, kStory, {});
+  writer.append_event({.operation_id = "new"}, [&](AppendResult appended) { result = std::move(appended); });
+  simulator.run_for(100ms);
+  simulator.get_network().reset_connections("agent-0");
+  simulator.get_network().heal_all();
+  simulator.run_until([&] { return result.has_value(); });
+  EXPECT_TRUE(result.value()) << result.value().error().message;
+}
+
+}  // namespace
+}  // namespace storylog::simulation
