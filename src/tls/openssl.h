@@ -9,13 +9,21 @@
 #include <string>
 #include <system_error>
 
+#include "tls/fork_guard.h"
+
 namespace storylog::tls {
 
 struct Deleter {
   void operator()(BIO* stream) const { BIO_free(stream); }
   void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
-  void operator()(SSL* session) const { SSL_free(session); }
-  void operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
+  void operator()(SSL* session) const {
+    const auto guard = block_fork();
+    SSL_free(session);
+  }
+  void operator()(SSL_CTX* context) const {
+    const auto guard = block_fork();
+    SSL_CTX_free(context);
+  }
   void operator()(X509* certificate) const { X509_free(certificate); }
   void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
   void operator()(X509_STORE_CTX* context) const { X509_STORE_CTX_free(context); }

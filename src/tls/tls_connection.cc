@@ -18,7 +18,10 @@ constexpr std::string_view kProtocolAlert("\x15\x03\x03\x00\x02\x02\x46", 7);
 
 TlsConnection::TlsConnection(std::shared_ptr<NetworkState> network, std::unique_ptr<Connection> transport,
                              const std::optional<std::string>& server_host)
-    : network_(std::move(network)), transport_(std::move(transport)), session_(SSL_new(network_->context.get())) {
+    : network_(std::move(network)), transport_(std::move(transport)) {
+  const auto guard = block_fork();
+  session_.reset(SSL_new(network_->context.get()));
+  ERR_clear_error();  // The thread's first use of its error queue takes a global lock.
   BIO* stream = create_transport_stream();
   SSL_set_bio(session_.get(), stream, stream);
   if (!server_host) {
@@ -120,7 +123,9 @@ void TlsConnection::handle_data(std::string_view bytes) {
 }
 
 bool TlsConnection::continue_handshake() {
+  auto guard = block_fork();
   const int status = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
+  guard.unlock();
   if (status == SSL_ERROR_WANT_READ) return false;
   if (status != SSL_ERROR_NONE) {
     const Error error{network_->handshake_error_code, "TLS handshake failed: " + describe_handshake_failure()};

@@ -51,7 +51,7 @@ class TlsConnection final : public Connection {
 
   const std::shared_ptr<NetworkState> network_;
   std::unique_ptr<Connection> transport_;  // Null once closed.
-  const Owned<SSL> session_;
+  Owned<SSL> session_;
   std::shared_ptr<Handlers> handlers_;
   bool is_established_ = false;
   std::string early_writes_;         // The plaintext that waits for the handshake.

@@ -91,6 +91,7 @@ int verify_server_is_node(int is_valid, X509_STORE_CTX* verifier) {
 
 Result<NetworkDecorator> create_tls_decorator(const TlsOptions& options, TlsPeer peer, std::string preamble) {
   if (!options.is_enabled()) return NetworkDecorator();
+  const auto guard = tls::block_fork();
   OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);  // A client's thread may still run while the process exits.
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), tls::Deleter());
   if (!context) return make_error(ErrorCode::kInvalidArgument, "cannot initialize TLS: {}", tls::take_error_reason());

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "core/logging.h"
+#include "tls/fork_guard.h"
 
 namespace storylog {
 namespace {
@@ -22,12 +23,14 @@ bool is_hexadecimal(std::string_view text, size_t size_bytes) {
 
 std::string generate_token() {
   std::array<unsigned char, kSecretBytes> secret{};
+  const auto guard = tls::block_fork();
   STORYLOG_CHECK(RAND_bytes(secret.data(), secret.size()) == 1);
   return fmt::format("{}{:02x}", kTokenPrefix, fmt::join(secret, ""));
 }
 
 std::string compute_token_digest(std::string_view token) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  const auto guard = tls::block_fork();
   STORYLOG_CHECK(SHA256(reinterpret_cast<const unsigned char*>(token.data()), token.size(), digest.data()) != nullptr);
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }

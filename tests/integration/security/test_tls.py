@@ -3,11 +3,13 @@ import socket
 import ssl
 import stat
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+import storylog
 from support.cli import run_storylog
 
 
@@ -139,3 +141,34 @@ def test_local_etcd_serves_no_request_that_a_browser_can_send(shared_cluster, po
         get_http_status(http.client.HTTPSConnection(host, port, timeout=60, context=context))
     context.load_cert_chain(certificates / "node.crt", certificates / "node.key")
     assert get_http_status(http.client.HTTPSConnection(host, port, timeout=60, context=context)) == 200
+
+
+FORKING_PROGRAM = """
+import os, signal, threading, storylog
+
+def connect_repeatedly():
+    while True:
+        storylog.connect(timeout=60).close()
+
+for _ in range(4):
+    threading.Thread(target=connect_repeatedly, daemon=True).start()
+for _ in range(300):
+    if (process_id := os.fork()) == 0:
+        signal.alarm(90)
+        storylog.connect(timeout=60).close()
+        os._exit(0)
+    if status := os.waitpid(process_id, 0)[1]:
+        print(status, flush=True)
+        break
+os._exit(0)
+"""
+
+
+def test_child_that_is_forked_during_handshakes_can_connect(secure_cluster):
+    environment = {
+        "STORYLOG_ENDPOINT": secure_cluster.local.endpoint,
+        "STORYLOG_CA_FILE": str(secure_cluster.ca_file),
+        "STORYLOG_TOKEN": secure_cluster.admin_token,
+        "PYTHONPATH": str(Path(storylog.__file__).parents[1]),
+    }
+    assert subprocess.check_output([sys.executable, "-c", FORKING_PROGRAM], env=environment) == b""
