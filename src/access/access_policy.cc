@@ -107,6 +107,10 @@ void AccessPolicy::add_coordinator_rules() {
 
   require_path_right<ListStoryRecordsRequest>(Right::kRead);
   require_path_right<DescribeStoryRequest>(Right::kRead);
+  add_rule<GetChangeCountRequest>([](const TokenRights& rights, const GetChangeCountRequest& request) {
+    if (request.target != ChangeTarget::kStory) return rights.check_right(Right::kAdmin, std::nullopt);
+    return rights.check_right(Right::kAdmin, get_chronicle_name(request.name));
+  });
   require_path_right<CreateStoryRequest>(Right::kAdmin);
   require_path_right<DeleteStoryRequest>(Right::kAdmin);
   require_path_right<ReshardStoryRequest>(Right::kAdmin);

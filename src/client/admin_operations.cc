@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include "client/counted_change.h"
 
 #include "client/loss_operations.h"
 #include "schema/keeper_control_messages.h"
@@ -215,11 +216,13 @@ void change_node(Session& session, const ChangeNodeRequest& request, Duration ti
       return callback(make_error(ErrorCode::kUnavailable,
                                  "node {:?} is still draining; repeat the command to wait longer", request.name));
     }
-    session.schedule_task(kNodePollInterval, [&session, request, deadline, callback] {
-      change_node(session, request, session.get_time_until(deadline), callback);
+    // No record has this count, so a poll writes nothing until there is something to change.
+    const ChangeNodeRequest poll{request.name, request.change, UINT64_MAX};
+    session.schedule_task(kNodePollInterval, [&session, poll, deadline, callback] {
+      change_node(session, poll, session.get_time_until(deadline), callback);
     });
   };
-  session.call_coordinator(request, timeout, on_reply);
+  send_counted_change(session, request, timeout, on_reply);
 }
 
 }  // namespace storylog

@@ -4,6 +4,7 @@
 
 #include "coordinator/balancer/partition_balancer.h"
 #include "coordinator/balancer/shard_balancer.h"
+#include "coordinator/change_counts.h"
 #include "coordinator/cluster/node_admin_service.h"
 #include "coordinator/cluster/status_service.h"
 #include "coordinator/loss/loss_admin_service.h"
@@ -37,7 +38,9 @@ class Coordinator::Implementation {
           loss_admin(context, driver),
           node_admin(context),
           quotas(context),
-          status(context, election) {}
+          status(context, election) {
+      register_change_count_handler(context.node);
+    }
 
     LookupService lookup;
     StoryAdminService story_admin;

@@ -1,4 +1,5 @@
 #include "client/admin_operations.h"
+#include "client/counted_change.h"
 #include "http/routes.h"
 #include "json/admin_json.h"
 #include "schema/quota_messages.h"
@@ -36,8 +37,12 @@ RouteResult forward_request(Call& call) {
       return Error{ErrorCode::kInvalidArgument, "the route takes no body; put the quota in the query string"};
   }
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
-  call.get_session().call_coordinator(request, kDefaultTimeout,
-                                      make_reply_callback<typename AdminRequest::Reply>(call));
+  const auto send_reply = make_reply_callback<typename AdminRequest::Reply>(call);
+  if constexpr (requires { request.change_count; }) {
+    send_counted_change(call.get_session(), request, kDefaultTimeout, send_reply);
+  } else {
+    call.get_session().call_coordinator(request, kDefaultTimeout, send_reply);
+  }
   return nullptr;
 }
 

@@ -18,6 +18,27 @@ struct GetClusterStatusRequest {
   using Reply = ClusterStatus;
 };
 
+enum class ChangeTarget : uint8_t { kStory = 1, kQuota = 2, kNode = 3 };
+
+struct GetChangeCountReply {
+  uint64_t change_count = 0;
+
+  STORYLOG_FIELDS((1, change_count))
+};
+
+// Reads how many administrative calls a record has had. A request that carries this count changes the record only while
+// the count is current, and is otherwise kOperationIdConflict, unless it has nothing to change. Its delayed attempts
+// therefore cannot undo a later call. A request without a count is unconditional.
+struct GetChangeCountRequest {
+  static constexpr MethodId kMethod = 158;
+  using Reply = GetChangeCountReply;
+
+  ChangeTarget target = ChangeTarget::kStory;
+  std::string name;  // Of the story, chronicle or node.
+
+  STORYLOG_FIELDS((1, target), (2, name))
+};
+
 // Also reuses the path of a deleted story. If the story exists, a setting that contradicts it is kInvalidArgument.
 struct CreateStoryRequest {
   static constexpr MethodId kMethod = 91;
@@ -25,8 +46,9 @@ struct CreateStoryRequest {
 
   std::string path;
   StorySettings settings;
+  std::optional<uint64_t> change_count;  // See GetChangeCountRequest.
 
-  STORYLOG_FIELDS((1, path), (2, settings))
+  STORYLOG_FIELDS((1, path), (2, settings), (3, change_count))
 };
 
 struct DescribeStoryReply {
@@ -63,9 +85,10 @@ struct ReshardStoryRequest {
   using Reply = StorySummary;
 
   std::string path;
-  std::optional<uint32_t> shard_count;  // If absent, the balancer decides from now on.
+  std::optional<uint32_t> shard_count;   // If absent, the balancer decides from now on.
+  std::optional<uint64_t> change_count;  // See GetChangeCountRequest.
 
-  STORYLOG_FIELDS((1, path), (2, shard_count))
+  STORYLOG_FIELDS((1, path), (2, shard_count), (3, change_count))
 };
 
 struct SetRetentionRequest {
@@ -73,9 +96,10 @@ struct SetRetentionRequest {
   using Reply = StorySummary;
 
   std::string path;
-  Duration retention{};  // Zero keeps events forever. What has expired stays expired.
+  Duration retention{};                  // Zero keeps events forever. What has expired stays expired.
+  std::optional<uint64_t> change_count;  // See GetChangeCountRequest.
 
-  STORYLOG_FIELDS((1, path), (2, retention))
+  STORYLOG_FIELDS((1, path), (2, retention), (3, change_count))
 };
 
 struct ListStoriesRequest {
@@ -129,8 +153,9 @@ struct ChangeNodeRequest {
 
   std::string name;
   NodeChange change = NodeChange::kDrain;
+  std::optional<uint64_t> change_count;  // See GetChangeCountRequest.
 
-  STORYLOG_FIELDS((1, name), (2, change))
+  STORYLOG_FIELDS((1, name), (2, change), (3, change_count))
 };
 
 struct ReopenPartitionReply {

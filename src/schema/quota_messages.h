@@ -14,9 +14,10 @@ struct QuotaRecord {
   static constexpr uint8_t kFormatVersion = 1;
 
   std::string chronicle;
-  QuotaSettings settings;  // An absent field has its default.
+  QuotaSettings settings;     // An absent field has its default.
+  uint64_t change_count = 0;  // See GetChangeCountRequest.
 
-  STORYLOG_FIELDS((1, chronicle), (2, settings))
+  STORYLOG_FIELDS((1, chronicle), (2, settings), (3, change_count))
 };
 
 struct DescribeChronicleRequest {
@@ -34,8 +35,9 @@ struct SetQuotaRequest {
 
   std::string chronicle;
   QuotaSettings settings;
+  std::optional<uint64_t> change_count;  // See GetChangeCountRequest.
 
-  STORYLOG_FIELDS((1, chronicle), (2, settings))
+  STORYLOG_FIELDS((1, chronicle), (2, settings), (3, change_count))
 };
 
 struct StoryUsage {

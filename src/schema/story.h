@@ -142,10 +142,11 @@ struct StoryRecord {
   uint32_t min_shard_count = 1;           // The balancer sets no lower target.
   bool is_shard_count_pinned = false;     // The balancer does not change the target.
   std::vector<TimeRange> unknown_ranges;  // Those of the UnknownTimeRecord at the creation.
+  uint64_t change_count = 0;              // See GetChangeCountRequest. The next story of the path inherits it.
 
   STORYLOG_FIELDS((1, story), (2, state), (3, shards), (4, retention), (5, expired_through), (6, deleted_at),
                   (7, handoffs), (8, target_shard_count), (9, min_shard_count), (10, is_shard_count_pinned),
-                  (20, unknown_ranges))
+                  (15, change_count), (20, unknown_ranges))
 };
 
 // Returns the ranges in which a lost story may have had the path of `record`.

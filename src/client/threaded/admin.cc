@@ -1,6 +1,7 @@
 #include "storylog/admin.h"
 
 #include "client/admin_operations.h"
+#include "client/counted_change.h"
 #include "client/loss_operations.h"
 #include "client/threaded/client_thread.h"
 #include "schema/quota_messages.h"
@@ -15,7 +16,11 @@ Result<typename Request::Reply> call_coordinator(ClientThread& thread, Request r
   using Reply = typename Request::Reply;
   return thread.run_operation<Reply>(
       [request = std::move(request), timeout](Session& session, Callback<Reply> callback) {
-        session.call_coordinator(request, timeout, std::move(callback));
+        if constexpr (requires { request.change_count; }) {
+          send_counted_change(session, request, timeout, std::move(callback));
+        } else {
+          session.call_coordinator(request, timeout, std::move(callback));
+        }
       });
 }
 

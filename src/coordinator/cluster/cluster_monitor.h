@@ -30,6 +30,7 @@ class ClusterMonitor {
 
   const ClusterView& get_view() const { return view_; }
   const RecordCache<NodeRecord>& get_node_records() const { return nodes_; }
+  const RecordCache<NodeStateRecord>& get_node_states() const { return node_states_; }
   RecordCache<PartitionRecord>& get_partition_records() { return partitions_; }
 
   // These are computed at most once between two calls of poll_nodes, unless a node appears or disappears.

@@ -2,21 +2,25 @@
 
 #include <algorithm>
 
+#include "coordinator/change_counts.h"
 #include "coordinator/cluster/cluster_status.h"
 #include "coordinator/cluster/machine_checks.h"
 #include "core/names.h"
 #include "metadata/keys.h"
+#include "metadata/machine.h"
 
 namespace storylog {
 namespace {
 
+bool is_active_peer(const NodeStatus& other, const NodeRecord& node) {
+  return other.node.role == node.role && other.node.name != node.name && other.is_live &&
+         other.state == NodeState::kActive;
+}
+
 // Every event needs two keepers, and every segment two mergers.
 Result<void> validate_drain(const ClusterView& view, const NodeRecord& node) {
-  const auto remaining_count = std::ranges::count_if(view.nodes, [&](const auto& entry) {
-    const NodeStatus& other = entry.second.status;
-    return other.node.role == node.role && other.node.name != node.name && other.is_live &&
-           other.state == NodeState::kActive;
-  });
+  const auto remaining_count =
+      std::ranges::count_if(view.nodes, [&](const auto& entry) { return is_active_peer(entry.second.status, node); });
   const int required_count = node.role == NodeRole::kCoordinator ? 1 : 2;
   if (remaining_count >= required_count) return validate_remaining_machines(view, node);
   return make_error(ErrorCode::kInvalidArgument,
@@ -45,32 +49,78 @@ Result<NodeState> choose_node_state(const ClusterView& view, const NodeView& nod
   return make_error(ErrorCode::kInvalidArgument, "unknown node change {}", static_cast<int>(change));
 }
 
+using NodeStateChange = std::function<bool(NodeStateRecord&, Transaction&)>;
+
+// Returns conditions on the states of enough active nodes to justify validate_drain: the first two, and the first on
+// another machine. Concurrent drains therefore cannot each count on the other's node.
+std::vector<Transaction::Condition> list_drain_conditions(const ClusterMonitor& cluster, const NodeRecord& node) {
+  std::vector<Transaction::Condition> conditions;
+  const NodeRecord* first = nullptr;
+  bool has_second_machine = false;
+  size_t node_count = 0;
+  for (const auto& [name, other] : cluster.get_view().nodes) {
+    if (!is_active_peer(other.status, node)) continue;
+    if (first == nullptr) first = &other.status.node;
+    const bool adds_machine = !has_second_machine && !is_same_machine(*first, other.status.node);
+    if (node_count >= 2 && !adds_machine) continue;
+    ++node_count;
+    has_second_machine |= adds_machine && first != &other.status.node;
+    const std::string state_key = make_node_state_key(name);
+    const std::string node_key = make_node_key(name);
+    conditions.push_back({state_key, cluster.get_node_states().get_stored_record(state_key).revision});
+    conditions.push_back({node_key, cluster.get_node_records().get_stored_record(node_key).revision});
+  }
+  return conditions;
+}
+
 // The same transaction unregisters a removed or lost node. It requires the registration on which the decision rests,
 // so a delayed change can neither undo a removal nor apply to a later start of the node.
-RecordMutation<NodeStateRecord> make_state_mutation(const StoredRecord<NodeRecord>& registration, NodeState state) {
-  return [node = registration.record.value(), revision = registration.revision, state](
-             std::optional<NodeStateRecord>& record, Transaction& transaction) {
-    NodeStateRecord changed = record.value_or(NodeStateRecord{node.name});
-    if (state == NodeState::kActive && changed.state != NodeState::kDraining) return false;
-    changed.state = state;
-    if (changed.is_removal()) {
-      changed.is_readmitted = false;
-      if (std::ranges::count(changed.removed_disks, node.disk) == 0) changed.removed_disks.push_back(node.disk);
-      transaction.writes.push_back({make_node_key(node.name), std::nullopt});
+NodeStateChange make_state_change(const ClusterMonitor& cluster, const NodeStatus& status, NodeState state) {
+  const std::string node_key = make_node_key(status.node.name);
+  return [=, revision = cluster.get_node_records().get_stored_record(node_key).revision,
+          drain_conditions = list_drain_conditions(cluster, status.node)](NodeStateRecord& record,
+                                                                          Transaction& transaction) {
+    const bool is_draining = record.state == NodeState::kDraining;
+    if (state == NodeState::kActive && !is_draining) return false;
+    if (!is_draining && state != NodeState::kLost) {
+      if (status.state == NodeState::kDraining) return false;  // The view is outdated, so no drain was validated.
+      transaction.conditions = drain_conditions;
     }
-    if (record && serialize(*record) == serialize(changed)) return false;
-    record = std::move(changed);
-    transaction.conditions.push_back({make_node_key(node.name), revision});
-    return true;
+    const std::string previous_bytes = serialize(record);
+    record.state = state;
+    if (record.is_removal()) {
+      record.is_readmitted = false;
+      if (std::ranges::count(record.removed_disks, status.node.disk) == 0)
+        record.removed_disks.push_back(status.node.disk);
+      transaction.writes.push_back({node_key, std::nullopt});
+    }
+    transaction.conditions.push_back({node_key, revision});
+    return serialize(record) != previous_bytes;
   };
 }
 
 // Sets whether a removed node may register again.
-RecordMutation<NodeStateRecord> make_admission_mutation(bool is_readmitted) {
-  return [is_readmitted](std::optional<NodeStateRecord>& record, Transaction& transaction) {
-    if (!record || !record->is_removal() || record->is_readmitted == is_readmitted) return false;
-    record->is_readmitted = is_readmitted;
-    if (!is_readmitted) transaction.conditions.push_back({make_node_key(record->name), Revision{}});
+NodeStateChange make_admission_change(bool is_readmitted) {
+  return [is_readmitted](NodeStateRecord& record, Transaction& transaction) {
+    if (!record.is_removal() || record.is_readmitted == is_readmitted) return false;
+    record.is_readmitted = is_readmitted;
+    if (!is_readmitted) transaction.conditions.push_back({make_node_key(record.name), Revision{}});
+    return true;
+  };
+}
+
+// Creates no record for a name that is not registered.
+RecordMutation<NodeStateRecord> make_mutation(const std::string& name, bool is_registered, const ChangeGuard& guard,
+                                              const NodeStateChange& change) {
+  return [=](std::optional<NodeStateRecord>& record, Transaction& transaction) {
+    NodeStateRecord changed = record.value_or(NodeStateRecord{name});
+    const auto apply_change = [&](NodeStateRecord& copy) {
+      const bool is_changed = change(copy, transaction);
+      if (!is_changed) transaction = {};
+      return is_changed;
+    };
+    if ((!record && !is_registered) || !guard.apply_change(changed, apply_change)) return false;
+    record = std::move(changed);
     return true;
   };
 }
@@ -89,8 +139,14 @@ void NodeAdminService::change_node(const ChangeNodeRequest& request, const Respo
   if (auto valid = validate_name("node name", request.name); !valid) return responder.send_error(valid.error());
   using Stored = Result<StoredRecord<NodeStateRecord>>;
   const ClusterView& view = context_.cluster.get_view();
-  const std::string key = make_node_state_key(request.name);
   const NodeView* node = view.find_node(request.name);
+  const auto update_state = [&](const NodeStateChange& change,
+                                const Callback<StoredRecord<NodeStateRecord>>& callback) {
+    const ChangeGuard guard(request.change_count);
+    update_record<NodeStateRecord>(context_.node.metadata, scope_, make_node_state_key(request.name),
+                                   make_mutation(request.name, node != nullptr, guard, change),
+                                   guard.guard_callback(callback));
+  };
   if (node == nullptr || request.change == NodeChange::kReadmit) {
     const Error not_found = make_error(ErrorCode::kNotFound, "node {:?} is not registered", request.name);
     if (request.change == NodeChange::kDrain || request.change == NodeChange::kCancelDrain)
@@ -100,18 +156,17 @@ void NodeAdminService::change_node(const ChangeNodeRequest& request, const Respo
       const bool is_removed = stored->record && stored->record->is_removal();
       is_registered || is_removed ? responder.send_reply({.is_finished = true}) : responder.send_error(not_found);
     };
-    return update_record<NodeStateRecord>(context_.node.metadata, scope_, key,
-                                          make_admission_mutation(request.change == NodeChange::kReadmit), on_updated);
+    return update_state(make_admission_change(request.change == NodeChange::kReadmit), on_updated);
   }
   const Result<NodeState> state = choose_node_state(view, *node, request.change);
   if (!state) return responder.send_error(state.error());
   const ChangeNodeReply reply{.is_finished = *state != NodeState::kDraining || view.is_drained(*node)};
-  const StoredRecord<NodeRecord> registration =
-      context_.cluster.get_node_records().get_stored_record(make_node_key(request.name));
-  update_record<NodeStateRecord>(context_.node.metadata, scope_, key, make_state_mutation(registration, *state),
-                                 [reply, responder](const Stored& stored) {
-                                   stored ? responder.send_reply(reply) : responder.send_error(stored.error());
-                                 });
+  update_state(make_state_change(context_.cluster, node->status, *state), [=](const Stored& stored) {
+    if (!stored) return responder.send_error(stored.error());
+    if (*state == NodeState::kActive || (stored->record && stored->record->state == *state))
+      return responder.send_reply(reply);
+    responder.send_error(make_error(ErrorCode::kUnavailable, "the state of node {:?} has just changed", request.name));
+  });
 }
 
 }  // namespace storylog

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "coordinator/change_counts.h"
 #include "coordinator/quotas/rate_division.h"
 #include "core/names.h"
 #include "schema/catalog.h"
@@ -130,23 +131,30 @@ Result<ChronicleDescription> QuotaService::describe_chronicle(const std::string&
 
 void QuotaService::set_quota(const SetQuotaRequest& request, const Responder<ChronicleDescription>& responder) {
   if (auto valid = validate_request(request); !valid) return responder.send_error(valid.error());
-  const auto mutation = [request](std::optional<QuotaRecord>& record, Transaction& /*transaction*/) {
-    if (!record) record = QuotaRecord{request.chronicle};
+  const auto change_settings = [request](QuotaRecord& record) {
     bool is_changed = false;
     for (const auto field :
          {&QuotaSettings::events_per_second, &QuotaSettings::stored_bytes, &QuotaSettings::story_count}) {
       if (const std::optional<uint64_t>& value = request.settings.*field)
-        is_changed |= std::exchange(record->settings.*field, value) != value;
+        is_changed |= std::exchange(record.settings.*field, value) != value;
     }
     return is_changed;
   };
+  const ChangeGuard guard(request.change_count);
+  const auto mutation = [=](std::optional<QuotaRecord>& record, Transaction& /*transaction*/) {
+    QuotaRecord changed = record.value_or(QuotaRecord{request.chronicle});
+    if (!guard.apply_change(changed, change_settings)) return false;
+    record = std::move(changed);
+    return true;
+  };
   const std::string key = make_quota_key(request.chronicle);
+  const auto on_stored = [=, this](const Result<StoredRecord<QuotaRecord>>& stored) {
+    if (!stored) return responder.send_error(stored.error());
+    context_.quotas.observe_record(key, *stored);
+    responder.send_reply(make_description(request.chronicle, compute_rates()));
+  };
   update_record<QuotaRecord>(context_.node.metadata, scope_, key, mutation,
-                             [=, this](const Result<StoredRecord<QuotaRecord>>& stored) {
-                               if (!stored) return responder.send_error(stored.error());
-                               context_.quotas.observe_record(key, *stored);
-                               responder.send_reply(make_description(request.chronicle, compute_rates()));
-                             });
+                             guard.guard_callback<StoredRecord<QuotaRecord>>(on_stored));
 }
 
 UsageReport QuotaService::make_usage_report() const {

@@ -123,7 +123,8 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
 
 void StoryAdminService::create_story(const CreateStoryRequest& request, const Responder<StorySummary>& responder) {
   if (auto valid = validate_settings(request.settings); !valid) return responder.send_error(valid.error());
-  driver_.create_story(request.path, request.settings, false, [=, this](const Result<StoryRecord>& record) {
+  const ChangeGuard guard(request.change_count);
+  driver_.create_story(request.path, request.settings, false, guard, [=, this](const Result<StoryRecord>& record) {
     const Result<StorySummary> summary = record ? summarize_created_story(*record, request.settings) : record.error();
     if (summary && request.settings.acceptance_window && record->story.is_window_narrow)
       return driver_.widen_window(*record, make_summary_sender(responder));
@@ -156,6 +157,7 @@ void StoryAdminService::delete_story(const DeleteStoryRequest& request, const Re
   const auto start_deletion = [request](StoryRecord& record) {
     if (record.story.id != request.story) return false;
     record.state = StoryState::kDeleting;
+    ++record.change_count;
     return true;
   };
   const auto send_reply = [responder](const Result<StoryRecord>& record) {
@@ -178,7 +180,10 @@ void StoryAdminService::reshard_story(const ReshardStoryRequest& request, const 
     fields = values;
     return true;
   };
-  change_active_story(request.path, set_target, Wait::kUntilSettled, make_summary_sender(responder));
+  const ChangeGuard guard(request.change_count);
+  change_active_story(
+      request.path, [=](StoryRecord& record) { return guard.apply_change(record, set_target); }, Wait::kUntilSettled,
+      guard.guard_callback(make_summary_sender(responder)));
 }
 
 void StoryAdminService::set_retention(const SetRetentionRequest& request, const Responder<StorySummary>& responder) {
@@ -188,6 +193,8 @@ void StoryAdminService::set_retention(const SetRetentionRequest& request, const 
     if (!record || !is_active(*record)) return make_summary_sender(responder)(record);
     if (request.retention == 0s || request.retention >= record->retention.value_or(Duration::max()))
       return store_retention(request, record->story.id, responder);
+    if (ChangeGuard(request.change_count).is_outdated(record->change_count))
+      return responder.send_error(ChangeGuard::make_outdated_error());
     call_open_shards(context_.session, record->shards, LowerMinRetentionRequest{.min_retention = request.retention},
                      [=, this](const Result<void>& result) {
                        result ? store_retention(request, record->story.id, responder)
@@ -198,14 +205,19 @@ void StoryAdminService::set_retention(const SetRetentionRequest& request, const 
 
 void StoryAdminService::store_retention(const SetRetentionRequest& request, StoryId story,
                                         const Responder<StorySummary>& responder) {
-  const auto change_retention = [this, story, retention = request.retention](StoryRecord& record) {
-    if (record.story.id != story || !is_active(record) || record.retention.value_or(0s) == retention) return false;
+  const auto change_retention = [this, retention = request.retention](StoryRecord& record) {
+    if (record.retention.value_or(0s) == retention) return false;
     record.expired_through = get_expired_through(record, context_.node.clock);
     record.retention = retention == 0s ? std::nullopt : std::optional(retention);
     return true;
   };
-  driver_.change_story(request.path, change_retention, Wait::kUntilCreated,
-                       std::bind_front(&StoryAdminService::announce_change, this, make_summary_sender(responder)));
+  const ChangeGuard guard(request.change_count);
+  const auto change_story = [=](StoryRecord& record) {
+    return record.story.id == story && is_active(record) && guard.apply_change(record, change_retention);
+  };
+  const auto send_summary = guard.guard_callback(make_summary_sender(responder));
+  driver_.change_story(request.path, change_story, Wait::kUntilCreated,
+                       std::bind_front(&StoryAdminService::announce_change, this, send_summary));
 }
 
 void StoryAdminService::announce_change(const Callback<StoryRecord>& callback, const Result<StoryRecord>& record) {

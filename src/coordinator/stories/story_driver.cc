@@ -55,7 +55,7 @@ Error StoryDriver::make_creation_error(const std::string& path) {
 }
 
 void StoryDriver::create_story(const std::string& path, const std::optional<StorySettings>& settings,
-                               bool supplies_timestamps, Callback<StoryRecord> callback) {
+                               bool supplies_timestamps, const ChangeGuard& guard, Callback<StoryRecord> callback) {
   const std::string chronicle(get_chronicle_name(path));
   size_t& pending_count = pending_creation_counts_[chronicle];
   if (!is_registry_path(path) &&
@@ -71,11 +71,14 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
     *reservation = {};
     const bool is_path_free = !record || (settings && record->state == StoryState::kDeleted);
     if (!is_path_free || context_.cluster.get_load_model().count_partitions_with_table_space() == 0) return false;
-    *reservation = story_limiter_.reserve_story(path);
+    const uint64_t change_count = record ? record->change_count : 0;
+    *reservation =
+        guard.is_outdated(change_count) ? ChangeGuard::make_outdated_error() : story_limiter_.reserve_story(path);
     if (!*reservation) return false;
     const Timestamp deleted_at = record ? record->deleted_at : Timestamp();
     record = make_story_record(path, settings.value_or(StorySettings()));
     record->expired_through = deleted_at;
+    record->change_count = change_count;
     record->unknown_ranges = context_.node.unknown_ranges;
     if (supplies_timestamps) record->story.is_window_narrow = false;
     record->story.may_repeat_claims = may_repeat_claims;
@@ -101,7 +104,8 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
 
 void StoryDriver::create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback) {
   const auto create = [this, request](Callback<StoryRecord> on_created) {
-    create_story(request.path, std::nullopt, request.supplies_timestamps, std::move(on_created));
+    create_story(request.path, std::nullopt, request.supplies_timestamps, ChangeGuard(std::nullopt),
+                 std::move(on_created));
   };
   creations_.join_request(request.path, create, std::move(callback));
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/change_counts.h"
 #include "coordinator/quotas/story_count_limiter.h"
 #include "coordinator/stories/creation_delegator.h"
 #include "coordinator/stories/story_operation.h"
@@ -27,9 +28,9 @@ class StoryDriver {
   explicit StoryDriver(CoordinatorContext& context) : context_(context) {}
 
   // Yields the story with `path`, which it first creates if there is none. Given `settings`, it also replaces a
-  // deleted story.
+  // deleted story, unless `guard` is outdated.
   void create_story(const std::string& path, const std::optional<StorySettings>& settings, bool supplies_timestamps,
-                    Callback<StoryRecord> callback);
+                    const ChangeGuard& guard, Callback<StoryRecord> callback);
 
   // Creates a story for its first append. Concurrent calls share one creation.
   void create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback);

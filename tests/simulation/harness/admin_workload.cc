@@ -1,6 +1,7 @@
 #include "simulation/harness/admin_workload.h"
 
 #include "client/admin_operations.h"
+#include "client/counted_change.h"
 #include "core/coverage.h"
 #include "core/logging.h"
 
@@ -35,10 +36,10 @@ void AdminWorkload::reshard_story(const std::string& story,
                                   std::initializer_list<std::optional<uint32_t>> shard_counts) {
   const std::optional<uint32_t> shard_count = client_.random.draw_choice(shard_counts);
   STORYLOG_LOG(kInfo, "resharding story={} to shard_count={}", story, shard_count.value_or(0));
-  client_.session.call_coordinator(ReshardStoryRequest{story, shard_count}, kTimeout,
-                                   [](const Result<StorySummary>& summary) {
-                                     if (summary) STORYLOG_COVER("workload.resharded");
-                                   });
+  send_counted_change(client_.session, ReshardStoryRequest{story, shard_count}, kTimeout,
+                      [](const Result<StorySummary>& summary) {
+                        if (summary) STORYLOG_COVER("workload.resharded");
+                      });
 }
 
 void AdminWorkload::change_random_node() {
@@ -47,7 +48,7 @@ void AdminWorkload::change_random_node() {
   if (client_.state.removed_nodes.contains(request.name)) return;
   if (client_.state.are_drains_suspended && request.change == NodeChange::kDrain) return;
   STORYLOG_LOG(kInfo, "changing node={} to is_draining={}", request.name, request.change == NodeChange::kDrain);
-  client_.session.call_coordinator(request, kTimeout, [](const Result<ChangeNodeReply>& reply) {
+  send_counted_change(client_.session, request, kTimeout, [](const Result<ChangeNodeReply>& reply) {
     if (reply) STORYLOG_COVER("workload.node_changed");
   });
 }
@@ -66,10 +67,10 @@ void AdminWorkload::create_temporary_story() {
   STORYLOG_LOG(kInfo, "creating story={}", story);
   client_.state.history.recreated_stories.insert(story);
   const StorySettings settings{.expected_events_per_second = client_.random.draw_choice({1, 50'000})};
-  client_.session.call_coordinator(CreateStoryRequest{story, settings}, kTimeout,
-                                   [](const Result<StorySummary>& summary) {
-                                     if (summary) STORYLOG_COVER("workload.story_created");
-                                   });
+  send_counted_change(client_.session, CreateStoryRequest{story, settings}, kTimeout,
+                      [](const Result<StorySummary>& summary) {
+                        if (summary) STORYLOG_COVER("workload.story_created");
+                      });
 }
 
 void AdminWorkload::change_retention(Duration retention) {
@@ -77,7 +78,7 @@ void AdminWorkload::change_retention(Duration retention) {
   client_.state.history.retentions[story] = retention;
   const SetRetentionRequest request{story, retention * client_.random.draw_choice({0, 1, 1, 1, 1, 2})};
   STORYLOG_LOG(kInfo, "setting story={} to retention={}", story, request.retention);
-  client_.session.call_coordinator(request, kTimeout, [](const Result<StorySummary>& summary) {
+  send_counted_change(client_.session, request, kTimeout, [](const Result<StorySummary>& summary) {
     if (summary) STORYLOG_COVER("workload.retention_changed");
   });
 }

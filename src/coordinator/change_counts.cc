@@ -1,0 +1,44 @@
+#include "coordinator/change_counts.h"
+
+#include "core/names.h"
+#include "metadata/keys.h"
+#include "schema/admin_messages.h"
+#include "schema/coordinator_messages.h"
+#include "schema/quota_messages.h"
+
+namespace storylog {
+namespace {
+
+template <typename Record>
+void send_change_count(MetadataStore& metadata, const Result<void>& valid, const std::string& key,
+                       const Responder<GetChangeCountReply>& responder) {
+  if (!valid) return responder.send_error(valid.error());
+  read_record<Record>(metadata, key, [responder](const Result<StoredRecord<Record>>& stored) {
+    if (!stored) return responder.send_error(stored.error());
+    responder.send_reply({stored->record ? stored->record->change_count : 0});
+  });
+}
+
+}  // namespace
+
+void register_change_count_handler(const NodeContext& node) {
+  node.server.register_handler<GetChangeCountRequest>(
+      [&metadata = node.metadata](const GetChangeCountRequest& request,
+                                  const Responder<GetChangeCountReply>& responder) {
+        const std::string& name = request.name;
+        switch (request.target) {
+          case ChangeTarget::kStory:
+            return send_change_count<StoryRecord>(metadata, validate_story_path(name), make_story_key(name), responder);
+          case ChangeTarget::kQuota:
+            return send_change_count<QuotaRecord>(metadata, validate_name("chronicle name", name), make_quota_key(name),
+                                                  responder);
+          case ChangeTarget::kNode:
+            return send_change_count<NodeStateRecord>(metadata, validate_name("node name", name),
+                                                      make_node_state_key(name), responder);
+        }
+        responder.send_error(
+            make_error(ErrorCode::kInvalidArgument, "target={} is unknown", static_cast<int>(request.target)));
+      });
+}
+
+}  // namespace storylog
