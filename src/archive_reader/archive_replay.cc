@@ -38,9 +38,9 @@ class ArchivePlanner {
 
  private:
   Result<void> load_stories(Timestamp wall_time) {
-    Result<std::vector<ArchivedStory>> stories = load_archived_stories(store_, wall_time);
-    if (!stories) return stories.error();
-    for (ArchivedStory& story : *stories) {
+    Result<ArchiveContent> content = load_archive_content(store_, wall_time);
+    if (!content) return content.error();
+    for (ArchivedStory& story : content->stories) {
       const std::string path = story.record.story.path;
       stories_[path] = std::move(story);
     }
@@ -78,6 +78,9 @@ class ArchivePlanner {
   }
 
   void apply_registry_entry(const RegistryEntry& entry, Timestamp timestamp) {
+    TimeRange& lifetime =
+        lifetimes_[entry.path].try_emplace(entry.story, TimeRange{{}, Timestamp::max()}).first->second;
+    (entry.is_deletion ? lifetime.end : lifetime.start) = timestamp;
     ArchivedStory& story = stories_[entry.path];
     StoryRecord& record = story.record;
     if (record.story.id != entry.story) {
@@ -137,11 +140,11 @@ class ArchivePlanner {
     const StoryRecord& record = story.record;
     const std::string& path = record.story.path;
     const Timestamp expired_through = get_expired_through(story);
+    if (!is_named && record.story.created_at >= end_ && !has_registered_story_in_range(path)) return {};
     if (record.state >= StoryState::kDeleting || story.catalog.is_deleted()) {
       if (is_named) return make_error(ErrorCode::kExpired, "{} was deleted", path);
       const bool is_earlier = record.state == StoryState::kDeleted && record.deleted_at <= start_;
-      const bool is_later = record.story.created_at >= end_ && record.expired_through <= start_;
-      return is_earlier || is_later ? Result<void>() : skip_story(path, "was deleted", options_.skip_expired);
+      return is_earlier ? Result<void>() : skip_story(path, "was deleted", options_.skip_expired);
     }
     if (start_ < std::min(expired_through, end_) && !is_registry_path(path)) {
       const bool may_skip = options_.skip_expired || (is_named && !options_.start);
@@ -162,6 +165,12 @@ class ArchivePlanner {
     return {};
   }
 
+  bool has_registered_story_in_range(const std::string& path) const {
+    return lifetimes_.contains(path) && std::ranges::any_of(lifetimes_.at(path), [this](const auto& entry) {
+             return entry.second.start < end_ && entry.second.end > start_;
+           });
+  }
+
   Result<void> skip_story(const std::string& path, const std::string& cause, bool may_skip) {
     scan_->add_skipped_story(path);
     return may_skip ? Result<void>() : make_expiry_error(path, cause);
@@ -179,7 +188,8 @@ class ArchivePlanner {
   ObjectStore& store_;
   const ReplayOptions& options_;
   const std::vector<std::string> paths_;
-  std::map<std::string, ArchivedStory> stories_;  // By path.
+  std::map<std::string, ArchivedStory> stories_;                   // By path.
+  std::map<std::string, std::map<StoryId, TimeRange>> lifetimes_;  // By path, from the registries.
   Timestamp start_;
   Timestamp end_;
   std::unique_ptr<ArchiveScan> scan_;

@@ -25,7 +25,14 @@ ArchiveScan::ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, siz
 void ArchiveScan::add_story(const ArchivedStory& story, Timestamp start, const EventFilter& filter,
                             Timestamp complete_through) {
   if (skips_lost_) queries_.push_back({story, start, filter, complete_through});
-  if (start >= end_) return;
+  if (start >= end_) {
+    // An empty range has no events, but its verdict still states a time below which the story is final.
+    if (complete_through >= end_) return;
+    VerdictTracker::Source remainder(tracker_, story.record.story.path, /*is_registry=*/false, {complete_through},
+                                     end_);
+    remainder.record_progress({complete_through}, complete_through);
+    return remainder.abandon_remainder();
+  }
   const StoryIndex index = ++story_count_;
   const SegmentQuery query{{start}, end_, filter, selector_.get_selection()};
   remove_if_exhausted(

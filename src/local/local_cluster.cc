@@ -149,7 +149,7 @@ Result<void> LocalCluster::stop_nodes() const {
   return supervisor_.stop_nodes(definition->nodes, kStopGracePeriod);
 }
 
-Result<void> LocalCluster::recover_metadata() const {
+Result<void> LocalCluster::recover_metadata(bool keeps_tokens) const {
   const Result<FileDescriptor> lock = acquire_lock(directory_, O_DIRECTORY, LOCK_EX);
   const Result<ClusterDefinition> definition = read_definition();
   if (!definition) return definition.error();
@@ -172,14 +172,21 @@ Result<void> LocalCluster::recover_metadata() const {
   if (auto result = create_certificates(directory_); !result) return result;
 
   bool has_started = false;
-  const RecoveryRequest request{.idle_timeout = kRecoveryIdleTimeout, .on_started = [&] {
-                                  has_started = true;
-                                  return supervisor_.launch_nodes(*definition, servers);
-                                }};
+  const RecoveryRequest request{
+      .lost_nodes = {.keeps_tokens = keeps_tokens}, .idle_timeout = kRecoveryIdleTimeout, .on_started = [&] {
+        has_started = true;
+        return supervisor_.launch_nodes(*definition, servers);
+      }};
   const Result<void> launched = supervisor_.launch_nodes(*definition, etcd_members);
   const Result<RecoveryOutcome> outcome = launched ? run_recovery(*options, request) : launched.error();
   const Result<void> stopped = supervisor_.stop_nodes(has_started ? definition->nodes : etcd_members, kStopGracePeriod);
   if (!outcome) return outcome.error();
+  if (outcome->precautions.revoked_token_count > 0 && !outcome->was_finished_before) {
+    // The next start creates another one.
+    std::error_code error;
+    std::filesystem::remove(get_admin_credentials(directory_).token_file, error);
+    if (error) return make_error(ErrorCode::kUnavailable, "cannot remove the revoked admin token: {}", error.message());
+  }
   if (!outcome->progress) return stopped;
   const RecoveryProgress& progress = *outcome->progress;
   return make_error(ErrorCode::kUnavailable, "the recovery is unfinished: {}; the logs are in {}",

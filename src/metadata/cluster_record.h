@@ -17,6 +17,15 @@ constexpr const char* kClusterKey = "cluster";
 // No node uses an etcd that has this key.
 constexpr const char* kRolledBackKey = "rolled_back";
 
+// What a recovery has changed because its copy of the metadata may have been outdated.
+struct RecoveryPrecautions {
+  uint64_t revoked_token_count = 0;
+  uint64_t removed_retention_count = 0;
+  uint64_t suspended_retention_count = 0;
+
+  STORYLOG_FIELDS((1, revoked_token_count), (2, removed_retention_count), (3, suspended_retention_count))
+};
+
 // The value of kClusterKey. A node uses only an etcd whose record equals the one in its data directory, so a recovery
 // makes every earlier etcd unusable.
 struct ClusterRecord {
@@ -31,13 +40,14 @@ struct ClusterRecord {
   std::optional<RecoveryId> pending_recovery;
   // The last recovery that found no registered node's disk. The original cluster may still be running beside it.
   RecoveryId last_restore;
+  std::optional<RecoveryPrecautions> precautions;  // Of the last recovery.
 
   // Returns zero for the original metadata.
   RecoveryId get_last_recovery() const { return recoveries.empty() ? RecoveryId() : recoveries.back(); }
   // Returns the id by which peers address the cluster. Stored data has `id`, which a restore preserves.
   ClusterId get_wire_id() const { return {id.value ^ last_restore.value}; }
 
-  STORYLOG_FIELDS((1, id), (2, recoveries), (3, pending_recovery), (4, last_restore))
+  STORYLOG_FIELDS((1, id), (2, recoveries), (3, pending_recovery), (4, last_restore), (5, precautions))
 };
 
 // Returns the key of the archive object whose existence means that a later recovery has replaced the metadata that

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "merger/catalog/segment_locator.h"
 #include "merger/files/file_summary.h"
 
 namespace storylog {
@@ -25,11 +26,33 @@ std::map<StoryId, const ArchivedStory*> index_stories(const std::vector<Archived
   return stories_by_id;
 }
 
+std::map<StoryId, TimeSet> index_published_losses(const std::vector<ArchivedStory>& stories) {
+  std::map<StoryId, TimeSet> lost_times;
+  for (const ArchivedStory& story : stories) {
+    for (const Extent& extent : story.published_losses)
+      lost_times[story.record.story.id] += make_interval(extent.start, extent.end);
+  }
+  return lost_times;
+}
+
 struct UnreadableFile {
   std::string key;
   std::string cause;
+  bool is_listed = false;                 // Its original object exists, so retention has not deleted it.
   std::vector<SegmentFileEntry> entries;  // Empty if both its summary and its table are unreadable too.
 };
+
+std::vector<ArchiveLoss> list_metadata_losses(const ArchiveContent& content) {
+  std::vector<ArchiveLoss> losses;
+  if (content.truncation) {
+    const auto& [key, is_damaged] = *content.truncation;
+    const std::string cause = is_damaged ? "it is damaged" : fmt::format("the object before {} is missing", key);
+    losses.push_back({is_damaged ? key : "metadata/", cause + ", so later changes of stories and tokens are lost"});
+  }
+  for (const std::string& key : content.damaged_tail_keys)
+    losses.push_back({key, "it is damaged, so a restore reports the last idle time of stories as lost"});
+  return losses;
+}
 
 class Verifier {
  public:
@@ -53,34 +76,44 @@ class Verifier {
     return {};
   }
 
-  ArchiveVerification make_report(const std::vector<ArchivedStory>& stories) {
+  Result<ArchiveVerification> make_report(const ArchiveContent& content) {
+    const std::vector<ArchivedStory>& stories = content.stories;
     ArchiveVerification report = counts_;
+    report.losses = list_metadata_losses(content);
     std::map<StoryId, const ArchivedStory*> stories_by_id = index_stories(stories);
     std::map<StoryId, TimeSet> explained_times = intact_times_;
+    std::map<StoryId, TimeSet> lost_times = index_published_losses(stories);
     std::ranges::sort(unreadable_files_, {}, &UnreadableFile::key);
     for (const UnreadableFile& file : unreadable_files_) {
       ArchiveLoss loss{file.key, file.cause};
       for (const auto& [id, extent, source_file] : file.entries) {
         const ArchivedStory* story = stories_by_id[id];
         // Only the newest story of each path is described, and the others were deleted.
-        if (story == nullptr ? !stories.empty() : !is_retained(*story, extent)) continue;
+        if (story == nullptr ? !stories.empty() : !is_retained(*story, extent, file.is_listed)) continue;
         const auto interval = make_interval(extent.start, extent.end);
         explained_times[id] += interval;
         if (extent.level == 0 && boost::icl::contains(intact_times_[id], interval)) continue;
+        if (boost::icl::contains(lost_times[id], interval)) continue;
         loss.ranges.push_back(
             {story ? story->record.story.path : fmt::format("{}", id), extent.empty_through, extent.end});
       }
       if (!loss.ranges.empty()) report.losses.push_back(std::move(loss));
     }
-    for (const ArchivedStory& story : stories)
-      add_unexplained_losses(story, explained_times[story.record.story.id], report.losses);
+    for (const ArchivedStory& story : stories) {
+      const TimeSet times = explained_times[story.record.story.id] + lost_times[story.record.story.id];
+      if (auto added = add_catalog_losses(story, times, report.losses); !added) return added.error();
+    }
     return report;
   }
 
  private:
-  static bool is_retained(const ArchivedStory& story, const Extent& extent) {
-    return story.record.state != StoryState::kDeleted &&
-           extent.end > std::max(story.record.expired_through, story.catalog.expired_through);
+  static bool is_retained(const ArchivedStory& story, const Extent& extent, bool has_object) {
+    return story.record.state != StoryState::kDeleted && extent.end > get_retained_start(story, has_object);
+  }
+
+  static Timestamp get_retained_start(const ArchivedStory& story, bool has_object) {
+    return std::max({story.record.expired_through, story.catalog.expired_through,
+                     has_object ? Timestamp() : story.collectable_through});
   }
 
   Result<void> verify_file(SegmentFileId file, const std::optional<ArchiveObject>& original) {
@@ -99,7 +132,7 @@ class Verifier {
 
   Result<void> add_unreadable_file(SegmentFileId file, const std::optional<ArchiveObject>& original,
                                    const Error& cause) {
-    UnreadableFile unreadable{make_archive_key(file), cause.message};
+    UnreadableFile unreadable{make_archive_key(file), cause.message, original.has_value()};
     if (Result<FileSummary> summary = read_file_summary(store_, file)) {
       if (!summary->manifests.empty()) return {};  // Readers use that copy, and the scrubber restores the object.
       unreadable.entries = std::move(summary->entries);
@@ -113,22 +146,55 @@ class Verifier {
     return {};
   }
 
+  Result<Manifest> read_manifest(StoryId story, const Extent& extent) {
+    RewrittenFilePointer rewritten_file;
+    Result<std::string> bytes = read_archived_ranges(store_, extent.file, {extent.bytes}, rewritten_file);
+    Result<Manifest> manifest = bytes ? decode_manifest(story, *bytes) : bytes.error();
+    if (manifest || manifest.error().code != ErrorCode::kDataLoss) return manifest;
+    bytes = read_summarized_manifest(store_, extent);
+    return bytes ? decode_manifest(story, *bytes) : bytes.error();
+  }
+
   // Finds the objects that are lost together with their summaries.
-  static void add_unexplained_losses(const ArchivedStory& story, const TimeSet& explained_times,
-                                     std::vector<ArchiveLoss>& losses) {
-    for (const Extent& extent : story.catalog.extents) {
-      const bool is_empty = extent.level == 0 && extent.empty_through == extent.end;
-      if (!is_retained(story, extent) || is_empty || story.is_unproven_gap(extent)) continue;
-      const TimeSet missing_times =
-          TimeSet(make_interval(std::max(extent.start, story.catalog.expired_through), extent.end)) - explained_times;
-      ArchiveLoss loss{.cause = "the catalog has this range, but no object in segments/ holds it"};
-      if (extent.file && extent.level == 0) loss.object_key = make_archive_key(extent.file);
-      for (const auto& interval : missing_times) {
-        loss.ranges.push_back(
-            {story.record.story.path, make_timestamp(interval.lower()), make_timestamp(interval.upper())});
-      }
-      if (!loss.ranges.empty()) losses.push_back(std::move(loss));
+  Result<void> add_unexplained_losses(const ArchivedStory& story, const Extent& extent, const TimeSet& explained_times,
+                                      std::vector<ArchiveLoss>& losses) {
+    const bool is_empty = extent.level == 0 && extent.empty_through == extent.end;
+    if (!is_retained(story, extent, /*has_object=*/false) || is_empty) return {};
+    const TimeSet missing_times =
+        TimeSet(make_interval(std::max(extent.start, story.catalog.expired_through), extent.end)) - explained_times;
+    if (missing_times.empty()) return {};
+    if (extent.level > 0) {
+      const Result<Manifest> manifest = read_manifest(story.record.story.id, extent);
+      if (manifest) return add_manifest_losses(story, *manifest, explained_times, losses);
+      if (manifest.error().code != ErrorCode::kDataLoss) return manifest.error();
     }
+    ArchiveLoss& loss =
+        losses.emplace_back(ArchiveLoss{.cause = "the catalog has this range, but no object in segments/ holds it"});
+    if (extent.file && extent.level == 0) loss.object_key = make_archive_key(extent.file);
+    for (const auto& interval : missing_times) {
+      loss.ranges.push_back(
+          {story.record.story.path, make_timestamp(interval.lower()), make_timestamp(interval.upper())});
+    }
+    return {};
+  }
+
+  Result<void> add_catalog_losses(const ArchivedStory& story, const TimeSet& explained_times,
+                                  std::vector<ArchiveLoss>& losses) {
+    for (const Extent& extent : story.catalog.extents) {
+      if (story.is_unproven_gap(extent)) continue;
+      if (auto added = add_unexplained_losses(story, extent, explained_times, losses); !added) return added;
+    }
+    return {};
+  }
+
+  // An extent without a file is empty, or was published as lost.
+  Result<void> add_manifest_losses(const ArchivedStory& story, const Manifest& manifest, const TimeSet& explained_times,
+                                   std::vector<ArchiveLoss>& losses) {
+    for (const Extent& extent : manifest.extents) {
+      if (!extent.file) continue;
+      if (auto added = add_unexplained_losses(story, extent, explained_times, losses); !added) return added;
+    }
+    return {};
   }
 
   ObjectStore& store_;
@@ -143,6 +209,7 @@ void apply_later_expiry(std::vector<ArchivedStory>& stories, const std::vector<A
   for (ArchivedStory& story : stories) {
     const ArchivedStory* later = later_by_id[story.record.story.id];
     if (later != nullptr) story.record = later->record;
+    if (later != nullptr) story.collectable_through = later->collectable_through;
     story.catalog.expired_through = later != nullptr ? later->catalog.expired_through : Timestamp::max();
   }
 }
@@ -151,8 +218,8 @@ void apply_later_expiry(std::vector<ArchivedStory>& stories, const std::vector<A
 
 Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_time) {
   // The catalogs come first, so that every object that they name is in the listings.
-  Result<std::vector<ArchivedStory>> stories = load_archived_stories(store, wall_time);
-  if (!stories && stories.error().code != ErrorCode::kNotFound) return stories.error();
+  Result<ArchiveContent> content = load_archive_content(store, wall_time);
+  if (!content && content.error().code != ErrorCode::kNotFound) return content.error();
   Verifier verifier(store);
   std::atomic<size_t> next_index = 0;
   const auto verify_directories = [&]() -> Result<void> {
@@ -166,24 +233,24 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_ti
   for (auto& worker : workers) {
     if (const Result<void> verified = worker.get(); !verified) return verified.error();
   }
-  if (!stories) {
-    ArchiveVerification report = verifier.make_report({});
-    report.losses.push_back({"metadata/", stories.error().message});
-    return report;
-  }
-  ArchiveVerification report = verifier.make_report(*stories);
+  Result<ArchiveVerification> report = content ? verifier.make_report(*content) : verifier.make_report({});
+  if (report && !content) report->losses.push_back({"metadata/", content.error().message});
+  if (!report || !content) return report;
   // The archived catalog lags, so it may name none of the lost objects. A chronicle's registry never expires.
   const auto is_live = [](const ArchivedStory& story) { return story.record.state != StoryState::kDeleted; };
-  if (report.losses.empty() && report.object_count == 0 && std::ranges::any_of(*stories, is_live)) {
+  if (report->losses.empty() && report->object_count == 0 && std::ranges::any_of(content->stories, is_live)) {
     return Error{ErrorCode::kNotFound,
                  "the archive has stories, but no object in segments/; they are lost or not archived yet"};
   }
-  if (report.losses.empty()) return report;
+  if (report->losses.empty()) return report;
   // A running cluster may have deleted objects meanwhile.
-  const Result<std::vector<ArchivedStory>> later_stories = load_archived_stories(store, wall_time);
-  if (!later_stories) return later_stories.error();
-  apply_later_expiry(*stories, *later_stories);
-  return verifier.make_report(*stories);
+  Result<ArchiveContent> later = load_archive_content(store, wall_time);
+  if (!later) return later.error();
+  apply_later_expiry(content->stories, later->stories);
+  // A listing that races with the cluster's writes can show a gap in the metadata, but not the same one twice.
+  if (content->truncation && (!later->truncation || later->truncation->key != content->truncation->key))
+    content->truncation.reset();
+  return verifier.make_report(*content);
 }
 
 }  // namespace storylog

@@ -5,7 +5,7 @@
 #include "clock/saved_time.h"
 #include "merger/files/archive_objects.h"
 #include "metadata/keys.h"
-#include "metadata/mirror/mirror_objects.h"
+#include "recovery/archived_metadata.h"
 #include "recovery/catalog_rebuild.h"
 #include "recovery/metadata_image.h"
 
@@ -15,11 +15,9 @@ namespace {
 // Bounds how long a cluster can have run after the last time that it has archived.
 constexpr Duration kMaxUnarchivedRunningTime = 1min;
 
-Result<StoredFiles> read_archive_files(ObjectStore& store) {
+Result<StoredFiles> read_archive_files(ObjectStore& store, EmptyTails tails) {
   std::vector<std::future<Result<std::vector<SegmentFileTable>>>> directories;
-  Result<StoredEmptyTails> stored = load_empty_tails(store);
-  if (!stored) return stored.error();
-  StoredFiles files{.empty_tails = std::move(stored->tails)};
+  StoredFiles files{.empty_tails = std::move(tails)};
   for (size_t index = 0; index < kArchiveDirectoryCount; ++index) {
     while (directories.size() < std::min(index + kArchiveReadConcurrency, kArchiveDirectoryCount)) {
       directories.push_back(std::async(std::launch::async, read_archive_tables, std::ref(store), directories.size()));
@@ -31,7 +29,8 @@ Result<StoredFiles> read_archive_files(ObjectStore& store) {
   return files;
 }
 
-ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, const StoredFiles& files) {
+ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, const StoredFiles& files,
+                                  Timestamp collectable_through) {
   const StoryId story = record.story.id;
   // The snapshot's merged extents are not lost, but merely not archived yet.
   const auto merged = std::ranges::find_if_not(catalog.extents, &Extent::is_archived);
@@ -43,39 +42,43 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
   // A tail starts where archived segments end, so it reveals a lost object that the snapshot does not name.
   if (const auto tail = files.empty_tails.find(story); tail != files.empty_tails.end())
     archived_through = std::max(archived_through, tail->second.start);
+  std::vector<Extent> published_losses;
+  std::ranges::copy_if(catalog.extents, std::back_inserter(published_losses),
+                       [](const Extent& extent) { return extent.is_lost && !extent.file; });
   return {std::move(record),
-          rebuild_catalog_record(story, std::move(catalog), files, LogState::kLost, Timestamp::min()),
-          archived_through};
+          rebuild_catalog_record(story, std::move(catalog), files, LogState::kLost, collectable_through),
+          archived_through, std::move(published_losses), collectable_through};
 }
 
 }  // namespace
 
-Result<std::vector<ArchivedStory>> load_archived_stories(ObjectStore& store, Timestamp wall_time) {
+Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time) {
   // In this order, an object that the snapshot names is missing only if it has expired or is lost.
-  Result<std::optional<MirrorObject>> mirror = load_mirror(store);
+  MirrorTruncation truncation;
+  Result<MirrorObject> mirror = load_archived_metadata(store, &truncation);
   if (!mirror) return mirror.error();
-  if (!*mirror) {
-    return Error{ErrorCode::kNotFound,
-                 "the archive has no metadata snapshot; a merger writes one within seconds of its start"};
-  }
-  const Result<StoredFiles> files = read_archive_files(store);
+  Result<StoredEmptyTails> tails = load_empty_tails(store);
+  if (!tails) return tails.error();
+  const Result<StoredFiles> files = read_archive_files(store, std::move(tails->tails));
   if (!files) return files.error();
 
-  MetadataImage image(std::move((*mirror)->values));
+  ArchiveContent content{.damaged_tail_keys = std::move(tails->damaged_keys)};
+  if (mirror->is_truncated) content.truncation = std::move(truncation);
+  MetadataImage image(std::move(mirror->values));
   for (const StoryRecord& record : image.list_newer_stories(*files)) {
     image.put_record(make_story_key(record.story.path), record);
   }
-  const SavedTimeRecord clock = image.find_record<SavedTimeRecord>(kSavedTimeKey).value_or(SavedTimeRecord{wall_time});
-  const Timestamp now = std::clamp(wall_time, clock.time, clock.time + kMaxUnarchivedRunningTime);
-  std::vector<ArchivedStory> stories;
+  const Timestamp saved_time = image.get_saved_time().time;
+  const Timestamp max_running_time = std::clamp(wall_time, saved_time, saved_time + kMaxUnarchivedRunningTime);
   for (StoryRecord& record : image.list_records<StoryRecord>(kStoryPrefix)) {
-    const StoryId story = record.story.id;
-    const Timestamp cutoff = record.retention ? clock.skip_gaps(now - *record.retention, now) : Timestamp();
-    if (cutoff > record.story.created_at) record.expired_through = std::max(record.expired_through, cutoff);
-    stories.push_back(make_archived_story(std::move(record), *image.get_catalog_version(story).record, *files));
+    const CatalogVersion catalog = image.get_catalog_version(record.story.id);
+    const Timestamp cutoff = image.compute_expired_through(record, max_running_time);
+    record.expired_through = image.compute_expired_through(record, saved_time);
+    const Timestamp collectable_through = record.retention ? cutoff : Timestamp::min();
+    content.stories.push_back(make_archived_story(std::move(record), *catalog.record, *files, collectable_through));
   }
   if (!image.get_status()) return image.get_status().error();
-  return stories;
+  return content;
 }
 
 }  // namespace storylog

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "metadata/mirror/mirror_objects.h"
 #include "schema/catalog.h"
 #include "schema/story.h"
 #include "storage/object_store.h"
@@ -16,16 +17,25 @@ struct ArchivedStory {
   // Everything below it had been archived before the objects were listed. A later gap may be no loss: a listing is no
   // snapshot, and extents are archived out of order.
   Timestamp archived_through = Timestamp::max();
+  // The extents without a file that the cluster itself had published as lost, so the archive lacks no object for them.
+  std::vector<Extent> published_losses;
+  // Objects that end at or before it may have been deleted by retention after the metadata was archived or copied.
+  Timestamp collectable_through;
 
   bool is_unproven_gap(const Extent& extent) const {
     return extent.is_lost && !extent.file && extent.start >= archived_through;
   }
 };
 
-// Reads the stories of an archive without a cluster, which may also be running. Returns one element for each path, in
-// their order, with registries and deleted stories. Blocks, and reads the table of every object on several threads.
-// Each record's `expired_through` includes its retention, for which `wall_time` counts only while the cluster may have
-// run.
-Result<std::vector<ArchivedStory>> load_archived_stories(ObjectStore& store, Timestamp wall_time);
+struct ArchiveContent {
+  std::vector<ArchivedStory> stories;  // One for each path, in their order, with registries and deleted stories.
+  std::optional<MirrorTruncation> truncation;
+  std::vector<std::string> damaged_tail_keys;
+};
+
+// Reads an archive without a cluster, which may also be running. Blocks, and reads the table of every object on several
+// threads. Each record's `expired_through` includes its retention as of the last archived cluster time. `wall_time`
+// affects only ranges whose objects are missing.
+Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time);
 
 }  // namespace storylog

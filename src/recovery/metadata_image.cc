@@ -1,8 +1,8 @@
 #include "recovery/metadata_image.h"
 
-#include "clock/saved_time.h"
 #include "core/names.h"
 #include "metadata/keys.h"
+#include "metadata/retention.h"
 #include "metadata/unknown_time.h"
 
 namespace storylog {
@@ -17,8 +17,12 @@ KeyListing MetadataImage::list_keys(const std::string& prefix) const {
 
 Timestamp MetadataImage::get_known_through() {
   // The margin exceeds the offset between two nodes' cluster times.
-  const Timestamp saved_time = find_record<SavedTimeRecord>(kSavedTimeKey).value_or(SavedTimeRecord{}).time;
-  return std::max(saved_time - kSaveInterval, Timestamp());
+  return std::max(get_saved_time().time - kSaveInterval, Timestamp());
+}
+
+Timestamp MetadataImage::compute_expired_through(const StoryRecord& record, Timestamp time) {
+  return apply_retention(record,
+                         [&](Duration retention) { return get_saved_time().skip_gaps(time - retention, time); });
 }
 
 CatalogVersion MetadataImage::get_catalog_version(StoryId story) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "clock/saved_time.h"
 #include "merger/catalog/catalog_storage.h"
 #include "metadata/records.h"
 #include "recovery/stored_files.h"
@@ -45,6 +46,9 @@ class MetadataImage {
 
   // Returns a time before which no story was created or deleted without the image having its record.
   Timestamp get_known_through();
+  SavedTimeRecord get_saved_time() { return find_record<SavedTimeRecord>(kSavedTimeKey).value_or(SavedTimeRecord{}); }
+  // Returns what a coordinator would report if the cluster had run from the saved time until `time`.
+  Timestamp compute_expired_through(const StoryRecord& record, Timestamp time);
 
   CatalogVersion get_catalog_version(StoryId story);
   void put_catalog_record(StoryId story, const CatalogVersion& previous, CatalogRecord record);

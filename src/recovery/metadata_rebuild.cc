@@ -34,10 +34,11 @@ class MetadataRebuild {
   Result<RecoveryOutput> rebuild_keys(ObjectStore* archive) {
     ClusterRecord cluster = make_cluster_record();
     const LogState logs = has_every_coordinator_mirror() ? LogState::kUntrimmed : LogState::kMaybeTrimmed;
-    if (logs == LogState::kMaybeTrimmed && may_lack_both_copies()) {
+    const bool may_be_outdated = logs == LogState::kMaybeTrimmed && may_lack_both_copies();
+    if (may_be_outdated) {
       add_unknown_range();
       discard_unfinished_creations();
-      if (input_.mirror->is_truncated) revoke_tokens();
+      if (input_.mirror->is_truncated || !input_.lost_nodes.keeps_tokens) revoke_tokens();
       if (archive != nullptr) deletions_ = read_archived_deletions(*archive, input_.files, image_.get_known_through());
       if (!deletions_) return deletions_.error();
     }
@@ -50,9 +51,13 @@ class MetadataRebuild {
     }
     add_newer_stories();
     apply_deletions();
+    for (const StoryRecord& story : image_.list_records<StoryRecord>(kStoryPrefix)) rebuild_catalog(story, logs);
+    if (may_be_outdated) {
+      stop_retentions();
+      cluster.precautions = precautions_;
+    }
     if (!lost_partitions_.empty()) advance_saved_time();
     adopt_reported_time();
-    for (const StoryRecord& story : image_.list_records<StoryRecord>(kStoryPrefix)) rebuild_catalog(story, logs);
     if (!image_.get_status()) return image_.get_status().error();
     image_.get_values().erase(kClusterKey);
     return RecoveryOutput{cluster, std::move(image_.get_values()), std::move(unconfirmed_files_)};
@@ -116,9 +121,24 @@ class MetadataRebuild {
   void revoke_tokens() {
     for (TokenRecord& token : image_.list_records<TokenRecord>(kTokenPrefix)) {
       if (token.description.revoked_at) continue;
-      STORYLOG_LOG(kWarning, "revoking token id={}: a lost metadata object may have revoked it", token.description.id);
+      STORYLOG_LOG(kWarning, "revoking token id={}: the metadata may lack its revocation", token.description.id);
+      ++precautions_.revoked_token_count;
       token.description.revoked_at = image_.get_known_through();
       image_.put_record(make_token_key(token.description.id), token);
+    }
+  }
+
+  // A lost change may have extended any retention, and expiry is irreversible.
+  void stop_retentions() {
+    const Timestamp saved_time = image_.get_saved_time().time;
+    for (StoryRecord& record : image_.list_records<StoryRecord>(kStoryPrefix)) {
+      if (!record.retention || record.state >= StoryState::kDeleting || !input_.mirror->is_truncated) continue;
+      record.expired_through = image_.compute_expired_through(record, saved_time);
+      STORYLOG_LOG(kWarning, "removing retention={} of story={:?}: a lost metadata object may have changed it",
+                   *record.retention, record.story.path);
+      record.retention.reset();
+      ++precautions_.removed_retention_count;
+      image_.put_record(make_story_key(record.story.path), record);
     }
   }
 
@@ -246,6 +266,7 @@ class MetadataRebuild {
   std::set<PartitionId> lost_partitions_;
   Result<std::map<StoryId, Timestamp>> deletions_ = std::map<StoryId, Timestamp>();
   std::set<SegmentFileId> unconfirmed_files_;
+  RecoveryPrecautions precautions_;
 };
 
 }  // namespace

@@ -58,8 +58,10 @@ void start_recovery(Runtime& runtime, MetadataStore& store, const CallbackScope&
       const LostNodes previous = record.value_or(LostNodes{});
       std::set<std::string> names(previous.names.begin(), previous.names.end());
       names.insert(lost_nodes.names.begin(), lost_nodes.names.end());
-      if (names.size() == previous.names.size() && (previous.includes_all || !lost_nodes.includes_all)) return false;
-      record = LostNodes{{names.begin(), names.end()}, previous.includes_all || lost_nodes.includes_all};
+      record = LostNodes{{names.begin(), names.end()},
+                         previous.includes_all || lost_nodes.includes_all,
+                         previous.keeps_tokens || lost_nodes.keeps_tokens};
+      if (serialize(*record) == serialize(previous)) return false;
       transaction.conditions = {make_pending_condition(*stored), {kSealKey, {}}};
       return true;
     };

@@ -70,8 +70,9 @@ struct LostNodes {
 
   std::vector<std::string> names;
   bool includes_all = false;
+  bool keeps_tokens = false;  // The operator asserts that no revocation is newer than the surviving metadata.
 
-  STORYLOG_FIELDS((1, names), (2, includes_all))
+  STORYLOG_FIELDS((1, names), (2, includes_all), (3, keeps_tokens))
 };
 
 // While it exists, reports and lost nodes cannot change, so every owner computes the same keys.

@@ -1,5 +1,6 @@
 #include "server/recovery_command.h"
 
+#include "recovery/archived_metadata.h"
 #include "recovery/recovery_driver.h"
 #include "runtime/linux/linux_runtime.h"
 
@@ -34,7 +35,9 @@ class RecoveryCommand {
                                          "rebuild it, first stop every node and empty etcd",
                                          record.id));
       }
-      if (!record.pending_recovery) return finish_command(RecoveryOutcome{.was_finished_before = true});
+      if (!record.pending_recovery)
+        return finish_command(RecoveryOutcome{.was_finished_before = true,
+                                              .precautions = record.precautions.value_or(RecoveryPrecautions{})});
       if (auto started = request_.on_started ? request_.on_started() : Result<void>(); !started) {
         return finish_command(started.error());
       }
@@ -48,7 +51,9 @@ class RecoveryCommand {
       if (!stored) return retry_step(&RecoveryCommand::poll_cluster, stored.error());
       if (!stored->record)
         return finish_command(Error{ErrorCode::kUnavailable, "etcd was emptied during the recovery"});
-      if (!stored->record->pending_recovery) return finish_command(RecoveryOutcome{});
+      if (!stored->record->pending_recovery)
+        return finish_command(
+            RecoveryOutcome{.precautions = stored->record->precautions.value_or(RecoveryPrecautions{})});
       if (stored->record->id && !driver_) {
         Result<std::unique_ptr<ObjectStore>> archive =
             cluster_ ? create_archive_store(archive_options_, runtime_, cluster_) : nullptr;
@@ -111,9 +116,9 @@ class RecoveryCommand {
 Result<void> require_archived_metadata(const ArchiveOptions& options, Runtime& runtime) {
   const Result<std::unique_ptr<ObjectStore>> archive = create_archive_store(options, runtime, {});
   if (!archive) return archive.error();
-  const Result<std::optional<MirrorObject>> mirror = *archive ? load_mirror(**archive) : std::optional<MirrorObject>();
-  if (!mirror) return mirror.error();
-  if (!*mirror) return Error{ErrorCode::kNotFound, "--archive-only needs an archive with a snapshot of the metadata"};
+  const Error absence{ErrorCode::kNotFound, "--archive-only needs an archive with a snapshot of the metadata"};
+  const Result<MirrorObject> mirror = *archive ? load_archived_metadata(**archive) : absence;
+  if (!mirror) return mirror.error().code == ErrorCode::kNotFound ? absence : mirror.error();
   return {};
 }
 

@@ -4,9 +4,11 @@ import base64
 import os
 import shutil
 from dataclasses import dataclass
+from datetime import datetime
 
 import pytest
 
+import storylog
 from fault.fault_cluster import FAKETIME_LIBRARY
 from support.cli import STORYLOG_BINARY, run_storylog
 from support.cluster import run_cluster
@@ -92,6 +94,24 @@ def test_start_beyond_the_archive_is_incomplete(archive):
     start = replay_archive(archive.settings, "lab/empty", "--end=now", expected_status=3).record["end"]
     verdict = replay_archive(archive.settings, "lab", f"--start={start}", expected_status=3).record
     assert verdict["complete_through"] <= start
+
+
+@pytest.mark.parametrize("source", ["lab", "lab/a"])
+def test_empty_range_is_complete_only_within_the_archive(archive, source):
+    replay_archive(archive.settings, source, f"--start={archive.end}", f"--end={archive.end}", expected_status=0)
+    beyond = replay_archive(archive.settings, source, "--end=now", "--kind=absent", expected_status=3).record
+    bounds = [f"--{name}={beyond['end']}" for name in ("start", "end")]
+    verdict = replay_archive(archive.settings, source, *bounds, expected_status=3).record
+    assert verdict["complete_through"] == beyond["complete_through"]
+
+
+def test_story_that_was_created_after_the_range_does_not_expire_it(archive):
+    first_event = replay_archive(archive.settings, "removals/kept", expected_status=0).records[0]
+    whole_seconds, fraction = first_event["timestamp"].removesuffix("Z").split(".")
+    end = int(datetime.fromisoformat(f"{whole_seconds}+00:00").timestamp()) * 10**9 + int(fraction) + 1
+    event, verdict = replay_archive(archive.settings, "removals", f"--end={end}", expected_status=0).records
+    assert event == first_event
+    assert not verdict.get("skipped_stories")
 
 
 def test_range_beyond_the_archive_is_incomplete(archive):
@@ -180,7 +200,6 @@ def test_reads_s3_with_a_configuration_file(minio, tmp_path):
 
 def test_exports_to_parquet(archive, tmp_path):
     pyarrow = pytest.importorskip("pyarrow", reason="`make test-extras` provides pyarrow")
-    storylog = pytest.importorskip("storylog")
     export = pytest.importorskip("storylog.export")
     source = export.ArchiveSource("lab", settings=archive.settings, program=STORYLOG_BINARY)
 
@@ -200,10 +219,11 @@ def test_exports_to_parquet(archive, tmp_path):
         export.read_table(export.ArchiveSource("removals", settings=archive.settings, program=STORYLOG_BINARY))
 
 
-def test_downtime_expires_nothing(start_cluster):
+@pytest.mark.parametrize("retention", ["7d", "59s"])
+def test_downtime_expires_nothing(start_cluster, retention):
     cluster = start_cluster(settings=FAST_TIERS)
     settings = {"archive.directory": cluster.directory / "archive"}
-    cluster.run_client_command("story", "create", "lab/story", "--retention=7d")
+    cluster.run_client_command("story", "create", "lab/story", f"--retention={retention}")
     cluster.append_events("lab/story", [{"payload": "retained"}])
     events, _ = wait_until_archived(cluster, settings, "lab")
     cluster.stop_nodes()

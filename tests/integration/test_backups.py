@@ -14,6 +14,7 @@ from support.recovery import (
     kill_all_nodes,
     replay_archive,
     replay_events,
+    restore_archive,
     wait_until_archived,
     wait_until_chronicle_archived,
 )
@@ -45,17 +46,6 @@ def start_backup(cluster, backup):
 def finish_backup(cluster, backup):
     archive = cluster.directory / "archive"
     copy_archive_entries(archive, backup, list_remaining_entries(archive))
-
-
-def restore_archive(cluster, backup=None):
-    kill_all_nodes(cluster)
-    for node in cluster.list_nodes():
-        cluster.wipe_node(node["name"])
-    if backup:
-        shutil.rmtree(cluster.directory / "archive")
-        shutil.move(backup, cluster.directory / "archive")
-    cluster.run_local_command("recover")
-    cluster.start_nodes()
 
 
 def replay_chronicle(client, chronicle, **options):
@@ -244,7 +234,7 @@ def test_lost_metadata_object_restores_no_revoked_token(start_cluster, is_runnin
         path.unlink(missing_ok=True)
     if is_running:
         wait_until(lambda: set(metadata.glob("*-0000000000000000-" + "?" * 16)) - snapshots)
-    restore_archive(cluster)
+    restore_archive(cluster, options=["--keep-tokens"])
 
     refusal = secure.run_command(token["token"], "replay", "c/s", f"--end={end}", expected_status=1)
     assert refusal.record["error"] == "UNAUTHENTICATED"

@@ -170,6 +170,10 @@ def test_agent_finishes_its_campaign_after_a_restore(site):
     wait_until_archived(site, STORY)
 
     site.run_blocks(SECTIONS["Restore"])
+    assert "revoked" in workstation.run_commands(f"! {AGENT_COMMAND} 2>&1")
+    workstation.run_commands(
+        "storylog token create agents --read alignment --write alignment --token-only > agents.token"
+    )
     assert "accept-loss" in workstation.run_commands(f"! {AGENT_COMMAND} 2>&1")
     site.run_blocks(SECTIONS["Accept a loss"])
     workstation.run_commands(AGENT_COMMAND)

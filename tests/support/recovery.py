@@ -45,6 +45,17 @@ def kill_all_nodes(cluster):
     wait_until(lambda: not any(node["pid"] for node in cluster.list_nodes()))
 
 
+def restore_archive(cluster, backup=None, settings=None, options=()):
+    kill_all_nodes(cluster)
+    for node in cluster.list_nodes():
+        cluster.wipe_node(node["name"])
+    if backup:
+        shutil.rmtree(cluster.directory / "archive")
+        shutil.move(backup, cluster.directory / "archive")
+    cluster.run_local_command("recover", *options)
+    cluster.start_nodes(settings)
+
+
 def copy_objects(source_directory, destination_directory):
     """Copies the objects that are not at the destination yet, while a cluster may delete some. Returns their count."""
     copied_count = 0

@@ -10,6 +10,7 @@ struct LocalArguments {
   std::string directory;
   local::StartOptions start_options;
   std::string node_name;
+  bool keeps_tokens = false;
 };
 
 json::object encode_status(const local::LocalClusterStatus& status) {
@@ -76,7 +77,7 @@ ExitStatus run_stop(const LocalArguments& arguments, Output& output) {
 }
 
 ExitStatus run_recover(const LocalArguments& arguments, Output& output) {
-  const Result<void> result = local::LocalCluster(arguments.directory).recover_metadata();
+  const Result<void> result = local::LocalCluster(arguments.directory).recover_metadata(arguments.keeps_tokens);
   if (!result) return output.report_error(result.error());
   output.write_result({{"finished", true}}, "etcd is recovered. `storylog local start` starts the cluster.");
   return ExitStatus::kSuccess;
@@ -110,7 +111,8 @@ void declare_local_commands(Command& root) {
 
   set_local_action(group.add_subcommand("stop", "Stop every node and keep the data"), run_stop);
 
-  set_local_action(group.add_subcommand("recover", "Rebuild the empty etcd of a stopped cluster"), run_recover);
+  Command& recover = group.add_subcommand("recover", "Rebuild the empty etcd of a stopped cluster");
+  recover.add_flag("--keep-tokens", set_local_action(recover, run_recover).keeps_tokens, "As for `storylog recover`");
 }
 
 const CommandRegistration kRegistration(declare_local_commands);

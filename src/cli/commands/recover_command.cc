@@ -17,6 +17,25 @@ struct RecoverArguments {
   bool is_insecure = false;
 };
 
+std::string describe_precautions(const RecoveryPrecautions& precautions) {
+  std::string text;
+  if (precautions.revoked_token_count > 0) {
+    text += fmt::format("\n{} tokens were revoked, because the metadata may lack a revocation. Create new ones.",
+                        precautions.revoked_token_count);
+  }
+  if (precautions.removed_retention_count > 0) {
+    text += fmt::format(
+        "\nThe retention of {} stories was removed, because a lost metadata object may have changed it. Set it again.",
+        precautions.removed_retention_count);
+  }
+  if (precautions.suspended_retention_count > 0) {
+    text +=
+        fmt::format("\nThe retention of {} stories is suspended until `story accept-loss` or `story set-retention`.",
+                    precautions.suspended_retention_count);
+  }
+  return text;
+}
+
 std::string describe_outcome(const RecoveryOutcome& outcome) {
   if (outcome.was_finished_before) return "etcd is already recovered; nothing was changed.";
   if (!outcome.progress) return "etcd is recovered. Start the nodes that are not running.";
@@ -42,9 +61,13 @@ ExitStatus run_recover_command(const RecoverArguments& arguments, Output& output
   const Result<RecoveryOutcome> outcome = run_recovery(*options, {arguments.lost_nodes, idle_timeout});
   if (!outcome) return output.report_error(outcome.error());
   const std::vector<std::string> missing_nodes = outcome->progress.value_or(RecoveryProgress{}).missing_nodes;
-  output.write_result(
-      {{"finished", !outcome->progress}, {"missing_nodes", json::array(missing_nodes.begin(), missing_nodes.end())}},
-      describe_outcome(*outcome));
+  json::object result = {{"finished", !outcome->progress},
+                         {"missing_nodes", json::array(missing_nodes.begin(), missing_nodes.end())}};
+  const auto& [revoked_count, removed_count, suspended_count] = outcome->precautions;
+  if (revoked_count > 0) result["revoked_token_count"] = revoked_count;
+  if (removed_count > 0) result["removed_retention_count"] = removed_count;
+  if (suspended_count > 0) result["suspended_retention_count"] = suspended_count;
+  output.write_result(result, describe_outcome(*outcome) + describe_precautions(outcome->precautions));
   return ExitStatus::kSuccess;
 }
 
@@ -56,6 +79,8 @@ void declare_recover_command(Command& root) {
   command.add_option("--lost", arguments.lost_nodes.names, "A node that will never return; it is removed");
   command.add_flag("--archive-only", arguments.lost_nodes.includes_all,
                    "No disk will return; nodes may join with empty ones");
+  command.add_flag("--keep-tokens", arguments.lost_nodes.keeps_tokens,
+                   "No token was revoked after the backup, so a restore need not revoke all of them");
   command.add_flag("--insecure", arguments.is_insecure, "Allow plaintext beyond loopback, as for a server");
 }
 

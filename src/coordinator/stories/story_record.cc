@@ -1,6 +1,6 @@
 #include "coordinator/stories/story_record.h"
 
-#include <algorithm>
+#include "metadata/retention.h"
 
 namespace storylog {
 namespace {
@@ -18,12 +18,9 @@ bool is_settled(const StoryRecord& record) {
 }
 
 Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock, Duration record_age) {
-  if (!record.retention || record.state == StoryState::kCreating) return record.expired_through;
-  // A writer's id horizon must lie between the expired and the open range.
-  const Duration min_retention = record.story.acceptance_window + kMinRetention / 2;
-  const Duration retention = std::max(*record.retention, min_retention);
-  const Timestamp cutoff = clock.subtract_running_time(retention + std::min(record_age, Duration::max() - retention));
-  return cutoff > record.story.created_at ? std::max(cutoff, record.expired_through) : record.expired_through;
+  return apply_retention(record, [&](Duration retention) {
+    return clock.subtract_running_time(retention + std::min(record_age, Duration::max() - retention));
+  });
 }
 
 StorySummary summarize_story(const StoryRecord& record) {

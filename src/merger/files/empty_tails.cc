@@ -17,12 +17,13 @@ constexpr int kMaxListingCount = 3;
 
 Result<StoredEmptyTails> load_empty_tails(ObjectStore& store) {
   StoredEmptyTails stored;
-  auto& [tails, keys] = stored;
+  auto& [tails, keys, damaged_keys] = stored;
   // A running cluster may replace an object between the listing and the read.
   for (int listing_count = 0; listing_count < kMaxListingCount; ++listing_count) {
     const Result<std::vector<ObjectInfo>> objects = store.list_objects(std::string(kKeyPrefix));
     if (!objects) return objects.error();
     bool was_replaced = false;
+    damaged_keys.clear();
     for (const ObjectInfo& object : *objects) {
       if (!matches_key_pattern(get_final_key(object.key), kKeyPattern)) continue;
       keys.push_back(object.key);
@@ -36,6 +37,8 @@ Result<StoredEmptyTails> load_empty_tails(ObjectStore& store) {
         was_replaced = true;
       } else if (list.error().code != ErrorCode::kDataLoss) {
         return list.error();
+      } else if (!object.key.ends_with(kTemporaryKeySuffix)) {
+        damaged_keys.push_back(object.key);
       }
     }
     if (!was_replaced) break;
@@ -44,7 +47,7 @@ Result<StoredEmptyTails> load_empty_tails(ObjectStore& store) {
 }
 
 std::vector<std::string> replace_empty_tails(ObjectStore& store, StoredEmptyTails stored) {
-  auto& [tails, keys] = stored;
+  auto& [tails, keys, damaged_keys] = stored;
   EmptyTailList list;
   for (const auto& [story, tail] : tails) list.tails.push_back(tail);
   const std::string content = seal_record(list);

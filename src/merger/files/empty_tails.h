@@ -35,7 +35,8 @@ using EmptyTails = std::map<StoryId, EmptyTail>;
 
 struct StoredEmptyTails {
   EmptyTails tails;
-  std::vector<std::string> keys;  // Of the objects that may exist.
+  std::vector<std::string> keys;          // Of the objects that may exist.
+  std::vector<std::string> damaged_keys;  // Without those of interrupted puts.
 };
 
 // Returns each story's latest tail. Skips damaged objects.

@@ -20,7 +20,9 @@ MirrorObject make_snapshot(const KeyListing& listing) {
     snapshot.values.emplace_hint(snapshot.values.end(), entry.key, entry.value);
     if (entry.key != kClusterKey) continue;
     const Result<ClusterRecord> cluster = deserialize_versioned<ClusterRecord>(entry.value);
-    if (cluster) snapshot.position.generation = cluster->recoveries.size();
+    if (!cluster) continue;
+    snapshot.position.generation = cluster->recoveries.size();
+    snapshot.recovery = cluster->get_last_recovery();
   }
   return snapshot;
 }
@@ -122,8 +124,10 @@ void MetadataMirror::write_pending_object() {
   if (is_writing_ || !write_time_ || *write_time_ > runtime_.get_monotonic_time()) return;
   is_writing_ = true;
   write_time_.reset();
-  const auto object = std::make_shared<MirrorObject>(
-      std::exchange(pending_, {.position = pending_.position, .base_revision = pending_.position.revision}));
+  pending_.deferred_delay = timing_.deferred_delay;
+  const auto object = std::make_shared<MirrorObject>(std::exchange(
+      pending_,
+      {.position = pending_.position, .base_revision = pending_.position.revision, .recovery = pending_.recovery}));
   workers_->compute_result(
       [this, object] { return write_mirror_object(destination_, *object); },
       [this, object](const Result<ObjectInfo>& written) { finish_write(std::move(*object), written); });

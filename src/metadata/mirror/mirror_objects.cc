@@ -1,5 +1,6 @@
 #include "metadata/mirror/mirror_objects.h"
 
+#include <set>
 #include <sstream>
 
 #include "core/hash.h"
@@ -48,11 +49,43 @@ Result<std::optional<MirrorObject>> read_mirror_object(ObjectStore& store, const
   if (content) {
     Result<MirrorObject> object = deserialize_versioned<MirrorObject>(*content);
     if (!object) return make_error(object.error().code, "metadata object {}: {}", info.key, object.error().message);
+    if (const auto cluster = object->values.find(kClusterKey); cluster != object->values.end()) {
+      if (const auto record = deserialize_versioned<ClusterRecord>(cluster->second))
+        object->recovery = record->get_last_recovery();
+    }
     return std::move(*object);
   }
   if (content.error().code == ErrorCode::kNotFound) return std::nullopt;
   if (content.error().code != ErrorCode::kDataLoss) return content.error();
   STORYLOG_LOG(kWarning, "ignoring the damaged metadata object {}: {}", info.key, content.error().message);
+  return std::nullopt;
+}
+
+Result<void> apply_continuations(ObjectStore& store, const std::vector<ListedObject>& objects, MirrorObject& state) {
+  for (const ListedObject& object : objects) {
+    const bool is_continuation = object.position.generation == state.position.generation && object.base_revision &&
+                                 object.base_revision <= state.position.revision && object.position > state.position;
+    if (!is_continuation) continue;
+    const Result<std::optional<MirrorObject>> changes = read_mirror_object(store, object.info);
+    if (!changes) return changes.error();
+    if (*changes && (!(*changes)->recovery || (*changes)->recovery == state.recovery)) state.apply_changes(**changes);
+  }
+  return {};
+}
+
+// Every later object reveals changes that `state` lacks, unless another restore or an interrupted put has left it.
+Result<std::optional<MirrorTruncation>> find_truncation(ObjectStore& store, const std::vector<ListedObject>& objects,
+                                                        const MirrorObject& state) {
+  for (const ListedObject& object : objects) {
+    if (object.position <= state.position) continue;
+    const bool is_same_generation = object.position.generation == state.position.generation;
+    const bool follows_gap = !is_same_generation || object.base_revision > state.position.revision;
+    if (object.info.key.ends_with(kTemporaryKeySuffix) && !(object.base_revision && follows_gap)) continue;
+    const Result<std::optional<MirrorObject>> later = read_mirror_object(store, object.info);
+    if (!later) return later.error();
+    if (*later && is_same_generation && (*later)->recovery && (*later)->recovery != state.recovery) continue;
+    return MirrorTruncation{object.info.key, !*later};
+  }
   return std::nullopt;
 }
 
@@ -71,6 +104,7 @@ void MirrorObject::apply_changes(const MirrorObject& later) {
   STORYLOG_CHECK(later.base_revision && later.base_revision <= position.revision, "base_revision={} revision={}",
                  later.base_revision, position.revision);
   position = later.position;
+  deferred_delay = later.deferred_delay;
   for (const std::string& key : later.deleted_keys) set_value(key, std::nullopt);
   for (const auto& [key, value] : later.values) set_value(key, value);
 }
@@ -96,7 +130,7 @@ Result<void> delete_superseded_objects(ObjectStore& store, const ObjectInfo& sna
   return {};
 }
 
-Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store) {
+Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store, MirrorTruncation* truncation) {
   const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
   if (!objects) return objects.error();
   std::optional<MirrorObject> state;
@@ -106,21 +140,30 @@ Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store) {
     if (!snapshot) return snapshot;
     state = std::move(*snapshot);
   }
-  for (const ListedObject& object : *objects) {
-    const bool is_continuation = state && object.position.generation == state->position.generation &&
-                                 object.base_revision && object.base_revision <= state->position.revision &&
-                                 object.position > state->position;
-    if (!is_continuation) continue;
-    const Result<std::optional<MirrorObject>> changes = read_mirror_object(store, object.info);
-    if (!changes) return changes.error();
-    if (*changes) state->apply_changes(**changes);
-  }
-  if (state) {
-    state->is_truncated = std::ranges::any_of(*objects, [&](const ListedObject& object) {
-      return object.base_revision && MirrorPosition{object.position.generation, object.base_revision} > state->position;
-    });
-  }
+  if (!state) return state;
+  if (auto applied = apply_continuations(store, *objects, *state); !applied) return applied.error();
+  const Result<std::optional<MirrorTruncation>> found = find_truncation(store, *objects, *state);
+  if (!found) return found.error();
+  state->is_truncated = found->has_value();
+  if (*found && truncation != nullptr) *truncation = **found;
   return state;
+}
+
+Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const MirrorObject& newest) {
+  std::vector<MirrorObject> states;
+  if (newest.position.generation == 0) return states;
+  const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
+  if (!objects) return objects.error();
+  std::set<RecoveryId> recoveries = {newest.recovery};
+  for (auto object = objects->rbegin(); object != objects->rend(); ++object) {
+    if (object->base_revision || (object->position.generation == 0 && recoveries.contains({}))) continue;
+    Result<std::optional<MirrorObject>> snapshot = read_mirror_object(store, object->info);
+    if (!snapshot) return snapshot.error();
+    if (!*snapshot || !recoveries.insert((*snapshot)->recovery).second) continue;
+    if (auto applied = apply_continuations(store, *objects, **snapshot); !applied) return applied.error();
+    states.push_back(std::move(**snapshot));
+  }
+  return states;
 }
 
 }  // namespace storylog

@@ -33,12 +33,22 @@ struct MirrorObject {
   Revision base_revision;
   std::map<std::string, std::string> values;
   std::vector<std::string> deleted_keys;  // A key that is also in `values` was created again.
-  bool is_truncated = false;              // Set by load_mirror if later changes follow an object that is missing.
+  bool is_truncated = false;              // Set by load_mirror if an object with later changes is missing or damaged.
+  // The last one of the ClusterRecord. Two restores of one backup share a generation, but not this. 0.3.0 left it zero.
+  RecoveryId recovery;
+  Duration deferred_delay{};  // Of the writer; see MirrorTiming. 0.3.0 left it zero.
 
   void set_value(const std::string& key, const std::optional<std::string>& value);
   void apply_changes(const MirrorObject& later);
 
-  STORYLOG_FIELDS((1, position), (2, base_revision), (3, values), (4, deleted_keys), (5, is_truncated))
+  STORYLOG_FIELDS((1, position), (2, base_revision), (3, values), (4, deleted_keys), (5, is_truncated), (6, recovery),
+                  (7, deferred_delay))
+};
+
+// The first object that a truncated mirror cannot apply.
+struct MirrorTruncation {
+  std::string key;
+  bool is_damaged = false;  // Otherwise an object before it is missing.
 };
 
 Result<ObjectInfo> write_mirror_object(ObjectStore& store, const MirrorObject& object);
@@ -47,7 +57,10 @@ Result<ObjectInfo> write_mirror_object(ObjectStore& store, const MirrorObject& o
 Result<void> delete_superseded_objects(ObjectStore& store, const ObjectInfo& snapshot);
 
 // Returns the newest state that the intact objects prove, as a snapshot; nullopt if there is none. It is a state that
-// etcd had, so no transaction is split.
-Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store);
+// etcd had, so no transaction is split. If it is truncated, `truncation` receives the reason.
+Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store, MirrorTruncation* truncation = nullptr);
+
+// Returns the newest state of each recovery other than that of `newest`, which is the result of load_mirror.
+Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const MirrorObject& newest);
 
 }  // namespace storylog

@@ -96,6 +96,29 @@ TEST_F(MirrorTest, EndsBeforeAMissingObjectUntilTheNextSnapshot) {
   EXPECT_EQ(load_values().size(), 4);
 }
 
+TEST(MirrorObjectTest, AppliesNoChangesOfAnotherRestoreOfTheSameBackup) {
+  Simulator simulator;
+  SimulatedObjectStore& store = simulator.get_object_store();
+  const Values values = {{kClusterKey, serialize_versioned(ClusterRecord{{1}, {{7}}})}};
+  ASSERT_TRUE(write_mirror_object(store, {.position = {1, {10}}, .values = values}));
+  ASSERT_TRUE(write_mirror_object(
+      store, {.position = {1, {12}}, .base_revision = {9}, .values = {{"foreign", ""}}, .recovery = {8}}));
+  const MirrorObject state = **load_mirror(store);
+  EXPECT_EQ(state.values, values);
+  EXPECT_FALSE(state.is_truncated);
+}
+
+TEST_F(MirrorTest, IsTruncatedByADamagedLastObjectButNotByAnInterruptedPut) {
+  put_and_wait("first", "");
+  Values& objects = destination_.get_objects();
+  objects.rbegin()->second.pop_back();
+  EXPECT_TRUE((*load_mirror(destination_))->is_truncated);
+  auto object = objects.extract(std::prev(objects.end()));
+  object.key() += ".1.tmp";
+  objects.insert(std::move(object));
+  EXPECT_FALSE((*load_mirror(destination_))->is_truncated);
+}
+
 TEST(MirrorRestartTest, ListsAllKeysOnlyAfterACompactionOrARecovery) {
   Simulator simulator;
   SimulatedMetadata& metadata = simulator.get_metadata();

@@ -1,0 +1,19 @@
+# A restore revived revoked tokens
+
+**Found by** a review of the journal and the manual of 0.3.0.
+
+**Symptom.** A token that was revoked after the backup, or in a lost last metadata object, worked again after the restore.
+
+**Cause.** Such an archive is identical to one in which nothing was revoked, and the recovery assumed the latter.
+
+**Fix.** A recovery whose metadata may be outdated revokes every token, and prints the count. An operator who knows that there
+was no later revocation can give `--keep-tokens`, which a gap in the metadata overrides. `local start` creates a new admin token.
+
+**Cost.** By default, jobs need new tokens after a restore. An ordinary recovery of etcd keeps them.
+
+**Test.** `test_token_that_was_revoked_after_the_backup_stays_refused`. The older test of a lost metadata object now gives
+`--keep-tokens`, so that it still tests the gap, and the runbook's test creates a new token for its agent.
+
+**Open.** A story that was deleted after the backup returns. No restore can avoid that: the backup is byte for byte the same
+with and without the deletion, and the only safe assumption, that every story was deleted, restores nothing.
+`test_story_that_was_deleted_after_the_backup_stays_deleted` is expected to fail.

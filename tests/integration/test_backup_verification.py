@@ -1,0 +1,150 @@
+"""`archive verify` passes the backups that restore whole, and a restore does not rely on outdated metadata."""
+
+import os
+import shutil
+
+import pytest
+
+import storylog
+from support.cli import run_storylog
+from support.recovery import (
+    SETTINGS,
+    append_events,
+    copy_objects,
+    kill_all_nodes,
+    replay_archive,
+    replay_events,
+    restore_archive,
+    wait_until_archived,
+    wait_until_chronicle_archived,
+)
+from support.secure_cluster import SecureCluster
+from support.waiting import wait_until
+
+# The grace period also shortens the delay of the archive's catalog.
+FAST_SETTINGS = SETTINGS | {"tiers.archive_grace": "2s"}
+
+
+def verify_archive(directory, expected_status):
+    return run_storylog("archive", "verify", f"--set=archive.directory={directory}", expected_status=expected_status)
+
+
+def copy_archive(cluster, backup):
+    for name in ("metadata", "empty-tails", "."):
+        while copy_objects(cluster.directory / "archive" / name, backup / name) and name != ".":
+            pass
+    return backup
+
+
+def archive_new_story(cluster, client, chronicle):
+    """Returns once the archive has every earlier change of the metadata."""
+    archive = cluster.directory / "archive"
+    client.admin().create_story(f"{chronicle}/s", retention=1)
+    # Only the metadata has the retention, whereas segments name the story too.
+    wait_until(lambda: replay_archive(archive, f"{chronicle}/s", "--start=0").record.get("error") == "EXPIRED")
+
+
+def list_metadata_objects(archive):
+    return sorted(path for path in (archive / "metadata").iterdir() if path.suffix != ".tmp")
+
+
+def test_damaged_metadata_fails_verification_and_revives_no_retention(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    archive = cluster.directory / "archive"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        client.admin().create_story("c/s", retention=3600)
+        events = append_events(client, "c/s")
+        wait_until_archived(client, "c/s", events)
+        archive_new_story(cluster, client, "first")
+        earlier_objects = set(list_metadata_objects(archive))
+        cluster.run_client_command("story", "set-retention", "c/s", "0s")
+        archive_new_story(cluster, client, "second")
+        lost_objects = set(list_metadata_objects(archive)) - earlier_objects
+        archive_new_story(cluster, client, "third")
+    kill_all_nodes(cluster)
+    verify_archive(archive, 0)
+
+    for index, name in enumerate(["metadata", "empty-tails"]):
+        backup = shutil.copytree(archive, tmp_path / f"backup-{index}")
+        last_revision = list_metadata_objects(backup)[-1].name.split("-")[1]
+        paths = list((backup / name).glob(f"*-{last_revision}-*-*" if name == "metadata" else "?" * 16))
+        for path in paths:
+            os.truncate(path, path.stat().st_size - 1)
+        assert backup / verify_archive(backup, 1).records[0]["object"] in paths
+
+    for path in lost_objects:
+        path.unlink()
+    assert "is missing" in verify_archive(archive, 1).records[0]["cause"]
+    restore_archive(cluster)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        assert cluster.run_client_command("story", "describe", "c/s").record["retention"] is None
+        assert replay_events(client, "c/s", end=events[-1][0] + 1) == events
+
+
+def test_range_that_a_restore_has_lost_is_no_lost_object(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    archive = cluster.directory / "archive"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until_archived(client, "c/s", append_events(client, "c/s"))
+    cluster.stop_nodes()
+    cluster.start_nodes(FAST_SETTINGS | {"tiers.archive_after": "1h"})
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        timestamp = append_events(client, "c/s")[-1][0]
+        wait_until(lambda: (client.admin().describe_story("c/s").merged_through or 0) > timestamp)
+        archive_new_story(cluster, client, "later")
+    restore_archive(cluster, settings=FAST_SETTINGS)
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        # The later rounds move the lost extent into a manifest.
+        for round_count in (1, 40):
+            for _ in range(round_count):
+                wait_until_archived(client, "c/s", append_events(client, "c/s", 1))
+            verify_archive(archive, 0)
+
+
+def test_backup_that_a_rehearsal_has_written_to_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    rehearsal = start_cluster(settings=FAST_SETTINGS)
+    backup = rehearsal.directory / "archive"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/s")[-1][0] + 1)
+        restore_archive(rehearsal, copy_archive(cluster, tmp_path / "backup"))
+        with storylog.connect(rehearsal.endpoint, timeout=60) as rehearsal_client:
+            archive_new_story(rehearsal, rehearsal_client, "rehearsed")
+        kill_all_nodes(rehearsal)
+
+    def back_up_and_verify():
+        return verify_archive(copy_archive(cluster, backup), None).record
+
+    wait_until(lambda: "mixes two clusters" in back_up_and_verify().get("message", ""))
+    assert replay_archive(backup, "c/s", expected_status=1).record["error"] == "DATA_LOSS"
+    settings = [f"--set=archive.directory={backup}", f"--set=etcd.endpoints={rehearsal.get_node('etcd-0')['address']}"]
+    assert "mixes two" in run_storylog("recover", "--archive-only", *settings, expected_status=1).record["message"]
+
+
+def test_token_that_was_revoked_after_the_backup_stays_refused(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS, is_secure=True)
+    secure = SecureCluster(cluster)
+    token = secure.create_token("--read=c")
+    with secure.connect_client(secure.admin_token) as client:
+        end = append_events(client, "c/s")[-1][0] + 1
+        wait_until_chronicle_archived(cluster, "c", end)
+        archive_new_story(cluster, client, "later")
+    backup = copy_archive(cluster, tmp_path / "backup")
+    secure.run_admin_command("token", "revoke", token["id"])
+    restore_archive(cluster, backup)
+
+    refusal = secure.run_command(token["token"], "replay", "c/s", f"--end={end}", expected_status=1)
+    assert refusal.record["error"] == "UNAUTHENTICATED"
+    SecureCluster(cluster).run_admin_command("replay", "c/s", f"--end={end}")
+
+
+@pytest.mark.xfail(reason="the backup is the same with and without the deletion", raises=AssertionError)
+def test_story_that_was_deleted_after_the_backup_stays_deleted(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/s")[-1][0] + 1)
+    backup = copy_archive(cluster, tmp_path / "backup")
+    cluster.run_client_command("story", "delete", "c/s")
+    restore_archive(cluster, backup)
+    cluster.run_client_command("story", "describe", "c/s", expected_status=1)
