@@ -7,4 +7,15 @@
   than an eighth of its descriptor limit, which also covers idle writers that the job keeps.
 - **Cost.** A closed spool creates its files again for the next event.
 - **Tests.** `test_idle_writers_do_not_exhaust_the_descriptors` and `test_a_sent_spool_is_closed_with_its_last_writer`.
-- **Not tried.** During an outage, each spool with unsent events still holds two descriptors.
+
+## Still open: an outage with hundreds of stories
+
+Each spool with unsent events holds two descriptors, even without a writer. At the limit, `append` fails with "Too many open files" and
+returns its event. `test_finished_writers_do_not_exhaust_the_descriptors_during_an_outage` is expected to fail.
+
+The header's descriptor carries the lock that shows that the writer is running. Three designs were considered, and none was built:
+
+- A mapping can keep that lock without a descriptor, but on overlayfs it refers to the underlying file instead.
+- One descriptor of the directory can hold a lock for each log, but NFS does not share locks on directories between hosts.
+- The client can release the log and acquire it again once the cluster answers. That should work, but its pending futures need results
+  if another sender has sent the log in between.

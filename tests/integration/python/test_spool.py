@@ -380,6 +380,20 @@ def test_idle_writers_do_not_exhaust_the_descriptors(start_job, shared_cluster, 
     assert job.wait() == 0, job.stderr.read()
 
 
+@pytest.mark.xfail(reason="each spool with unsent events holds two descriptors", raises=AssertionError)
+def test_finished_writers_do_not_exhaust_the_descriptors_during_an_outage(start_job, unreachable_endpoint):
+    body = """
+        import resource
+        resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+        client = storylog.connect()
+        for index in range(100):
+            client.story(f"lab/{index}").writer().append(index)
+    """
+    job = start_job(unreachable_endpoint, body)
+    error_output = job.communicate()[1]
+    assert job.returncode == 0, error_output
+
+
 def test_a_sent_spool_is_closed_with_its_last_writer(story, spool):
     story.writer(spool_directory=spool).append(0).result()
     wait_until(lambda: not list(spool.iterdir()), timeout_seconds=9)  # With a writer, it stays open for 10 s.
