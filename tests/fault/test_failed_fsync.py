@@ -72,5 +72,14 @@ def test_keeper_restarts_after_a_failed_fsync_without_a_remount(start_cluster, t
 
         cluster.kill_node("keeper-1")  # Every commit now needs keeper-0.
         append_event(100)
-        assert [event["payload"] for event in cluster.replay_events("lab/story")] == payloads
+        events = cluster.replay_events("lab/story")
+        assert [event["payload"] for event in events] == payloads
+
+        # keeper-0 starts again with the files of all three failures, and then has the only copy.
+        cluster.kill_node("keeper-0")
+        cluster.start_nodes(mergers=0)
+        for name in ("keeper-1", "keeper-2"):
+            cluster.kill_node(name)
+        events = cluster.replay_events("lab/story", f"--end={events[-1]['timestamp']}")
+        assert [event["payload"] for event in events] == payloads[:-1]
         assert "cannot recover" not in cluster.read_log("keeper-0")
