@@ -6,12 +6,17 @@
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "keeper/ids/story_ids.h"
+#include "keeper/shards/shard_restoration.h"
 
 namespace storylog::keeper {
 
 bool has_publication_wait_ended(const ShardRecord& record, Timestamp partition_clock) {
   constexpr Duration kMaxPublicationWait = 30s;
-  return partition_clock >= std::max(record.lost_through, record.lost_events_pending_at) + kMaxPublicationWait;
+  // An id owner's `lost_through` leads the loss by the window, but a merger has read only what was closed before the
+  // loss.
+  const Duration window = record.story.acceptance_window;
+  const Timestamp loss_time = record.lost_through - (window > kMaxClosedLossLead ? window : 0ns);
+  return partition_clock >= std::max(loss_time, record.lost_events_pending_at) + kMaxPublicationWait;
 }
 
 SurvivingIds::SurvivingIds(Session& session, const ShardRecord& owner) {

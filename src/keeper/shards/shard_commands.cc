@@ -92,7 +92,7 @@ ShardDescription ShardCommands::describe_shard(const ShardRecord& record) const 
   }
   // Appends wait for the publication of a lost range, so it is due at once.
   if (record.lost_range.end > record.trimmed_through) {
-    description.oldest_timestamp = record.story.created_at;
+    if (record.lost_through > record.trimmed_through) description.oldest_timestamp = record.story.created_at;
     description.lost_range = record.lost_range;
   }
   return description;
@@ -320,8 +320,11 @@ void ShardCommands::trim_shard(ShardId shard, const StoryWatermark& watermark) {
   }
   if (!current_record->has_unpublished_events()) return;
   ShardRecord record = *current_record;
+  // The open part of the shard's own lost range is published long after the loss, which may have been accepted since.
+  const bool is_own_loss = record.shard.hash_range == HashRange() && record.predecessors.empty() &&
+                           watermark.lost_through <= record.lost_range.end;
   // The ids that leave memory now may be those of a lost predecessor, which no merger will find.
-  if (watermark.lost_through > record.lost_through) {
+  if (watermark.lost_through > record.lost_through && !is_own_loss) {
     record.lost_through = watermark.lost_through;
     record.highest_timestamp = std::max(record.highest_timestamp, record.lost_through - 1ns);
   }

@@ -36,11 +36,16 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
       std::max({lacks_inherited_ids ? Timestamp() : record.floor, record.story.created_at, published_through});
   const Timestamp end = std::max(request.event_end.value_or(clock_limit + record.story.acceptance_window + 1ns),
                                  record.highest_timestamp + 1ns);
+  // No lost entry has closed a time above `clock_limit`. Closing the rest of the range too keeps new events out of it,
+  // but no stamp is possible until it has passed.
+  const Timestamp closed_end = end <= clock_limit + kMaxClosedLossLead + 1ns ? end : clock_limit + 1ns;
   if (start < end) {
     const bool has_earlier_loss = record.lost_range.end > std::max(record.trimmed_through, published_through);
     record.lost_range = {has_earlier_loss ? record.lost_range.start : start, end};
-    record.lost_through = std::max(record.lost_through, end);
+    record.lost_through = std::max(record.lost_through, closed_end);
   }
+  if (record.story.acceptance_window > kMaxClosedLossLead)  // See has_publication_wait_ended.
+    record.lost_events_pending_at = std::max(record.lost_events_pending_at, clock_limit);
   if (record.shard.routes_by_writer && is_id_owner(record.shard) && request.state != ShardState::kEnded) {
     // Other shards may store ids under lost registrations. Only their published events reveal those ids.
     record.highest_bound = std::max(record.highest_bound, clock_limit + record.story.acceptance_window + kMaxBoundLead);
@@ -48,12 +53,12 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
   }
   // The shard counts as unpublished through the lost range, which makes the mergers record it.
   record.highest_timestamp = std::max({Timestamp(), end - 1ns, published_through - 1ns});
-  record.highest_future_id_time = std::max(record.highest_future_id_time, end);
+  record.highest_future_id_time = std::max(record.highest_future_id_time, closed_end);
   record.trim_through(published_through);
   record.skipped_ids_through = std::max(record.skipped_ids_through, published_through);
   // The floor of an ended shard bounds the events of its successors, which may have opened in the lost range.
-  record.floor = request.state == ShardState::kOpen ? std::max(start, end) : start;
-  record.min_stamp = std::max({record.min_stamp, clock_limit, end, record.floor});
+  record.floor = request.state == ShardState::kOpen ? std::max(start, closed_end) : start;
+  record.min_stamp = std::max({record.min_stamp, clock_limit, closed_end, record.floor});
   record.min_retention.reset();  // A lost entry may have lowered it.
   record.state = request.state;
   record.successors = request.successors;
