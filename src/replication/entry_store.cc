@@ -152,7 +152,10 @@ void EntryStore::discard_abandoned_salvages(const EpochRecord& active_epoch, uin
 }
 
 void EntryStore::trim_entries(LogIndex snapshot_index) {
-  if (snapshot_index <= trim_index_) return;
+  if (snapshot_index > trim_index_) write_trim_record(snapshot_index);
+}
+
+void EntryStore::write_trim_record(LogIndex snapshot_index) {
   const EntryPointer snapshot = find_entry(Epoch(), snapshot_index);
   const WalRecord record{.partition = partition_,
                          .epoch = snapshot ? snapshot->record.epoch : Epoch(),
@@ -163,6 +166,23 @@ void EntryStore::trim_entries(LogIndex snapshot_index) {
   // The entries keep their files until the trim record is durable; otherwise recovery could find an unexplained gap.
   wal_.wait_for_sync(
       scope_.bind([this, location, entries = extract_entries_below(snapshot_index)] { trim_record_ = location; }));
+}
+
+std::optional<uint64_t> EntryStore::find_file_number(LogIndex index) const {
+  const EntryPointer entry = find_entry(Epoch(), index);
+  return entry ? std::optional(entry->location.file->number) : std::nullopt;
+}
+
+LogIndex EntryStore::get_recorded_commit_index(LogIndex index) const {
+  const EntryPointer entry = find_entry(Epoch(), index);
+  return entry && entry->record.epoch ? entry->record.commit_index : 0;
+}
+
+void EntryStore::rewrite_entry(const LogEntry& entry) {
+  const EntryPointer original = find_entry(Epoch(), entry.index);
+  if (!original) return;
+  add_entry(Epoch(), entry);
+  wal_.wait_for_sync([original] {});  // Keeps its file until the copy is durable.
 }
 
 std::vector<EntryStore::EntryPointer> EntryStore::extract_entries_below(LogIndex index) {

@@ -37,6 +37,14 @@ class EntryStore {
   void discard_abandoned_salvages(const EpochRecord& active_epoch, uint64_t last_number);
   // Deletes the entries below the snapshot entry `snapshot_index`, whether or not the store has that entry.
   void trim_entries(LogIndex snapshot_index);
+  LogIndex get_trim_index() const { return trim_index_; }
+  // These two write a record again, so that its earlier file can be erased. `entry` is committed, or already trimmed.
+  void rewrite_entry(const LogEntry& entry);
+  void rewrite_trim_record() { write_trim_record(trim_index_); }
+  // Returns the number of the WAL file that has the committed entry.
+  std::optional<uint64_t> find_file_number(LogIndex index) const;
+  // Returns the commit index in the record of the committed entry, or 0 if it is absent or a copy.
+  LogIndex get_recorded_commit_index(LogIndex index) const;
   // Stops counting entries below `snapshot_index` as missing, because a peer has trimmed them. Deletes nothing.
   void raise_first_needed_index(LogIndex snapshot_index);
 
@@ -70,6 +78,7 @@ class EntryStore {
 
   struct DiskRead;
 
+  void write_trim_record(LogIndex snapshot_index);
   void insert_entry(const EntryPointer& entry);
   void insert_committed(const EntryPointer& entry);
   UncommittedEntries::iterator erase_uncommitted(UncommittedEntries::iterator iterator);

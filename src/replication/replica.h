@@ -5,6 +5,7 @@
 
 #include "replication/failure_detector.h"
 #include "replication/follower.h"
+#include "replication/log_relocation.h"
 #include "replication/reconfiguration.h"
 #include "replication/replication_service.h"
 
@@ -71,6 +72,7 @@ class Replica final : public ReplicatedLog {
   ReplicaState state_;
   Follower follower_;
   CatchUp catch_up_;
+  LogRelocation relocation_{state_};
   FailureDetector failure_detector_;
   std::unique_ptr<Leader> leader_;  // Of an activated epoch.
   std::unique_ptr<Reconfiguration> reconfiguration_;

@@ -87,7 +87,7 @@ Result<void> PartitionState::restore_snapshot(const LogEntry& entry, ShardObserv
 }
 
 void PartitionState::track_snapshot(LogIndex index) {
-  constexpr size_t kMaxSnapshotCount = 64;
+  constexpr size_t kMaxSnapshotCount = 128;  // One a minute, for twice the longest acceptance window.
   if (snapshots_.size() == kMaxSnapshotCount) {
     // Dropping every second one keeps them spread over the log, so that a long backlog is freed in steps.
     for (auto snapshot = snapshots_.begin(); snapshot != snapshots_.end();) snapshot = snapshots_.erase(snapshot) + 1;

@@ -66,6 +66,7 @@ void Proposer::add_events(ShardId shard, SectionType type, SharedBytes body, Tim
   ShardRecord& record = shards_.at(shard);
   STORYLOG_CHECK(record.is_open(), "shard={}", shard);
   record.highest_timestamp = std::max(record.highest_timestamp, highest_timestamp);
+  raise_closing_clock(record, highest_timestamp);
   builder_.add_section({type, shard, std::move(body), first_stamp_});
   allocated_stamps_ = 0ns;
 }
@@ -84,6 +85,7 @@ void Proposer::add_registration(const StoredShard& owner, const RegisteredIds& i
   ShardRecord& record = shards_.at(owner.record.shard.id);
   STORYLOG_CHECK(!record.has_ended() && !ids.fingerprints.empty(), "shard={}", record.shard.id);
   record.highest_bound = std::max(record.highest_bound, ids.registration.range.end);
+  raise_closing_clock(record, ids.registration.range.end);
   owner.ids->reserve_registration(ids);
   builder_.add_section({SectionType::kRegistration, record.shard.id,
                         SharedBytes(encode_registration(ids.registration, ids.fingerprints))});
@@ -150,16 +152,35 @@ void Proposer::remove_expired_shards(Timestamp now) {
   });
 }
 
+void Proposer::raise_closing_clock(const ShardRecord& shard, Timestamp timestamp) {
+  closing_clock_ = std::max(closing_clock_, compute_closing_clock(timestamp, shard.story.get_open_duration()));
+}
+
+void Proposer::separate_late_event(const ShardRecord& shard, Timestamp timestamp) {
+  const Timestamp closing_clock = compute_closing_clock(timestamp, shard.story.get_open_duration());
+  if (closing_clock <= std::max(separated_closing_clock_, log_.advance_clock()) + kMaxExtraRetention) return;
+  STORYLOG_COVER("keeper.late_event_separated");
+  separated_closing_clock_ = closing_clock;
+  log_snapshot();
+}
+
 void Proposer::maintain_snapshots() {
   const Timestamp now = log_.advance_clock();
+  // The separated event may have been refused.
+  if (now - last_snapshot_time_ >= options_.snapshot_interval)
+    separated_closing_clock_ = std::min(separated_closing_clock_, closing_clock_);
   if (!is_snapshot_due(now)) return;
   remove_expired_shards(now);
+  log_snapshot();
+}
+
+void Proposer::log_snapshot() {
   if (builder_.get_size_bytes() > 0) log_.flush_entry();
   for (const auto& [shard_id, record] : shards_) add_shard_section(record);
   logged_dictionaries_.clear();
   is_building_snapshot_ = true;
   log_.flush_entry();
-  last_snapshot_time_ = now;
+  last_snapshot_time_ = log_.advance_clock();
   bytes_since_snapshot_ = 0;
 }
 

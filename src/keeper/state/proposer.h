@@ -18,6 +18,9 @@ namespace storylog::keeper {
 // All changes between two calls of request_entry go into the same entry.
 class Proposer {
  public:
+  // An event retains the entries before it for at most this much longer than their own events do.
+  static constexpr Duration kMaxExtraRetention = 1min;
+
   // Receives false if the leader was deposed first; the changes may then still commit.
   using CommitCallback = std::function<void(bool is_committed)>;
 
@@ -66,6 +69,10 @@ class Proposer {
 
   // If a snapshot is due, removes expired shards and logs the others.
   void maintain_snapshots();
+  // Call it before adding an event of `shard` at `timestamp`, and before reading the clock for it. If the event would
+  // retain the log for much longer than the earlier ones, logs a snapshot first, so that those can be erased without
+  // it.
+  void separate_late_event(const ShardRecord& shard, Timestamp timestamp);
 
   EntryContent take_entry_content();
   void handle_applied_entry(LogIndex index);
@@ -73,6 +80,8 @@ class Proposer {
 
  private:
   bool is_snapshot_due(Timestamp now) const;
+  void log_snapshot();
+  void raise_closing_clock(const ShardRecord& shard, Timestamp timestamp);
   void remove_expired_shards(Timestamp now);
   void add_shard_section(const ShardRecord& record);
 
@@ -88,7 +97,9 @@ class Proposer {
   bool is_building_snapshot_ = false;
   Timestamp last_snapshot_time_;
   size_t bytes_since_snapshot_ = 0;
-  std::deque<std::pair<LogIndex, CommitCallback>> commit_callbacks_;
+  Timestamp closing_clock_;            // Closes all events and registrations that this leader has added.
+  Timestamp separated_closing_clock_;  // Closes the event before which separate_late_event last logged a snapshot.
+  std::deque<CommitWaiter> commit_callbacks_;
 };
 
 }  // namespace storylog::keeper
