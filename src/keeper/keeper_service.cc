@@ -38,6 +38,7 @@ KeeperService::KeeperService(const NodeContext& node, const KeeperOptions& optio
       get_wal_bytes_(std::move(get_wal_bytes)),
       resource_monitor_(context_.node, context_.options),
       maintenance_timer_(node.runtime, kMaintenanceInterval, [this] { run_maintenance(); }) {
+  context_.quotas.set_allowances(quota_file_.get_allowances(), node.runtime.get_monotonic_time());
   register_handlers();
 }
 
@@ -101,13 +102,14 @@ void KeeperService::register_handlers() {
     responder.send_error({ErrorCode::kNotFound, make_no_replica_rejection(request.partition).message});
   });
   server.register_handler<BackPressureNotice>([this](const BackPressureNotice& notice) {
-    if (PartitionReplica* replica = find_replica(notice.partition))
-      replica->apply_back_pressure(notice.source, notice.cause);
+    if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice);
   });
   server.register_handler<GetKeeperLoadRequest>(
       [this](const GetKeeperLoadRequest& request, const Responder<KeeperLoad>& responder) {
-        if (request.has_allowances)
+        if (request.has_allowances) {
           context_.quotas.set_allowances(request.allowances, context_.node.runtime.get_monotonic_time());
+          quota_file_.store_allowances(request.allowances);
+        }
         responder.send_reply(make_load_report());
       });
 }
@@ -165,6 +167,7 @@ KeeperLoad KeeperService::make_load_report() const {
                     .index_bytes = compute_index_bytes(),
                     .back_pressure_cause = resource_monitor_.get_exhaustion_cause(),
                     .clock_error = context_.node.clock.get_error_bound()};
+  if (report.back_pressure_cause.empty()) report.back_pressure_cause = resource_monitor_.get_share_cause();
   ChronicleLoads chronicles;
   for (const auto& [partition, replica] : replicas_) {
     report.partitions.push_back(replica.make_load_report());
@@ -180,27 +183,41 @@ bool KeeperService::is_cpu_saturated() const {
   return resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
 }
 
-void KeeperService::refuse_excess_holders() {
+bool KeeperService::update_excess_holders() {
   std::vector<const PartitionState*> states;
   states.reserve(replicas_.size());
   for (const auto& [partition, replica] : replicas_) states.push_back(&replica.get_state());
   const auto previous_holders = std::exchange(excess_holders_, {});
+  bool is_share_low = false;
   for (const ResourceUsage& usage : resource_monitor_.list_resource_usage(compute_index_bytes(), get_wal_bytes_())) {
     // An exhausted keeper leaves its partitions, which refuses nobody.
-    if (usage.free_bytes > 0) excess_holders_.merge(find_excess_holders(usage, states, context_.node.self.name));
+    if (usage.free_bytes == 0) continue;
+    ResourceUsage reduced_usage = usage;
+    reduced_usage.free_bytes /= 2;
+    if (find_excess_holders(reduced_usage, states, context_.node.self.name).empty()) continue;
+    is_share_low = true;
+    excess_holders_.merge(find_excess_holders(usage, states, context_.node.self.name));
   }
   for (const auto& [source, cause] : excess_holders_) {
     if (!previous_holders.contains(source)) STORYLOG_LOG(kWarning, "{}", cause);
-    for (auto& [partition, replica] : replicas_) replica.report_back_pressure(source, cause);
   }
+  return is_share_low;
 }
 
 void KeeperService::update_back_pressure() {
-  refuse_excess_holders();
-  resource_monitor_.update_resource_level(compute_index_bytes());
-  if (!resource_monitor_.needs_back_pressure()) return;
-  for (auto& [partition, replica] : replicas_)
-    replica.report_back_pressure({}, resource_monitor_.get_exhaustion_cause());
+  const bool is_share_low = update_excess_holders();
+  // If its peers have room for the holder, this keeper is the cause of the refusal, and leaves like an exhausted one.
+  const bool should_leave = !excess_holders_.empty() && std::ranges::all_of(replicas_, [](const auto& entry) {
+    return entry.second.has_normal_peers();
+  });
+  resource_monitor_.update_resource_level(compute_index_bytes(), is_share_low,
+                                          should_leave ? excess_holders_.begin()->second : std::string());
+  const bool is_exhausted = resource_monitor_.get_resource_level() == ResourceLevel::kExhausted;
+  for (auto& [partition, replica] : replicas_) {
+    for (const auto& [source, cause] : excess_holders_) replica.report_back_pressure(source, cause, is_exhausted);
+    if (resource_monitor_.needs_back_pressure())
+      replica.report_back_pressure({}, resource_monitor_.get_exhaustion_cause(), is_exhausted);
+  }
 }
 
 // New events release trimmed memory too, but they are refused while too much of it is held.

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "keeper/admission/quota_file.h"
 #include "keeper/partition_replica.h"
 #include "keeper/read/follow_service.h"
 #include "keeper/resource_monitor.h"
@@ -35,7 +36,8 @@ class KeeperService final : public StateMachineHost {
 
   size_t compute_index_bytes() const;
   KeeperLoad make_load_report() const;
-  void refuse_excess_holders();
+  // Returns whether any holder is at or near its share.
+  bool update_excess_holders();
   void update_back_pressure();
   void release_trimmed_memory();
   void run_maintenance();
@@ -44,6 +46,7 @@ class KeeperService final : public StateMachineHost {
   PublishedIdsFactory create_published_ids_;
   std::function<uint64_t()> get_wal_bytes_;
   ResourceMonitor resource_monitor_;
+  QuotaFile quota_file_{context_.node.runtime, context_.node.data_directory};
   std::map<PartitionId, PartitionReplica> replicas_;
   std::map<std::string, std::string> excess_holders_;  // See find_excess_holders.
   FollowService follow_service_{context_.node, [this](PartitionId partition) { return find_feed_index(partition); }};

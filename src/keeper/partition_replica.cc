@@ -77,7 +77,17 @@ void PartitionReplica::abandon_requests() {
   route_watchers_.answer_all_watchers();
 }
 
+std::optional<std::string> PartitionReplica::find_stall_cause() const {
+  constexpr Duration kMinStallDuration = 1s;
+  const std::string* cause = partition_.back_pressure.find_common_cause();
+  if (cause == nullptr || partition_.keeper.node.clock.get_time() - partition_.state.get_clock() < kMinStallDuration)
+    return std::nullopt;
+  return fmt::format("partition={} does not commit on {}: {}", partition_.id, partition_.keeper.node.self.name, *cause);
+}
+
 Rejection PartitionReplica::make_not_leader_rejection() const {
+  if (std::optional<std::string> cause = find_stall_cause())
+    return make_wrong_keeper_rejection(std::move(*cause), get_route());
   if (const Result<void> readable = partition_.log.check_readable(); !readable)
     return make_wrong_keeper_rejection(readable.error().message, get_route());
   return make_wrong_keeper_rejection(
@@ -129,7 +139,11 @@ SharedDictionary PartitionReplica::find_dictionary(const AppendRequest& request)
 
 void PartitionReplica::handle_append(AppendCall call) {
   if (call.responder.get_rights() != nullptr && !authorize_append(call)) return;
-  if (leadership_) return leadership_->appender.submit_append(std::move(call));
+  if (leadership_) {
+    if (std::optional<std::string> cause = find_stall_cause())
+      return send_rejection(call.responder, make_unavailable_rejection(std::move(*cause)));
+    return leadership_->appender.submit_append(std::move(call));
+  }
   const NodeEndpoint* leader = find_remote_leader();
   if (leader != nullptr && call.request.allows_forwarding) return forward_append(std::move(call), leader->address);
   if (!send_data_loss(call.responder)) send_rejection(call.responder, make_not_leader_rejection());
@@ -213,24 +227,26 @@ void PartitionReplica::handle_request(const HandOffShardRequest& request, Respon
 
 std::optional<Rejection> PartitionReplica::check_command_capacity() const {
   if (!leadership_) return make_not_leader_rejection();
+  if (std::optional<std::string> cause = find_stall_cause()) return make_unavailable_rejection(std::move(*cause));
   // Commands relieve overload, so their limit lies well above that of appends.
   const size_t max_backlog_bytes = 4 * partition_.keeper.options.commit_backlog_bytes + 2 * kMaxEntryBytes;
   if (leadership_->proposer.get_backlog_bytes() < max_backlog_bytes) return std::nullopt;
   return make_overload_rejection("too many requests wait for the partition's log");
 }
 
-void PartitionReplica::apply_back_pressure(const std::string& source, const std::string& cause) {
-  partition_.back_pressure.add_cause(source, cause, partition_.keeper.node.runtime.get_monotonic_time());
+void PartitionReplica::apply_back_pressure(const BackPressureNotice& notice) {
+  if (partition_.log.try_suspend_follower(notice.exhausted_keeper)) return;
+  partition_.back_pressure.add_cause(notice.source, notice.cause, partition_.keeper.node.runtime.get_monotonic_time());
 }
 
-void PartitionReplica::report_back_pressure(const std::string& source, const std::string& cause) {
+void PartitionReplica::report_back_pressure(const std::string& source, const std::string& cause, bool is_exhausted) {
+  const std::string& name = partition_.keeper.node.self.name;
+  const BackPressureNotice notice{partition_.id, cause, source, is_exhausted ? name : std::string()};
+  apply_back_pressure(notice);
   const auto members = std::span(get_route().keepers).first(get_route().member_count);
-  if (std::ranges::count(members, partition_.keeper.node.self.name, &NodeEndpoint::name) == 0) return;
-  apply_back_pressure(source, cause);
-  if (const NodeEndpoint* leader = find_remote_leader()) {
-    partition_.keeper.session.get_rpc_client().notify(leader->address,
-                                                      BackPressureNotice{partition_.id, cause, source});
-  }
+  const NodeEndpoint* leader = find_remote_leader();
+  if (leader != nullptr && std::ranges::count(members, name, &NodeEndpoint::name) > 0)
+    partition_.keeper.session.get_rpc_client().notify(leader->address, notice);
 }
 
 void PartitionReplica::run_maintenance(Duration interval) {
@@ -239,6 +255,10 @@ void PartitionReplica::run_maintenance(Duration interval) {
     partition_.log.trim_prefix(*snapshot_index);
   }
   if (!leadership_) return;
+  if (std::optional<std::string> cause = find_stall_cause()) {
+    leadership_->proposer.abandon_replies();
+    leadership_->appender.reject_waiting_appends(make_unavailable_rejection(std::move(*cause)));
+  }
   partition_.log.set_tick(partition_.keeper.tick_selector.get_tick());
   leadership_->load_meter.finish_interval(interval);
   leadership_->proposer.maintain_snapshots();

@@ -55,10 +55,11 @@ class PartitionReplica final : public StateMachine {
     if constexpr (std::is_same_v<Request, RestoreShardRequest>) leadership_->handoffs.resume_handoff(request.shard.id);
   }
 
-  // Makes this replica, if it leads, reject new events for a short time. See BackPressureNotice.
-  void apply_back_pressure(const std::string& source, const std::string& cause);
-  // Calls apply_back_pressure here and on the leader, if this keeper is a member of the active epoch.
-  void report_back_pressure(const std::string& source, const std::string& cause);
+  // Makes this replica, if it leads and needs the notice's sender, reject new events for a short time.
+  void apply_back_pressure(const BackPressureNotice& notice);
+  // Calls apply_back_pressure here, and on the leader if this keeper is a member of the active epoch.
+  void report_back_pressure(const std::string& source, const std::string& cause, bool is_exhausted);
+  bool has_normal_peers() const { return partition_.log.has_normal_peers(); }
   // Trims the log, and does a leader's periodic work. `interval` is the time since the previous call.
   void run_maintenance(Duration interval);
   bool release_trimmed_memory() { return partition_.state.release_trimmed_memory(); }
@@ -86,6 +87,8 @@ class PartitionReplica final : public StateMachine {
   };
 
   const PartitionRoute& get_route() const { return route_watchers_.get_route(); }
+  // Returns why the log does not advance, if a keeper's lack of disk space or memory may be the cause.
+  std::optional<std::string> find_stall_cause() const;
   Rejection make_not_leader_rejection() const;
   // Sends kDataLoss and returns true if that is why the partition has no leader.
   bool send_data_loss(const ReplyChannel& channel) const;

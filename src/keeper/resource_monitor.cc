@@ -35,14 +35,15 @@ void ResourceMonitor::refresh_disk_space() {
                           });
 }
 
-void ResourceMonitor::update_resource_level(size_t index_bytes) {
+void ResourceMonitor::update_resource_level(size_t index_bytes, bool is_share_low, const std::string& share_cause) {
   std::string cause = find_exhaustion_cause(index_bytes);
   if (cause.empty() != exhaustion_cause_.empty())
     STORYLOG_LOG(kWarning, "resource exhaustion {}{}", cause.empty() ? "ended" : "started: ", cause);
   exhaustion_cause_ = std::move(cause);
-  if (!exhaustion_cause_.empty()) exhaustion_hold_down_.record_condition(sample_time_);
+  if (!exhaustion_cause_.empty() || !share_cause.empty()) exhaustion_hold_down_.record_condition(sample_time_);
+  if (!share_cause.empty() || !exhaustion_hold_down_.is_active(sample_time_)) share_cause_ = share_cause;
   if (resource_level_ != ResourceLevel::kExhausted) exhaustion_start_time_ = sample_time_;
-  const bool is_low = index_bytes >= options_.index_bytes / 4 * 3 ||
+  const bool is_low = is_share_low || index_bytes >= options_.index_bytes / 4 * 3 ||
                       (disk_space_ && disk_space_->available_bytes / 5 * 4 < get_disk_reserve_bytes());
   resource_level_ = is_low ? ResourceLevel::kLow : ResourceLevel::kNormal;
   if (exhaustion_hold_down_.is_active(sample_time_)) resource_level_ = ResourceLevel::kExhausted;

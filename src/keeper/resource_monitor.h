@@ -25,12 +25,15 @@ class ResourceMonitor {
   const CpuMeter& get_cpu_meter() const { return cpu_meter_; }
   Duration get_timer_delay() const { return timer_delay_; }
 
-  // Updates the three results below.
-  void update_resource_level(size_t index_bytes);
+  // Updates the results below. `is_share_low` is whether some holder is at or near its share of a resource.
+  // `share_cause` is not empty if one exceeds it on this keeper, and is not near it on any peer.
+  void update_resource_level(size_t index_bytes, bool is_share_low, const std::string& share_cause);
   // Stays at kExhausted for a while after the cause has ended.
   ResourceLevel get_resource_level() const { return resource_level_; }
   // Returns why the keeper cannot take more events, or an empty string.
   const std::string& get_exhaustion_cause() const { return exhaustion_cause_; }
+  // Returns the last `share_cause` while the keeper is at kExhausted because of it, or an empty string.
+  const std::string& get_share_cause() const { return share_cause_; }
   // Returns whether the partitions that have not excluded this keeper in time must refuse events.
   bool needs_back_pressure() const;
 
@@ -50,6 +53,7 @@ class ResourceMonitor {
   bool is_reading_disk_space_ = false;
   ResourceLevel resource_level_ = ResourceLevel::kNormal;
   std::string exhaustion_cause_;
+  std::string share_cause_;
   MonotonicTime exhaustion_start_time_;
   HoldDownTimer exhaustion_hold_down_{2s};
   std::unique_ptr<WorkerPool> worker_;

@@ -10,6 +10,7 @@ namespace storylog {
 void Follower::handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,
                                 const Responder<ReplicaStatus>& responder) {
   if (auto stored = store_entries(request, payloads); !stored) return responder.send_error(stored.error());
+  has_normal_peers_ = request.has_normal_peers;
   state_.advance_commit_index(epoch_, std::min(request.commit_index, log_end_));
   state_.context.wal.wait_for_sync(scope_.bind([this, epoch = request.epoch, responder] {
     if (auto current = check_epoch(epoch); !current) return responder.send_error(current.error());

@@ -19,6 +19,8 @@ class Follower {
 
   // Returns the newest epoch whose entries were accepted. It may not be activated.
   Epoch get_epoch() const { return epoch_; }
+  // Returns the value in the last accepted ReplicateRequest.
+  bool has_normal_peers() const { return has_normal_peers_; }
 
  private:
   Result<void> check_epoch(Epoch epoch) const;
@@ -28,6 +30,7 @@ class Follower {
   Epoch fenced_epoch_;
   Epoch epoch_;
   LogIndex log_end_ = 0;
+  bool has_normal_peers_ = false;
   CallbackScope scope_;
 };
 

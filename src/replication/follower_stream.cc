@@ -28,6 +28,7 @@ FollowerStream::FollowerStream(ReplicaState& state, const EpochRecord& epoch, Ep
 void FollowerStream::send_entries() {
   const bool is_window_full = is_retrying_ ? sent_index_ > synced_index_ : in_flight_bytes_ >= kWindowBytes;
   if (sent_index_ == log_end_ || is_window_full || is_reading_ || has_restarted_ || retry_timer_->is_pending()) return;
+  if (is_suspended()) return;
   // Until the follower answers again, one entry at a time tests it cheaply.
   const LogIndex last_index = is_retrying_ ? sent_index_ + 1 : log_end_;
   if (auto entries = state_.store.find_cached_entries(epoch_.number, sent_index_ + 1, last_index))
@@ -54,7 +55,8 @@ void FollowerStream::send_request(const std::vector<LogEntry>& entries) {
                            .base_index = epoch_.base_index,
                            .commit_index = state_.store.get_commit_index(epoch_.number),
                            .first_index = entries.front().index,
-                           .entries = std::move(batch.headers)};
+                           .entries = std::move(batch.headers),
+                           .has_normal_peers = has_normal_peers_};
   const PartitionVersion& version = state_.key.get_version();
   if (std::exchange(sent_revision_, version.revision) < version.revision) request.version = version;
   sent_index_ = entries.back().index;

@@ -13,11 +13,20 @@ class FollowerStream {
                  Task on_acknowledged);
 
   void send_entries();
+  // Sends no entries before `end_time`.
+  void set_suspension_end(MonotonicTime end_time) { suspension_end_ = end_time; }
+  bool is_suspended() const { return state_.context.get_monotonic_time() < suspension_end_; }
+  // See ReplicateRequest.
+  void set_normal_peers(bool has_normal_peers) { has_normal_peers_ = has_normal_peers; }
 
   const EpochMember& get_member() const { return member_; }
   LogIndex get_synced_index() const { return synced_index_; }
   // Returns the status in the last acknowledgement.
   const ReplicaStatus& get_status() const { return status_; }
+
+  ResourceLevel get_resource_level() const {
+    return is_suspended() ? ResourceLevel::kExhausted : status_.resource_level;
+  }
 
   // Returns whether the follower should leave the epoch: it restarted, is stopping, or has stalled for seconds.
   bool has_failed() const;
@@ -47,7 +56,9 @@ class FollowerStream {
   bool is_retrying_ = false;
   bool has_restarted_ = false;
   bool is_clock_ahead_ = false;
+  bool has_normal_peers_ = false;
   ReplicaStatus status_;
+  MonotonicTime suspension_end_ = MonotonicTime::min();
   MonotonicTime last_acknowledgement_time_;
   std::optional<MonotonicTime> ready_since_;
   std::unique_ptr<Timer> retry_timer_;

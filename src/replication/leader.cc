@@ -47,7 +47,10 @@ void Leader::append_entry(const LogEntry& entry) {
     synced_index_ = index;
     update_commit_index();
   }));
-  for (const auto& follower : followers_) follower->send_entries();
+  for (const auto& follower : followers_) {
+    follower->set_normal_peers(are_members_normal_except(follower->get_member().node.name));
+    follower->send_entries();
+  }
 }
 
 LogIndex Leader::get_quorum_index() const {
@@ -142,12 +145,36 @@ void Leader::add_entry_if_due() {
   schedule_entry();
 }
 
+bool Leader::are_members_normal_except(std::string_view node_name) const {
+  const auto is_normal = [&](const auto& follower) {
+    return follower->get_resource_level() == ResourceLevel::kNormal || follower->get_member().node.name == node_name;
+  };
+  return (state_.context.resource_level == ResourceLevel::kNormal || state_.get_node_name() == node_name) &&
+         std::ranges::all_of(followers_, is_normal);
+}
+
+bool Leader::try_suspend_follower(std::string_view node_name) {
+  constexpr Duration kSuspensionDuration = 300ms;
+  const auto is_named = [&](const auto& follower) { return follower->get_member().node.name == node_name; };
+  const auto follower = std::ranges::find_if(followers_, is_named);
+  if (follower == followers_.end()) return false;
+  const auto can_replace = [&](const auto& other) {
+    return !is_named(other) && other->get_ready_duration() && other->get_resource_level() != ResourceLevel::kExhausted;
+  };
+  const bool is_dispensable =
+      state_.context.resource_level == ResourceLevel::kNormal && std::ranges::any_of(followers_, can_replace);
+  if (is_dispensable) STORYLOG_COVER("replication.follower_suspended");
+  (*follower)->set_suspension_end(state_.context.get_monotonic_time() + (is_dispensable ? kSuspensionDuration : 0ns));
+  (*follower)->send_entries();
+  return is_dispensable;
+}
+
 bool Leader::has_failed_follower() const { return std::ranges::any_of(followers_, &FollowerStream::has_failed); }
 
 bool Leader::has_displaceable_follower() const {
   return state_.context.resource_level == ResourceLevel::kNormal &&
          std::ranges::any_of(followers_, [](const auto& follower) {
-           return follower->get_status().resource_level == ResourceLevel::kExhausted;
+           return follower->get_resource_level() == ResourceLevel::kExhausted;
          });
 }
 
@@ -181,6 +208,7 @@ bool Leader::is_persistently_slow() const {
 void Leader::report_slow_members(Problems& problems) const {
   for (size_t index = 0; index < epoch_.members.size(); ++index) {
     if (latencies_.get_slow_duration(index) < kMinReportedSlowDuration) continue;
+    if (index > 0 && followers_[index - 1]->is_suspended()) continue;
     const Duration latency = std::chrono::floor<std::chrono::milliseconds>(latencies_.get_min_latency(index));
     const bool is_disk =
         index == 0 || kSyncsPerCommit * followers_[index - 1]->get_status().peak_sync_duration >= latency;
@@ -211,7 +239,7 @@ const EpochMember* Leader::select_successor() const {
     if (!ready_duration || !is_home(record, member.node.name)) continue;
     const bool is_required = must_step_down() || follower.has_much_faster_disk();
     const ReplicaStatus& status = follower.get_status();
-    if (status.declines_leadership || status.resource_level == ResourceLevel::kExhausted ||
+    if (status.declines_leadership || follower.get_resource_level() == ResourceLevel::kExhausted ||
         latencies_.get_slow_duration(index) > 0ns) {
       if (is_required) degraded_successor = &member;
       continue;

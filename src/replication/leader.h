@@ -41,6 +41,11 @@ class Leader {
   // Adds a problem for each member that has been slow for seconds.
   void report_slow_members(Problems& problems) const;
 
+  // As in ReplicatedLog.
+  bool try_suspend_follower(std::string_view node_name);
+  // Returns whether all other members than `node_name` are at ResourceLevel::kNormal.
+  bool are_members_normal_except(std::string_view node_name) const;
+
   bool has_failed_follower() const;
   // Returns whether an exhausted follower should leave, provided that another keeper can be the second member.
   bool has_displaceable_follower() const;

@@ -285,6 +285,11 @@ Result<void> Replica::check_readable() const {
                     state_.partition);
 }
 
+bool Replica::has_normal_peers() const {
+  if (leader_) return leader_->are_members_normal_except(state_.get_node_name());
+  return !state_.is_member() || follower_.has_normal_peers();
+}
+
 void Replica::request_frequent_closes() {
   if (leader_) return leader_->request_frequent_closes();
   const MonotonicTime now = state_.context.get_monotonic_time();

@@ -67,10 +67,12 @@ struct AppendReply {
   std::optional<Error> claim_refusal;
   std::optional<Error> refusal;
   std::optional<Rejection> deferral;
+  // With outcomes or a quota's rejection. If not zero, a rate quota admits no request with many more events.
+  uint64_t max_event_count = 0;
 
   STORYLOG_FIELDS((1, rejection), (2, outcomes), (3, window_start), (4, window_end), (5, cluster_time),
                   (6, commit_latency), (7, id_lookback), (8, lost_through), (10, tick), (30, dictionary),
-                  (50, claim_refusal), (51, refusal), (52, deferral))
+                  (50, claim_refusal), (51, refusal), (52, deferral), (53, max_event_count))
 };
 
 // The attachment holds event records that belong to the shard. See ShardDescriptor::routes_by_writer.

@@ -267,8 +267,9 @@ struct ChronicleLoad {
   std::string chronicle;
   double events_per_second = 0;            // Stored.
   double throttled_events_per_second = 0;  // In the requests, repeated ones too, that the rate quota rejected.
+  EventTotals open_totals;                 // Of the events in the open ranges of long acceptance windows.
 
-  STORYLOG_FIELDS((1, chronicle), (2, events_per_second), (3, throttled_events_per_second))
+  STORYLOG_FIELDS((1, chronicle), (2, events_per_second), (3, throttled_events_per_second), (4, open_totals))
 };
 
 struct KeeperLoad {
@@ -284,10 +285,10 @@ struct KeeperLoad {
   Duration timer_delay{};  // How late recent timers ran. It reveals a process that is throttled or waits for a core.
   uint64_t wal_bytes = 0;
   uint64_t index_bytes = 0;
-  std::string back_pressure_cause;  // Not empty while appends are rejected for lack of disk space or memory.
+  std::string back_pressure_cause;  // Not empty while it lacks disk space or memory, and so leaves its partitions.
   std::vector<PartitionLoad> partitions;
   Duration clock_error{};
-  std::vector<ChronicleLoad> chronicles;     // Those with recent appends to this leader, sorted by name.
+  std::vector<ChronicleLoad> chronicles;     // Those with recent or open events on this leader, sorted by name.
   std::vector<std::string> refused_sources;  // The chronicles and stories that exceed their share of memory or disk.
 
   STORYLOG_FIELDS((1, loop_utilization), (2, wal_bytes), (3, index_bytes), (4, back_pressure_cause), (5, partitions),
@@ -303,6 +304,15 @@ struct QuotaAllowance {
   std::string refusal_cause;  // Not empty if the chronicle has reached its quota of stored bytes.
 
   STORYLOG_FIELDS((1, chronicle), (2, events_per_second), (3, quota_events_per_second), (4, refusal_cause))
+};
+
+// The content of a keeper's file `quotas`.
+struct StoredAllowances {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::vector<QuotaAllowance> allowances;
+
+  STORYLOG_FIELDS((1, allowances))
 };
 
 struct GetKeeperLoadRequest {

@@ -87,8 +87,10 @@ struct BackPressureNotice {
   PartitionId partition;
   std::string cause;
   std::string source;  // The chronicle or story path that exceeds its share. If empty, the notice applies to all.
+  std::string
+      exhausted_keeper;  // The sender, if it is at ResourceLevel::kExhausted. The leader may continue without it.
 
-  STORYLOG_FIELDS((1, partition), (2, cause), (3, source))
+  STORYLOG_FIELDS((1, partition), (2, cause), (3, source), (4, exhausted_keeper))
 };
 
 }  // namespace storylog

@@ -62,9 +62,10 @@ struct ReplicateRequest {
   LogIndex first_index = 0;
   std::vector<EntryHeader> entries;
   std::optional<PartitionVersion> version;  // Unless the member is known to have it.
+  bool has_normal_peers = false;            // All other members are at ResourceLevel::kNormal.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, member), (4, base_index), (5, commit_index), (6, first_index),
-                  (7, entries), (8, version))
+                  (7, entries), (8, version), (9, has_normal_peers))
 };
 
 struct ProbeReply {

@@ -3,9 +3,11 @@
 
 #include <list>
 
+#include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
 #include "runtime/periodic_timer.h"
+#include "schema/admin_messages.h"
 #include "simulation/freeze_meter.h"
 #include "simulation/harness/cluster_operator.h"
 
@@ -13,6 +15,7 @@ namespace storylog::simulation {
 namespace {
 
 using testing::Contains;
+using testing::Each;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -177,6 +180,76 @@ TEST_P(DegradedKeeperTest, RoutesAroundExhaustedMemory) {
   const uint64_t epoch_count = count_new_epochs();
   expect_appends_within(kMaxFreeze, 50s);
   EXPECT_LE(count_new_epochs(), epoch_count + 6);  // It joins and leaves its three partitions once.
+}
+
+TEST_P(DegradedKeeperTest, RoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents) {
+  session_.call_coordinator(CreateStoryRequest{"c/window", {.acceptance_window = 10min}}, 1s, [](const auto&) {});
+  simulator_.run_for(1s);
+  std::string payload(256 * kKiB, 0);
+  std::ranges::generate(payload, [this] { return session_.get_runtime().generate_random(); });
+  StoryWriter writer(session_, "c/window", {});
+  for (int count = 0; count < 20; ++count) writer.append_event({.payload = payload}, [](const AppendResult&) {});
+  simulator_.run_for(2s);
+  const auto holder = std::ranges::max_element(cluster_.get_hosts(), {}, [](const Host& host) {
+    return host.role == NodeRole::kKeeper ? host.machine.get_disk().get_used_bytes() : 0;
+  });
+  get_disk_faults(holder->get_name()) = {.capacity_bytes = 64 * kMiB,
+                                         .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
+  expect_appends_within(1s, 500ms);
+  EXPECT_THAT(operator_.fetch_problems(),
+              Contains(HasSubstr("exceeds its share of the disk on " + holder->get_name())));
+  expect_appends_within(1s, GetParam() > 3 ? 150s : 20s);
+  if (GetParam() == 3) return;
+  for (const PartitionRecord& partition : list_partitions()) EXPECT_EQ(partition.epochs.back().members.size(), 3);
+}
+
+TEST_F(DegradedNodeTest, ContinuesWithoutEtcdUnlessAFullFollowerIsNeeded) {
+  const auto is_led_by = [&](size_t index, const std::string& name) {
+    std::optional<Result<StoryLayout>> layout;
+    session_.resolve_story({make_path(index)}, 1s, [&](Result<StoryLayout> resolved) { layout = std::move(resolved); });
+    simulator_.run_until([&] { return layout.has_value(); });
+    return session_.find_route(layout.value()->shards.front().partition)->keepers.front().name == name;
+  };
+  const std::vector<EpochMember> members = list_partitions().front().epochs.back().members;
+  std::list<StoryWriter> other_writers;
+  for (size_t index = 0, count = writers_.size(); index < count; ++index) {
+    if (is_led_by(index, members[0].node.name))
+      other_writers.emplace_back(session_, make_path(index), StoryWriterOptions());
+  }
+  writers_.swap(other_writers);
+  simulator_.run_for(1s);
+  simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+  get_disk_faults(members[1].node.name).max_available_bytes = 400 * kMiB;
+  simulator_.run_for(1s);
+  const uint64_t used_bytes = cluster_.get_host(members[1].node.name).machine.get_disk().get_used_bytes();
+  expect_appends_within(kNormalLatency, 15s);
+  EXPECT_LT(cluster_.get_host(members[1].node.name).machine.get_disk().get_used_bytes(), used_bytes + kMiB);
+
+  simulator_.get_network().isolate_machine(members[2].node.name);
+  EXPECT_THAT(measure_appends(15s).errors, testing::AllOf(testing::Not(IsEmpty()), Each(HasSubstr("is nearly full"))));
+  get_disk_faults(members[1].node.name) = {};
+  simulator_.run_for(2s);
+  expect_appends_within(kMaxFreeze, 2s);
+}
+
+TEST_P(DegradedKeeperTest, ErrorsNameTheDisksThatAnotherProgramHasFilled) {
+  for (size_t index = 0; index < scenario_.keeper_count; ++index) {
+    DiskFaults& faults = get_disk_faults(fmt::format("keeper-{}", index));
+    faults = {.capacity_bytes = kGiB, .max_available_bytes = 0};
+    simulator_.run_for(simulator_.get_random().draw_duration({0ms, 300ms}));
+  }
+  EXPECT_THAT(measure_appends(25s).errors, testing::AllOf(testing::Not(IsEmpty()), Each(HasSubstr("is nearly full"))));
+  for (size_t index = 0; index < writers_.size(); ++index) {
+    RangeReader reader(session_, {make_path(index)}, ReplayOptions{.timeout = 2s});
+    std::optional<Result<EventBatch>> batch;
+    reader.read_batch([&](Result<EventBatch> read) { batch = std::move(read); });
+    ASSERT_TRUE(simulator_.run_until([&] { return batch.has_value(); }) && !*batch);
+    EXPECT_THAT(batch->error().message, HasSubstr("is nearly full"));
+  }
+  EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr("is nearly full")));
+  for (size_t index = 0; index < scenario_.keeper_count; ++index) get_disk_faults(fmt::format("keeper-{}", index)) = {};
+  simulator_.run_for(5s);
+  expect_appends_within(kMaxFreeze, 2s);
 }
 
 TEST_F(DegradedNodeTest, ReplacesHomeWhoseDiskStaysFull) {

@@ -7,7 +7,7 @@
 #include "metadata/keys.h"
 #include "schema/admin_messages.h"
 #include "schema/quota_messages.h"
-#include "simulation/harness/simulated_cluster.h"
+#include "simulation/harness/cluster_operator.h"
 
 namespace storylog::simulation {
 namespace {
@@ -135,6 +135,35 @@ TEST_F(SaturatedClusterTest, HoldsARateQuotaOverAllKeepersThroughAFailover) {
   for (const ClosedLoopWriter& writer : writers) EXPECT_EQ(writer.get_last_error(), "");
 }
 
+TEST_F(SaturatedClusterTest, HoldsARateQuotaAgainstOneLargeBatch) {
+  call_coordinator(SetQuotaRequest{"c", {.events_per_second = 10}});
+  {
+    StoryWriter writer(session_, "c/bulk", {});
+    int stored_count = 0;
+    for (int count = 0; count < 1000; ++count)
+      writer.append_event({}, [&](const AppendResult& result) { stored_count += result ? 1 : 0; });
+    simulator_.run_for(5s);
+    EXPECT_NEAR(stored_count, 50, 20);
+  }
+  ClosedLoopWriter other_writer(session_, 1, "c/other");
+  simulator_.run_for(3s);
+  EXPECT_GT(other_writer.take_acknowledged_count(), 0);
+}
+
+TEST_F(SaturatedClusterTest, KeepersThatRestartWithoutACoordinatorKeepTheQuota) {
+  ClosedLoopWriter writer(session_, 10);
+  call_coordinator(SetQuotaRequest{"c", {.events_per_second = 100}});
+  simulator_.run_for(15s);
+  simulator_.get_network().isolate_machine("coordinator-0");
+  for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) {
+    cluster_.get_host(keeper).process->kill();
+    simulator_.run_for(8s);
+  }
+  writer.take_acknowledged_count();
+  simulator_.run_for(5s);
+  EXPECT_THAT(writer.take_acknowledged_count(), testing::AllOf(testing::Gt(0), testing::Lt(600)));
+}
+
 TEST_F(SaturatedClusterTest, KeepsAnotherChroniclesCommitsShortWhileAFloodSaturatesTheLinks) {
   for (const char* name : {"keeper-0", "keeper-1", "keeper-2"})
     simulator_.get_network().set_link_faults(name, {.sent_bytes_per_second = 30'000'000});
@@ -168,6 +197,8 @@ TEST_F(SmallDiskTest, RefusesOnlyTheChronicleWhoseLongWindowRetainsTheLog) {
   ClosedLoopWriter writer(session_, 50);
   ASSERT_TRUE(simulator_.run_until([&] { return writer.get_error_count() > 0; }, 10min));
   EXPECT_THAT(writer.get_last_error(), testing::HasSubstr(R"(chronicle "c" exceeds its share of the disk)"));
+  EXPECT_THAT(ClusterOperator(simulator_, cluster_).fetch_problems(),
+              testing::Contains(testing::HasSubstr("refuses appends to c")));
   ClosedLoopWriter other_writer(session_, 1, "other/story");
   simulator_.run_for(5s);
   EXPECT_GT(other_writer.take_acknowledged_count(), 100);

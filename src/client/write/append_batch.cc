@@ -6,12 +6,13 @@ namespace storylog::client {
 
 const SharedBytes& AppendBatch::seal_records() { return sent_records = SharedBytes(std::exchange(open_records, {})); }
 
-AppendBatch AppendBatch::take_tail(size_t max_bytes, uint64_t tail_id) {
+AppendBatch AppendBatch::take_tail(size_t max_bytes, size_t max_count, uint64_t tail_id) {
   const std::string_view records = get_records();
   size_t head_bytes = 0;
   auto tail_start = appends.begin();
   for (const EventView event : EventRecords(records)) {
-    if (head_bytes > 0 && head_bytes + event.get_record_size() > max_bytes) break;
+    const auto head_count = static_cast<size_t>(tail_start - appends.begin());
+    if (head_count > 0 && (head_count >= max_count || head_bytes + event.get_record_size() > max_bytes)) break;
     head_bytes += event.get_record_size();
     ++tail_start;
   }

@@ -90,8 +90,9 @@ struct AppendBatch {
 
   std::string_view get_records() const { return sent_records.empty() ? open_records : sent_records.view(); }
   const SharedBytes& seal_records();
-  // Moves the events beyond `max_bytes`, except the first one, to a new batch. Neither batch is sealed afterwards.
-  AppendBatch take_tail(size_t max_bytes, uint64_t tail_id);
+  // Moves the events beyond `max_bytes` or `max_count`, except the first one, to a new batch. Neither batch is sealed
+  // afterwards.
+  AppendBatch take_tail(size_t max_bytes, size_t max_count, uint64_t tail_id);
   // Moves the events whose outcome has `status` to a new batch, and removes that outcome from `outcomes`, which must
   // cover exactly this batch. Neither batch is sealed afterwards.
   AppendBatch take_events(AppendStatus status, std::vector<AppendOutcome>& outcomes);

@@ -130,8 +130,9 @@ void ShardSender::send_batches() {
     }
     is_window_limited_ = in_flight_bytes_ + batch->get_records().size() > congestion_window_.get_size_bytes();
     if (in_flight_count_ > 0 && (is_window_limited_ || !can_pipeline_batch(*batch))) return;
-    if (batch->get_records().size() > congestion_window_.get_size_bytes() && batch->appends.size() > 1)
-      batches_.insert(std::next(batch), batch->take_tail(congestion_window_.get_size_bytes(), ++batch_count_));
+    const size_t max_bytes = congestion_window_.get_size_bytes();
+    if (batch->appends.size() > (batch->get_records().size() > max_bytes ? 1 : max_event_count_))
+      batches_.insert(std::next(batch), batch->take_tail(max_bytes, max_event_count_, ++batch_count_));
     compress_in_background(*batch);
     if (batch->is_compressing) return;
     send_batch(*batch, now);
@@ -207,6 +208,15 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
       scope_.bind([this, attempt](const Result<AppendReply>& reply) { handle_reply(attempt, reply); }));
 }
 
+void ShardSender::observe_reply(const Attempt& attempt, const AppendReply& reply) {
+  target_.report_reply(last_progress_time_ - attempt.send_time);
+  closed_through_ = std::max(closed_through_, reply.window_start);
+  if (reply.id_lookback != 0ns) id_lookback_ = reply.id_lookback;
+  if (reply.max_event_count != 0 || !reply.rejection)
+    max_event_count_ = reply.max_event_count != 0 ? reply.max_event_count : SIZE_MAX;
+  session_.observe_cluster_time(reply.cluster_time, attempt.send_time);
+}
+
 void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>& reply) {
   const auto batch = std::ranges::find(batches_, attempt.batch_id, &AppendBatch::id);
   if (batch == batches_.end()) return;
@@ -220,12 +230,7 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
   const TickTime tick_time = waits_for_tick(*batch) ? batch->tick_time : std::nullopt;
   end_attempt(*batch);
   last_progress_time_ = session_.get_runtime().get_monotonic_time();
-  if (reply) {
-    target_.report_reply(last_progress_time_ - attempt.send_time);
-    closed_through_ = std::max(closed_through_, reply->window_start);
-    if (reply->id_lookback != 0ns) id_lookback_ = reply->id_lookback;
-    session_.observe_cluster_time(reply->cluster_time, attempt.send_time);
-  }
+  if (reply) observe_reply(attempt, *reply);
   if (!reply) {
     handle_error(batch, reply.error());
   } else if (reply->rejection) {

@@ -73,6 +73,7 @@ class ShardSender {
   bool can_pipeline_batch(const AppendBatch& batch) const;
   void compress_in_background(AppendBatch& batch);
   void send_batch(AppendBatch& batch, MonotonicTime now);
+  void observe_reply(const Attempt& attempt, const AppendReply& reply);
   void handle_reply(const Attempt& attempt, const Result<AppendReply>& reply);
   void handle_refusals(BatchIterator batch, const Attempt& attempt, AppendReply reply,
                        const std::optional<Error>& timeout_error);
@@ -97,9 +98,10 @@ class ShardSender {
 
   std::list<AppendBatch> batches_;  // Unless `is_recovering_`, those in flight come first.
   uint64_t batch_count_ = 0;
-  uint64_t flushed_batch_id_ = 0;     // This batch and the earlier ones wait for no tick.
-  uint32_t offered_event_count_ = 0;  // Since the last request.
-  uint32_t backlog_event_count_ = 0;  // In batches that are not in flight.
+  uint64_t flushed_batch_id_ = 0;      // This batch and the earlier ones wait for no tick.
+  uint32_t offered_event_count_ = 0;   // Since the last request.
+  uint32_t backlog_event_count_ = 0;   // In batches that are not in flight.
+  size_t max_event_count_ = SIZE_MAX;  // Of a request.
   size_t in_flight_count_ = 0;
   size_t in_flight_bytes_ = 0;
   CongestionWindow congestion_window_;

@@ -37,6 +37,10 @@ void check_node(const NodeView& node, ClusterStatus& status) {
     status.problems.push_back(fmt::format("node {} {}: {}", record.name,
                                           node.is_excluded() ? "is excluded" : "refuses appends",
                                           node.load.back_pressure_cause));
+  } else if (!node.load.refused_sources.empty()) {
+    status.problems.push_back(
+        fmt::format("node {} refuses appends to {}, whose unpublished events exceed their share of its disk or memory",
+                    record.name, fmt::join(node.load.refused_sources, ", ")));
   }
 }
 

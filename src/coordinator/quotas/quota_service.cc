@@ -81,12 +81,12 @@ KeeperAllowances QuotaService::compute_allowances() const {
     keepers.push_back(&node);
     allowances.try_emplace(name);
   }
-  const ChronicleRates rates = compute_rates();
+  const ChronicleLoads loads = sum_loads();
   std::set<std::string> names;
-  for (const auto& [name, rate] : rates) names.insert(name);
+  for (const auto& [name, load] : loads) names.insert(name);
   for (const auto& [key, entry] : context_.quotas.get_entries()) names.insert(entry.record.chronicle);
   for (const std::string& name : names) {
-    const ChronicleDescription chronicle = make_description(name, rates);
+    const ChronicleDescription chronicle = make_description(name, loads);
     const uint64_t max_rate = chronicle.quota.events_per_second;
     const std::string refusal_cause = find_refusal_cause(chronicle);
     if (refusal_cause.empty() && max_rate >= ChronicleQuota().events_per_second &&
@@ -102,22 +102,28 @@ KeeperAllowances QuotaService::compute_allowances() const {
   return allowances;
 }
 
-QuotaService::ChronicleRates QuotaService::compute_rates() const {
-  ChronicleRates rates;
+QuotaService::ChronicleLoads QuotaService::sum_loads() const {
+  ChronicleLoads loads;
   for (const auto& [name, node] : context_.cluster.get_view().nodes) {
-    for (const ChronicleLoad& load : node.load.chronicles) rates[load.chronicle] += load.events_per_second;
+    for (const ChronicleLoad& load : node.load.chronicles) {
+      ChronicleLoad& sum = loads[load.chronicle];
+      sum.events_per_second += load.events_per_second;
+      sum.open_totals += load.open_totals;
+    }
   }
-  return rates;
+  return loads;
 }
 
-ChronicleDescription QuotaService::make_description(const std::string& chronicle, const ChronicleRates& rates) const {
-  const EventTotals totals = context_.stories.get_chronicle_totals(chronicle);
-  const auto rate = rates.find(chronicle);
+ChronicleDescription QuotaService::make_description(const std::string& chronicle, const ChronicleLoads& loads) const {
+  EventTotals totals = context_.stories.get_chronicle_totals(chronicle);
+  const auto load = loads.find(chronicle);
+  if (load != loads.end()) totals += load->second.open_totals;
   return {.name = chronicle,
           .story_count = context_.stories.get_story_count(chronicle),
           .event_count = totals.event_count,
           .stored_bytes = totals.record_bytes,
-          .events_per_second = rate == rates.end() ? 0 : static_cast<uint64_t>(std::llround(rate->second)),
+          .events_per_second =
+              load == loads.end() ? 0 : static_cast<uint64_t>(std::llround(load->second.events_per_second)),
           .quota = context_.get_quota(chronicle)};
 }
 
@@ -126,7 +132,7 @@ Result<ChronicleDescription> QuotaService::describe_chronicle(const std::string&
   if (context_.stories.get_story_count(chronicle) == 0 &&
       context_.quotas.find_record(make_quota_key(chronicle)) == nullptr)
     return make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", chronicle);
-  return make_description(chronicle, compute_rates());
+  return make_description(chronicle, sum_loads());
 }
 
 void QuotaService::set_quota(const SetQuotaRequest& request, const Responder<ChronicleDescription>& responder) {
@@ -151,7 +157,7 @@ void QuotaService::set_quota(const SetQuotaRequest& request, const Responder<Chr
   const auto on_stored = [=, this](const Result<StoredRecord<QuotaRecord>>& stored) {
     if (!stored) return responder.send_error(stored.error());
     context_.quotas.observe_record(key, *stored);
-    responder.send_reply(make_description(request.chronicle, compute_rates()));
+    responder.send_reply(make_description(request.chronicle, sum_loads()));
   };
   update_record<QuotaRecord>(context_.node.metadata, scope_, key, mutation,
                              guard.guard_callback<StoredRecord<QuotaRecord>>(on_stored));
@@ -159,9 +165,9 @@ void QuotaService::set_quota(const SetQuotaRequest& request, const Responder<Chr
 
 UsageReport QuotaService::make_usage_report() const {
   UsageReport report{.stories = context_.stories.list_largest_stories(kMaxReportedStoryCount)};
-  const ChronicleRates rates = compute_rates();
+  const ChronicleLoads loads = sum_loads();
   for (const auto& [name, story_count] : context_.stories.get_story_counts())
-    report.chronicles.push_back(make_description(name, rates));
+    report.chronicles.push_back(make_description(name, loads));
   std::ranges::stable_sort(report.chronicles, std::greater(), compute_quota_usage);
   report.chronicles.resize(std::min(report.chronicles.size(), kMaxReportedChronicleCount));
   return report;

@@ -20,10 +20,10 @@ class QuotaService {
   KeeperAllowances compute_allowances() const;
 
  private:
-  using ChronicleRates = std::map<std::string, double>;
+  using ChronicleLoads = std::map<std::string, ChronicleLoad>;
 
-  ChronicleRates compute_rates() const;
-  ChronicleDescription make_description(const std::string& chronicle, const ChronicleRates& rates) const;
+  ChronicleLoads sum_loads() const;
+  ChronicleDescription make_description(const std::string& chronicle, const ChronicleLoads& loads) const;
   Result<ChronicleDescription> describe_chronicle(const std::string& chronicle) const;
   void set_quota(const SetQuotaRequest& request, const Responder<ChronicleDescription>& responder);
   UsageReport make_usage_report() const;

@@ -20,6 +20,11 @@ class BackPressure {
     std::erase_if(causes_, [now](const auto& entry) { return entry.second.expiry <= now; });
   }
 
+  // Returns null unless a member is exhausted.
+  const std::string* find_common_cause() const {
+    const auto cause = causes_.find("");
+    return cause == causes_.end() ? nullptr : &cause->second.message;
+  }
   // Returns null if the story may store new events.
   const std::string* find_cause(std::string_view story_path) const {
     if (causes_.empty() || is_registry_path(story_path)) return nullptr;

@@ -35,10 +35,14 @@ std::optional<Rejection> ChronicleLimiter::admit_events(size_t event_count, Mono
   }
   throttled_until_ = now + 1s;
   const Seconds retry_delay(missing_count < 0.2 * rate ? std::max(missing_count / rate, 0.05) : 0.2);
-  return Rejection{RejectionReason::kOverloaded,
-                   fmt::format("chronicle {:?} exceeds its quota events_per_second={}", allowance_.chronicle,
-                               allowance_.quota_events_per_second),
-                   std::chrono::round<Duration>(retry_delay)};
+  return make_rejection(std::chrono::round<Duration>(retry_delay));
+}
+
+Rejection ChronicleLimiter::make_rejection(Duration retry_delay) const {
+  return {RejectionReason::kOverloaded,
+          fmt::format("chronicle {:?} exceeds its quota events_per_second={}", allowance_.chronicle,
+                      allowance_.quota_events_per_second),
+          retry_delay};
 }
 
 void QuotaEnforcer::set_allowances(const std::vector<QuotaAllowance>& allowances, MonotonicTime now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -17,6 +18,9 @@ class ChronicleLimiter {
 
   // Takes tokens for the events, or returns a rejection. A request that exceeds the bucket leaves a negative balance.
   std::optional<Rejection> admit_events(size_t event_count, MonotonicTime now);
+  // Returns the events that the bucket holds. A larger request would delay all others for as long as it takes to repay.
+  size_t get_max_event_count() const { return std::max<size_t>(static_cast<size_t>(allowance_.events_per_second), 1); }
+  Rejection make_rejection(Duration retry_delay) const;
   // Returns whether admit_events has lately returned a rejection.
   bool is_throttling(MonotonicTime now) const { return now < throttled_until_; }
   // Returns why new events are kQuotaExceeded, or an empty string.

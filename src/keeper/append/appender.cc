@@ -95,14 +95,22 @@ const StoredShard* Appender::require_open_shard(const AppendCall& call) {
   return nullptr;
 }
 
+// Half of the limit, which varies with the keeper's part of the quota.
+uint64_t Appender::get_max_event_count(const StoredShard& shard) const {
+  const ChronicleLimiter* limiter = partition_.keeper.quotas.find_limiter(shard.record.story.path);
+  return limiter == nullptr ? 0 : (limiter->get_max_event_count() + 1) / 2;
+}
+
 bool Appender::require_rate_quota(const AppendCall& call, const StoredShard& shard) {
   ChronicleLimiter* limiter = partition_.keeper.quotas.find_limiter(shard.record.story.path);
   if (limiter == nullptr) return true;
   std::optional<Rejection> rejection =
-      limiter->admit_events(call.event_count, partition_.keeper.node.runtime.get_monotonic_time());
+      call.event_count > limiter->get_max_event_count()
+          ? limiter->make_rejection(0ns)
+          : limiter->admit_events(call.event_count, partition_.keeper.node.runtime.get_monotonic_time());
   if (!rejection) return true;
   load_meter_.count_throttled_events(call.request.shard, call.event_count);
-  send_rejection(call.responder, std::move(*rejection));
+  call.responder.send_reply({.rejection = std::move(rejection), .max_event_count = get_max_event_count(shard)});
   return false;
 }
 
@@ -358,6 +366,7 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
   if (!refusals.interrupts_sequence())
     recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
   decision.reply.commit_latency = append.get_registration_latency();
+  decision.reply.max_event_count = get_max_event_count(shard);
   decision.reply.tick = partition_.keeper.tick_selector.get_writer_tick();
   auto send_reply = [&node = partition_.keeper.node, responder = call.responder,
                      reply = std::move(decision.reply)](bool is_committed) mutable {
@@ -368,7 +377,7 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
     node.runtime.post_task(
         [responder = std::move(responder), reply = std::move(reply)] { responder.send_reply(reply); });
   };
-  proposer_.wait_for_commit(std::move(send_reply), choose_entry_timing(call.request, shard.record.shard));
+  proposer_.wait_to_reply(std::move(send_reply), choose_entry_timing(call.request, shard.record.shard));
 }
 
 }  // namespace storylog::keeper

@@ -85,13 +85,24 @@ AppendLoad LoadMeter::make_append_load(const Quantities& rates, uint64_t backlog
 }
 
 void LoadMeter::add_chronicle_loads(const PartitionState& state, ChronicleLoads& loads) const {
+  const auto get_load = [&](const StoredShard& shard) -> ChronicleLoad& {
+    const auto [entry, is_new] = loads.try_emplace(get_chronicle_name(shard.record.story.path));
+    if (is_new) entry->second.chronicle = entry->first;
+    return entry->second;
+  };
   for (const auto& [shard_id, meter] : shards_) {
     const StoredShard* shard = state.find_shard(shard_id);
     if (shard == nullptr || is_registry_path(shard->record.story.path)) continue;
-    const auto [entry, is_new] = loads.try_emplace(get_chronicle_name(shard->record.story.path));
-    if (is_new) entry->second.chronicle = entry->first;
-    entry->second.events_per_second += meter.rates[kEvents];
-    entry->second.throttled_events_per_second += meter.rates[kThrottledEvents];
+    ChronicleLoad& load = get_load(*shard);
+    load.events_per_second += meter.rates[kEvents];
+    load.throttled_events_per_second += meter.rates[kThrottledEvents];
+  }
+  for (const ShardId shard_id : state.get_unpublished_shards()) {
+    const StoredShard& shard = *state.find_shard(shard_id);
+    if (shard.record.has_ended() && shard.record.successors.empty()) continue;  // Its story is deleted.
+    const EventTotals totals =
+        shard.open_events.count_events_from(state.get_clock() - shard.record.story.get_open_duration());
+    if (totals.event_count > 0) get_load(shard).open_totals += totals;
   }
 }
 

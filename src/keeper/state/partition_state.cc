@@ -175,6 +175,7 @@ void PartitionState::apply_shard_record(ShardRecord record, ShardObserver& obser
     unpublished_shards_.insert(shard_id);
   } else {
     unpublished_shards_.erase(shard_id);
+    shard.open_events = {};
   }
   const bool is_widened = shard.record.story.is_window_narrow && !record.story.is_window_narrow;
   if (record.has_ended() || is_widened) observer.handle_shard_change(shard_id);
@@ -196,6 +197,10 @@ Result<void> PartitionState::apply_events(StoredShard& shard, const LogEntry& en
     STORYLOG_CHECK(event.timestamp >= closed_through, "index={} timestamp={} closed_through={}", entry.index,
                    event.timestamp, closed_through);
     shard.record.highest_timestamp = std::max(shard.record.highest_timestamp, event.timestamp);
+  }
+  if (shard.record.story.get_open_duration() >= OpenEventTotals::kMinOpenDuration) {
+    shard.open_events.remove_events_before(closed_through);
+    for (const IndexEntry& event : new_events_) shard.open_events.add_event(event.timestamp, event.size);
   }
   new_id_count_ += new_events_.size();
   index_bytes_ += shard.index.get_memory_bytes() + new_events_.size() * IdTable::kBytesPerEntry;

@@ -11,6 +11,7 @@
 #include "keeper/state/entry_format.h"
 #include "keeper/state/event_index.h"
 #include "keeper/state/logged_dictionaries.h"
+#include "keeper/state/open_event_totals.h"
 
 namespace storylog::keeper {
 
@@ -18,6 +19,7 @@ struct StoredShard {
   ShardRecord record;
   EventIndex index;
   StoryIds* ids = nullptr;
+  OpenEventTotals open_events;
 };
 
 // Called while an entry is being applied, so it must not read the PartitionState or call the log.

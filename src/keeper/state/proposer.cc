@@ -106,7 +106,12 @@ void Proposer::add_shard_section(const ShardRecord& record) {
 }
 
 void Proposer::wait_for_commit(CommitCallback callback, EntryTiming timing) {
-  commit_callbacks_.emplace_back(log_.get_next_index(), std::move(callback));
+  commit_callbacks_.push_back({log_.get_next_index(), std::move(callback)});
+  request_entry(timing);
+}
+
+void Proposer::wait_to_reply(CommitCallback callback, EntryTiming timing) {
+  commit_callbacks_.push_back({log_.get_next_index(), std::move(callback), true});
   request_entry(timing);
 }
 
@@ -119,7 +124,8 @@ void Proposer::request_entry(EntryTiming timing) {
 }
 
 Error Proposer::make_deposed_error() {
-  return {ErrorCode::kOutcomeUnknown, "the keeper stopped leading the partition before the request committed"};
+  return {ErrorCode::kOutcomeUnknown,
+          "the keeper stalled or stopped leading the partition before the request committed"};
 }
 
 size_t Proposer::get_backlog_bytes() const {
@@ -193,14 +199,19 @@ EntryContent Proposer::take_entry_content() {
 }
 
 void Proposer::handle_applied_entry(LogIndex index) {
-  for (; !commit_callbacks_.empty() && commit_callbacks_.front().first <= index; commit_callbacks_.pop_front()) {
-    commit_callbacks_.front().second(true);
+  for (; !commit_callbacks_.empty() && commit_callbacks_.front().index <= index; commit_callbacks_.pop_front()) {
+    commit_callbacks_.front().callback(true);
   }
 }
 
 void Proposer::fail_commit_callbacks() {
   if (!commit_callbacks_.empty()) STORYLOG_COVER("keeper.deposed_before_commit");
-  for (const auto& [index, callback] : std::exchange(commit_callbacks_, {})) callback(false);
+  for (const CommitWaiter& waiter : std::exchange(commit_callbacks_, {})) waiter.callback(false);
+}
+
+void Proposer::abandon_replies() {
+  for (CommitWaiter& waiter : std::exchange(commit_callbacks_, {}))
+    waiter.is_reply ? waiter.callback(false) : commit_callbacks_.push_back(std::move(waiter));
 }
 
 }  // namespace storylog::keeper

@@ -53,10 +53,13 @@ class Proposer {
   // Calls request_entry, and `callback` once that entry is applied. The callback must not call the log or this object.
   void wait_for_commit(CommitCallback callback, EntryTiming timing = EntryTiming::kImmediate);
 
+  // The same for a callback that only answers a request, which abandon_replies may call early with false.
+  void wait_to_reply(CommitCallback callback, EntryTiming timing);
+
   template <typename Reply>
   void reply_after_commit(Responder<Reply> responder, std::type_identity_t<Result<Reply>> result,
                           EntryTiming timing = EntryTiming::kImmediate) {
-    wait_for_commit(
+    wait_to_reply(
         [responder = std::move(responder), result = std::move(result)](bool is_committed) {
           is_committed ? responder.send_result(result) : responder.send_error(make_deposed_error());
         },
@@ -77,8 +80,16 @@ class Proposer {
   EntryContent take_entry_content();
   void handle_applied_entry(LogIndex index);
   void fail_commit_callbacks();
+  // Lets the callers learn from their retries why the log is stalled.
+  void abandon_replies();
 
  private:
+  struct CommitWaiter {
+    LogIndex index = 0;
+    CommitCallback callback;
+    bool is_reply = false;
+  };
+
   bool is_snapshot_due(Timestamp now) const;
   void log_snapshot();
   void raise_closing_clock(const ShardRecord& shard, Timestamp timestamp);

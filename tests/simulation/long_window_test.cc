@@ -1,0 +1,180 @@
+// What a story with a long acceptance window must not hold back: stamps after a loss, quotas and the erasure of logs.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "client/claims/claim_operation.h"
+#include "client/read/range_reader.h"
+#include "schema/admin_messages.h"
+#include "schema/quota_messages.h"
+#include "simulation/harness/cluster_operator.h"
+
+namespace storylog::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr const char* kStory = "late/story";
+
+class LongWindowTest : public testing::Test {
+ protected:
+  LongWindowTest() { simulator_.run_for(10s); }
+
+  template <typename Request>
+  typename Request::Reply call_coordinator(const Request& request) {
+    std::optional<Result<typename Request::Reply>> reply;
+    session_.call_coordinator(request, 20s, [&](auto result) { reply = std::move(result); });
+    simulator_.run_until([&] { return reply.has_value(); });
+    STORYLOG_CHECK(reply.value().has_value(), "{}", reply->error());
+    return **reply;
+  }
+
+  StoryLayout create_story(const std::string& path, Duration window) {
+    call_coordinator(CreateStoryRequest{path, {.acceptance_window = window}});
+    return call_coordinator(ResolveStoryRequest{path}).layout;
+  }
+
+  std::map<PartitionId, StoryDescriptor> create_story_in_each_partition() {
+    std::map<PartitionId, StoryDescriptor> stories;
+    for (int index = 0; stories.size() < scenario_.keeper_count; ++index) {
+      const StoryLayout layout = create_story(fmt::format("other/{}", index), 15ms);
+      stories[layout.shards.front().partition] = layout.story;
+    }
+    return stories;
+  }
+
+  AppendResult append_event(const std::string& path, const NewEvent& event = {}) {
+    std::optional<AppendResult> result;
+    StoryWriter writer(session_, path, {});
+    writer.append_event(event, [&](AppendResult appended) { result = std::move(appended); });
+    simulator_.run_until([&] { return result.has_value(); });
+    return result.value();
+  }
+
+  ClaimResult run_claim(const ClaimRequest& request) {
+    std::optional<ClaimResult> result;
+    const ClaimOperation operation(session_, request, [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+    simulator_.run_until([&] { return result.has_value(); });
+    return result.value();
+  }
+
+  Result<std::vector<std::string>> replay_ids(ReplayOptions options) {
+    options.wait = 0s;
+    RangeReader reader(session_, {kStory}, options);
+    std::vector<std::string> ids;
+    for (bool has_verdict = false; !has_verdict;) {
+      std::optional<Result<EventBatch>> batch;
+      reader.read_batch([&](Result<EventBatch> read) { batch = std::move(read); });
+      simulator_.run_until([&] { return batch.has_value(); });
+      if (!batch.value()) return batch->error();
+      for (const Event& event : (*batch)->events) ids.emplace_back(event.operation_id);
+      has_verdict = (*batch)->verdict.has_value();
+    }
+    return ids;
+  }
+
+  void lose_all_logs() {
+    for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
+      cluster_.get_host(name).machine.cut_power();
+      cluster_.get_host(name).machine.get_disk().wipe();
+    }
+    simulator_.run_for(5s);
+    ASSERT_TRUE(operator_.reopen_partitions(2min));
+    simulator_.run_for(2s);
+    operator_.accept_story_loss(kStory);
+    simulator_.run_for(2s);
+  }
+
+  std::vector<std::string> list_files_with(std::string_view text) {
+    std::vector<std::string> paths;
+    for (Host& host : cluster_.get_hosts()) {
+      if (host.role != NodeRole::kKeeper) continue;
+      for (const auto& [path, content] : host.machine.get_disk().take_snapshot().files) {
+        if (content.find(text) != std::string::npos) paths.push_back(host.get_name() + path);
+      }
+    }
+    return paths;
+  }
+
+  Simulator simulator_;
+  const Scenario scenario_{
+      .keeper_count = 3, .coordinator_count = 1, .merger_count = 2, .node_options = {.data_directory = "/data"}};
+  WorkloadState workload_;
+  SimulatedCluster cluster_{simulator_, scenario_, workload_};
+  ClusterOperator operator_{simulator_, cluster_};
+  Session session_{simulator_.start_process("client"), cluster_.get_coordinators()};
+};
+
+TEST_F(LongWindowTest, LostRangeInTheFutureStaysOpenAndHoldsNoStampBack) {
+  create_story(kStory, 1min);
+  const Timestamp lost_timestamp = simulator_.get_time() + 55s;
+  ASSERT_TRUE(append_event(kStory, {.operation_id = "lost", .timestamp = lost_timestamp}));
+  lose_all_logs();
+  ASSERT_LT(simulator_.get_time(), lost_timestamp - 20s);
+  EXPECT_LT(append_event(kStory, {.operation_id = "new"})->timestamp, lost_timestamp - 15s);
+  EXPECT_THAT(*replay_ids({.skip_lost = true}), ElementsAre("new"));
+  EXPECT_LT(append_event("other/story")->timestamp, lost_timestamp - 15s);
+
+  // The acceptance still applies while the mergers publish the range, and afterwards.
+  for (int round = 0; round < 8; ++round, simulator_.run_for(20s)) {
+    const std::string claim_id = std::to_string(round);
+    EXPECT_TRUE(run_claim({kStory, {claim_id, "first"}})->won) << round;
+    EXPECT_FALSE(run_claim({kStory, {claim_id, "second"}})->won) << round;
+    EXPECT_TRUE(run_claim({kStory, {claim_id, "first", 1}, ClaimAction::kFinish})) << round;
+    EXPECT_TRUE(append_event(kStory, {.operation_id = "new"})->duplicate) << round;
+    EXPECT_EQ(replay_ids({.start = lost_timestamp, .end = lost_timestamp + 1ns}).error().code, ErrorCode::kDataLoss);
+  }
+  EXPECT_THAT(*replay_ids({.skip_lost = true}), testing::Contains("new"));
+}
+
+// See journal/bug-long-window-after-loss.md.
+TEST_F(LongWindowTest, KnownIssueSplitStoryTakesCallerChosenIdsAfterALoss) {
+  create_story(kStory, 1h);
+  call_coordinator(ReshardStoryRequest{kStory, 2});
+  lose_all_logs();
+  simulator_.run_for(35s);
+  for (int count = 0; count < 8; ++count) EXPECT_TRUE(append_event(kStory));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(append_event(kStory, {.operation_id = "new"})), "append_event");
+}
+
+TEST_F(LongWindowTest, OpenEventsCountOnceTowardsTheByteQuota) {
+  create_story(kStory, 20s);
+  call_coordinator(SetQuotaRequest{"late", {.stored_bytes = 1000}});
+  const std::string payload(1000, 'x');
+  ASSERT_TRUE(append_event(kStory, {.payload = payload}));
+  simulator_.run_for(2s);
+  EXPECT_EQ(append_event(kStory).error().code, ErrorCode::kQuotaExceeded);
+  for (int round = 0; round < 400; ++round, simulator_.run_for(100ms))
+    ASSERT_LE(call_coordinator(DescribeChronicleRequest{"late"}).event_count, 1);
+  EXPECT_EQ(append_event(kStory).error().code, ErrorCode::kQuotaExceeded);
+}
+
+TEST_F(LongWindowTest, LaterEventDoesNotDelayTheErasureOfDeletedStories) {
+  constexpr std::string_view kPayload = "a secret payload";
+  create_story(kStory, 1h);
+  const std::map<PartitionId, StoryDescriptor> stories = create_story_in_each_partition();
+  for (const auto& [partition, story] : stories) ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  for (const auto& [partition, story] : stories) call_coordinator(DeleteStoryRequest{story.path, story.id});
+  ASSERT_TRUE(append_event(kStory, {.operation_id = "later"}));
+  ASSERT_THAT(list_files_with(kPayload), testing::Not(IsEmpty()));
+  simulator_.run_for(5min);
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) cluster_.get_host(name).machine.cut_power();
+  simulator_.run_for(10s);
+  EXPECT_THAT(*replay_ids({}), ElementsAre("later"));
+}
+
+// See journal/bug-long-window-retains-log.md.
+TEST_F(LongWindowTest, KnownIssueEarlierEventRetainsNoMergedEventsOfOtherChronicles) {
+  constexpr std::string_view kPayload = "a merged payload";
+  create_story(kStory, 1h);
+  ASSERT_TRUE(append_event(kStory));
+  for (const auto& [partition, story] : create_story_in_each_partition())
+    ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  simulator_.run_for(3min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_files_with(kPayload), IsEmpty()), "list_files_with");
+}
+
+}  // namespace
+}  // namespace storylog::simulation
