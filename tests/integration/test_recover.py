@@ -263,3 +263,30 @@ def test_archive_only_moves_an_s3_archive_to_nodes_with_other_names(start_cluste
             assert replay_events(client, "c/s", start=new_events[0][0]) == new_events
             with pytest.raises(storylog.DataLossError):
                 replay_events(client, "c/s")
+
+
+def test_connected_client_reads_a_chronicle_after_a_restore_has_lost_one_of_its_stories(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with storylog.connect(cluster.endpoint) as client:
+        wait_until_chronicle_archived(cluster, "lab", append_events(client, "lab/old")[-1][0] + 1)
+        client.chronicle("lab").replay(wait=60)
+        for node in cluster.list_nodes("merger"):
+            cluster.kill_node(node["name"])
+        [(timestamp, _)] = append_events(client, "lab/young", 1)
+        assert client.chronicle("lab").replay(timestamp, wait=60).complete  # Caches the story's registry entry.
+        kill_all_nodes(cluster)
+        for node in cluster.list_nodes():
+            cluster.wipe_node(node["name"])
+        cluster.run_local_command("recover")
+        cluster.start_nodes()
+        cluster.run_client_command("story", "accept-loss", "*", "--timeout=1m")
+        with storylog.connect(cluster.endpoint) as new_client:
+
+            def is_new_event_readable():
+                [(start, _)] = append_events(new_client, "lab/old", 1)
+                with contextlib.suppress(storylog.DataLossError):
+                    return client.chronicle("lab").replay(start, wait=60, timeout=60).complete
+
+            wait_until(is_new_event_readable)
+        with pytest.raises(storylog.DataLossError):
+            client.chronicle("lab").replay(timestamp, wait=60, timeout=60)

@@ -168,17 +168,10 @@ void RegistryReader::handle_reply(StoryId story, MonotonicTime request_time, Res
 
 void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   if (!reply && reply.error().code != ErrorCode::kNotFound) return context_.fail_read(reply.error());
-  const auto pending = pending_stories_.extract(story);
   context_.schedule_update();
+  if (!reply) return handle_lost_story(story, false);
+  const auto pending = pending_stories_.extract(story);
   if (!pending) return;
-  if (!reply) {
-    // A recovery has lost the story, which therefore ended with the unknown range in which it was created.
-    TimeRange lifetime{pending.mapped().get_floor(), Timestamp::max()};
-    for (const TimeRange& range : registry_layout_.cluster_unknown_ranges) {
-      if (range.end > lifetime.start) lifetime.end = std::min(lifetime.end, range.end);
-    }
-    return context_.report_lost_range(pending.mapped().get_story_path(), lifetime);
-  }
   if (reply->layout) {
     // The coordinator may not have recorded the registration yet.
     if (!unregistered_stories_.contains(story)) reply->layout->story.created_at = pending.mapped().get_floor();
@@ -187,6 +180,30 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   const ReadParameters& parameters = context_.get_parameters();
   if (parameters.start.timestamp < parameters.end)
     context_.report_expired_story(pending.mapped().get_story_path(), pending.mapped().get_floor(), "was deleted");
+}
+
+// A recovery has lost the story, which therefore ended with the unknown range in which it was created.
+void RegistryReader::handle_lost_story(StoryId story, bool is_layout_fresh) {
+  const auto pending = pending_stories_.find(story);
+  if (pending == pending_stories_.end()) return;
+  TimeRange lifetime{pending->second.get_floor(), Timestamp::max()};
+  for (const TimeRange& range : registry_layout_.cluster_unknown_ranges) {
+    if (range.end > lifetime.start) lifetime.end = std::min(lifetime.end, range.end);
+  }
+  if (lifetime.end != Timestamp::max() || is_layout_fresh) {
+    context_.report_lost_range(pending->second.get_story_path(), lifetime);
+    pending_stories_.erase(pending);
+    return context_.schedule_update();
+  }
+  // The registry's layout may predate the recovery.
+  const auto on_layout = [this, story](Result<StoryLayout> layout) {
+    if (!layout) return context_.fail_read(layout.error());
+    registry_layout_ = std::move(*layout);
+    handle_lost_story(story, true);
+  };
+  context_.get_session().fetch_story_layout(
+      {.path = registry_layout_.story.path, .expected_story = registry_layout_.story.id},
+      context_.get_parameters().timeout, scope_.bind(on_layout));
 }
 
 }  // namespace storylog

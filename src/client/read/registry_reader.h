@@ -40,6 +40,7 @@ class RegistryReader {
   void request_layout(StoryId story);
   void handle_reply(StoryId story, MonotonicTime request_time, Result<GetStoryReply> reply);
   void handle_layout(StoryId story, Result<GetStoryReply> reply);
+  void handle_lost_story(StoryId story, bool is_layout_fresh);
 
   ReadContext& context_;
   StoryLayout registry_layout_;
