@@ -84,7 +84,7 @@ paths:
         "200":
           description: >-
             Server-Sent Events whose ids are cursors. The data is an Event; for the type "progress", an object with
-            complete_through and cursor; and for the type "error", an Error.
+            complete_through, cursor and any new skipped_stories and lost_ranges; and for the type "error", an Error.
           content:
             text/event-stream: {schema: {type: string}}
         default: *error

@@ -77,6 +77,9 @@ struct EventBatch {
   std::vector<std::shared_ptr<const void>> buffers;
   // With `skip_lost`, those found since the previous batch. Each is listed before complete_through enters it.
   std::vector<LostRange> lost_ranges;
+  // The stories of which expired or deleted events were omitted since the previous batch. A follow lists these and
+  // the lost ranges only in batches without events, so no event's cursor resumes beyond one that is not listed yet.
+  std::vector<std::string> skipped_stories;
 };
 
 }  // namespace storylog

@@ -76,7 +76,7 @@ py::object convert_value(const Verdict& verdict) {
 py::object convert_value(const EventBatch& batch) {
   return get_result_class("EventBatch")(convert_events(batch.events), get_nanoseconds(batch.complete_through),
                                         batch.cursor, batch.verdict ? convert_value(*batch.verdict) : py::none(),
-                                        convert_lost_ranges(batch.lost_ranges));
+                                        convert_lost_ranges(batch.lost_ranges), batch.skipped_stories);
 }
 
 py::object convert_error(const Error& error) {

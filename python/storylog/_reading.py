@@ -131,6 +131,8 @@ class BufferedStream:
         self._verdict: Verdict | None = None
         self.lost_ranges: list[LostRange] = []
         """With `skip_lost`, those that the read has found so far."""
+        self.skipped_stories: set[str] = set()
+        """The stories of which the read has omitted expired or deleted events so far."""
 
     @property
     def verdict(self) -> Verdict:
@@ -152,8 +154,11 @@ class BufferedStream:
     def _add_batch(self, batch: EventBatch) -> None:
         self._items.extend(batch.events)
         if self._yields_progress:
-            self._items.append(ProgressMark(batch.complete_through, batch.cursor, batch.lost_ranges))
+            self._items.append(
+                ProgressMark(batch.complete_through, batch.cursor, batch.lost_ranges, batch.skipped_stories)
+            )
         self.lost_ranges += batch.lost_ranges
+        self.skipped_stories.update(batch.skipped_stories)
         self._verdict = batch.verdict
 
 

@@ -84,6 +84,8 @@ class ProgressMark:
     cursor: str
     lost_ranges: list[LostRange] = field(default_factory=list, hash=False)
     """With `skip_lost`, those that the follow has found since the previous mark."""
+    skipped_stories: list[str] = field(default_factory=list, hash=False)
+    """The stories of which the follow has omitted expired or deleted events since the previous mark."""
 
 
 @dataclass(frozen=True)
@@ -123,3 +125,4 @@ class EventBatch:
     cursor: str
     verdict: Verdict | None
     lost_ranges: list[LostRange]
+    skipped_stories: list[str]

@@ -72,6 +72,7 @@ json::object encode_verdict(const Verdict& verdict) {
 
 json::object encode_progress_mark(const EventBatch& batch) {
   json::object object{{"complete_through", format_timestamp(batch.complete_through)}, {"cursor", batch.cursor}};
+  if (!batch.skipped_stories.empty()) object["skipped_stories"] = encode_strings(batch.skipped_stories);
   add_lost_ranges(object, batch.lost_ranges);
   return object;
 }

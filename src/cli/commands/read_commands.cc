@@ -56,14 +56,19 @@ class PrefetchingReader {
   std::future<Result<EventBatch>> next_batch_;
 };
 
-ExitStatus write_batches(auto reader, bool writes_progress_marks, Output& output) {
+void write_progress_mark(const EventBatch& batch, Output& output) {
+  if (output.is_json()) return output.write_json(encode_progress_mark(batch));
+  for (const std::string& story : batch.skipped_stories) output.write_line("skipped: " + story);
+}
+
+ExitStatus write_batches(auto reader, bool is_follow, Output& output) {
   while (true) {
     const Result<EventBatch> batch = reader.read_batch();
     if (!batch) return output.report_error(batch.error());
     // An interrupted follow ends with the cursor for the last event that it wrote.
     const DeferredInterrupt deferred_interrupt;
     write_batch(*batch, output);
-    if (writes_progress_marks) output.write_json(encode_progress_mark(*batch));
+    if (is_follow) write_progress_mark(*batch, output);
     output.flush();
     if (batch->verdict) return batch->verdict->complete ? ExitStatus::kSuccess : ExitStatus::kIncomplete;
   }
@@ -121,7 +126,7 @@ ExitStatus run_follow(const FollowArguments& arguments, Output& output) {
   }
   const Result<EventSource> source = open_sources(arguments);
   if (!source) return output.report_error(source.error());
-  return write_batches(source->follow(std::move(options)), output.is_json(), output);
+  return write_batches(source->follow(std::move(options)), true, output);
 }
 
 template <typename Options>

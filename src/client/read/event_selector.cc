@@ -64,6 +64,7 @@ Result<void> EventSelector::add_batch(EventBatch batch) {
     batch.events.clear();
     batch.buffers.clear();
     batch.lost_ranges = batch.verdict->lost_ranges;
+    batch.skipped_stories = batch.verdict->skipped_stories;
   }
   ready_batch_ = std::move(batch);
   return {};
@@ -116,6 +117,7 @@ EventBatch EventSelector::take_held_events() {
   }
   EventBatch batch = ready_batch_.value();
   ready_batch_.value().lost_ranges.clear();
+  ready_batch_.value().skipped_stories.clear();
   if (held_events_.empty()) {
     ready_batch_.reset();
   } else {

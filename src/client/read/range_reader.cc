@@ -37,6 +37,15 @@ ReadSpecification specify_follow(std::vector<std::string> sources, FollowOptions
   return specification;
 }
 
+// Moves the lost ranges and skipped stories of a follow's batch to a progress mark directly before its first event.
+EventBatch extract_omissions(EventBatch& batch) {
+  const Event& first = batch.events.front();
+  return {.complete_through = std::min(batch.complete_through, first.timestamp),
+          .cursor = encode_cursor({first.timestamp, std::string(first.story), std::string(first.operation_id)}),
+          .lost_ranges = std::exchange(batch.lost_ranges, {}),
+          .skipped_stories = std::exchange(batch.skipped_stories, {})};
+}
+
 }  // namespace
 
 // Plans the read at the first read_batch call, then scans.
@@ -52,6 +61,9 @@ class RangeReader::Implementation {
     callback_ = std::move(callback);
     if (final_error_) {
       session_.get_runtime().post_task(scope_.bind([this] { std::exchange(callback_, nullptr)(*final_error_); }));
+    } else if (deferred_batch_) {
+      session_.get_runtime().post_task(
+          scope_.bind([this] { std::exchange(callback_, nullptr)(*std::exchange(deferred_batch_, std::nullopt)); }));
     } else if (scan_) {
       scan_->schedule_update();
     } else {
@@ -69,7 +81,7 @@ class RangeReader::Implementation {
   }
 
   void advance_scan() {
-    std::optional<Result<EventBatch>> result = scan_->advance_scan(callback_ != nullptr);
+    std::optional<Result<EventBatch>> result = scan_->advance_scan(callback_ != nullptr && !deferred_batch_);
     if (!result) return;
     Result<EventBatch>& batch = *result;
     if (!batch) return handle_error(batch.error());
@@ -77,6 +89,11 @@ class RangeReader::Implementation {
     if (batch->verdict) {
       scan_.reset();
       final_error_ = Error{ErrorCode::kInvalidArgument, "the replay has already returned its verdict"};
+    }
+    const bool has_omissions = !batch->lost_ranges.empty() || !batch->skipped_stories.empty();
+    if (!specification_.wait && has_omissions && !batch->events.empty()) {
+      deferred_batch_ = std::move(*batch);
+      batch = extract_omissions(*deferred_batch_);
     }
     std::exchange(callback_, nullptr)(std::move(batch));
   }
@@ -129,6 +146,7 @@ class RangeReader::Implementation {
   std::unique_ptr<ReadPlanner> planner_;
   std::unique_ptr<SelectingScan> scan_;
   std::unique_ptr<Implementation> loss_reader_;
+  std::optional<EventBatch> deferred_batch_;  // Its omissions have been returned.
   bool can_restart_ = true;
   std::optional<Error> final_error_;
   CallbackScope scope_;

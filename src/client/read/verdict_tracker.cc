@@ -138,6 +138,8 @@ Result<bool> VerdictTracker::finish_batch(EventBatch& batch) {
   batch.complete_through = complete_through_;
   batch.cursor = encode_cursor(cursor_position_);
   batch.lost_ranges = lost_ranges_.take_new_ranges();
+  batch.skipped_stories.assign(new_skipped_stories_.begin(), new_skipped_stories_.end());
+  new_skipped_stories_.clear();
   if (is_at_end) batch.verdict = make_verdict();
   return true;
 }

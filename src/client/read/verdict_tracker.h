@@ -129,7 +129,10 @@ class VerdictTracker {
   bool is_replica_behind(Timestamp closed_through) const { return closed_through <= last_final_event_; }
 
   // These describe the verdict, and do not affect complete_through.
-  void add_skipped_story(const std::string& story_path) { skipped_stories_.insert(story_path); }
+  void add_skipped_story(const std::string& story_path) {
+    skipped_stories_.insert(story_path);
+    new_skipped_stories_.insert(story_path);
+  }
   void add_lost_range(const LostRange& range) { lost_ranges_.add_range(range); }
   void add_overdue_keeper(const std::string& keeper_name) { overdue_keepers_.insert(keeper_name); }
   const std::set<std::string>& get_overdue_keepers() const { return overdue_keepers_; }
@@ -159,6 +162,7 @@ class VerdictTracker {
   Timestamp closes_at_;
   std::set<std::string> overdue_keepers_;
   std::set<std::string> skipped_stories_;
+  std::set<std::string> new_skipped_stories_;  // Since the previous batch. A story can be skipped repeatedly.
   LostRangeList lost_ranges_;
 };
 
