@@ -29,7 +29,7 @@ from ._reading import (
     ReplayOptions,
     make_replay_result,
 )
-from .errors import merge_failed_events
+from .errors import ExpiredError, merge_failed_events
 from .results import Acknowledgement, Event, EventBatch, FailedEvent, ProgressMark, ReplayResult, SpoolFlushReport
 
 __all__ = ["Admin", "AppendFuture", "Claim", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
@@ -102,7 +102,15 @@ class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | Progre
     ) -> ReplayResult:
         """Return the events in [start, end) and the verdict."""
         stream = self.scan(start, end, **options)
-        return make_replay_result([event async for event in stream], stream.verdict)
+        try:
+            events = [event async for event in stream]
+        except ExpiredError:
+            if start is not None and not options.get("skip_expired"):
+                raise
+            # Events have expired during the replay, which can start again after them.
+            stream = self.scan(start, end, **options)
+            events = [event async for event in stream]
+        return make_replay_result(events, stream.verdict)
 
     def _create_stream(self, reader: _native.Reader, yields_progress: bool) -> EventStream[Any]:
         return EventStream(self._dispatcher, reader, yields_progress)

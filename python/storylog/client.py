@@ -26,7 +26,7 @@ from ._reading import (
 )
 from .admin import Admin
 from .claims import StoryClaims
-from .errors import merge_failed_events
+from .errors import ExpiredError, merge_failed_events
 from .results import Acknowledgement, Event, FailedEvent, ProgressMark, ReplayResult, SpoolFlushReport
 
 if TYPE_CHECKING:
@@ -76,7 +76,15 @@ class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | Progre
         `skip_lost` and `timeout`.
         """
         stream = self.scan(start, end, **options)
-        return make_replay_result(list(stream), stream.verdict)
+        try:
+            events = list(stream)
+        except ExpiredError:
+            if start is not None and not options.get("skip_expired"):
+                raise
+            # Events have expired during the replay, which can start again after them.
+            stream = self.scan(start, end, **options)
+            events = list(stream)
+        return make_replay_result(events, stream.verdict)
 
     def _create_stream(self, reader: _native.Reader, yields_progress: bool) -> EventStream[Any]:
         return EventStream(self._connection, reader, yields_progress)

@@ -33,6 +33,7 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
                                   fmt::format("has expired below {}", layout.expired_through));
   }
   start = std::max(start, {layout.expired_through, {}});
+  if (!context_.is_follow()) reused_ids_.add_story(layout);
   ++story_count_;
   stories_.try_emplace(story_count_, context_, std::move(layout), role, story_count_, start);
 }
@@ -66,6 +67,8 @@ std::optional<Result<EventBatch>> RangeScan::take_batch() {
   interleave_events(buffers, frontier, max_bytes, batch);
   for (const PageBuffer* buffer : buffers) context_.mark_story_due(buffer->get_story_index());
 
+  if (auto valid = reused_ids_.check_events(batch.events, context_.get_session().estimate_cluster_time()); !valid)
+    return valid.error();
   const Result<bool> has_news = tracker.finish_batch(batch);
   if (!has_news) return has_news.error();
   if (!*has_news) return std::nullopt;

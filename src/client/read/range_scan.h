@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/read/registry_reader.h"
+#include "client/read/reused_id_detector.h"
 #include "storylog/read.h"
 
 namespace storylog {
@@ -40,6 +41,7 @@ class RangeScan {
   void update_story(StoryIndex index);
 
   ReadContext context_;
+  ReusedIdDetector reused_ids_{context_.get_parameters().end};
   std::vector<std::unique_ptr<RegistryReader>> registries_;
   std::map<StoryIndex, StoryReader> stories_;
   StoryIndex story_count_ = 0;

@@ -78,10 +78,17 @@ EventSource::EventSource(std::shared_ptr<ClientThread> thread, std::vector<std::
     : thread_(std::move(thread)), paths_(std::move(paths)) {}
 
 Result<ReplayResult> EventSource::replay(ReplayOptions options) const {
-  const Reader reader = scan(std::move(options));
+  Reader reader = scan(options);
   ReplayResult result;
+  bool can_restart = !options.start || options.skip_expired;
   while (true) {
     Result<EventBatch> batch = reader.read_batch();
+    // Events have expired during the replay, which can start again after them.
+    if (!batch && batch.error().code == ErrorCode::kExpired && std::exchange(can_restart, false)) {
+      reader = scan(options);
+      result = {};
+      continue;
+    }
     if (!batch) return batch.error();
     for (const Event& event : batch->events) {
       (event.provisional ? result.provisional_events : result.events).push_back(event);

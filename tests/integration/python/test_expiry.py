@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -132,3 +133,15 @@ def test_suspend_of_all_machines_does_not_count_towards_retention(cluster):
         assert story.claim("launch", "second").owner == "first"
         assert [event.timestamp for event in story.replay(wait=60).events] == [claim.timestamp]
         wait_for_expiry(client, "lab/campaign", claim.timestamp)
+
+
+def test_replay_across_an_expiry_returns_an_id_once(client, chronicle_name):
+    path = f"{chronicle_name}/story"
+    client.admin().create_story(path, retention=2)
+    story = client.story(path)
+    timestamp = story.append("first", operation_id="reused").timestamp
+    with ThreadPoolExecutor(1) as executor:
+        replay = executor.submit(story.replay, end=timestamp + 4 * 10**9, wait=60)
+        wait_for_expiry(client, path, timestamp)
+        story.append("second", operation_id="reused")
+        assert len(replay.result().events) <= 1

@@ -108,5 +108,33 @@ TEST_F(SkippedStory, SkipExpiredContinuesAfterADeletionWhileAnotherStoryRemains)
   expect_skipped(read_remainder(list_reader), kStoryPath);
 }
 
+TEST_F(SkippedStory, AReplayAcrossAnExpiryDoesNotReturnAnIdTwice) {
+  start_cluster({.retention = 5s});
+  append_event(kStoryPath, "first");
+  simulator_.run_for(3s);
+  RangeReader reader(*session_, std::vector<std::string>{kStoryPath}, ReplayOptions{.end = Now{5s}, .wait = 10s});
+  ASSERT_EQ(read_batch(reader)->events.size(), 1);
+  simulator_.run_for(3s);
+  append_event(kStoryPath, "second");
+  const Outcome outcome = read_remainder(reader);
+  EXPECT_EQ(outcome.payloads.size(), 0);
+  ASSERT_FALSE(outcome.verdict);
+  EXPECT_EQ(outcome.verdict.error().code, ErrorCode::kExpired);
+  EXPECT_THAT(run_replay({kStoryPath}).payloads, ElementsAre("second"));
+}
+
+TEST_F(SkippedStory, AReplayAcrossAnExpirySucceedsIfNoIdIsReused) {
+  start_cluster({.retention = 5s});
+  append_event(kStoryPath, "first");
+  simulator_.run_for(3s);
+  RangeReader reader(*session_, std::vector<std::string>{kStoryPath}, ReplayOptions{.end = Now{5s}, .wait = 10s});
+  ASSERT_EQ(read_batch(reader)->events.size(), 1);
+  simulator_.run_for(3s);
+  append_events(3);
+  const Outcome outcome = read_remainder(reader);
+  EXPECT_EQ(outcome.payloads.size(), 3);
+  EXPECT_TRUE(outcome.verdict);
+}
+
 }  // namespace
 }  // namespace storylog::simulation

@@ -1,0 +1,21 @@
+# One complete replay had an operation id twice
+
+**Found by** an independent tester of the core.
+
+**Symptom.** A replay returned an event and then waited for its end. The event expired, its id was used again, and the replay returned
+the second event too, with the verdict `complete`.
+
+**Cause.** A replay applies the cutoff of its start, but the id is free from the moment of the expiry.
+
+**Fix.** `ReusedIdDetector` remembers the ids of those events that can expire before the range closes, and ends the replay with
+`EXPIRED` if one recurs. Failing whenever a returned event expires would have failed every replay of a busy story with the default start.
+The `replay` of Python and C++ collects all events, so it starts once more if its start can move. A follow has no end, and returns each
+use of an id.
+
+**Cost.** For a story with a retention, one map lookup per event, and up to 400,000 hashes per replay. If more events than that expire
+during a replay that reaches the open range, it fails with `EXPIRED`.
+
+**Tests.** `AReplayAcrossAnExpiryDoesNotReturnAnIdTwice` and `test_replay_across_an_expiry_returns_an_id_once`.
+
+**Untried.** The replay uses the retention of its start. A `set-retention` that shortens it during the replay can still free an id that
+the replay has returned and not remembered.

@@ -1,0 +1,57 @@
+#include "client/read/reused_id_detector.h"
+
+#include <algorithm>
+
+#include "core/format.h"
+#include "core/hash.h"
+#include "core/units.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxIdCount = 400'000;
+constexpr Duration kClockMargin = 250ms;
+
+}  // namespace
+
+void ReusedIdDetector::add_story(const StoryLayout& layout) {
+  if (!layout.retention) return;
+  // A supplied timestamp may precede its append by the acceptance window. See also get_expired_through.
+  const Duration window = layout.story.acceptance_window;
+  const Duration min_lifetime = std::max(*layout.retention, window + kMinRetention / 2) - kClockMargin;
+  stories_.try_emplace(layout.story.path, Story{min_lifetime, min_lifetime - window});
+}
+
+Result<void> ReusedIdDetector::check_events(std::span<const Event> events, Timestamp cluster_time) {
+  if (stories_.empty()) return {};
+  for (const Event& event : events) {
+    const auto entry = stories_.find(event.story);
+    if (entry == stories_.end()) continue;
+    Story& story = entry->second;
+    const bool may_reuse_id = event.timestamp - story.first_time > story.min_distance;
+    const bool may_lose_id = end_ - event.timestamp > story.min_distance;
+    if (!may_reuse_id && !may_lose_id) continue;
+    const uint64_t hash = compute_hash64(event.operation_id, compute_hash64(event.story));
+    if (may_reuse_id && id_hashes_.contains(hash)) {
+      return make_error(ErrorCode::kExpired,
+                        "an event of story {} has expired during the replay, and its operation_id={:?} was used again; "
+                        "repeat the replay, or use a later start",
+                        event.story, event.operation_id);
+    }
+    if (event.timestamp - story.overflow_time > story.min_distance &&
+        cluster_time - story.overflow_time > story.min_lifetime) {
+      return make_error(ErrorCode::kExpired,
+                        "too many events of story {} have expired during the replay; use a later start", event.story);
+    }
+    if (!may_lose_id) continue;
+    story.first_time = std::min(story.first_time, event.timestamp);
+    if (id_hashes_.size() < kMaxIdCount) {
+      id_hashes_.insert(hash);
+    } else {
+      story.overflow_time = std::min(story.overflow_time, event.timestamp);
+    }
+  }
+  return {};
+}
+
+}  // namespace storylog

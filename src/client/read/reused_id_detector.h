@@ -1,0 +1,39 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "schema/story.h"
+#include "storylog/read.h"
+
+namespace storylog {
+
+// Keeps one replay from returning an operation id twice. That needs an event which expires during the replay, and a
+// later one which reuses its id before the range closes. Only the ids of events that old are remembered. Performs no
+// I/O.
+class ReusedIdDetector {
+ public:
+  // `end` is that of the replay.
+  explicit ReusedIdDetector(Timestamp end) : end_(end) {}
+
+  void add_story(const StoryLayout& layout);
+  // Takes the replay's events in order. Returns kExpired if one has the id of an earlier one, or may have.
+  Result<void> check_events(std::span<const Event> events, Timestamp cluster_time);
+
+ private:
+  struct Story {
+    Duration min_lifetime;                       // Of an event.
+    Duration min_distance;                       // Between the timestamps of two events with one id.
+    Timestamp first_time = Timestamp::max();     // Of its remembered events.
+    Timestamp overflow_time = Timestamp::max();  // Of the first event that did not fit `id_hashes_`.
+  };
+
+  const Timestamp end_;
+  std::map<std::string, Story, std::less<>> stories_;  // Those with a retention.
+  boost::unordered_flat_set<uint64_t> id_hashes_;
+};
+
+}  // namespace storylog
