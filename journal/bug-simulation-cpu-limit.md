@@ -1,0 +1,11 @@
+# Seed 300200052 exceeds its CPU limit on 0.3.0
+
+**Found by** a long simulation. It was open whether the seed hangs.
+
+**Diagnosis on 01fac01.** It does not. With `SIGXCPU` ignored, the seed ends after about 355 simulated seconds and passes every check.
+Its workload reshards 826 times, and 1,013 shards are handed off. The CPU time goes into a repair after a merger's disk was damaged,
+which lasts from second 38 to second 171. A profile of that phase has no dominant function: the clients' reads of shards and
+the mergers' polls of unpublished shards, whose cost grows with the number of ended shards that the keepers still hold.
+
+**Decision.** This is the cost of a workload, against a limit of the runner, and breaks no promise. The limit stays, because it also ends real hangs.
+The other seed that never finished was not recorded, so it cannot be examined. The runner names each seed that exceeds the limit.
