@@ -182,6 +182,10 @@ void PartitionReplica::handle_request(ResolveIdsRequest request, const Responder
   responder.send_reply(resolve_ids(partition_.state, request));
 }
 
+void PartitionReplica::handle_request(TransferShardRequest request, Responder<ControlReply> responder) {
+  if (!try_forward_request(request, responder)) handle_request<TransferShardRequest>(request, std::move(responder));
+}
+
 void PartitionReplica::handle_request(ReadShardRequest request, Responder<ReadShardReply> responder) {
   reader_.read_shard(std::move(request), std::move(responder));
 }

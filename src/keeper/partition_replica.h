@@ -34,6 +34,7 @@ class PartitionReplica final : public StateMachine {
   void handle_request(ResolveIdsRequest request, const Responder<ResolveIdsReply>& responder);
   void handle_request(ReadShardRequest request, Responder<ReadShardReply> responder);
   void handle_request(ResolveNowRequest request, Responder<ResolveNowReply> responder);
+  void handle_request(TransferShardRequest request, Responder<ControlReply> responder);
   void handle_request(FenceClaimsRequest request, Responder<ControlReply> responder);
   void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
   void handle_request(const HandOffShardRequest& request, Responder<ControlReply> responder);

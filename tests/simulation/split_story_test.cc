@@ -4,6 +4,7 @@
 #include <list>
 
 #include "schema/admin_messages.h"
+#include "schema/keeper_control_messages.h"
 #include "schema/tick.h"
 #include "simulation/harness/simulated_cluster.h"
 
@@ -104,6 +105,21 @@ TEST_F(SplitStoryTest, ShardThatCannotReachTheOwnerUsesItsFollowers) {
   next_id -= writers.size();
   writers.reverse();
   EXPECT_THAT(run_writers(100ms, 100ms, true).back() / 1ms, is_one_probe_timeout);
+}
+
+TEST_F(SplitStoryTest, HandoffReachesTheSuccessorsLeaderThroughItsFollowers) {
+  const ShardDescriptor source = layout.shards.back();
+  const ShardDescriptor successor{
+      {source.id.value + 1}, layout.shards[kShardCount / 2].partition, source.hash_range, true};
+  const std::string source_leader = get_leader(source);
+  const std::string successor_leader = get_leader(successor);
+  simulator.get_network().cut_link(source_leader, successor_leader);
+  simulator.get_network().cut_link(successor_leader, source_leader);
+  std::optional<Result<ControlReply>> reply;
+  session.call_leader(source.partition, HandOffShardRequest{source.partition, source.id, {successor}}, 5s,
+                      [&](Result<ControlReply> result) { reply = std::move(result); });
+  simulator.run_until([&] { return reply.has_value(); });
+  EXPECT_TRUE(reply.value()) << reply->error().message;
 }
 
 // Writers at the rate and event size of a hot story, on a slow network.
