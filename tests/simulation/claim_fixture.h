@@ -21,6 +21,8 @@ inline Scenario make_claim_scenario() {
 }
 
 struct ClaimTest : testing::Test {
+  explicit ClaimTest(uint64_t simulator_seed = 1) : simulator(simulator_seed) {}
+
   // The session knows nothing of the claim.
   Session& start_session() {
     return sessions.emplace_back(simulator.start_process(fmt::format("agent-{}", sessions.size())),
