@@ -33,13 +33,18 @@ ids. A long claim stores a checkpoint after an unusually long pause, but no long
 a retention too short for a lease, each step with that lease asks a coordinator. None of this was measured. There is a new request,
 and new fields in the shard record, the layout and the append request. Steps of 0.3.0 are read as before.
 
-**Tests.** `ClaimExpiryTest` in tests/simulation/claim_expiry_test.cc. The campaign's retention is 10 s again. The simulation's
+**Tests.** `ClaimExpiryTest` in tests/simulation/claim_expiry_test.cc. `ClaimContentionTest` adds random pauses, stalls
+and reshards under a retention of 1.5 s: 400 seeds passed, and the 8 in the suite all fail on 0.3.0. The campaign's retention is 10 s again. The simulation's
 step count has no allowance for extra steps any more, since checkpoints are recognizable, and has gained a lower bound. Tests that
 held a lease of 1 h under a retention of 20 s now use 19 s.
 
-**What remains.** A forgotten claim starts again at generation 1, because nothing of it is stored. A job that slept for longer than
-the retention is therefore told apart from the new owner only by its owner name. Shortening the retention below a running lease ends
-that claim early; its owner gets `LEASE_LOST` once another call has won.
+**What remains.** A forgotten claim starts again at generation 1, because nothing of it is stored. If the new owner has the former
+one's name, both have the same id, owner and generation. A Python `Claim` and a C++ `ClaimHolder` now also carry the take's timestamp,
+but a call with only those three values can still update the new claim, which keeps one result
+(`KnownIssueFormerOwnerWithTheNewOwnersNameAndGenerationFinishes`). Starting at a generation derived from the time would close that,
+but would apply to every new claim of such a story, and break programs that count attempts by it.
+
+Shortening the retention below a running lease ends that claim early; its owner gets `LEASE_LOST` once another call has won.
 
 **Untried.** A retention that is raised just after a fence from a coordinator whose clock is ahead: by the code, a claim whose anchor
 time lies between the two expiries fails with `UNAVAILABLE` until it expires.

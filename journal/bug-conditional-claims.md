@@ -15,7 +15,7 @@
 **What remains of 3.** If the caller dies before its checkpoint and the range then becomes unreadable, no stored data says whether
 the take won. Counting it as stale could give two owners, since others may have reported it as the owner, and counting it as valid
 could break the condition. Other takes therefore still fail, or wait if the take expires within their timeout
-(`AbandonedTakeIsNotReportedAsTheOwnerAfterItsRangeHasExpired`). The same holds for a winner's range of up to 250 ms that is lost
+(`AbandonedClaimTest.KnownIssueStaleTakeBlocksOtherTakes`). The same holds for a winner's range of up to 250 ms that is lost
 while its take survives. A stale take of 0.3.0 has no `previous` state, and still leaves the claim free.
 
 **Untried.** A window that is widened during the call is not added to the lease, so that call can return `expired`.

@@ -42,7 +42,9 @@ using ClaimCallback = std::function<void(ClaimResult)>;
 using ClaimListResult = Result<std::vector<ClaimStatus>>;
 
 struct ClaimOptions {
-  std::optional<Duration> lease;  // From the claim's event, and from each renewal. Without it, the claim never expires.
+  // From the claim's event, and from each renewal. Without it, the claim never expires. It must be at least 500 ms
+  // shorter than the story's retention.
+  std::optional<Duration> lease;
   // The call wins only if the story has no event of `kinds` from this time up to the claim's own event.
   std::optional<Timestamp> unchanged_since;
   std::vector<std::string> kinds;  // If empty, every event counts.
@@ -56,6 +58,9 @@ struct ClaimHolder {
   std::string operation_id;
   std::string owner;
   uint64_t generation = 0;
+  // If set, must equal ClaimStatus::timestamp. A claim whose events have expired starts again at generation 1, so this
+  // tells its former owner from a new one with the same name.
+  std::optional<Timestamp> timestamp{};
 };
 
 enum class ClaimAction : uint8_t { kTake, kRenew, kRelease, kFinish };

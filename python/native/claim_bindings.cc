@@ -13,7 +13,7 @@ using TextList = std::vector<std::string>;
 // The ClaimFields and UpdateFields of storylog.claims.
 using ClaimFields = std::tuple<std::optional<int64_t>, OptionalText, TextList, std::string, OptionalText, int64_t>;
 using UpdateFields = std::tuple<uint8_t, std::optional<int64_t>, OptionalText, int64_t>;
-using HolderFields = std::tuple<std::string, std::string, uint64_t>;
+using HolderFields = std::tuple<std::string, std::string, uint64_t, std::optional<int64_t>>;
 
 ClaimOptions make_options(const ClaimFields& fields) {
   const auto& [lease_ns, unchanged_since, kinds, run_id, payload, timeout_ns] = fields;
@@ -28,8 +28,8 @@ ClaimUpdate make_update(const UpdateFields& fields) {
 }
 
 ClaimHolder make_holder(const HolderFields& fields) {
-  const auto& [operation_id, owner, generation] = fields;
-  return {operation_id, owner, generation};
+  const auto& [operation_id, owner, generation, timestamp_ns] = fields;
+  return {operation_id, owner, generation, timestamp_ns ? std::optional(make_timestamp(*timestamp_ns)) : std::nullopt};
 }
 
 py::object convert_text(const std::string& text) { return text.empty() ? py::object(py::none()) : py::str(text); }

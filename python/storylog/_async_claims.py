@@ -25,17 +25,17 @@ class Claim(BaseClaim["StoryClaims"]):
     async def renew(self, lease: Duration | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> ClaimStatus:
         """Start the lease again, optionally with another duration."""
         story, holder = self._get_caller()
-        return await story.renew_claim(*holder, lease, timeout=timeout)
+        return await story._update_claim(holder, convert_update(RENEW, timeout, lease=lease))
 
     async def release(self, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> ClaimStatus:
         """Make the claim free."""
         story, holder = self._get_caller()
-        return await story.release_claim(*holder, timeout=timeout)
+        return await story._update_claim(holder, convert_update(RELEASE, timeout))
 
     async def finish(self, result: object = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> ClaimStatus:
         """Store `result`, encoded like a payload. The claim is never won again."""
         story, holder = self._get_caller()
-        return await story.finish_claim(*holder, result, timeout=timeout)
+        return await story._update_claim(holder, convert_update(FINISH, timeout, result=result))
 
 
 class StoryClaims:
@@ -71,13 +71,15 @@ class StoryClaims:
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
     ) -> ClaimStatus:
         """Like `Claim.renew`, for a claim that any process has won."""
-        return await self._update_claim((operation_id, owner, generation), convert_update(RENEW, timeout, lease=lease))
+        return await self._update_claim(
+            (operation_id, owner, generation, None), convert_update(RENEW, timeout, lease=lease)
+        )
 
     async def release_claim(
         self, operation_id: str, owner: str, generation: int, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS
     ) -> ClaimStatus:
         """Like `Claim.release`, for a claim that any process has won."""
-        return await self._update_claim((operation_id, owner, generation), convert_update(RELEASE, timeout))
+        return await self._update_claim((operation_id, owner, generation, None), convert_update(RELEASE, timeout))
 
     async def finish_claim(
         self,
@@ -90,7 +92,7 @@ class StoryClaims:
     ) -> ClaimStatus:
         """Like `Claim.finish`, for a claim that any process has won."""
         return await self._update_claim(
-            (operation_id, owner, generation), convert_update(FINISH, timeout, result=result)
+            (operation_id, owner, generation, None), convert_update(FINISH, timeout, result=result)
         )
 
     async def list_claims(

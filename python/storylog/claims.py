@@ -18,7 +18,7 @@ from ._arguments import (
 from .errors import InvalidArgumentError
 
 ClaimFields: TypeAlias = tuple[int | None, str | None, list[str], str, bytes | None, int]
-HolderFields: TypeAlias = tuple[str, str, int]
+HolderFields: TypeAlias = tuple[str, str, int, int | None]
 UpdateFields: TypeAlias = tuple[int, int | None, bytes | None, int]
 
 RENEW, RELEASE, FINISH = 1, 2, 3  # The values of the C++ ClaimAction.
@@ -71,7 +71,7 @@ class BaseClaim(ClaimStatus, Generic[_Story]):
                 "story.renew_claim, release_claim or finish_claim"
             )
         story, owner = vars(self)["_caller"]
-        return story, (self.operation_id, owner, self.generation)
+        return story, (self.operation_id, owner, self.generation, self.timestamp)
 
 
 class Claim(BaseClaim["StoryClaims"]):
@@ -80,17 +80,17 @@ class Claim(BaseClaim["StoryClaims"]):
     def renew(self, lease: Duration | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> ClaimStatus:
         """Start the lease again, optionally with another duration."""
         story, holder = self._get_caller()
-        return story.renew_claim(*holder, lease, timeout=timeout)
+        return story._update_claim(holder, convert_update(RENEW, timeout, lease=lease))
 
     def release(self, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> ClaimStatus:
         """Make the claim free."""
         story, holder = self._get_caller()
-        return story.release_claim(*holder, timeout=timeout)
+        return story._update_claim(holder, convert_update(RELEASE, timeout))
 
     def finish(self, result: object = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> ClaimStatus:
         """Store `result`, encoded like a payload. The claim is never won again."""
         story, holder = self._get_caller()
-        return story.finish_claim(*holder, result, timeout=timeout)
+        return story._update_claim(holder, convert_update(FINISH, timeout, result=result))
 
 
 def _convert_payload(payload: object) -> bytes | None:
@@ -161,13 +161,13 @@ class StoryClaims:
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
     ) -> ClaimStatus:
         """Like `Claim.renew`, for a claim that any process has won."""
-        return self._update_claim((operation_id, owner, generation), convert_update(RENEW, timeout, lease=lease))
+        return self._update_claim((operation_id, owner, generation, None), convert_update(RENEW, timeout, lease=lease))
 
     def release_claim(
         self, operation_id: str, owner: str, generation: int, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS
     ) -> ClaimStatus:
         """Like `Claim.release`, for a claim that any process has won."""
-        return self._update_claim((operation_id, owner, generation), convert_update(RELEASE, timeout))
+        return self._update_claim((operation_id, owner, generation, None), convert_update(RELEASE, timeout))
 
     def finish_claim(
         self,
@@ -179,7 +179,9 @@ class StoryClaims:
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
     ) -> ClaimStatus:
         """Like `Claim.finish`, for a claim that any process has won."""
-        return self._update_claim((operation_id, owner, generation), convert_update(FINISH, timeout, result=result))
+        return self._update_claim(
+            (operation_id, owner, generation, None), convert_update(FINISH, timeout, result=result)
+        )
 
     def list_claims(
         self, operation_ids: str | Iterable[str] | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS

@@ -45,8 +45,9 @@ struct ClaimContentionTest : testing::WithParamInterface<uint64_t>, ClaimTest {
     if (random.draw_bool(0.2)) {
       second.call_coordinator(ReshardStoryRequest{kStory, random.draw_choice<uint32_t>({1, 2, 5})}, 10s, [](auto) {});
     }
-    const std::string machine = random.draw_bool() ? fmt::format("agent-{}", 2 + random.draw_integer(0, kAgentCount - 1))
-                                                   : fmt::format("keeper-{}", random.draw_integer(0, 2));
+    const std::string machine = random.draw_bool()
+                                    ? fmt::format("agent-{}", 2 + random.draw_integer(0, kAgentCount - 1))
+                                    : fmt::format("keeper-{}", random.draw_integer(0, 2));
     if (random.draw_bool(0.3)) simulator.get_network().stall_connections(machine, random.draw_duration({1ms, 1s}), 0.5);
   }
 

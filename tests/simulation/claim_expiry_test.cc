@@ -1,4 +1,6 @@
 // Claims whose events expire.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/claim_fixture.h"
 
 namespace storylog::simulation {
@@ -26,6 +28,23 @@ TEST_F(ClaimExpiryTest, ReplacedOwnerCannotFinishAfterItsStepsHaveExpired) {
     ASSERT_FALSE(result);
     EXPECT_EQ(result.error().code, ErrorCode::kLeaseLost);
   }
+}
+
+TEST_F(ClaimExpiryTest, TimestampTellsAFormerOwnerFromANewOneWithItsName) {
+  const Timestamp old_timestamp = take_claim(first, "first")->timestamp;
+  wait_for_expiry(old_timestamp);
+  const Claim claim = *take_claim(second, "first");
+  ASSERT_TRUE(claim.won);
+  EXPECT_FALSE(run_operation(first, {kStory, {claim_id, "first", 1, old_timestamp}, ClaimAction::kFinish}));
+  EXPECT_TRUE(run_operation(first, {kStory, {claim_id, "first", 1, claim.timestamp}, ClaimAction::kFinish}));
+}
+
+// See journal/bug-claim-two-results.md.
+TEST_F(ClaimExpiryTest, KnownIssueFormerOwnerWithTheNewOwnersNameAndGenerationFinishes) {
+  wait_for_expiry(take_claim(first, "first")->timestamp);
+  ASSERT_TRUE(take_claim(second, "first")->won);
+  const bool is_finished = update_claim(first, ClaimAction::kFinish).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_finished), "is_finished");
 }
 
 TEST_F(ClaimExpiryTest, EitherAFinishOrAConcurrentTakeSucceedsAfterTheExpiry) {

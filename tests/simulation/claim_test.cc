@@ -1,4 +1,6 @@
 // Claims, leases and conditions on a simulated cluster.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/claim_fixture.h"
 
 namespace storylog::simulation {
@@ -194,17 +196,30 @@ TEST_F(ClaimTest, WinnerIsReportedAsTheOwnerAfterItsRangeHasExpired) {
   EXPECT_TRUE(loser->complete);
 }
 
-TEST_F(ClaimTest, AbandonedTakeIsNotReportedAsTheOwnerAfterItsRangeHasExpired) {
-  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 8s}});
-  simulator.run_for(10s);
-  const Timestamp view_time = append_event({}) - 6s;
-  {
-    const ClaimOptions options{.unchanged_since = view_time, .kinds = {"probe"}, .timeout = 15s};
-    const ClaimOperation operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [](auto) {});
-    simulator.run_for(500ms);
-    append_event({.kind = "probe", .timestamp = view_time});
+// The caller dies before it learns that its take is stale, and the take's range then expires.
+struct AbandonedClaimTest : ClaimTest {
+  AbandonedClaimTest() {
+    call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 8s}});
+    simulator.run_for(10s);
+    const Timestamp view_time = append_event({}) - 6s;
+    {
+      const ClaimOptions options{.unchanged_since = view_time, .kinds = {"probe"}, .timeout = 15s};
+      const ClaimOperation operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [](auto) {});
+      simulator.run_for(500ms);
+      append_event({.kind = "probe", .timestamp = view_time});
+    }
+    wait_for_expiry(view_time + 2s);
   }
-  wait_for_expiry(view_time + 2s);
+};
+
+// See journal/bug-conditional-claims.md.
+TEST_F(AbandonedClaimTest, KnownIssueStaleTakeBlocksOtherTakes) {
+  const ClaimResult result = take_claim(start_session(), "second", {.timeout = 1s});
+  const bool has_won = result && result->won;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_won), "has_won");
+}
+
+TEST_F(AbandonedClaimTest, TakeIsNotReportedAsTheOwner) {
   const ClaimResult result = take_claim(start_session(), "second", {.timeout = 1s});
   ASSERT_FALSE(result) << "owner=" << result->owner;
   EXPECT_EQ(result.error().code, ErrorCode::kExpired);

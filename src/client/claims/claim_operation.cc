@@ -210,11 +210,11 @@ void ClaimOperation::decide_update() {
     return fail_claim(make_error(ErrorCode::kDataLoss, "generation {} of claim {:?} may lie in a lost range",
                                  holder.generation, view_.claim_id));
   }
-  const std::string cause =
-      status.state == ClaimState::kFree
-          ? "it is free"
-          : fmt::format("{:?} has {} it with generation {}", status.owner,
-                        status.state == ClaimState::kFinished ? "finished" : "won", status.generation);
+  const std::string cause = status.state == ClaimState::kFree
+                                ? "it is free"
+                                : fmt::format("{:?} has {} it with generation {}, taken at {}", status.owner,
+                                              status.state == ClaimState::kFinished ? "finished" : "won",
+                                              status.generation, status.timestamp);
   fail_claim(make_error(ErrorCode::kLeaseLost, "{:?} does not hold claim {:?} with generation {}: {}", holder.owner,
                         view_.claim_id, holder.generation, cause));
 }
@@ -222,6 +222,7 @@ void ClaimOperation::decide_update() {
 const ClaimStep* ClaimOperation::find_own_step() const {
   const ClaimStep* step = view_.find_effective_step();
   if (step == nullptr || step->owner != request_.holder.owner) return nullptr;
+  if (request_.holder.timestamp && step->take_timestamp != *request_.holder.timestamp) return nullptr;
   return step->generation == request_.holder.generation ? step : nullptr;
 }
 

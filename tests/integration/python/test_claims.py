@@ -47,6 +47,16 @@ def test_replaced_owner_cannot_renew_release_or_finish(each_shard_count, story, 
     ]
 
 
+def test_former_owner_cannot_update_a_claim_that_started_again_under_its_name(client, story, other_story):
+    client.admin().create_story(story.path, retention=4)
+    first = story.claim("launch", "agent")
+    second = wait_until(lambda: other_story.claim("launch", "agent"))
+    assert (first.generation, second.generation) == (1, 1)
+    for call in (first.finish, first.renew, first.release):
+        with pytest.raises(storylog.LeaseLostError):
+            call()
+
+
 def test_other_client_renews_and_finishes_a_claim(story, other_story):
     claim = pickle.loads(pickle.dumps(story.claim("launch", "agent", lease="1ms", payload="configuration")))
     with pytest.raises(storylog.InvalidArgumentError, match="renew_claim"):

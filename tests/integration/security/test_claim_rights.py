@@ -66,7 +66,7 @@ def test_write_only_token_cannot_take_the_id_of_a_claims_next_event(secure_clust
 
 def test_token_claims_in_a_story_with_expired_events(secure_cluster, chronicle):
     path = f"{chronicle}/expiring"
-    secure_cluster.run_admin_command("story", "create", path, "--retention=2s")
+    secure_cluster.run_admin_command("story", "create", path, "--retention=4s")
     token = secure_cluster.create_token(f"--write={chronicle}", f"--read={chronicle}")["token"]
     with secure_cluster.connect_client(token) as client:
         assert client.story(path).claim("launch", "first").won
