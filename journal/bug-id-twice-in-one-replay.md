@@ -12,10 +12,10 @@ the second event too, with the verdict `complete`.
 The `replay` of Python and C++ collects all events, so it starts once more if its start can move. A follow has no end, and returns each
 use of an id.
 
-**Cost.** For a story with a retention, one map lookup per event, and up to 400,000 hashes per replay. If more events than that expire
+**Cost.** For a story with a retention or a range that stays open, one map lookup per event, and up to 400,000 hashes per replay. If more events than that expire
 during a replay that reaches the open range, it fails with `EXPIRED`.
 
 **Tests.** `AReplayAcrossAnExpiryDoesNotReturnAnIdTwice` and `test_replay_across_an_expiry_returns_an_id_once`.
 
-**Untried.** The replay uses the retention of its start. A `set-retention` that shortens it during the replay can still free an id that
-the replay has returned and not remembered.
+**Untried.** A `set-retention` during the replay can free any id. A replay whose range stays open for more than 250 ms therefore also
+remembers its first 200,000 ids. A later id that is freed in that way is not noticed; that takes a lookup before the verdict.

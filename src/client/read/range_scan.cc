@@ -33,7 +33,8 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
                                   fmt::format("has expired below {}", layout.expired_through));
   }
   start = std::max(start, {layout.expired_through, {}});
-  if (!context_.is_follow()) reused_ids_.add_story(layout);
+  if (!context_.is_follow() && !context_.get_parameters().ignores_retention)
+    reused_ids_.add_story(layout, context_.get_session().estimate_cluster_time());
   ++story_count_;
   stories_.try_emplace(story_count_, context_, std::move(layout), role, story_count_, start);
 }

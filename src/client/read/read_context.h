@@ -38,6 +38,7 @@ struct ReadParameters {
   EventSelection selection;
   MonotonicTime start_time;  // A layout that was requested since then is as good as a new one.
   uint32_t max_batch_bytes = UINT32_MAX;
+  bool ignores_retention = false;         // The read may then have an expired event, and a later one with its id.
   bool starts_at_retained_times = false;  // Each story starts at its own oldest retained time.
   TimeSet unselected_times;               // Mergers apply `selection` only between its ranges, to each gap separately.
 

@@ -124,7 +124,7 @@ void ReadPlanner::handle_layout(const std::string& path, Result<StoryLayout> lay
   if (layout) {
     if (specification_.pinned_story) {
       layout->expired_through = {};
-      layout->retention.reset();
+      plan_.parameters.ignores_retention = true;
       layout->unknown_ranges.clear();
     }
     const bool is_chronicle = layout->story.path.ends_with('/') && !specification_.pinned_story;

@@ -14,12 +14,17 @@ constexpr Duration kClockMargin = 250ms;
 
 }  // namespace
 
-void ReusedIdDetector::add_story(const StoryLayout& layout) {
-  if (!layout.retention) return;
-  // A supplied timestamp may precede its append by the acceptance window. See also get_expired_through.
+void ReusedIdDetector::add_story(const StoryLayout& layout, Timestamp cluster_time) {
+  // A supplied timestamp may precede its append by the acceptance window.
   const Duration window = layout.story.acceptance_window;
-  const Duration min_lifetime = std::max(*layout.retention, window + kMinRetention / 2) - kClockMargin;
-  stories_.try_emplace(layout.story.path, Story{min_lifetime, min_lifetime - window});
+  Story story;
+  if (end_ - cluster_time > kClockMargin - window) story.open_from = cluster_time - window - kClockMargin;
+  if (layout.retention) {
+    story.min_lifetime =
+        std::max(*layout.retention, window + kMinRetention / 2) - kClockMargin;  // See get_expired_through.
+    story.min_distance = story.min_lifetime - window;
+  }
+  if (layout.retention || story.open_from) stories_.try_emplace(layout.story.path, story);
 }
 
 Result<void> ReusedIdDetector::check_events(std::span<const Event> events, Timestamp cluster_time) {
@@ -28,9 +33,11 @@ Result<void> ReusedIdDetector::check_events(std::span<const Event> events, Times
     const auto entry = stories_.find(event.story);
     if (entry == stories_.end()) continue;
     Story& story = entry->second;
-    const bool may_reuse_id = event.timestamp - story.first_time > story.min_distance;
+    const bool may_reuse_id = event.timestamp >= story.open_from.value_or(Timestamp::max()) ||
+                              event.timestamp - story.first_time > story.min_distance;
     const bool may_lose_id = end_ - event.timestamp > story.min_distance;
-    if (!may_reuse_id && !may_lose_id) continue;
+    const bool remembers_id = may_lose_id || (story.open_from && id_hashes_.size() < kMaxIdCount / 2);
+    if (!may_reuse_id && !remembers_id) continue;
     const uint64_t hash = compute_hash64(event.operation_id, compute_hash64(event.story));
     if (may_reuse_id && id_hashes_.contains(hash)) {
       return make_error(ErrorCode::kExpired,
@@ -43,7 +50,7 @@ Result<void> ReusedIdDetector::check_events(std::span<const Event> events, Times
       return make_error(ErrorCode::kExpired,
                         "too many events of story {} have expired during the replay; use a later start", event.story);
     }
-    if (!may_lose_id) continue;
+    if (!remembers_id) continue;
     story.first_time = std::min(story.first_time, event.timestamp);
     if (id_hashes_.size() < kMaxIdCount) {
       id_hashes_.insert(hash);

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -19,20 +20,22 @@ class ReusedIdDetector {
   // `end` is that of the replay.
   explicit ReusedIdDetector(Timestamp end) : end_(end) {}
 
-  void add_story(const StoryLayout& layout);
+  void add_story(const StoryLayout& layout, Timestamp cluster_time);
   // Takes the replay's events in order. Returns kExpired if one has the id of an earlier one, or may have.
   Result<void> check_events(std::span<const Event> events, Timestamp cluster_time);
 
  private:
   struct Story {
-    Duration min_lifetime;                       // Of an event.
-    Duration min_distance;                       // Between the timestamps of two events with one id.
+    Duration min_lifetime = Duration::max();  // Of an event, by the retention at the start of the replay.
+    Duration min_distance = Duration::max();  // Between the timestamps of two events with one id, by that retention.
+    // Present if its range stays open for so long that the retention may be shortened meanwhile.
+    std::optional<Timestamp> open_from;
     Timestamp first_time = Timestamp::max();     // Of its remembered events.
-    Timestamp overflow_time = Timestamp::max();  // Of the first event that did not fit `id_hashes_`.
+    Timestamp overflow_time = Timestamp::max();  // Of the first event that may expire and did not fit `id_hashes_`.
   };
 
   const Timestamp end_;
-  std::map<std::string, Story, std::less<>> stories_;  // Those with a retention.
+  std::map<std::string, Story, std::less<>> stories_;  // Those that have a retention or are open.
   boost::unordered_flat_set<uint64_t> id_hashes_;
 };
 

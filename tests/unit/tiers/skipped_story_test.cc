@@ -136,5 +136,20 @@ TEST_F(SkippedStory, AReplayAcrossAnExpirySucceedsIfNoIdIsReused) {
   EXPECT_TRUE(outcome.verdict);
 }
 
+TEST_F(SkippedStory, AReplayAcrossAShortenedRetentionDoesNotReturnAnIdTwice) {
+  start_cluster();
+  append_event(kStoryPath, "first");
+  simulator_.run_for(3s);
+  RangeReader reader(*session_, std::vector<std::string>{kStoryPath}, ReplayOptions{.end = Now{5s}, .wait = 10s});
+  ASSERT_EQ(read_batch(reader)->events.size(), 1);
+  ASSERT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+    session_->call_coordinator(SetRetentionRequest{kStoryPath, 2s}, 10s, callback);
+  }));
+  append_event(kStoryPath, "second");
+  const Outcome outcome = read_remainder(reader);
+  ASSERT_FALSE(outcome.verdict);
+  EXPECT_EQ(outcome.verdict.error().code, ErrorCode::kExpired);
+}
+
 }  // namespace
 }  // namespace storylog::simulation
