@@ -1,6 +1,9 @@
 // Requests about the mirrors of the metadata on the nodes' disks.
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "core/fields.h"
 #include "core/identifiers.h"
 #include "rpc/message.h"
@@ -17,6 +20,24 @@ struct WaitForMirrorRequest {
   IncarnationId incarnation;  // A node with another one refuses, because it may run on another machine.
 
   STORYLOG_FIELDS((1, revision), (2, is_urgent), (3, incarnation))
+};
+
+struct ReadMirroredCatalogReply {
+  Revision revision;
+  std::map<std::string, std::string> values;  // The story's catalog keys, as etcd had them at `revision`.
+
+  STORYLOG_FIELDS((1, revision), (2, values))
+};
+
+// Reads a catalog record from this node's mirror, which works while etcd is down.
+struct ReadMirroredCatalogRequest {
+  static constexpr MethodId kMethod = 87;
+  using Reply = ReadMirroredCatalogReply;
+
+  uint64_t metadata_generation = 0;
+  StoryId story;
+
+  STORYLOG_FIELDS((1, metadata_generation), (2, story))
 };
 
 // A coordinator replies once every change through `revision` would survive the loss of etcd; see MirroredStore.

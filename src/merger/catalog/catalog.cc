@@ -10,6 +10,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kCachedExtentCount = 1'000'000;
+constexpr size_t kMirroredExtentCount = kCachedExtentCount / 4;
 constexpr size_t kRecordWeight = 4;  // The memory of a cached record without extents, measured in extents.
 constexpr size_t kRequestConcurrency = 8;
 constexpr int kMaxAttemptCount = 8;
@@ -46,15 +47,29 @@ struct Catalog::Batch {
 };
 
 Catalog::Catalog(Runtime& runtime, MetadataStore& metadata)
-    : runtime_(runtime), metadata_(metadata), cache_(kCachedExtentCount) {}
+    : runtime_(runtime), metadata_(metadata), cache_(kCachedExtentCount), mirrored_versions_(kMirroredExtentCount) {}
 
 CatalogRecordPointer Catalog::find_cached_record(StoryId story) {
   const Version* cached = cache_.find(story);
   return cached != nullptr ? cached->record : nullptr;
 }
 
+CatalogRecordPointer Catalog::find_newest_record(StoryId story) {
+  const Version* newest = cache_.find(story);
+  const Version* mirrored = mirrored_versions_.find(story);
+  if (mirrored != nullptr && (newest == nullptr || newest->revision < mirrored->revision)) newest = mirrored;
+  return newest != nullptr ? newest->record : nullptr;
+}
+
+void Catalog::cache_mirrored_record(StoryId story, CatalogRecordPointer record, Revision revision) {
+  const Version* cached = mirrored_versions_.find(story);
+  if (cached != nullptr && cached->revision >= revision) return;
+  const size_t weight = std::min(kRecordWeight + record->extents.size(), kMirroredExtentCount / 2);
+  mirrored_versions_.insert(story, {.record = std::move(record), .revision = revision}, weight);
+}
+
 void Catalog::read_record(StoryId story, Freshness freshness, const Callback<CatalogRecordPointer>& callback) {
-  CatalogRecordPointer cached = freshness == Freshness::kCached ? find_cached_record(story) : nullptr;
+  CatalogRecordPointer cached = freshness == Freshness::kCached ? find_newest_record(story) : nullptr;
   if (cached) return post_result(runtime_, callback, std::move(cached));
   fetch_version(story, [callback](const Result<Version>& version) {
     version ? callback(version->record) : callback(version.error());

@@ -37,7 +37,11 @@ class Catalog {
 
   // Returns null if the record is not cached.
   CatalogRecordPointer find_cached_record(StoryId story);
-  // Returns the revision of the newest state that any callback has received.
+  // Like find_cached_record, and includes the mirrored records. It is what read_record yields for kCached.
+  CatalogRecordPointer find_newest_record(StoryId story);
+  // Takes the state that a mirror has at `revision`. No update is based on it.
+  void cache_mirrored_record(StoryId story, CatalogRecordPointer record, Revision revision);
+  // Returns the revision of the newest state that any callback has received from the store.
   Revision get_highest_revision() const { return highest_revision_; }
   void read_record(StoryId story, Freshness freshness, const Callback<CatalogRecordPointer>& callback);
   void read_records(const std::set<StoryId>& stories, Freshness freshness, const RecordsCallback& callback);
@@ -74,6 +78,7 @@ class Catalog {
   Runtime& runtime_;
   MetadataStore& metadata_;
   LruCache<StoryId, Version> cache_;
+  LruCache<StoryId, Version> mirrored_versions_;  // Their revisions are those of the mirror.
   Revision highest_revision_;
   // They run one at a time, so that a merger does not conflict with itself. Each component has at most one queued.
   std::deque<Update> updates_;

@@ -68,8 +68,6 @@ void ScanPlanner::start_attempt(const ReadTierRequest& request, Freshness freshn
     if (!result) return attempt->callback(result.error());
     const CatalogRecord& record = **result;
     const bool has_selection = attempt->request.selection.mode != SelectionMode::kAll;
-    if (has_selection && attempt->freshness == Freshness::kCached && record.merged_through < attempt->request.end)
-      return attempt->callback(Error{ErrorCode::kUnavailable, "the cached catalog record ends before the range"});
     const std::span<const Extent> extents = find_extents_from(record.extents, attempt->request.position.timestamp);
     // Manifests precede segments, and the scan itself applies a filter to the run table of a segment.
     if (extents.empty() || attempt->request.position.timestamp < record.expired_through ||

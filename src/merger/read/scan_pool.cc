@@ -2,6 +2,7 @@
 
 #include "core/coverage.h"
 #include "core/serialization.h"
+#include "merger/read/record_refresher.h"
 #include "runtime/post_result.h"
 
 namespace storylog {
@@ -48,7 +49,31 @@ void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback) {
   serve_request(std::move(request), std::move(on_page));
 }
 
+// The wait for a catalog record occupies no slot, so that it does not delay the stories whose records are cached.
 void ScanPool::serve_request(ReadTierRequest request, Callback<TierPage> callback) {
+  const CatalogRecordPointer cached = tiers_.catalog.find_newest_record(request.story);
+  // A selection can omit more events if its plan covers the whole range.
+  const bool needs_whole_range =
+      request.selection.mode != SelectionMode::kAll && find_idle_scan(request) == idle_scans_.end();
+  if (cached && cached->merged_through > (needs_whole_range ? request.end - 1ns : request.position.timestamp))
+    return plan_call(std::move(request), std::move(callback));
+  if (refresh_count_ >= kMaxQueuedCallCount) {
+    return post_result(tiers_.runtime, std::move(callback),
+                       make_error(ErrorCode::kOverloaded, "{} tier reads wait for the catalog", refresh_count_));
+  }
+  ++refresh_count_;
+  const auto on_refreshed = [=, this, callback = std::move(callback)](const Result<CatalogRecordPointer>& record) {
+    --refresh_count_;
+    if (!record) return callback(record.error());
+    const bool is_published =
+        request.position.timestamp < std::max((*record)->merged_through, (*record)->expired_through);
+    is_published ? plan_call(request, callback)
+                 : callback(TierPage{.next_position = request.position, .record = *record});
+  };
+  refresh_catalog_record(tiers_, request.story, on_refreshed);
+}
+
+void ScanPool::plan_call(ReadTierRequest request, Callback<TierPage> callback) {
   if (!ScanPlanner::needs_plan(request)) return queue_call(std::move(request), nullptr, std::move(callback));
   if (const auto idle = find_idle_scan(request); idle != idle_scans_.end())
     return queue_call(std::move(request), idle->scan->get_plan(), std::move(callback));
@@ -110,7 +135,21 @@ void ScanPool::attempt_call(CallIterator call) {
   call->scan->read_page(call->request.max_bytes, std::bind_front(&ScanPool::handle_page, this, call));
 }
 
+void ScanPool::restart_call(CallIterator call, Freshness freshness) {
+  call->scan = std::make_unique<TierScan>(tiers_, segments_, call->request, call->plan, freshness);
+  attempt_call(call);
+}
+
 void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
+  // The segment may have moved. Unlike the attempts with a current record, this one works without etcd.
+  if (!page && !std::exchange(call->has_refreshed_record, true)) {
+    const auto on_refreshed = [this, call, error = page.error()](const Result<CatalogRecordPointer>& record) {
+      if (!record || *record == call->scan->get_record()) return handle_page(call, error);
+      call->attempt_count = 0;
+      restart_call(call, Freshness::kCached);
+    };
+    return refresh_catalog_record(tiers_, call->request.story, on_refreshed);
+  }
   // An error counts once it recurs for the same file under a catalog record that was read after the first failure.
   // The file can move during the retry of another error, so the first kDataLoss needs its own confirmation.
   const bool is_first_data_loss =
@@ -119,8 +158,7 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
     if (call->attempt_count < kMaxAttemptCount) {
       STORYLOG_COVER("merger.read_restarted");
       call->failed_file = call->scan->get_failed_file();
-      call->scan = std::make_unique<TierScan>(tiers_, segments_, call->request, call->plan, Freshness::kCurrent);
-      return attempt_call(call);
+      return restart_call(call, Freshness::kCurrent);
     }
     page = Error{ErrorCode::kUnavailable, page.error().message};
   }

@@ -26,6 +26,7 @@ class ScanPool {
     std::unique_ptr<TierScan> scan;
     std::optional<SegmentFileId> failed_file;  // Of the previous attempt.
     bool has_seen_data_loss = false;
+    bool has_refreshed_record = false;
     int attempt_count = 0;
   };
   using CallIterator = std::list<Call>::iterator;
@@ -41,6 +42,7 @@ class ScanPool {
   };
 
   void serve_request(ReadTierRequest request, Callback<TierPage> callback);
+  void plan_call(ReadTierRequest request, Callback<TierPage> callback);
   void queue_call(ReadTierRequest request, ScanPlanPointer plan, Callback<TierPage> callback);
   void reject_overdue_calls();
   void start_calls();
@@ -48,6 +50,7 @@ class ScanPool {
   std::list<IdleScan>::iterator find_idle_scan(const ReadTierRequest& request);
   std::unique_ptr<TierScan> acquire_scan(const ReadTierRequest& request, const ScanPlanPointer& plan);
   void attempt_call(CallIterator call);
+  void restart_call(CallIterator call, Freshness freshness);
   void handle_page(CallIterator call, Result<TierPage> page);
   void evict_idle_scans();
 
@@ -55,6 +58,7 @@ class ScanPool {
   SegmentCache segments_;
   ScanPlanner planner_{tiers_, segments_};
   std::map<std::string, PendingRequest> pending_requests_;  // By their encoding without `max_bytes`.
+  size_t refresh_count_ = 0;                                // Of the requests that wait for their catalog record.
   std::list<Call> queued_calls_;
   std::list<Call> running_calls_;
   std::list<IdleScan> idle_scans_;  // The most recently used is first.

@@ -47,6 +47,8 @@ class TierScan {
   // Returns whether read_page would finish without I/O.
   bool has_page() const { return !reads_.empty() && reads_.front()->content; }
   size_t get_buffered_bytes() const;
+  // Returns the catalog record of the last listing, or null.
+  const CatalogRecordPointer& get_record() const { return record_; }
   const ScanPlanPointer& get_plan() const { return plan_; }
   // Returns where the scan stops, which may be before the request's end.
   Timestamp get_end() const { return end_; }

@@ -1,5 +1,6 @@
 #include "metadata/mirror/local_mirror.h"
 
+#include "metadata/keys.h"
 #include "schema/mirror_messages.h"
 #include "storage/object_store/directory_object_store.h"
 
@@ -23,6 +24,18 @@ LocalMirror::LocalMirror(Runtime& runtime, RpcServer& server, MetadataStore& sto
         mirror_.value().wait_for_revision(request.revision, request.is_urgent, [responder](const Result<void>& result) {
           result ? responder.send_reply({}) : responder.send_error(result.error());
         });
+      });
+  server.register_handler<ReadMirroredCatalogRequest>(
+      [this](const ReadMirroredCatalogRequest& request, const Responder<ReadMirroredCatalogReply>& responder) {
+        if (!mirror_) return responder.send_error({ErrorCode::kUnavailable, "the node has no metadata mirror"});
+        Result<MirrorObject> listing = mirror_->list_written_keys(make_catalog_key(request.story));
+        if (!listing) return responder.send_error(listing.error());
+        if (listing->position.generation != request.metadata_generation) {
+          return responder.send_error(make_error(ErrorCode::kUnavailable,
+                                                 "metadata_generation={} differs from the mirror's, which is {}",
+                                                 request.metadata_generation, listing->position.generation));
+        }
+        responder.send_reply({listing->position.revision, std::move(listing->values)});
       });
   // An outdated mirror lacks the newer nodes, so a recovery that found it first would not wait for their mirrors.
   if (runtime.get_file_system().list_directory(data_directory + "/metadata")) start_mirror();

@@ -82,6 +82,22 @@ void MetadataMirror::wait_for_revision(Revision revision, bool is_urgent, Callba
   if (is_urgent && write_time_) schedule_write(0s);
 }
 
+Result<MirrorObject> MetadataMirror::list_written_keys(const std::string& prefix) const {
+  if (!last_snapshot_ || is_writing_snapshot_)
+    return Error{ErrorCode::kUnavailable, "the metadata mirror is writing a snapshot"};
+  MirrorObject listing;
+  const auto apply_object = [&](const MirrorObject& object) {
+    listing.position = object.position;
+    for (const std::string& key : object.deleted_keys) listing.values.erase(key);
+    for (auto entry = object.values.lower_bound(prefix);
+         entry != object.values.end() && entry->first.starts_with(prefix); ++entry)
+      listing.values[entry->first] = entry->second;
+  };
+  apply_object(*last_snapshot_);
+  std::ranges::for_each(later_changes_, apply_object);
+  return listing;
+}
+
 void MetadataMirror::replace_copy(MirrorObject snapshot) {
   pending_ = std::move(snapshot);
   schedule_write(0s);

@@ -40,6 +40,9 @@ class MetadataMirror {
   // keys short.
   void wait_for_revision(Revision revision, bool is_urgent, Callback<void> callback);
 
+  // Returns a snapshot of the keys that start with `prefix`, as of the last write.
+  Result<MirrorObject> list_written_keys(const std::string& prefix) const;
+
   void report_problems(Problems& problems) const {
     if (!status_) problems.push_back("cannot save a copy of the metadata: " + status_.error().message);
   }

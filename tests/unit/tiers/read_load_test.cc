@@ -179,7 +179,7 @@ TEST_F(ReadLoad, AReplayOfOneTierWaitsOnlyForARangeThatIsDue) {
 
 TEST_F(ReadLoad, RetriesOfASlowPageShareItsWork) {
   start_cluster();
-  append_events();
+  append_events(8, 64 * kKiB, false);  // Too large for the segment cache.
   wait_until_archived();
   DiskFaults& faults = find_owner().machine.get_disk().get_faults();
   faults.job_latency = {2s, 2s};

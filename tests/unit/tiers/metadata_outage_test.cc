@@ -1,0 +1,74 @@
+// Reads from the lower tiers while the metadata store is down.
+#include "merger/files/archive_objects.h"
+#include "schema/merger_messages.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+class MetadataOutage : public TierCluster {
+ protected:
+  // Leaves only `survivor` reachable.
+  void start_outage(const Host& survivor) {
+    simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+    for (Host* merger : list_mergers()) {
+      if (merger != &survivor) simulator_.get_network().isolate_machine(merger->get_name());
+    }
+    simulator_.run_for(5s);
+  }
+
+  Host& find_other_merger() { return *list_mergers().at(list_mergers().front() == &find_owner() ? 1 : 0); }
+};
+
+TEST_F(MetadataOutage, AMergerServesAStoryWhoseRecordItHasNotCached) {
+  options_.collect_interval = 1h;
+  start_cluster();
+  append_events();
+  wait_until_confirmed();
+  Host& survivor = find_other_merger();
+  survivor.process->kill();
+  simulator_.run_for(5s);
+  start_outage(survivor);
+  expect_all_events();
+  expect_all_events(Tier::kArchive);
+  EXPECT_TRUE(replay_story({.last = 5}));
+}
+
+TEST_F(MetadataOutage, AMergerFollowsASegmentThatMovedAfterItCachedTheRecord) {
+  options_.archive_after = 10s;
+  options_.collect_interval = 1h;
+  scenario_.merger_count = 6;
+  start_cluster();
+  append_events(8, 64 * kKiB, false);  // Too large for the segment cache.
+  wait_until_merged();
+  const std::vector<Host*> holders = list_holders();
+  const std::vector<Host*> mergers = list_mergers();
+  Host& survivor = **std::ranges::find_if(mergers, [&](Host* host) { return std::ranges::count(holders, host) == 0; });
+  const auto read_page = [&] {
+    return wait_for_result<ReadTierReply>([&](auto callback) {
+      session_->get_rpc_client().call(survivor.get_name() + ":7400",
+                                      ReadTierRequest{.story = layout_.story.id, .end = end_}, 10s, callback);
+    });
+  };
+  ASSERT_TRUE(read_page());
+  wait_until_confirmed();
+  start_outage(survivor);
+  const Result<ReadTierReply> reply = read_page();
+  ASSERT_TRUE(reply) << reply.error().message;
+  EXPECT_EQ(reply->next_position.timestamp, end_);
+}
+
+TEST_F(MetadataOutage, AMirroredRecordProvesNoLoss) {
+  start_cluster();
+  append_events();
+  wait_until_confirmed();
+  const std::string key = make_archive_key(get_catalog_record().extents.at(0).file);
+  for (Host* merger : list_mergers()) merger->process->kill();
+  simulator_.run_for(5s);
+  simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+  simulator_.get_object_store().get_objects().erase(key);
+  EXPECT_EQ(get_replay_error(), ErrorCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace storylog::simulation
