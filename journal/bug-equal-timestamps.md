@@ -18,5 +18,8 @@ if it has one run, and once for each window if its runs interleave. Other reads 
 **Tests.** `EveryTierServesMoreThanAMessageOfEventsAtOneTimestamp`, `DecodesAnOversizedRowGroupInBoundedWindows` and
 `ReadsAnOversizedRowGroup`.
 
-**Untried.** A timestamp also delimits a segment, and a merger builds, copies and uploads a segment in memory. Those steps still need
-memory in proportion to the events of one story at one timestamp. Bounding that takes streamed segment files.
+On real processes, 375 MiB at one timestamp in 7 interleaved runs were replayed from the archive in 1.3 s.
+
+**Open.** A timestamp also delimits a segment, and a merger builds, copies and uploads a segment in memory. Those steps still need
+memory in proportion to the events of one story at one timestamp: the merger of that run peaked at 1.3 GiB before the first read.
+Bounding that takes streamed segment files, which was not tried. `KnownIssueABuildHoldsAllEventsOfOneTimestamp` shows it.

@@ -1,7 +1,10 @@
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "client/read/hedged_call.h"
 #include "client/read/range_reader.h"
+#include "merger/merge/story_plan.h"
 #include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -217,6 +220,24 @@ TEST_F(ReadLoad, ShedsPlansThatWouldOutlastTheirCallers) {
   simulator_.run_for(2 * HedgedCall::kAttemptTimeout);
   EXPECT_GT(page_count, 0);
   EXPECT_EQ(page_count + overload_count, kReadCount);
+}
+
+// See journal/bug-equal-timestamps.md.
+TEST_F(ReadLoad, KnownIssueABuildHoldsAllEventsOfOneTimestamp) {
+  constexpr size_t kEventCount = 5 * kTargetBuildBytes / kMaxPayloadBytes;
+  start_cluster({.acceptance_window = 10s});
+  simulator_.run_for(1s);
+  const Timestamp timestamp = session_->estimate_cluster_time();
+  size_t acknowledged_count = 0;
+  for (size_t index = 0; index < kEventCount; ++index) {
+    writer_->append_event({.payload = std::string(kMaxPayloadBytes, 'x'), .timestamp = timestamp},
+                          [&](const AppendResult& result) { acknowledged_count += result ? 1 : 0; });
+    ASSERT_TRUE(simulator_.run_until([&] { return acknowledged_count > index; }));
+  }
+  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().merged_through > timestamp; }));
+  const uint64_t max_segment_bytes =
+      std::ranges::max(get_catalog_record().extents, {}, &Extent::record_bytes).record_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_segment_bytes, 3 * kTargetBuildBytes), "max_segment_bytes");
 }
 
 }  // namespace
