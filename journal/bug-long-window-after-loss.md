@@ -12,7 +12,8 @@ all that a merger can have read. The later publication of the open part does not
 
 **Cost:** for one window, the story's new events lie in the lost range, so reading them needs `skip_lost`. No format changes.
 
-**Test:** `LongWindowTest.LostRangeInTheFutureStaysOpenAndHoldsNoStampBack`.
+**Test:** `LongWindowTest.LostRangeInTheFutureStaysOpenAndHoldsNoStampBack`. With the 1 s lowered to 1 ms, 60 seeds of
+`PartitionLossTest` with a window of 300 ms passed.
 
 ## Open: a split story
 

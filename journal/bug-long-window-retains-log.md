@@ -12,7 +12,8 @@ has not trimmed for 90 s, `LogRelocation` writes its entries from the snapshot's
 **Cost:** a snapshot a minute while a story with a long window is written, and one more write of up to a WAL file after a trim that no other
 follows. No format changes. Ids that a handoff imports get no snapshot before them.
 
-**Test:** `LongWindowTest.LaterEventDoesNotDelayTheErasureOfDeletedStories`.
+**Test:** `LongWindowTest.LaterEventDoesNotDelayTheErasureOfDeletedStories`. With both delays shortened, 300 simulation seeds
+passed; 234 had such a snapshot, and 202 a relocation.
 
 ## Open: an earlier event retains everything after it
 
