@@ -11,6 +11,9 @@ bounded their sum.
 holds for a second per token and chronicle; each event is still checked by its keeper. All uploads share `UploadBudget`, 512 MiB. Beyond
 it, small uploads continue, and large ones take turns, so they cannot deadlock. The same 40 requests now take 1 MiB.
 
+A tester of that fix found that 200 idle streams exhausted the budget if each had once sent a line of 1 MB. The buffers of a line above
+16 KiB are now freed after it, and a stream without input does not ask for a turn (`test_idle_streams_do_not_hold_the_memory_budget`).
+
 **Cost.** A new request type, in wire protocol 5. One call to a coordinator per token, chronicle and second. An upload that gets no turn
 within its `timeout` fails with `OVERLOADED`.
 

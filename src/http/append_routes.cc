@@ -68,14 +68,15 @@ class AppendHandler final : public RequestHandler {
 
   bool try_submit_single_event() {
     const std::string_view text = remove_byte_order_mark(body_.get_ready_text());
-    const Result<NewEvent> event = decoder_.decode_event(text);
+    const Result<NewEvent> event = decoder_->decode_event(text);
     if (!event && !is_json_object(text)) return false;
     submit_event(std::nullopt, event);
     return true;
   }
 
   void submit_line(uint64_t line_number, const Result<std::string_view>& line) {
-    submit_event(line_number, line ? decoder_.decode_event(*line) : line.error());
+    submit_event(line_number, line ? decoder_->decode_event(*line) : line.error());
+    if (line && line->size() > kMaxReusedLineBytes) decoder_.emplace(call_.source);
   }
 
   void submit_event(std::optional<uint64_t> line_number, const Result<NewEvent>& event) {
@@ -103,7 +104,7 @@ class AppendHandler final : public RequestHandler {
            call_.response.get_queued_bytes() <= kMaxUnreadResultBytes && !results_.has_too_many_errors();
   }
 
-  // The decoder keeps up to two copies of the longest line that the splitter has held.
+  // The decoder will need up to two copies of the line that the splitter holds.
   void update_reservation() {
     reservation_.set_size(body_.get_buffer_bytes() + 3 * splitter_.get_buffer_bytes() + pending_bytes_ +
                           results_.get_buffer_bytes() + call_.response.get_queued_bytes());
@@ -129,7 +130,8 @@ class AppendHandler final : public RequestHandler {
 
   // Processes one step's input, and schedules another step if that can continue.
   void submit_input() {
-    if (is_submitted_ || !has_capacity() || !acquire_memory()) return;
+    const bool has_input = body_.has_pending_work() || body_.is_decoded();
+    if (is_submitted_ || !has_input || !has_capacity() || !acquire_memory()) return;
     const size_t step_bytes = reservation_.is_limited() ? kSmallStepBytes : kStepBytes;
     if (body_.has_undecoded_bytes() && body_.get_ready_text().empty()) {
       if (const Result<void> decoded = body_.decode_bytes(step_bytes); !decoded) {
@@ -169,7 +171,7 @@ class AppendHandler final : public RequestHandler {
   Duration timeout_;
   UploadBudget::Reservation& reservation_ = call_.connection.get_reservation();
   BodyText body_;
-  EventDecoder decoder_{call_.source};
+  std::optional<EventDecoder> decoder_{call_.source};
   EventSplitter splitter_{kMaxEventJsonBytes, std::bind_front(&AppendHandler::submit_line, this)};
   AppendResponse results_{call_.response};
   std::optional<PeriodicTimer> streaming_timer_;

@@ -28,6 +28,7 @@ Result<std::string> GzipDecoder::decode_bytes(size_t max_output_bytes) {
   is_complete_ = status == Z_STREAM_END;
   has_pending_output_ = !is_complete_ && stream_.avail_out == 0;
   input_.erase(0, input_.size() - stream_.avail_in);
+  if (input_.empty()) input_.shrink_to_fit();
   output.resize(output.size() - stream_.avail_out);
   return output;
 }

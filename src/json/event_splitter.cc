@@ -85,7 +85,7 @@ void EventSplitter::finish_element() {
   } else if (text_.find_first_not_of(kWhitespace) != std::string::npos) {
     on_event_(++element_count_, std::string_view(text_));
   }
-  text_.clear();
+  clear_line_buffer(text_);
   element_size_bytes_ = 0;
 }
 

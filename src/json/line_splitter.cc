@@ -9,6 +9,11 @@ std::string_view remove_byte_order_mark(std::string_view text) {
   return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
 }
 
+void clear_line_buffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxReusedLineBytes) buffer.shrink_to_fit();
+}
+
 void LineSplitter::add_bytes(std::string_view bytes) {
   for (size_t end = bytes.find('\n'); end != std::string_view::npos; end = bytes.find('\n')) {
     finish_line(bytes.substr(0, end));
@@ -32,7 +37,7 @@ void LineSplitter::finish_line(std::string_view suffix) {
   } else if (line.find_first_not_of(" \t\r") != std::string_view::npos) {
     on_line_(line_number_, line);
   }
-  line_.clear();
+  clear_line_buffer(line_);
   line_size_bytes_ = 0;
 }
 

@@ -5,11 +5,16 @@
 #include <string>
 #include <string_view>
 
+#include "core/units.h"
 #include "storylog/result.h"
 
 namespace storylog {
 
+// A buffer that has held a longer line is freed, so that an idle stream holds little memory.
+constexpr size_t kMaxReusedLineBytes = 16 * kKiB;
+
 std::string_view remove_byte_order_mark(std::string_view text);
+void clear_line_buffer(std::string& buffer);
 
 // Splits a stream of JSON Lines in bounded memory. Omits blank lines, and a byte order mark at the start of a line.
 class LineSplitter {

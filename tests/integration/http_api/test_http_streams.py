@@ -156,3 +156,14 @@ def test_uploads_that_exceed_the_memory_budget_take_turns(cluster, url):
     with concurrent.futures.ThreadPoolExecutor(200) as executor:
         list(executor.map(send_upload, range(200)))
     assert replay_payloads(api, url) == ["a"] * 200
+
+
+def test_idle_streams_do_not_hold_the_memory_budget(api, url):
+    line = b'{"payload":"a"' + b" " * 4_000_000 + b"}\n"
+    with contextlib.ExitStack() as stack:
+        uploads = [stack.enter_context(open_upload(api, url + "?timeout=20s")) for _ in range(60)]
+        for upload in uploads:
+            upload.send_chunk(line)
+        for upload in uploads:
+            assert upload.read_status() == 200
+            assert "timestamp" in upload.read_result()
