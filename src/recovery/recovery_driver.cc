@@ -167,14 +167,25 @@ void RecoveryDriver::start_attempt() {
                               if (seal.record && seal.record->result) return finish_recovery(*seal.record->result);
                               seal_ = seal.revision;
                               if (archive_ == nullptr || has_archive_mirror_) return read_input();
-                              workers_->compute_result([archive = archive_] { return load_mirror(*archive); },
-                                                       scope_.bind([this](Result<std::optional<MirrorObject>> mirror) {
-                                                         has_archive_mirror_ = mirror.has_value();
-                                                         archive_error_ = mirror ? "" : mirror.error().message;
-                                                         if (mirror) input_.offer_mirror(std::move(*mirror));
-                                                         read_input();
-                                                       }));
+                              read_archive_mirror();
                             }));
+}
+
+void RecoveryDriver::read_archive_mirror() {
+  const auto on_listed = [this](const Result<std::optional<MirrorPosition>>& position) {
+    if (position) unread_position_ = *position;
+    read_input();
+  };
+  const auto on_loaded = [=, this](Result<std::optional<MirrorObject>> mirror) {
+    has_archive_mirror_ = mirror.has_value();
+    archive_error_ = mirror ? "" : mirror.error().message;
+    unread_position_.reset();
+    if (mirror) input_.offer_mirror(std::move(*mirror));
+    if (mirror || mirror.error().code != ErrorCode::kUnavailable) return read_input();
+    workers_->compute_result([archive = archive_] { return find_last_mirror_position(*archive); },
+                             scope_.bind(on_listed));
+  };
+  workers_->compute_result([archive = archive_] { return load_mirror(*archive); }, scope_.bind(on_loaded));
 }
 
 void RecoveryDriver::read_input() {
@@ -224,7 +235,8 @@ void RecoveryDriver::evaluate_input() {
                  "the cluster has an archive, but archive.* does not name it; a merger must finish the recovery");
     return release_ownership([] {});
   }
-  if (needs_archive && !has_archive_mirror_) return wait_for_next_attempt(archive_error_);
+  const bool has_newer_mirror = unread_position_ && input_.mirror && *unread_position_ <= input_.mirror->position;
+  if (needs_archive && !has_archive_mirror_ && !has_newer_mirror) return wait_for_next_attempt(archive_error_);
   const bool is_ready = input_.mirror && input_.list_missing_nodes().empty();
   if (!is_ready && !seal_) return wait_for_next_attempt(input_.mirror ? "" : kMissingMirrorMessage);
   progress_ = {.report_count = input_.reports.size()};

@@ -40,6 +40,7 @@ class RecoveryDriver {
 
   // The steps of one attempt, in order.
   void start_attempt();
+  void read_archive_mirror();
   void read_input();
   void read_report(const KeyValue& header_entry, const Callback<void>& on_done);
   void evaluate_input();
@@ -68,7 +69,9 @@ class RecoveryDriver {
   Revision seal_;                    // Zero unless the input is sealed.
   bool has_archive_mirror_ = false;  // `input_` has been offered it.
   std::string archive_error_;        // Otherwise, why not.
-  bool has_archive_files_ = false;   // `input_` has them, as of a time after the seal.
+  // If the archive's mirror is unreadable, the position of its last object. A node's mirror from there on replaces it.
+  std::optional<MirrorPosition> unread_position_;
+  bool has_archive_files_ = false;  // `input_` has them, as of a time after the seal.
   RecoveryInput input_;
   bool has_waited_ = false;                       // For a grace period since the seal.
   std::map<SegmentFileId, bool> verified_files_;  // Whether each was intact after that wait.

@@ -14,6 +14,7 @@ Result<void> SimulatedObjectStore::put_object(const std::string& key, std::strin
   if (Result<void> sent = transmit_message(); !sent) return sent;
   if (is_full_) return Error{ErrorCode::kUnavailable, "no space left on device"};
   unsynced_keys_.insert(key);
+  unreadable_keys_.erase(key);
   std::set<uint64_t>& hashes = original_hashes_[key];
   if (objects_.insert_or_assign(key, std::string(content)).second) hashes.clear();
   hashes.insert(compute_hash64(content));
@@ -41,6 +42,7 @@ Result<std::string> SimulatedObjectStore::read_object(const std::string& key, ui
   if (Result<void> sent = transmit_message(); !sent) return sent.error();
   const auto object = objects_.find(key);
   if (object == objects_.end()) return make_error(ErrorCode::kNotFound, "object key={} does not exist", key);
+  if (unreadable_keys_.contains(key)) return Error{ErrorCode::kUnavailable, "transferred a partial file"};
   const std::string& content = object->second;
   if (offset > content.size() || size_bytes > content.size() - offset) {
     return make_error(ErrorCode::kDataLoss, "object key={} ends before offset={} plus size_bytes={}", key, offset,

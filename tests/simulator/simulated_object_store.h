@@ -34,6 +34,8 @@ class SimulatedObjectStore final : public ObjectStore {
   uint64_t get_read_bytes() const { return read_bytes_; }
   // Content by key, for inspection and for injecting damage.
   std::map<std::string, std::string>& get_objects() { return objects_; }
+  // Reads of these keys are kUnavailable until their next put, as for an object that an S3 server holds only in part.
+  std::set<std::string>& get_unreadable_keys() { return unreadable_keys_; }
 
  private:
   Result<void> transmit_message();
@@ -46,6 +48,7 @@ class SimulatedObjectStore final : public ObjectStore {
   size_t read_count_ = 0;
   uint64_t read_bytes_ = 0;
   std::set<std::string> unsynced_keys_;
+  std::set<std::string> unreadable_keys_;
   std::map<std::string, std::string> objects_;
   std::map<std::string, std::set<uint64_t>> original_hashes_;  // Unaffected by injected damage.
 };

@@ -7,17 +7,25 @@ namespace storylog {
 namespace {
 
 constexpr Duration kProbeInterval = 2s;
+// An S3 server may answer for a torn object with the same errors as in an outage.
+constexpr size_t kMaxFailureCount = 3;
+
+struct FailedProbe {
+  std::string key;
+  ErrorCode code;
+};
 
 // Probes the newest objects in every pass, and each older one in every fifth. Blocks.
-bool is_any_object_lost(ObjectStore& store, const std::vector<ObjectInfo>& objects, size_t pass_index) {
+std::optional<FailedProbe> find_unreadable_object(ObjectStore& store, const std::vector<ObjectInfo>& objects,
+                                                  size_t pass_index) {
   constexpr size_t kNewestObjectCount = 8;
   constexpr size_t kPassCount = 5;
   for (size_t index = 0; index < objects.size(); ++index) {
     if (index + kNewestObjectCount < objects.size() && index % kPassCount != pass_index % kPassCount) continue;
     const Result<void> probed = probe_object(store, {{}, objects[index].key, objects[index].size_bytes});
-    if (!probed) return probed.error().code == ErrorCode::kNotFound || probed.error().code == ErrorCode::kDataLoss;
+    if (!probed) return FailedProbe{objects[index].key, probed.error().code};
   }
-  return false;
+  return std::nullopt;
 }
 
 // The tables of the segment files make up for the delay of the catalog. A recovery may ignore an object that neither a
@@ -74,12 +82,13 @@ void MetadataArchiver::check_mirror_objects() {
   next_probe_time_ = MonotonicTime::max();
   worker_->compute_result(
       [store = tiers_.archive_store, objects = mirror_->get_required_objects(), pass_index = probe_pass_count_++] {
-        return is_any_object_lost(*store, objects, pass_index);
+        return find_unreadable_object(*store, objects, pass_index);
       },
-      [this](bool has_lost_object) {
+      [this](const std::optional<FailedProbe>& failure) {
         next_probe_time_ = tiers_.get_monotonic_time() + kProbeInterval;
-        has_lost_object_ = has_lost_object;
-        if (has_lost_object) STORYLOG_LOG(kWarning, "the archive has lost a metadata object; writing a new snapshot");
+        has_lost_object_ = failure && (failure->code == ErrorCode::kNotFound || failure->code == ErrorCode::kDataLoss ||
+                                       ++failure_counts_[failure->key] >= kMaxFailureCount);
+        if (has_lost_object_) STORYLOG_LOG(kWarning, "the archive has lost a metadata object; writing a new snapshot");
       });
 }
 
@@ -88,6 +97,7 @@ void MetadataArchiver::update_mirror() {
   const bool is_responsible = tiers_.directory.is_assigned_to_self(0) && tiers_.archive.get_status();
   if (is_responsible && !mirror_) {
     has_lost_object_ = false;
+    failure_counts_.clear();
     mirror_.emplace(tiers_.runtime, tiers_.metadata, *tiers_.archive_store,
                     make_mirror_timing(tiers_.options.archive_grace));
   }

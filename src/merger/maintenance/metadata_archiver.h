@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -30,6 +31,7 @@ class MetadataArchiver {
   MonotonicTime next_check_time_;
   MonotonicTime next_probe_time_;  // The maximum while a pass is pending.
   size_t probe_pass_count_ = 0;
+  std::map<std::string, size_t> failure_counts_;  // Of probes, by key.
   bool has_lost_object_ = false;
   PeriodicTimer timer_;
   std::unique_ptr<WorkerPool> worker_;

@@ -149,6 +149,12 @@ Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store, MirrorTrunca
   return state;
 }
 
+Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& store) {
+  const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
+  if (!objects) return objects.error();
+  return objects->empty() ? std::nullopt : std::optional(objects->back().position);
+}
+
 Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const MirrorObject& newest) {
   std::vector<MirrorObject> states;
   if (newest.position.generation == 0) return states;

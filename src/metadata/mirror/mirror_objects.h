@@ -60,6 +60,9 @@ Result<void> delete_superseded_objects(ObjectStore& store, const ObjectInfo& sna
 // etcd had, so no transaction is split. If it is truncated, `truncation` receives the reason.
 Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store, MirrorTruncation* truncation = nullptr);
 
+// Returns the position of the newest listed object, readable or not; nullopt if there is none.
+Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& store);
+
 // Returns the newest state of each recovery other than that of `newest`, which is the result of load_mirror.
 Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const MirrorObject& newest);
 

@@ -3,6 +3,7 @@
 
 #include "clock/saved_time.h"
 #include "metadata/keys.h"
+#include "metadata/mirror/mirror_objects.h"
 #include "schema/admin_messages.h"
 #include "schema/clock_messages.h"
 #include "simulation/harness/metadata_loss.h"
@@ -64,6 +65,31 @@ TEST_F(RecoveryTest, KeepsTheEventsOfEveryTierAndKeysThatItDoesNotKnow) {
   expect_full_service();
   EXPECT_EQ(simulator_.get_metadata().get_key("future/key").value().value, "value");
   EXPECT_THAT(simulator_.get_metadata().list_keys("recovery/").entries, testing::IsEmpty());
+}
+
+class UnreadableMirrorTest : public RecoveryTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    append_events();
+    wait_until_archived();
+    for (const auto& [key, content] : archive_.get_objects()) {
+      if (key.starts_with("metadata/")) archive_.get_unreadable_keys().insert(key);
+    }
+    ASSERT_FALSE(load_mirror(archive_));
+  }
+
+  SimulatedObjectStore& archive_ = simulator_.get_object_store();
+};
+
+TEST_F(UnreadableMirrorTest, IsReplacedByANewSnapshot) {
+  EXPECT_TRUE(simulator_.run_until([&] { return load_mirror(archive_).has_value(); }, 20s));
+}
+
+TEST_F(UnreadableMirrorTest, DoesNotBlockARecoveryThatHasANewerMirror) {
+  destroy_metadata();
+  wait_until_recovered();
+  expect_full_service();
 }
 
 class RecoveryIsolationTest : public RecoveryTest {
