@@ -19,8 +19,22 @@ const PartitionRoute* RouteTable::find_route(PartitionId partition) const {
   return entry != entries_.end() && entry->second.route ? &*entry->second.route : nullptr;
 }
 
+void RouteTable::adopt_cluster(ClusterId cluster) {
+  if (!cluster || cluster == cluster_) return;
+  session_.get_rpc_client().expect_cluster(cluster);
+  earlier_clusters_.erase(cluster);
+  const ClusterId previous = std::exchange(cluster_, cluster);
+  if (!previous) return;
+  earlier_clusters_.insert(previous);
+  for (auto& [partition, entry] : entries_) {
+    if (entry.route) entry.route->epoch = {};
+    for (Waiter& waiter : entry.waiters) waiter.known_epoch.reset();
+  }
+}
+
 void RouteTable::update_route(const PartitionRoute& route) {
-  if (route.cluster) session_.get_rpc_client().expect_cluster(route.cluster);
+  if (earlier_clusters_.contains(route.cluster)) return;
+  adopt_cluster(route.cluster);
   if (route.keepers.empty()) return;
   Entry& entry = entries_[route.partition];
   if (entry.route && entry.route->epoch > route.epoch) return;
@@ -91,6 +105,7 @@ void RouteTable::poll_coordinator(PartitionId partition, Entry& entry) {
   session_.call_coordinator(GetRouteRequest{partition}, kRouteWatchTimeout,
                             [this, &entry](const Result<PartitionRoute>& reply) {
                               entry.is_polling_coordinator = false;
+                              if (reply) adopt_cluster(reply->cluster);
                               if (reply) update_route(*reply);
                             });
 }

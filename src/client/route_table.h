@@ -21,6 +21,8 @@ class RouteTable {
   explicit RouteTable(Session& session) : session_(session) {}
 
   const PartitionRoute* find_route(PartitionId partition) const;
+  // Takes the id from a coordinator's current reply. A restored cluster has another one, and may repeat epochs.
+  void adopt_cluster(ClusterId cluster);
   void update_route(const PartitionRoute& route);
   void wait_for_newer_route(PartitionId partition, Epoch known_epoch, Duration timeout, Task on_done);
   void refresh_route(PartitionId partition);
@@ -48,6 +50,8 @@ class RouteTable {
   void poll_coordinator(PartitionId partition, Entry& entry);
 
   Session& session_;
+  ClusterId cluster_;
+  std::set<ClusterId> earlier_clusters_;  // Cached layouts may still have their routes.
   std::map<PartitionId, Entry> entries_;  // Never erased, so callbacks may refer to them.
 };
 

@@ -90,6 +90,7 @@ void Session::add_coordinators(const std::vector<Address>& addresses) {
 }
 
 const StoryLayout& Session::cache_layout(const std::string& path, StoryLayout layout) {
+  if (!layout.routes.empty()) routes_.adopt_cluster(layout.routes.front().cluster);
   for (const PartitionRoute& route : layout.routes) update_route(route);
   if (layouts_.size() >= kMaxCachedLayoutCount) layouts_.clear();
   StoryLayout& cached = layouts_[path];

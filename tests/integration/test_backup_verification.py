@@ -139,6 +139,24 @@ def test_token_that_was_revoked_after_the_backup_stays_refused(start_cluster, tm
     SecureCluster(cluster).run_admin_command("replay", "c/s", f"--end={end}")
 
 
+def test_connected_client_continues_after_a_restore_that_repeats_epochs(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        events = append_events(client, "c/s")
+        wait_until_chronicle_archived(cluster, "c", events[-1][0] + 1)
+        backup = copy_archive(cluster, tmp_path / "backup")
+        for _ in range(2):
+            kill_all_nodes(cluster)
+            cluster.wipe_node("etcd-0")
+            cluster.run_local_command("recover")
+            cluster.start_nodes()
+        append_events(client, "c/s")
+        restore_archive(cluster, backup)
+        new_events = append_events(client, "c/s")
+        assert replay_events(client, "c/s", end=events[-1][0] + 1) == events
+        assert replay_events(client, "c/s", start=new_events[0][0]) == new_events
+
+
 @pytest.mark.xfail(reason="the backup is the same with and without the deletion", raises=AssertionError)
 def test_story_that_was_deleted_after_the_backup_stays_deleted(start_cluster, tmp_path):
     cluster = start_cluster(settings=FAST_SETTINGS)
