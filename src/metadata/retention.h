@@ -10,7 +10,8 @@ namespace storylog {
 // time since which the cluster has run for that long.
 template <typename Function>
 Timestamp apply_retention(const StoryRecord& record, const Function& subtract_running_time) {
-  if (!record.retention || record.state == StoryState::kCreating) return record.expired_through;
+  if (!record.retention || record.is_retention_suspended || record.state == StoryState::kCreating)
+    return record.expired_through;
   // A writer's id horizon must lie between the expired and the open range.
   const Duration min_retention = record.story.acceptance_window + kMinRetention / 2;
   const Timestamp cutoff = subtract_running_time(std::max(*record.retention, min_retention));

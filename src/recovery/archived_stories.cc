@@ -12,9 +12,6 @@
 namespace storylog {
 namespace {
 
-// Bounds how long a cluster can have run after the last time that it has archived.
-constexpr Duration kMaxUnarchivedRunningTime = 1min;
-
 Result<StoredFiles> read_archive_files(ObjectStore& store, EmptyTails tails) {
   std::vector<std::future<Result<std::vector<SegmentFileTable>>>> directories;
   StoredFiles files{.empty_tails = std::move(tails)};
@@ -69,10 +66,9 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
     image.put_record(make_story_key(record.story.path), record);
   }
   const Timestamp saved_time = image.get_saved_time().time;
-  const Timestamp max_running_time = std::clamp(wall_time, saved_time, saved_time + kMaxUnarchivedRunningTime);
   for (StoryRecord& record : image.list_records<StoryRecord>(kStoryPrefix)) {
     const CatalogVersion catalog = image.get_catalog_version(record.story.id);
-    const Timestamp cutoff = image.compute_expired_through(record, max_running_time);
+    const Timestamp cutoff = image.compute_collectable_through(record, wall_time);
     record.expired_through = image.compute_expired_through(record, saved_time);
     const Timestamp collectable_through = record.retention ? cutoff : Timestamp::min();
     content.stories.push_back(make_archived_story(std::move(record), *catalog.record, *files, collectable_through));

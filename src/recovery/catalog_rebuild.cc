@@ -99,6 +99,15 @@ std::map<Timestamp, Path> find_cheapest_paths(const CatalogRecord& record, const
   return paths;
 }
 
+void expire_missing_prefix(CatalogRecord& record, const StoredFiles& files, Timestamp retention_cutoff) {
+  for (const Extent& extent : record.extents) {
+    if (extent.end > retention_cutoff || get_copy_count(files, extent) > 0) break;
+    // An empty extent never had a file.
+    if (extent.file || extent.is_lost) record.expired_through = extent.end;
+  }
+  std::erase_if(record.extents, [&](const Extent& extent) { return extent.end <= record.expired_through; });
+}
+
 }  // namespace
 
 CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const StoredFiles& files, LogState logs,
@@ -120,17 +129,19 @@ CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const 
     const Timestamp end = point->first;
     const Extent* extent = point->second.last_extent;
     point = extent != nullptr ? paths.find(std::max(extent->start, record.expired_through)) : std::prev(point);
-    // A missing archive object stays in the catalog, because it may be uploaded again.
-    const bool is_gap = extent == nullptr || (!extent->is_archived() && is_missing(files, *extent));
+    // A missing archive object stays in the catalog, because it may be uploaded again. A missing merged file stays too
+    // if the keepers have their logs: they know of no loss, so only its failing id lookups make them refuse claims.
+    const bool is_gap =
+        extent == nullptr || (logs == LogState::kLost && !extent->is_archived() && is_missing(files, *extent));
     extents.push_back(is_gap ? make_lost_extent(point->first, end) : *extent);
     if (extent == nullptr && empty_range.contains(point->first))
       extents.back() = {.start = point->first, .end = end, .empty_through = end};
   }
-  for (; !extents.empty() && extents.back().end <= retention_cutoff && get_copy_count(files, extents.back()) == 0;
-       extents.pop_back()) {
-    record.expired_through = extents.back().end;
-  }
   record.extents.assign(extents.rbegin(), extents.rend());
+  expire_missing_prefix(record, files, retention_cutoff);
+  for (const Extent& extent : record.extents) {
+    if (extent.is_lost) record.lost_through = std::max(record.lost_through, extent.end);
+  }
   return record;
 }
 

@@ -25,6 +25,13 @@ Timestamp MetadataImage::compute_expired_through(const StoryRecord& record, Time
                          [&](Duration retention) { return get_saved_time().skip_gaps(time - retention, time); });
 }
 
+Timestamp MetadataImage::compute_collectable_through(const StoryRecord& record, Timestamp wall_time) {
+  // Bounds how long a cluster can have run after the last time that it has archived.
+  constexpr Duration kMaxUnarchivedRunningTime = 1min;
+  const Timestamp saved_time = get_saved_time().time;
+  return compute_expired_through(record, std::clamp(wall_time, saved_time, saved_time + kMaxUnarchivedRunningTime));
+}
+
 CatalogVersion MetadataImage::get_catalog_version(StoryId story) {
   return take_value(decode_catalog_listing(story, list_keys(make_catalog_key(story)))).value_or(CatalogVersion{});
 }

@@ -49,6 +49,8 @@ class MetadataImage {
   SavedTimeRecord get_saved_time() { return find_record<SavedTimeRecord>(kSavedTimeKey).value_or(SavedTimeRecord{}); }
   // Returns what a coordinator would report if the cluster had run from the saved time until `time`.
   Timestamp compute_expired_through(const StoryRecord& record, Timestamp time);
+  // Returns the time through which retention may have deleted the story's files after the image was taken.
+  Timestamp compute_collectable_through(const StoryRecord& record, Timestamp wall_time);
 
   CatalogVersion get_catalog_version(StoryId story);
   void put_catalog_record(StoryId story, const CatalogVersion& previous, CatalogRecord record);

@@ -132,12 +132,15 @@ class MetadataRebuild {
   void stop_retentions() {
     const Timestamp saved_time = image_.get_saved_time().time;
     for (StoryRecord& record : image_.list_records<StoryRecord>(kStoryPrefix)) {
-      if (!record.retention || record.state >= StoryState::kDeleting || !input_.mirror->is_truncated) continue;
+      if (!record.retention || record.state >= StoryState::kDeleting) continue;
       record.expired_through = image_.compute_expired_through(record, saved_time);
-      STORYLOG_LOG(kWarning, "removing retention={} of story={:?}: a lost metadata object may have changed it",
-                   *record.retention, record.story.path);
-      record.retention.reset();
-      ++precautions_.removed_retention_count;
+      record.is_retention_suspended = !input_.mirror->is_truncated;
+      ++(record.is_retention_suspended ? precautions_.suspended_retention_count : precautions_.removed_retention_count);
+      if (!record.is_retention_suspended) {
+        STORYLOG_LOG(kWarning, "removing retention={} of story={:?}: a lost metadata object may have changed it",
+                     *record.retention, record.story.path);
+        record.retention.reset();
+      }
       image_.put_record(make_story_key(record.story.path), record);
     }
   }
@@ -239,14 +242,13 @@ class MetadataRebuild {
     }
   }
 
-  void rebuild_catalog(const StoryRecord& story, LogState logs) {
+  void rebuild_catalog(StoryRecord story, LogState logs) {
     if (story.state == StoryState::kDeleted) return;
     const bool are_logs_lost = std::ranges::any_of(
         story.shards, [this](const ShardDescriptor& shard) { return lost_partitions_.contains(shard.partition); });
     if (are_logs_lost) logs = LogState::kLost;
     // The host's clock only decides which error a range gets whose files are already gone.
-    const Timestamp retention_cutoff =
-        std::max(story.expired_through, story.retention ? input_.wall_time - *story.retention : Timestamp());
+    const Timestamp retention_cutoff = image_.compute_collectable_through(story, input_.wall_time);
     const CatalogVersion previous = image_.get_catalog_version(story.story.id);
     CatalogRecord record =
         rebuild_catalog_record(story.story.id, *previous.record, input_.files, logs, retention_cutoff);
@@ -254,6 +256,11 @@ class MetadataRebuild {
       if (logs == LogState::kMaybeTrimmed && extent.end > previous.record->merged_through && extent.file &&
           extent.is_archived() && input_.files.copy_counts.at(extent.file) < kSafeObjectCopyCount)
         unconfirmed_files_.insert(extent.file);
+    }
+    // Readers start where the story's record says that it has expired.
+    if (!record.is_deleted() && record.expired_through > std::max(story.expired_through, story.story.created_at)) {
+      story.expired_through = record.expired_through;
+      image_.put_record(make_story_key(story.story.path), story);
     }
     if (record.extents != previous.record->extents || record.merged_through != previous.record->merged_through) {
       image_.put_catalog_record(story.story.id, previous, std::move(record));

@@ -143,10 +143,12 @@ struct StoryRecord {
   bool is_shard_count_pinned = false;     // The balancer does not change the target.
   std::vector<TimeRange> unknown_ranges;  // Those of the UnknownTimeRecord at the creation.
   uint64_t change_count = 0;              // See GetChangeCountRequest. The next story of the path inherits it.
+  // Nothing more expires, because a recovery may have restored an outdated retention.
+  bool is_retention_suspended = false;
 
   STORYLOG_FIELDS((1, story), (2, state), (3, shards), (4, retention), (5, expired_through), (6, deleted_at),
                   (7, handoffs), (8, target_shard_count), (9, min_shard_count), (10, is_shard_count_pinned),
-                  (15, change_count), (20, unknown_ranges))
+                  (15, change_count), (20, unknown_ranges), (21, is_retention_suspended))
 };
 
 // Returns the ranges in which a lost story may have had the path of `record`.

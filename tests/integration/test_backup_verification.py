@@ -157,6 +157,44 @@ def test_connected_client_continues_after_a_restore_that_repeats_epochs(start_cl
         assert replay_events(client, "c/s", start=new_events[0][0]) == new_events
 
 
+def test_restore_expires_nothing_until_the_loss_is_accepted(start_cluster):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        for path in ("c/accepted", "c/changed"):
+            client.admin().create_story(path, retention=1)
+        archive_new_story(cluster, client, "later")
+    restore_archive(cluster)
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        events = {path: append_events(client, path) for path in ("c/accepted", "c/changed")}
+        client.admin().create_story("new/s", retention=3)
+        append_events(client, "new/s")
+        wait_until(lambda: not client.story("new/s").replay(wait=60).events)
+        for path, expected_events in events.items():
+            assert replay_events(client, path, start=expected_events[0][0]) == expected_events
+        assert len(client.chronicle("c").replay(skip_expired=True, skip_lost=True, wait=60).events) == 20
+        cluster.run_client_command("story", "accept-loss", "c/accepted")
+        cluster.run_client_command("story", "set-retention", "c/changed", "1s")
+        wait_until(lambda: not client.chronicle("c").replay(skip_expired=True, skip_lost=True, wait=60).events)
+
+
+def test_recovery_without_the_merged_files_refuses_a_lost_claim(start_cluster):
+    cluster = start_cluster(settings=FAST_SETTINGS | {"tiers.archive_after": "1h"})
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        assert client.story("c/s").claim("launch", "first").won
+    timestamp = cluster.run_client_command("append", "c/s", "payload").record["timestamp"]
+    cluster.wait_for_watermark_above("c/s", "merged_through", timestamp)
+    wait_until(lambda: cluster.run_client_command("replay", "c/s", "--tier=keeper", expected_status=None).exit_status)
+    kill_all_nodes(cluster)
+    for node in cluster.list_nodes("merger") + cluster.list_nodes("etcd"):
+        cluster.wipe_node(node["name"])
+    cluster.run_local_command("recover")
+    cluster.start_nodes()
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client, pytest.raises(storylog.DataLossError):
+        client.story("c/s").claim("launch", "second", timeout=60)
+
+
 @pytest.mark.xfail(reason="the backup is the same with and without the deletion", raises=AssertionError)
 def test_story_that_was_deleted_after_the_backup_stays_deleted(start_cluster, tmp_path):
     cluster = start_cluster(settings=FAST_SETTINGS)

@@ -179,11 +179,14 @@ void LossAdminService::abandon_segments(const std::string& path, const Callback<
 }
 
 void LossAdminService::allow_claims(const std::string& path, const Callback<void>& callback) {
-  driver_.read_story(path, StoryDriver::Wait::kUntilSettled, [this, callback](const Result<StoryRecord>& record) {
-    if (!record) return callback(record.error());
-    if (!is_active(*record)) return callback(make_missing_story_error(record->story.path, &*record));
-    call_open_shards(context_.session, record->shards, AcceptShardLossRequest(), callback);
-  });
+  const auto resume_retention = [](StoryRecord& record) { return std::exchange(record.is_retention_suspended, false); };
+  driver_.change_story(path, resume_retention, StoryDriver::Wait::kUntilSettled,
+                       [this, callback](const Result<StoryRecord>& record) {
+                         if (!record) return callback(record.error());
+                         if (!is_active(*record))
+                           return callback(make_missing_story_error(record->story.path, &*record));
+                         call_open_shards(context_.session, record->shards, AcceptShardLossRequest(), callback);
+                       });
 }
 
 }  // namespace storylog

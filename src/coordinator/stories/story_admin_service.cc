@@ -206,8 +206,9 @@ void StoryAdminService::set_retention(const SetRetentionRequest& request, const 
 void StoryAdminService::store_retention(const SetRetentionRequest& request, StoryId story,
                                         const Responder<StorySummary>& responder) {
   const auto change_retention = [this, retention = request.retention](StoryRecord& record) {
-    if (record.retention.value_or(0s) == retention) return false;
+    if (record.retention.value_or(0s) == retention && !record.is_retention_suspended) return false;
     record.expired_through = get_expired_through(record, context_.node.clock);
+    record.is_retention_suspended = false;
     record.retention = retention == 0s ? std::nullopt : std::optional(retention);
     return true;
   };

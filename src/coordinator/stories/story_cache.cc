@@ -33,7 +33,8 @@ void check_transition(const StoryRecord& previous, const StoryRecord& next) {
 // Returns whether the change is one that CreationBarrier waits for.
 bool needs_barrier(const StoryRecord& previous, const StoryRecord& next) {
   const bool advances_deletion = next.state != previous.state && next.state >= StoryState::kDeleting;
-  return next.story.id != previous.story.id || advances_deletion || next.retention != previous.retention;
+  return next.story.id != previous.story.id || advances_deletion || next.retention != previous.retention ||
+         next.is_retention_suspended != previous.is_retention_suspended;
 }
 
 template <typename Map>

@@ -79,10 +79,24 @@ TEST_F(CatalogRebuildTest, LeavesARangeToTheKeepersIfItsFileWasNotWrittenToBothH
 
 TEST_F(CatalogRebuildTest, MarksAPublishedRangeWithoutFilesAsLostUnlessRetentionExplainsIt) {
   const std::vector known = {make_extent(0, 10, 1, kHolders), make_extent(10, 20, 2, kHolders)};
-  const CatalogRecord record = rebuild_record(known, LogState::kUntrimmed, 15);
+  const CatalogRecord record = rebuild_record(known, LogState::kLost, 15);
   EXPECT_EQ(record.expired_through, known[0].end);
   EXPECT_EQ(record.extents, std::vector{make_lost_extent(known[1].start, known[1].end)});
   EXPECT_EQ(record.merged_through, known[1].end);
+  EXPECT_EQ(record.lost_through, known[1].end);
+}
+
+TEST_F(CatalogRebuildTest, KeepsAMissingMergedFileWhileTheKeepersKnowOfNoLoss) {
+  const std::vector known = {make_extent(0, 10, 1, kHolders), make_extent(10, 20, 2, kHolders)};
+  const CatalogRecord record = rebuild_record(known, LogState::kUntrimmed, 15);
+  EXPECT_EQ(record.expired_through, known[0].end);
+  EXPECT_EQ(record.extents, std::vector{known[1]});
+  EXPECT_EQ(record.merged_through, known[1].end);
+}
+
+TEST_F(CatalogRebuildTest, NeverExpiresAnEmptyTail) {
+  files_.empty_tails[kStory] = {kStory, Timestamp(), make_timestamp(10)};
+  EXPECT_EQ(rebuild_record({}, LogState::kLost, 1000).expired_through, Timestamp());
 }
 
 TEST_F(CatalogRebuildTest, NeverExpiresASegmentThatExists) {
