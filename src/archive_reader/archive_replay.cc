@@ -112,7 +112,9 @@ class ArchivePlanner {
                    ? make_error(ErrorCode::kNotFound, "the archive has no chronicle {:?}", get_chronicle_name(path))
                    : make_error(ErrorCode::kNotFound, "the archive has no story {:?}", path);
       }
-      start_ = std::min(start_, std::max(story->second.record.story.created_at, get_expired_through(story->second)));
+      const StoryRecord& record = story->second.record;
+      start_ = std::min(start_, get_default_start(record.story, get_expired_through(story->second),
+                                                  list_unknown_ranges(record), end_));
     }
     if (options_.start) start_ = resolve_bound(*options_.start, now);
     if (start_ <= end_) return {};
@@ -122,18 +124,23 @@ class ArchivePlanner {
   Timestamp find_archived_end() const {
     Timestamp complete_through = Timestamp::max();
     Timestamp events_end;
+    Timestamp deleted_through;
     for (const auto& [path, story] : stories_) {
       const bool is_named = std::ranges::count(paths_, path) > 0;
       const bool is_member = std::ranges::count(paths_, std::string(get_chronicle_name(path)) + '/') > 0 &&
                              story.record.state == StoryState::kActive && !story.catalog.is_deleted();
       if (!is_named && !is_member) continue;
+      if (story.record.state >= StoryState::kDeleting || story.catalog.is_deleted()) {
+        deleted_through = std::max({deleted_through, story.record.deleted_at, story.record.story.created_at});
+        continue;
+      }
       complete_through = std::min(complete_through, get_complete_through(story));
       for (const Extent& extent : story.catalog.extents) {
         const bool may_have_events = extent.is_lost || extent.empty_through < extent.end;
         if (may_have_events && extent.end > get_expired_through(story)) events_end = std::max(events_end, extent.end);
       }
     }
-    return std::max(complete_through, events_end);
+    return complete_through == Timestamp::max() ? deleted_through : std::max(complete_through, events_end);
   }
 
   Result<void> add_story(const ArchivedStory& story, bool is_named) {
@@ -142,12 +149,12 @@ class ArchivePlanner {
     const Timestamp expired_through = get_expired_through(story);
     if (!is_named && record.story.created_at >= end_ && !has_registered_story_in_range(path)) return {};
     if (record.state >= StoryState::kDeleting || story.catalog.is_deleted()) {
-      if (is_named) return make_error(ErrorCode::kExpired, "{} was deleted", path);
+      if (is_named) return skip_story(path, "was deleted", options_.skip_expired);
       const bool is_earlier = record.state == StoryState::kDeleted && record.deleted_at <= start_;
-      return is_earlier ? Result<void>() : skip_story(path, "was deleted", options_.skip_expired);
+      return is_earlier ? Result<void>() : skip_story(path, "was deleted", options_.skip_expired || !options_.start);
     }
     if (start_ < std::min(expired_through, end_) && !is_registry_path(path)) {
-      const bool may_skip = options_.skip_expired || (is_named && !options_.start);
+      const bool may_skip = options_.skip_expired || !options_.start;
       auto skipped = skip_story(path, fmt::format("has expired below {}", expired_through), may_skip);
       if (!skipped) return skipped;
     }

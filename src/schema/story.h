@@ -159,6 +159,17 @@ inline std::vector<TimeRange> list_unknown_ranges(const StoryRecord& record) {
   return ranges;
 }
 
+// Returns where a read without a start begins. One that ends before the story's creation is about its lost predecessor,
+// if there may have been one.
+inline Timestamp get_default_start(const StoryDescriptor& story, Timestamp expired_through,
+                                   const std::vector<TimeRange>& unknown_ranges, Timestamp end) {
+  Timestamp start = story.created_at;
+  for (const TimeRange& range : unknown_ranges) {
+    if (end <= story.created_at && range.start < range.end) start = std::min(start, range.start);
+  }
+  return std::max(start, expired_through);
+}
+
 // Finds a story by its id. Immutable: if the path's StoryRecord has another id, this story was deleted.
 struct StoryPathRecord {
   static constexpr uint8_t kFormatVersion = 1;

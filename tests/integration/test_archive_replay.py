@@ -122,11 +122,15 @@ def test_range_beyond_the_archive_is_incomplete(archive):
 
 
 def test_never_shows_deleted_or_expired_events(archive):
-    for arguments in (["removals"], ["removals/deleted", "--skip-expired"], ["removals/expired", "--start=0"]):
+    for arguments in (["removals", "--start=0"], ["removals/deleted"], ["removals/expired", "--start=0"]):
         assert replay_archive(archive.settings, *arguments, expected_status=1).record["error"] == "EXPIRED"
     *events, verdict = replay_archive(archive.settings, "removals", "--skip-expired", expected_status=0).records
     assert [event["payload"] for event in events] == ["first of kept", "second of recreated"]
     assert verdict["skipped_stories"] == ["removals/deleted", "removals/expired", "removals/recreated"]
+    assert replay_archive(archive.settings, "removals", expected_status=0).records == [*events, verdict]
+    arguments = ["removals/kept", "removals/deleted", "--skip-expired"]
+    event, verdict = replay_archive(archive.settings, *arguments, expected_status=0).records
+    assert (event["payload"], verdict["skipped_stories"]) == ("first of kept", ["removals/deleted"])
 
 
 @pytest.mark.parametrize(

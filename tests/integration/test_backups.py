@@ -71,14 +71,17 @@ def test_story_that_is_newer_than_the_backup_has_an_unknown_past(start_cluster, 
             for source in (path, path.split("/")[0]):
                 with pytest.raises(storylog.DataLossError):
                     replay_chronicle(client, source, start=events[0][0], end=events[-1][0] + 1)
+            with pytest.raises(storylog.DataLossError):
+                replay_events(client, path, end=events[-1][0] + 1)
             with pytest.raises(storylog.DataLossError, match="accept-loss"):
                 client.story(path).claim("launch", "second", timeout=60)
             assert replay_events(client, path) == new_events
             assert replay_events(client, path, start=0, end=events[0][0] - 3600 * 10**9) == []
         assert replay_chronicle(client, "other") == new_events
         wait_until_chronicle_archived(cluster, "other", new_events[-1][0] + 1)
-        refusal = replay_archive(cluster.directory / "archive", "other/new", "--start=0", expected_status=1)
-        assert refusal.record["error"] == "DATA_LOSS"
+        for bound in ("--start=0", f"--end={events[-1][0] + 1}"):
+            refusal = replay_archive(cluster.directory / "archive", "other/new", bound, expected_status=1)
+            assert refusal.record["error"] == "DATA_LOSS"
 
         cluster.run_client_command("story", "accept-loss", "c/new")
         assert client.story("c/new").claim("launch", "second", timeout=60).won

@@ -220,7 +220,8 @@ Result<void> ReadPlanner::set_range(Timestamp now) {
   Timestamp& end = plan_.parameters.end;
   end = resolve_bound(specification_.end, now);
   if (specification_.cursor) return {};
-  start = specification_.start ? resolve_bound(*specification_.start, now) : std::min(get_oldest_retained_time(), end);
+  start =
+      specification_.start ? resolve_bound(*specification_.start, now) : std::min(get_oldest_retained_time(end), end);
   plan_.parameters.starts_at_retained_times = !specification_.start && start < end;
   // The caller's clock may be ahead of the cluster's, so a start after "now" selects an empty range.
   if (is_relative(specification_.end) && end == now) end = std::max(start, end);
@@ -228,11 +229,13 @@ Result<void> ReadPlanner::set_range(Timestamp now) {
   return {};
 }
 
-Timestamp ReadPlanner::get_oldest_retained_time() const {
+Timestamp ReadPlanner::get_oldest_retained_time(Timestamp end) const {
   Timestamp oldest_retained = Timestamp::max();
   for (const auto* layouts : {&plan_.stories, &plan_.registries}) {
-    for (const StoryLayout& layout : *layouts)
-      oldest_retained = std::min(oldest_retained, std::max(layout.story.created_at, layout.expired_through));
+    for (const StoryLayout& layout : *layouts) {
+      oldest_retained = std::min(oldest_retained,
+                                 get_default_start(layout.story, layout.expired_through, layout.unknown_ranges, end));
+    }
   }
   return oldest_retained;
 }

@@ -43,7 +43,7 @@ class ReadPlanner {
   void resolve_now();
   void finish_if_resolved();
   Result<void> set_range(Timestamp now);
-  Timestamp get_oldest_retained_time() const;
+  Timestamp get_oldest_retained_time(Timestamp end) const;
   void finish_planning(const Result<void>& result);
 
   Session& session_;
