@@ -65,8 +65,15 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
   for (const StoryRecord& record : image.list_newer_stories(*files)) {
     image.put_record(make_story_key(record.story.path), record);
   }
+  const Result<std::map<StoryId, Timestamp>> deletions =
+      read_archived_deletions(store, *files, image.get_known_through());
+  if (!deletions) return deletions.error();
   const Timestamp saved_time = image.get_saved_time().time;
   for (StoryRecord& record : image.list_records<StoryRecord>(kStoryPrefix)) {
+    if (const auto deletion = deletions->find(record.story.id); deletion != deletions->end()) {
+      record.state = StoryState::kDeleted;
+      record.deleted_at = deletion->second;
+    }
     const CatalogVersion catalog = image.get_catalog_version(record.story.id);
     const Timestamp cutoff = image.compute_collectable_through(record, wall_time);
     record.expired_through = image.compute_expired_through(record, saved_time);

@@ -1,7 +1,10 @@
 """`archive verify` passes the backups that restore whole, and a restore does not rely on outdated metadata."""
 
 import os
+import re
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -193,6 +196,31 @@ def test_recovery_without_the_merged_files_refuses_a_lost_claim(start_cluster):
 
     with storylog.connect(cluster.endpoint, timeout=60) as client, pytest.raises(storylog.DataLossError):
         client.story("c/s").claim("launch", "second", timeout=60)
+
+
+def run_documented_copy(archive, backup, command_after_first_step=":"):
+    runbook = (Path(__file__).parents[2] / "docs/operator/runbook.md").read_text()
+    function = re.search(r"(?sm)^copy_archive[(].*?^}", runbook).group()
+    script = f"""
+        rclone() {{ command rclone "$@" || return; [ "$has_run" ] || {{ has_run=1; {command_after_first_step}; }}; }}
+        {function}
+        copy_archive"""
+    variables = {"ARCHIVE": str(archive), "BACKUP": str(backup), "RCLONE_CONFIG": os.devnull}
+    subprocess.run(["bash", "-c", script], env=os.environ | variables, check=True, timeout=120)
+
+
+@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
+def test_documented_copy_replaces_no_object_and_takes_no_summary_without_its_object(tmp_path):
+    archive, backup = tmp_path / "archive", tmp_path / "backup"
+    keys = ["metadata/a", "segments/00/a", "summaries/00/a", "rewritten/00/a/b"]
+    for content in ("intact", "damaged content"):
+        for key in keys:
+            (archive / key).parent.mkdir(parents=True, exist_ok=True)
+            (archive / key).write_text(content)
+        # The object of a summary this late may be missing from the listing of its directory.
+        run_documented_copy(archive, backup, f"touch $ARCHIVE/summaries/00/{len(content)}")
+        assert not (backup / f"summaries/00/{len(content)}").exists()
+        assert {(backup / key).read_text() for key in keys} == {"intact"}
 
 
 @pytest.mark.xfail(reason="the backup is the same with and without the deletion", raises=AssertionError)

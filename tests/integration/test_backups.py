@@ -144,6 +144,7 @@ def test_deletion_during_the_copy_stays_in_effect_and_spares_the_other_stories(s
     wait_until_chronicle_archived(cluster, "deleted", time.time_ns() + 10**9)
     wait_until(lambda: any(not path.with_suffix("").exists() for path in archive.glob("segments/*/*.redirect")))
     finish_backup(cluster, tmp_path / "backup")
+    run_storylog("archive", "verify", f"--set=archive.directory={tmp_path / 'backup'}")
     restore_archive(cluster, tmp_path / "backup")
 
     with storylog.connect(cluster.endpoint, timeout=60) as client:
