@@ -18,8 +18,11 @@ namespace {
 
 // Claims are not recorded outside etcd, but no generation makes this many for one partition.
 constexpr uint64_t kEpochsPerGeneration = 1'000'000'000;
-// Exceeds the age of the saved cluster time in the archive's mirror.
+// Exceeds the age of the saved cluster time in the archive's mirror, with a wide margin.
 constexpr Duration kMaxSavedTimeLag = 2min;
+// Of a mirror that does not state its delay.
+constexpr Duration kMaxDeferredDelay = 30s;
+constexpr Duration kMirrorWriteMargin = 1s;
 
 bool has_reported(const RecoveryInput& input, std::string_view node_name) {
   const std::string prefix = fmt::format("{}{}/", kReportPrefix, node_name);
@@ -60,7 +63,7 @@ class MetadataRebuild {
     adopt_reported_time();
     if (!image_.get_status()) return image_.get_status().error();
     image_.get_values().erase(kClusterKey);
-    return RecoveryOutput{cluster, std::move(image_.get_values()), std::move(unconfirmed_files_)};
+    return RecoveryOutput{cluster, std::move(image_.get_values()), std::move(unconfirmed_files_), start_delay_};
   }
 
  private:
@@ -207,13 +210,17 @@ class MetadataRebuild {
                                [this](const NodeEndpoint& keeper) { return surviving_nodes_.contains(keeper.name); });
   }
 
-  // A cluster whose time is ahead of the wall clocks resumes from the saved time. Without logs that show how far it
-  // got, the lost ranges would end too early.
+  // Without logs that show how far the cluster time got, it must resume above all that the mirror may lack, or the lost
+  // ranges would end too early. The wall clock proves nothing, because the cluster time may have been ahead of it.
   void advance_saved_time() {
     std::optional<SavedTimeRecord> saved = image_.find_record<SavedTimeRecord>(kSavedTimeKey);
-    if (!saved || saved->time <= input_.wall_time) return;
-    saved->gaps.push_back({saved->time, saved->time + kMaxSavedTimeLag});
-    saved->time += kMaxSavedTimeLag;
+    if (!saved) return;
+    const Duration delay = input_.mirror->deferred_delay > 0s ? input_.mirror->deferred_delay : kMaxDeferredDelay;
+    const bool is_ahead = saved->time > input_.wall_time;
+    const Timestamp time = saved->time + (is_ahead ? kMaxSavedTimeLag : delay + kMaxSaveDelay + kMirrorWriteMargin);
+    if (!is_ahead) start_delay_ = std::max<Duration>(time - input_.wall_time, 0s);
+    saved->gaps.push_back({saved->time, time});
+    saved->time = time;
     image_.put_record(kSavedTimeKey, *saved);
   }
 
@@ -274,6 +281,7 @@ class MetadataRebuild {
   Result<std::map<StoryId, Timestamp>> deletions_ = std::map<StoryId, Timestamp>();
   std::set<SegmentFileId> unconfirmed_files_;
   RecoveryPrecautions precautions_;
+  Duration start_delay_{};
 };
 
 }  // namespace

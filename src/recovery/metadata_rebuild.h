@@ -29,6 +29,8 @@ struct RecoveryOutput {
   // Archive objects with fewer than two upload copies over which a catalog was extended, because the keepers may have
   // trimmed their events. If they have not, `values` makes them trim, so the objects must be proved durable first.
   std::set<SegmentFileId> unconfirmed_files;
+  Duration
+      start_delay{};  // Until the wall clock reaches the saved time, so that the cluster does not start ahead of it.
 };
 
 // Requires a mirror and no missing nodes. Restores every key of the mirror, with these changes:

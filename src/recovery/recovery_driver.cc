@@ -320,6 +320,11 @@ void RecoveryDriver::confirm_files(RecoveryOutput output, Duration grace_period)
 }
 
 void RecoveryDriver::write_keys(RecoveryOutput output) {
+  if (const Duration delay = std::exchange(output.start_delay, {}); delay > 0s) {
+    STORYLOG_LOG(kInfo, "the recovery waits for {}, until the lost cluster cannot have reached a later time", delay);
+    const auto delayed_output = std::make_shared<RecoveryOutput>(std::move(output));
+    return attempt_timer_->start(delay, [this, delayed_output] { write_keys(std::move(*delayed_output)); });
+  }
   STORYLOG_LOG(kInfo, "writing key_count={} to etcd", output.values.size());
   std::vector<Transaction::Write> writes;
   writes.reserve(output.values.size());

@@ -327,6 +327,26 @@ TEST_F(RecoveryTest, ResumesFromTheTimeThatPassedWithoutEtcdAlthoughWallClocksAr
   expect_full_service();
 }
 
+TEST_F(RecoveryTest, RestoreResumesAboveTheLostClusterAlthoughTheWallClocksWereSetBack) {
+  options_.archive_grace = 2min;
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  const auto get_archived_time = [&] {
+    return MetadataImage((*load_mirror(simulator_.get_object_store()))->values).get_saved_time().time;
+  };
+  const auto get_lag = [&] { return get_record<SavedTimeRecord>(kSavedTimeKey).time - get_archived_time(); };
+  for (int count = 0; count < 120 && get_lag() < 20s; ++count) simulator_.run_for(1s);
+  ASSERT_GE(get_lag(), 20s);
+  const Timestamp reached_time = get_record<SavedTimeRecord>(kSavedTimeKey).time;
+  destroy_metadata();
+  for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kKeeper, NodeRole::kMerger}) wipe_hosts(role);
+  for (Host& host : cluster_->get_hosts()) host.machine.get_clock().step_wall_time(-15s);
+  simulator_.get_machine("recovery-operator").get_clock().step_wall_time(-15s);
+  wait_until_recovered();
+  EXPECT_GE(get_record<SavedTimeRecord>(kSavedTimeKey).time, reached_time + kSaveInterval);
+}
+
 TEST_F(RecoveryTest, WaitsForAMissingNodeUntilItIsDeclaredLost) {
   scenario_.keeper_count = 4;
   start_cluster();
