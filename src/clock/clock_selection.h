@@ -17,6 +17,7 @@ struct ClockReading {
   bool is_synchronized = false;
   uint64_t jump_count = 0;
   MachineId machine;
+  Timestamp recorded_time;
 };
 
 struct ClockTarget {

@@ -35,13 +35,15 @@ constexpr size_t kMinVoterCount = 3;
 }  // namespace
 
 SynchronizedClock::SynchronizedClock(Runtime& runtime, RpcServer& server, MetadataStore& metadata, ClusterId cluster,
-                                     NodeRecord self, const ClockOptions& options, Task on_synchronized)
+                                     NodeRecord self, const ClockOptions& options, Task on_synchronized,
+                                     Timestamp recorded_time)
     : runtime_(runtime),
       metadata_(metadata),
       cluster_(cluster),
       self_(std::move(self)),
       options_(options),
       on_synchronized_(std::move(on_synchronized)),
+      recorded_time_(recorded_time),
       sampler_(runtime, cluster, {self_.address, is_reference()}),
       round_timer_(runtime.create_timer()),
       discovery_timer_(runtime.create_timer()),
@@ -87,7 +89,8 @@ GetTimeReply SynchronizedClock::make_time_reply() {
           .wall_time = wall_time,
           .jump_count = jump_count_,
           .known_sources = sampler_.list_known_sources(),
-          .machine = get_machine_id(self_)};
+          .machine = get_machine_id(self_),
+          .recorded_time = recorded_time_};
 }
 
 void SynchronizedClock::accept_jump(const Responder<AcceptClockJumpReply>& responder) {
@@ -217,6 +220,9 @@ std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime
   const bool is_complete = readings.size() == sampler_.get_source_count();
   const Duration wait_duration = now - first_round_time_.value_or(now);
   if (!is_complete && wait_duration < kColdStartTimeout) return std::nullopt;
+  // The saved time stops while etcd is down, but the keepers' logs do not.
+  Timestamp stop_time = std::max(saved_time_.get_time(), recorded_time_);
+  for (const ClockReading& reading : readings) stop_time = std::max(stop_time, reading.recorded_time);
   readings.push_back(read_own_clock(now));
   readings = select_machine_readings(std::move(readings));
   const WallClockVote vote = count_wall_clock_votes(readings, options_);
@@ -235,12 +241,12 @@ std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime
   if (is_far_ahead && !sampler_.have_most_peers_answered(registered_names_) && wait_duration < kMajorityTimeout)
     return std::nullopt;
   if (!vote.has_majority && !is_complete && wait_duration < kTieBreakTimeout) return std::nullopt;
-  if (lead >= -options_.max_offset) return wall_time;
+  if (wall_time - stop_time >= -options_.max_offset) return wall_time;
   // Ranges stay closed, so a cluster that started in its own past would accept no event until it had caught up.
   STORYLOG_COVER("clock.started_from_saved_time");
   STORYLOG_LOG(kWarning, "wall time {} precedes the saved cluster time {}; continuing from the latter", wall_time,
-               saved_time_.get_time());
-  return saved_time_.get_time() + kMaxSaveDelay;
+               stop_time);
+  return stop_time + kMaxSaveDelay;
 }
 
 // The round after the write starts the clock, unless it finds a node that has started in the meantime.

@@ -33,9 +33,9 @@ namespace storylog {
 class SynchronizedClock final : public ClusterClock {
  public:
   // Calls `on_synchronized` once; get_time is meaningless before. It waits for other nodes without limit.
-  // The references must outlive the clock.
+  // The references must outlive the clock. `recorded_time` is a confirmed time of an earlier start of this node.
   SynchronizedClock(Runtime& runtime, RpcServer& server, MetadataStore& metadata, ClusterId cluster, NodeRecord self,
-                    const ClockOptions& options, Task on_synchronized);
+                    const ClockOptions& options, Task on_synchronized, Timestamp recorded_time = {});
 
   Timestamp get_time() override;
   Timestamp get_confirmed_time() override;
@@ -74,6 +74,7 @@ class SynchronizedClock final : public ClusterClock {
   NodeRecord self_;
   ClockOptions options_;
   Task on_synchronized_;
+  Timestamp recorded_time_;
   TimeSampler sampler_;
   std::vector<TimeSourceAddress> registered_nodes_;  // Other than this one.
   std::map<Address, std::string> registered_names_;

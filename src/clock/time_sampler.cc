@@ -102,7 +102,8 @@ std::vector<ClockReading> TimeSampler::list_readings(MonotonicTime now, Timestam
                         .is_reference = reply.is_reference,
                         .is_synchronized = reply.is_synchronized,
                         .jump_count = reply.jump_count,
-                        .machine = reply.machine});
+                        .machine = reply.machine,
+                        .recorded_time = reply.recorded_time});
   }
   return readings;
 }

@@ -217,7 +217,8 @@ void Node::start_clock() {
   // A coordinator's clock may wait for nodes that learn its address only from its registration.
   if (self_.role == NodeRole::kCoordinator && !is_registered_) return register_node();
   clock_ = std::make_unique<SynchronizedClock>(runtime_, server_, metadata_, identity_.cluster, self_, options_.clock,
-                                               startup_scope_.bind([this] { register_node(); }));
+                                               startup_scope_.bind([this] { register_node(); }),
+                                               read_recorded_time(runtime_.get_file_system(), options_.data_directory));
 }
 
 // The conditions make a concurrent removal, which changes both keys, win.

@@ -30,9 +30,10 @@ struct GetTimeReply {
   uint64_t jump_count = 0;  // Of the jumps that an operator accepted. Time with a higher count takes precedence.
   std::vector<TimeSourceAddress> known_sources;
   MachineId machine;
+  Timestamp recorded_time;  // The last cluster time in the data directory when the node started.
 
   STORYLOG_FIELDS((1, cluster), (2, node_name), (3, incarnation), (4, is_reference), (5, is_synchronized), (6, time),
-                  (7, wall_time), (8, jump_count), (9, known_sources), (10, machine))
+                  (7, wall_time), (8, jump_count), (9, known_sources), (10, machine), (11, recorded_time))
 };
 
 // With default fields, this serves as a liveness check.

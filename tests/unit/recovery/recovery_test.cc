@@ -347,6 +347,23 @@ TEST_F(RecoveryTest, RestoreResumesAboveTheLostClusterAlthoughTheWallClocksWereS
   EXPECT_GE(get_record<SavedTimeRecord>(kSavedTimeKey).time, reached_time + kSaveInterval);
 }
 
+TEST_F(RecoveryTest, RestartResumesFromTheTimeThatPassedWithoutEtcdAlthoughWallClocksAreBehind) {
+  start_cluster();
+  append_events();
+  simulator_.get_metadata().get_faults().is_stalled = true;
+  simulator_.run_for(3min);
+  append_events();
+  for (Host& host : cluster_->get_hosts()) {
+    if (!host.role) continue;
+    stop_host(host.get_name(), 30s);
+    host.machine.get_clock().step_wall_time(-1h);
+  }
+  simulator_.get_metadata().get_faults().is_stalled = false;
+  simulator_.run_for(40s);
+  ASSERT_GE(get_record<SavedTimeRecord>(kSavedTimeKey).time, end_);
+  expect_full_service();
+}
+
 TEST_F(RecoveryTest, WaitsForAMissingNodeUntilItIsDeclaredLost) {
   scenario_.keeper_count = 4;
   start_cluster();
