@@ -89,6 +89,7 @@ class Coordinator::Implementation {
     }
     balancer_->partitions.balance_partitions();
     balancer_->shards.balance_shards();
+    services_->node_admin.finish_removals();
     if (balancer_->repair && !balancer_->repair->is_finished()) return;
     if (auto epochs = LossRepair::list_due_partitions(context_.cluster.get_view()); !epochs.empty())
       balancer_->repair.emplace(context_, std::move(epochs));

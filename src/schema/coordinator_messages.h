@@ -129,10 +129,12 @@ struct NodeStateRecord {
   bool is_readmitted = false;         // Since its last removal. Until then, a removed or lost node cannot register.
   std::vector<DiskId> removed_disks;  // None of them can replace the disk with which the name is registered.
   uint64_t change_count = 0;          // See GetChangeCountRequest.
+  bool is_removal_pending = false;    // The node is draining, and the balancer removes it afterwards.
 
   bool is_removal() const { return state == NodeState::kRemoved || state == NodeState::kLost; }
 
-  STORYLOG_FIELDS((1, name), (2, state), (3, is_readmitted), (4, removed_disks), (5, change_count))
+  STORYLOG_FIELDS((1, name), (2, state), (3, is_readmitted), (4, removed_disks), (5, change_count),
+                  (6, is_removal_pending))
 };
 
 struct NodeStatus {

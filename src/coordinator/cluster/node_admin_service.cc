@@ -75,7 +75,8 @@ std::vector<Transaction::Condition> list_drain_conditions(const ClusterMonitor& 
 
 // The same transaction unregisters a removed or lost node. It requires the registration on which the decision rests,
 // so a delayed change can neither undo a removal nor apply to a later start of the node.
-NodeStateChange make_state_change(const ClusterMonitor& cluster, const NodeStatus& status, NodeState state) {
+NodeStateChange make_state_change(const ClusterMonitor& cluster, const NodeStatus& status, NodeState state,
+                                  bool removes_node) {
   const std::string node_key = make_node_key(status.node.name);
   return [=, revision = cluster.get_node_records().get_stored_record(node_key).revision,
           drain_conditions = list_drain_conditions(cluster, status.node)](NodeStateRecord& record,
@@ -88,6 +89,7 @@ NodeStateChange make_state_change(const ClusterMonitor& cluster, const NodeStatu
     }
     const std::string previous_bytes = serialize(record);
     record.state = state;
+    record.is_removal_pending = removes_node && state == NodeState::kDraining;
     if (record.is_removal()) {
       record.is_readmitted = false;
       if (std::ranges::count(record.removed_disks, status.node.disk) == 0)
@@ -135,6 +137,25 @@ NodeAdminService::NodeAdminService(CoordinatorContext& context) : context_(conte
   });
 }
 
+void NodeAdminService::finish_removals() {
+  const ClusterView& view = context_.cluster.get_view();
+  for (const auto& [name, node] : view.nodes) {
+    if (!view.is_drained(node)) continue;
+    const std::string key = make_node_state_key(name);
+    const NodeStateRecord* cached = context_.cluster.get_node_states().find_record(key);
+    if (cached == nullptr || !cached->is_removal_pending || std::exchange(is_removing_, true)) continue;
+    const auto remove_node = [count = cached->change_count,
+                              change = make_state_change(context_.cluster, node.status, NodeState::kRemoved, true)](
+                                 NodeStateRecord& record, Transaction& transaction) {
+      return record.change_count == count && change(record, transaction);
+    };
+    // The next round repeats a failed removal.
+    update_record<NodeStateRecord>(context_.node.metadata, scope_, key,
+                                   make_mutation(name, true, ChangeGuard(std::nullopt), remove_node),
+                                   [this](const Result<StoredRecord<NodeStateRecord>>&) { is_removing_ = false; });
+  }
+}
+
 void NodeAdminService::change_node(const ChangeNodeRequest& request, const Responder<ChangeNodeReply>& responder) {
   if (auto valid = validate_name("node name", request.name); !valid) return responder.send_error(valid.error());
   using Stored = Result<StoredRecord<NodeStateRecord>>;
@@ -161,12 +182,14 @@ void NodeAdminService::change_node(const ChangeNodeRequest& request, const Respo
   const Result<NodeState> state = choose_node_state(view, *node, request.change);
   if (!state) return responder.send_error(state.error());
   const ChangeNodeReply reply{.is_finished = *state != NodeState::kDraining || view.is_drained(*node)};
-  update_state(make_state_change(context_.cluster, node->status, *state), [=](const Stored& stored) {
-    if (!stored) return responder.send_error(stored.error());
-    if (*state == NodeState::kActive || (stored->record && stored->record->state == *state))
-      return responder.send_reply(reply);
-    responder.send_error(make_error(ErrorCode::kUnavailable, "the state of node {:?} has just changed", request.name));
-  });
+  update_state(make_state_change(context_.cluster, node->status, *state, request.change == NodeChange::kRemove),
+               [=](const Stored& stored) {
+                 if (!stored) return responder.send_error(stored.error());
+                 if (*state == NodeState::kActive || (stored->record && stored->record->state == *state))
+                   return responder.send_reply(reply);
+                 responder.send_error(
+                     make_error(ErrorCode::kUnavailable, "the state of node {:?} has just changed", request.name));
+               });
 }
 
 }  // namespace storylog

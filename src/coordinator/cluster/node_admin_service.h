@@ -11,10 +11,14 @@ class NodeAdminService {
   // Registers the handlers.
   explicit NodeAdminService(CoordinatorContext& context);
 
+  // Removes a drained node whose removal was requested. The balancer calls it in each round.
+  void finish_removals();
+
  private:
   void change_node(const ChangeNodeRequest& request, const Responder<ChangeNodeReply>& responder);
 
   CoordinatorContext& context_;
+  bool is_removing_ = false;
   CallbackScope scope_;
 };
 

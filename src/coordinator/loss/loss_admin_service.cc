@@ -143,7 +143,13 @@ void LossAdminService::accept_every_loss(const std::optional<std::string>& chron
     }
     run_operations(
         context_.node.runtime, paths.size(), kConcurrentStoryCount,
-        [this, paths](size_t index, const Callback<void>& on_done) { accept_loss(paths[index], on_done); }, callback);
+        [this, paths](size_t index, const Callback<void>& on_done) {
+          accept_loss(paths[index], [on_done](const Result<void>& result) {
+            const bool was_deleted = !result && result.error().code == ErrorCode::kNotFound;
+            on_done(was_deleted ? Result<void>() : result);
+          });
+        },
+        callback);
   };
   const auto accept_unknown_time = [chronicle](std::optional<UnknownTimeRecord>& record, Transaction&) {
     if (!chronicle) return record && !std::exchange(record->is_accepted, true);

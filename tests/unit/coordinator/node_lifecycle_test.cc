@@ -45,6 +45,31 @@ TEST_F(NodeLifecycleTest, RemovedKeepersCanBeDestroyed) {
   EXPECT_EQ(call_coordinator(GetClusterStatusRequest{})->keepers.registered_count, 3U);
 }
 
+TEST_F(NodeLifecycleTest, RemovalContinuesWithoutItsCallerButADrainRemovesNothing) {
+  start_cluster(5);
+  store_events();
+  ASSERT_THAT(change_node("keeper-1", NodeChange::kDrain), Succeeds());
+  send_request(0, ChangeNodeRequest{"keeper-0", NodeChange::kRemove});
+  const auto is_registered = [&](const char* name) {
+    return simulator_.get_metadata().get_key(make_node_key(name)).has_value();
+  };
+  ASSERT_TRUE(wait_until([&] { return !is_registered("keeper-0"); }));
+  stop_node("keeper-0");
+  expect_working_story();
+  EXPECT_TRUE(is_registered("keeper-1"));
+}
+
+TEST_F(NodeLifecycleTest, AcceptingEveryLossSkipsAStoryThatIsDeletedMeanwhile) {
+  start_cluster(3);
+  for (int index = 0; index < 200; ++index)
+    ASSERT_THAT(call_coordinator(CreateStoryRequest{fmt::format("lab/story-{:03}", index)}), Succeeds());
+  for (int index = 199; index >= 190; --index) {
+    const std::string path = fmt::format("lab/story-{:03}", index);
+    send_request(0, DeleteStoryRequest{path, read_story_record(path).story.id});
+    EXPECT_THAT(call_coordinator(AcceptStoryLossRequest{"*"}), Succeeds());
+  }
+}
+
 TEST_F(NodeLifecycleTest, CancelledDrainPutsKeeperBackToWork) {
   start_cluster(3);
   store_events();
