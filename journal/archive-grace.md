@@ -100,6 +100,3 @@ did not survive is left out. Objects with both copies need no wait.
 ## Open
 
 - A put that the archive server executes a whole grace period after its caller has timed out or died is an upload that nobody knows of.
-- If the recovery finds only one upload copy and no intact object, it publishes the file, whose events may exist nowhere else. The holder uploads
-  it again at once. If all mergers share one machine, `status` does not report that single copy during the new period.
-- A redirect keeps its key. If two power losses remove it around a racing rewrite, reads still work, but listings omit the file.

@@ -232,3 +232,14 @@ def test_story_that_was_deleted_after_the_backup_stays_deleted(start_cluster, tm
     cluster.run_client_command("story", "delete", "c/s")
     restore_archive(cluster, backup)
     cluster.run_client_command("story", "describe", "c/s", expected_status=1)
+
+
+@pytest.mark.xfail(reason="the archive is the same as before the upload", raises=AssertionError)
+def test_newest_object_that_is_lost_with_its_summary_fails_verification(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/s")[-1][0] + 1)
+        backup = copy_archive(cluster, tmp_path / "backup")
+        wait_until_archived(client, "c/s", append_events(client, "c/s"))
+    # Losing that object and its summary before any later write leaves exactly the objects of the earlier copy.
+    verify_archive(backup, 1)

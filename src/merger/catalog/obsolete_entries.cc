@@ -38,4 +38,26 @@ void check_obsolete(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, 
   run_concurrent_loop(tiers.runtime, entries.size(), 1, check_next_entry, [=] { callback(*are_all_obsolete); });
 }
 
+void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries,
+                     const std::function<void(bool)>& callback) {
+  const auto may_be_published = std::make_shared<bool>(false);
+  const auto check_next_entry = [=, &tiers](size_t index, const Task& on_done) {
+    const SegmentFileEntry& entry = entries[index];
+    if (*may_be_published || entry.extent.level > 0) return on_done();
+    const auto on_listing = [entry, may_be_published, on_done](const Result<SegmentListing>& listing) {
+      *may_be_published =
+          !listing || classify_segment(entry, *listing->record, listing->segments) == SegmentState::kLive;
+      on_done();
+    };
+    tiers.catalog.read_record(entry.story, Freshness::kCurrent,
+                              [=, &tiers](const Result<CatalogRecordPointer>& record) {
+                                if (!record) return on_listing(record.error());
+                                if (is_expired(entry, **record)) return on_done();
+                                tiers.locator.list_segments(entry.story, get_lookup_timestamp(entry, **record),
+                                                            Freshness::kCached, on_listing);
+                              });
+  };
+  run_concurrent_loop(tiers.runtime, entries.size(), 1, check_next_entry, [=] { callback(*may_be_published); });
+}
+
 }  // namespace storylog

@@ -19,4 +19,8 @@ inline bool is_expired(const SegmentFileEntry& entry, const CatalogRecord& recor
 // cached records.
 void check_obsolete(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, const ObsoleteCallback& callback);
 
+// Yields false only if the current catalog proves that it refers to none of the segments among `entries`.
+void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries,
+                     const std::function<void(bool may_be_published)>& callback);
+
 }  // namespace storylog

@@ -1,5 +1,7 @@
 #include "merger/files/archive_objects.h"
 
+#include <set>
+
 #include "core/logging.h"
 #include "storage/object_keys.h"
 #include "storage/segment/sealed_record.h"
@@ -14,6 +16,10 @@ std::string make_directory_prefix(size_t directory_index) { return fmt::format("
 
 std::string make_rewritten_prefix(SegmentFileId file) {
   return fmt::format("rewritten/{:02x}/{:016x}/", file.value % kArchiveDirectoryCount, file);
+}
+
+std::string make_rewritten_pattern(SegmentFileId file) {
+  return make_rewritten_prefix(file) + "################-" + format_segment_file_name(file);
 }
 
 // A redirect keeps a rewritten file in its directory's listing. Its content is the file's rewritten prefix.
@@ -44,6 +50,22 @@ Result<std::vector<ArchiveObject>> select_file_objects(const Result<std::vector<
     if (!file || !object.key.starts_with(make_archive_key(file))) continue;
     // An original sorts before its redirect.
     if (objects.empty() || objects.back().file != file) objects.push_back({file, object.key, object.size_bytes});
+  }
+  return objects;
+}
+
+// A redirect has a fixed key, so no grace period proves it durable. Adds one for each rewritten file that lacks it.
+Result<std::vector<ArchiveObject>> add_missing_redirects(ObjectStore& store, const std::string& rewritten_prefix,
+                                                         Result<std::vector<ArchiveObject>> objects) {
+  if (!objects) return objects;
+  const Result<std::vector<ObjectInfo>> listing = store.list_tree(rewritten_prefix);
+  if (!listing) return listing.error();
+  std::set<SegmentFileId> files;
+  for (const ArchiveObject& object : *objects) files.insert(object.file);
+  for (const ObjectInfo& object : *listing) {
+    const SegmentFileId file = parse_segment_file_name(std::string_view(object.key).substr(object.key.rfind('-') + 1));
+    if (file && matches_key_pattern(object.key, make_rewritten_pattern(file)) && files.insert(file).second)
+      objects->push_back(make_redirect(file));
   }
   return objects;
 }
@@ -91,7 +113,7 @@ std::string make_archive_key(SegmentFileId file) {
 
 Result<std::vector<ArchiveObject>> list_rewritten_objects(ObjectStore& store, SegmentFileId file) {
   std::vector<ArchiveObject> objects;
-  const std::string pattern = make_rewritten_prefix(file) + "################-" + format_segment_file_name(file);
+  const std::string pattern = make_rewritten_pattern(file);
   // A listing is no snapshot: during a rewrite, it can miss both the new object and the old one.
   for (int attempt = 0; attempt < kMaxReadAttemptCount && objects.empty(); ++attempt) {
     const Result<std::vector<ObjectInfo>> listing = store.list_objects(make_rewritten_prefix(file));
@@ -127,11 +149,12 @@ Result<VerifiedFile> verify_archived_file(ObjectStore& store, SegmentFileId file
 }
 
 Result<std::vector<ArchiveObject>> list_archive_directory(ObjectStore& store, size_t directory_index) {
-  return select_file_objects(store.list_objects(make_directory_prefix(directory_index)));
+  return add_missing_redirects(store, fmt::format("rewritten/{:02x}/", directory_index),
+                               select_file_objects(store.list_objects(make_directory_prefix(directory_index))));
 }
 
 Result<std::vector<ArchiveObject>> list_archive_tree(ObjectStore& store) {
-  return select_file_objects(store.list_tree("segments/"));
+  return add_missing_redirects(store, "rewritten/", select_file_objects(store.list_tree("segments/")));
 }
 
 Result<std::vector<ArchiveObject>> resolve_archive_object(ObjectStore& store, const ArchiveObject& listed) {

@@ -74,10 +74,12 @@ void UploadVerifier::check_health(const HealthChecks::ProblemsCallback& callback
   if (tiers_.local_files.get_upload_copies().empty()) return callback({});
   tiers_.directory.refresh_listing([this, callback](const Result<void>& /*refreshed*/) {
     const std::set<IncarnationId> partners = list_possible_partners();
+    // Without another machine, a file is normally published only after its grace period.
+    const bool has_other_machine = has_merger_on_other_machine();
     const auto count = std::ranges::count_if(tiers_.local_files.get_upload_copies(), [&](const auto& entry) {
-      return !partners.contains(entry.second.partner);
+      return !partners.contains(entry.second.partner) && (has_other_machine || entry.second.is_sole_copy);
     });
-    if (count == 0 || !has_merger_on_other_machine()) return callback({});
+    if (count == 0) return callback({});
     callback({fmt::format("has {} copies of new archive objects that lack a second one", count)});
   });
 }
@@ -253,7 +255,11 @@ void UploadVerifier::accept_copy(const EncodedFile& file) {
   copy.is_verified = true;
   for (const NodeStatus& merger : tiers_.directory.get_mergers())
     copy.uploaders[merger.node.disk] = tiers_.get_monotonic_time();
-  finish_check(file.table.file);
+  if (has_merger_on_other_machine()) return finish_check(file.table.file);
+  check_published(tiers_, file.table.entries, [this, id = file.table.file](bool may_be_published) {
+    tiers_.local_files.find_upload_copy(id)->is_sole_copy = may_be_published;
+    finish_check(id);
+  });
 }
 
 void UploadVerifier::restore_object(const EncodedFile& file) {

@@ -43,6 +43,13 @@ class ArchiveObjects : public testing::Test {
   uint64_t upload_id_ = 0;
 };
 
+TEST_F(ArchiveObjects, ListsARewrittenFileWhoseRedirectIsLost) {
+  ASSERT_TRUE(replace_object(list_objects().at(0), {entries_[1]}));
+  ASSERT_EQ(store_.get_objects().erase(make_archive_key(kFile) + ".redirect"), 1);
+  ASSERT_EQ(list_archive_tree(store_)->size(), 1);
+  EXPECT_EQ(read_object_table(store_, list_objects().at(0))->entries.size(), 1);
+}
+
 TEST_F(ArchiveObjects, OriginalOffsetsSurviveRepeatedRewrites) {
   ASSERT_TRUE(replace_object(list_objects().at(0), {entries_[1], entries_[2]}));
   EXPECT_EQ(*read_ranges({{6, 2}, {8, 1}}), "bbc");

@@ -78,6 +78,29 @@ TEST_F(SingleUploadCopy, RecoveryWithoutACoordinatorMirrorPublishesNoUnconfirmed
   }
 }
 
+TEST_F(SingleUploadCopy, StatusReportsAFileThatARecoveryHasPublishedFromItsOnlyCopy) {
+  scenario_.merger_count = 1;
+  options_.archive_grace = 1min;
+  start_cluster();
+  simulator_.run_for(90s);
+  const auto synced_objects = objects_;
+  append_events();
+  ASSERT_TRUE(simulator_.run_until([&] { return count_upload_copies() > 0; }));
+  const auto lacks_second_copy = testing::Contains(testing::HasSubstr("lack a second one"));
+  ASSERT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
+  Host& coordinator = cluster_->get_host("coordinator-0");
+  for (Host& host : cluster_->get_hosts()) host.machine.kill_processes();
+  coordinator.machine.get_disk().wipe();
+  objects_ = synced_objects;
+  MetadataLoss loss(simulator_, *cluster_);
+  loss.destroy_metadata(10ms, true);
+  ASSERT_TRUE(simulator_.run_until([&] { return !loss.is_recovering(); }));
+  ASSERT_GE(get_catalog_record().merged_through, end_);
+  wait_for_problems(lacks_second_copy);
+  wait_until_confirmed();
+  EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
+}
+
 TEST_F(SingleUploadCopy, PublishesASingleCopyAfterItsGracePeriodOrOnceASecondMergerReturns) {
   scenario_.merger_count = 2;
   options_.archive_grace = 1min;

@@ -1,0 +1,19 @@
+# `archive verify` cannot notice the loss of the newest object with its summary
+
+**Found by** a review of the journal of 0.3.0. **Open; no fix is possible in the verifier.**
+
+**Symptom.** An object and its summary are lost before the archived catalog, an empty tail or a later segment shows that they
+existed, which takes up to 30 s. The verification passes.
+
+**Why it remains.** The archive then holds exactly the objects that it held before the upload. That earlier archive is a valid
+backup and must pass, so no verifier that reads only the archive can fail the later one. These options were compared:
+
+| Option | Problem |
+|---|---|
+| Archive the catalog at once, or write an intent first | It is one more recent object, which the same loss takes |
+| Ask the cluster | A backup may be older than the cluster's catalog, and the command must work without one |
+
+**Effect.** No answer is wrong. A running cluster uploads the object again from its upload copies. `archive replay` is complete
+only below that range, and a restore reports it as `DATA_LOSS`.
+
+**Test.** `test_newest_object_that_is_lost_with_its_summary_fails_verification` is expected to fail.
