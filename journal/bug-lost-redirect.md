@@ -9,6 +9,6 @@ summary. A recovery and `archive replay` did not see its table, and the collecto
 
 **Fix.** Listings cover `rewritten/` too, so nothing depends on the redirect.
 
-**Cost.** A second listing for each one of `segments/`.
+**Cost.** A second listing for each one of `segments/`. The collector of a small archive makes it in one pass of 64.
 
 **Test.** `ArchiveObjects.ListsARewrittenFileWhoseRedirectIsLost`.

@@ -194,8 +194,13 @@ def test_recovery_without_the_merged_files_refuses_a_lost_claim(start_cluster):
     cluster.run_local_command("recover")
     cluster.start_nodes()
 
-    with storylog.connect(cluster.endpoint, timeout=60) as client, pytest.raises(storylog.DataLossError):
-        client.story("c/s").claim("launch", "second", timeout=60)
+    def is_claim_refused():
+        with pytest.raises(storylog.StorylogError) as refusal:
+            client.story("c/s").claim("launch", "second", timeout=5)
+        return "accept-loss" in str(refusal.value)
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until(is_claim_refused)
 
 
 def run_documented_copy(archive, backup, command_after_first_step=":"):

@@ -153,8 +153,9 @@ Result<std::vector<ArchiveObject>> list_archive_directory(ObjectStore& store, si
                                select_file_objects(store.list_objects(make_directory_prefix(directory_index))));
 }
 
-Result<std::vector<ArchiveObject>> list_archive_tree(ObjectStore& store) {
-  return add_missing_redirects(store, "rewritten/", select_file_objects(store.list_tree("segments/")));
+Result<std::vector<ArchiveObject>> list_archive_tree(ObjectStore& store, bool finds_lost_redirects) {
+  Result<std::vector<ArchiveObject>> objects = select_file_objects(store.list_tree("segments/"));
+  return finds_lost_redirects ? add_missing_redirects(store, "rewritten/", std::move(objects)) : std::move(objects);
 }
 
 Result<std::vector<ArchiveObject>> resolve_archive_object(ObjectStore& store, const ArchiveObject& listed) {

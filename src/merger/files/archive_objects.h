@@ -52,8 +52,8 @@ Result<VerifiedFile> verify_archived_file(ObjectStore& store, SegmentFileId file
 Result<std::vector<ArchiveObject>> list_rewritten_objects(ObjectStore& store, SegmentFileId file);
 // Returns one object for each file: the original, or else its redirect, even if that is lost.
 Result<std::vector<ArchiveObject>> list_archive_directory(ObjectStore& store, size_t directory_index);
-// The same for all directories, with two listings.
-Result<std::vector<ArchiveObject>> list_archive_tree(ObjectStore& store);
+// The same for all directories, with a single listing, and a second one if it `finds_lost_redirects`.
+Result<std::vector<ArchiveObject>> list_archive_tree(ObjectStore& store, bool finds_lost_redirects = true);
 // Returns the objects with content that an element of such a listing stands for. Deletes a redirect that has none.
 Result<std::vector<ArchiveObject>> resolve_archive_object(ObjectStore& store, const ArchiveObject& listed);
 

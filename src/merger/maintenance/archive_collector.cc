@@ -51,7 +51,11 @@ void ArchiveCollector::schedule_pass() {
 }
 
 void ArchiveCollector::collect_tree() {
-  tiers_.archive.run_maintenance_job<Objects>(list_archive_tree, [this](Result<Objects> objects) {
+  constexpr uint64_t kPassesPerRedirectSearch = 64;
+  const auto list_tree = [is_due = tree_pass_count_++ % kPassesPerRedirectSearch == 0](ObjectStore& store) {
+    return list_archive_tree(store, is_due);
+  };
+  tiers_.archive.run_maintenance_job<Objects>(list_tree, [this](Result<Objects> objects) {
     if (!objects) return schedule_pass();
     estimated_file_count_ = objects->size();
     std::erase_if(*objects, [this](const ArchiveObject& object) {

@@ -36,7 +36,8 @@ class ArchiveCollector {
 
   Tiers& tiers_;
   std::optional<size_t> estimated_file_count_;  // Of the whole archive.
-  std::set<SegmentFileId> rewritten_files_;     // Those whose new object is in its grace period.
+  uint64_t tree_pass_count_ = 0;
+  std::set<SegmentFileId> rewritten_files_;  // Those whose new object is in its grace period.
   MonotonicTime next_rewrite_time_;
   std::unique_ptr<Timer> timer_;
 };

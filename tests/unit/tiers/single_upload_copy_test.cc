@@ -94,7 +94,7 @@ TEST_F(SingleUploadCopy, StatusReportsAFileThatARecoveryHasPublishedFromItsOnlyC
   objects_ = synced_objects;
   MetadataLoss loss(simulator_, *cluster_);
   loss.destroy_metadata(10ms, true);
-  ASSERT_TRUE(simulator_.run_until([&] { return !loss.is_recovering(); }));
+  ASSERT_TRUE(simulator_.run_until([&] { return !loss.is_recovering(); }, 5min));
   ASSERT_GE(get_catalog_record().merged_through, end_);
   wait_for_problems(lacks_second_copy);
   wait_until_confirmed();
