@@ -20,7 +20,9 @@ constexpr Duration kMaxDiscoveryDelay = 30s;
 constexpr Duration kColdStartTimeout = 3s;
 // How long it waits for them if the wall clocks of the others disagree.
 constexpr Duration kTieBreakTimeout = 30s;
-// How long it waits for most keepers and mergers if the wall clocks are far ahead of the saved time.
+// How long it waits for most keepers and mergers if the wall clocks are far ahead of the saved time. After that, most
+// of the keepers' machines suffice. Without those the cluster is beyond its fault model, and only an operator starts
+// it.
 constexpr Duration kMajorityTimeout = 45s;
 // How far the confirmed time advances without a new confirmation.
 constexpr Duration kConfirmationDuration = 3s;
@@ -96,6 +98,13 @@ GetTimeReply SynchronizedClock::make_time_reply() {
 void SynchronizedClock::accept_jump(const Responder<AcceptClockJumpReply>& responder) {
   if (!is_reference())
     return responder.send_error(make_error(ErrorCode::kInvalidArgument, "node={} is not a coordinator", self_.name));
+  if (!is_synchronized_) {
+    if (blocked_start_lead_ != Duration::zero()) {
+      STORYLOG_LOG(kWarning, "accepted a start that leads the saved cluster time by offset={}", blocked_start_lead_);
+      is_start_accepted_ = true;
+    }
+    return responder.send_reply({blocked_start_lead_});
+  }
   const Duration offset = ignored_wall_offset_;
   if (offset == Duration::zero()) return responder.send_reply({});
   saved_time_.save_time(get_time() + offset, [=, this, jump_count = jump_count_](const Result<void>& saved) {
@@ -134,11 +143,14 @@ void SynchronizedClock::discover_sources() {
     discovery_delay_ =
         std::min(discovery_delay_ * 3 / 2, is_synchronized_ ? kMaxDiscoveryDelay : kMaxStartupDiscoveryDelay);
     if (!is_synchronized_ && discovery_delay_ == kMaxStartupDiscoveryDelay) {
-      const char* cause =
-          is_reference()
-              ? "most keepers and mergers do not answer, or no node on another machine does; a cluster on one machine "
-                "needs cluster.single_machine=true"
-              : "no coordinator or running node answers";
+      const char* cause = is_reference() ? "no node on another machine answers; a cluster on one machine needs "
+                                           "cluster.single_machine=true"
+                                         : "no coordinator or running node has it";
+      if (blocked_start_lead_ != Duration::zero()) {
+        cause =
+            "most keepers and mergers do not answer, and may still be running; start them or, if this machine's "
+            "clock is right, run `storylog clock accept-jump`";
+      }
       STORYLOG_LOG(kWarning, "waiting for the cluster time: {}", listing ? cause : listing.error().message);
     }
     if (!listing) return;
@@ -152,11 +164,13 @@ void SynchronizedClock::discover_sources() {
 void SynchronizedClock::offer_registered_nodes(const KeyListing& listing) {
   std::vector<TimeSourceAddress> candidates;
   registered_names_.clear();
+  keeper_machines_.clear();
   for (const KeyValue& entry : listing.entries) {
     const Result<NodeRecord> node = deserialize_versioned<NodeRecord>(entry.value);
     if (!node || node->name == self_.name) continue;
     candidates.push_back({node->address, node->role == NodeRole::kCoordinator});
     registered_names_[node->address] = node->name;
+    if (node->role == NodeRole::kKeeper) keeper_machines_[get_machine_name(*node)].push_back(node->name);
   }
   std::shuffle(candidates.begin(), candidates.end(), std::minstd_rand(runtime_.generate_random()));
   sampler_.offer_sources(candidates);
@@ -215,7 +229,18 @@ bool SynchronizedClock::try_initialize(MonotonicTime now) {
   return false;
 }
 
-std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime now) const {
+bool SynchronizedClock::have_most_nodes_answered(Duration wait_duration) const {
+  if (sampler_.have_most_peers_answered(registered_names_)) return true;
+  if (wait_duration < kMajorityTimeout) return false;
+  const auto has_answered = [this](const auto& machine) {
+    return std::ranges::any_of(machine.second, [this](const std::string& name) { return sampler_.has_answered(name); });
+  };
+  return keeper_machines_.empty() ||
+         2 * std::ranges::count_if(keeper_machines_, has_answered) > std::ssize(keeper_machines_);
+}
+
+std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime now) {
+  blocked_start_lead_ = {};
   std::vector<ClockReading> readings = sampler_.list_readings(now, clock_.get_time(now));
   const bool is_complete = readings.size() == sampler_.get_source_count();
   const Duration wait_duration = now - first_round_time_.value_or(now);
@@ -238,8 +263,10 @@ std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime
   }
   // Machines that boot together may share a wrong clock, and the nodes that they cannot reach may still be running.
   const bool is_far_ahead = lead > options_.max_reference_offset;
-  if (is_far_ahead && !sampler_.have_most_peers_answered(registered_names_) && wait_duration < kMajorityTimeout)
+  if (is_far_ahead && !is_start_accepted_ && !have_most_nodes_answered(wait_duration)) {
+    blocked_start_lead_ = lead;
     return std::nullopt;
+  }
   if (!vote.has_majority && !is_complete && wait_duration < kTieBreakTimeout) return std::nullopt;
   if (wall_time - stop_time >= -options_.max_offset) return wall_time;
   // Ranges stay closed, so a cluster that started in its own past would accept no event until it had caught up.

@@ -22,7 +22,7 @@ namespace storylog {
 // Coordinators also steer slowly towards the median of their wall clocks, ignoring any that is far from cluster
 // time. Wall clocks set the time only when a coordinator starts and finds no running node, and only if another
 // machine or the saved time confirms them. Even then it does not fall below the saved time, and before it moves far
-// ahead of that, it waits a limited time for most other nodes.
+// ahead of that, it waits for most other nodes, or for an operator.
 //
 // Invariants. Finality needs none of them, since only committed entries close ranges; expiry and availability do.
 // - get_time never decreases in a process: the clock steps only forward, and loses a lead by running slower.
@@ -62,7 +62,8 @@ class SynchronizedClock final : public ClusterClock {
   std::vector<ClockReading> list_current_readings(MonotonicTime now) const;
   ClockReading read_own_clock(MonotonicTime now) const;
   bool try_initialize(MonotonicTime now);
-  std::optional<Timestamp> select_cold_start_time(MonotonicTime now) const;
+  bool have_most_nodes_answered(Duration wait_duration) const;
+  std::optional<Timestamp> select_cold_start_time(MonotonicTime now);
   void prepare_cold_start(MonotonicTime now);
   void adjust_clock(MonotonicTime now);
   void step_forward(MonotonicTime now, Duration step);
@@ -78,12 +79,15 @@ class SynchronizedClock final : public ClusterClock {
   TimeSampler sampler_;
   std::vector<TimeSourceAddress> registered_nodes_;  // Other than this one.
   std::map<Address, std::string> registered_names_;
+  std::map<std::string, std::vector<std::string>> keeper_machines_;  // The registered keepers' names, by machine.
   std::unique_ptr<Timer> round_timer_;
   std::unique_ptr<Timer> discovery_timer_;
   Duration discovery_delay_;
   std::optional<MonotonicTime> first_round_time_;
   MonotonicTime next_cold_start_time_;
   bool has_saved_start_time_ = false;
+  Duration blocked_start_lead_{};  // Over the saved time. Non-zero while a cold start waits for most nodes.
+  bool is_start_accepted_ = false;
 
   SlewedClock clock_;
   Timestamp last_time_;

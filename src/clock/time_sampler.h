@@ -34,6 +34,7 @@ class TimeSampler {
   // Returns whether more than half of the peers that were ever sampled have answered, or there were none. The former
   // address of a node that answers at another one is no peer. `node_names` has the registered addresses.
   bool have_most_peers_answered(const std::map<Address, std::string>& node_names) const;
+  bool has_answered(const std::string& node_name) const { return answered_names_.contains(node_name); }
 
   // Samples every source once. Calls `on_complete` when all have answered or timed out. Rounds must not overlap.
   void sample_sources(Task on_complete);

@@ -201,7 +201,11 @@ TEST_F(SynchronizedClockTest, StartingNodesFindTheOnlyRunningOnes) {
   EXPECT_EQ(synchronized_count, names.size());
 }
 
-TEST_F(SynchronizedClockTest, MinorityWithOneWrongWallClockWaitsForTheRunningNodes) {
+struct OutageDurationTest : SynchronizedClockTest, testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seconds, OutageDurationTest, testing::Values(30, 600));
+
+TEST_P(OutageDurationTest, MinorityWithOneWrongWallClockWaitsForTheRunningNodes) {
   start_nodes({"coordinator-1", "keeper-3", "keeper-4", "keeper-5"});
   const std::vector<std::string> names = {"coordinator-0", "coordinator-1", "keeper-0"};
   for (const std::string& name : names) {
@@ -210,7 +214,7 @@ TEST_F(SynchronizedClockTest, MinorityWithOneWrongWallClockWaitsForTheRunningNod
   }
   for (const auto& [name, clock] : clocks) simulator.get_network().isolate_machine(name);
   start_processes(names);
-  simulator.run_for(30s);
+  simulator.run_for(std::chrono::seconds(GetParam()));
   simulator.get_network().heal_all();
   simulator.run_for(20s);
   EXPECT_EQ(synchronized_count, names.size());
@@ -230,9 +234,22 @@ TEST_F(SynchronizedClockTest, MostMachinesRestartAfterAMonthWithoutTheOthers) {
   EXPECT_TRUE(simulator.run_until([&] { return synchronized_count == 3; }, 10s));
 }
 
-TEST_F(SynchronizedClockTest, TwoMachinesRestartAfterAMonth) {
+TEST_F(SynchronizedClockTest, MostKeeperMachinesRestartWithoutTheMachineThatHasMostNodes) {
+  for (const char* name : {"keeper-3", "keeper-4"}) machine_labels[name] = "keeper-2";
+  start_nodes({"keeper-3", "keeper-4"});
   stop_all_nodes(30 * 24h);
-  start_nodes({"coordinator-0", "keeper-0"});
+  start_nodes({"coordinator-0", "keeper-0", "keeper-1"});
+  EXPECT_LT(measure_error_ms(30 * 24h), 11);
+}
+
+TEST_F(SynchronizedClockTest, TwoMachinesRestartAfterAMonthOnceTheJumpIsAccepted) {
+  stop_all_nodes(30 * 24h);
+  start_processes({"coordinator-0", "keeper-0"});
+  simulator.run_for(10min);
+  ASSERT_EQ(synchronized_count, 0);
+  EXPECT_EQ(std::chrono::round<std::chrono::days>(accept_jump()), 30 * 24h);
+  ASSERT_TRUE(simulator.run_until([&] { return synchronized_count == 2; }, 10s));
+  simulator.run_for(3s);
   EXPECT_LT(measure_error_ms(30 * 24h), 11);
   EXPECT_LT(clocks.at("coordinator-0")->subtract_running_time(1h), simulator.get_time());
 }
