@@ -161,8 +161,7 @@ bool Leader::try_suspend_follower(std::string_view node_name) {
   const auto can_replace = [&](const auto& other) {
     return !is_named(other) && other->get_ready_duration() && other->get_resource_level() != ResourceLevel::kExhausted;
   };
-  const bool is_dispensable =
-      state_.context.resource_level == ResourceLevel::kNormal && std::ranges::any_of(followers_, can_replace);
+  const bool is_dispensable = may_displace_followers() && std::ranges::any_of(followers_, can_replace);
   if (is_dispensable) STORYLOG_COVER("replication.follower_suspended");
   (*follower)->set_suspension_end(state_.context.get_monotonic_time() + (is_dispensable ? kSuspensionDuration : 0ns));
   (*follower)->send_entries();
@@ -171,9 +170,13 @@ bool Leader::try_suspend_follower(std::string_view node_name) {
 
 bool Leader::has_failed_follower() const { return std::ranges::any_of(followers_, &FollowerStream::has_failed); }
 
+bool Leader::may_displace_followers() const {
+  const auto is_normal = [](const auto& follower) { return follower->get_resource_level() == ResourceLevel::kNormal; };
+  return may_displace_members(state_.context.resource_level, std::ranges::any_of(followers_, is_normal));
+}
+
 bool Leader::has_displaceable_follower() const {
-  return state_.context.resource_level == ResourceLevel::kNormal &&
-         std::ranges::any_of(followers_, [](const auto& follower) {
+  return may_displace_followers() && std::ranges::any_of(followers_, [](const auto& follower) {
            return follower->get_resource_level() == ResourceLevel::kExhausted;
          });
 }

@@ -9,6 +9,12 @@
 
 namespace storylog {
 
+// An exhausted member stops the partition's appends. If all members are short of resources, the cause is the
+// partition's backlog, and a change of members would only spread it.
+constexpr bool may_displace_members(ResourceLevel leader_level, bool has_normal_follower) {
+  return leader_level == ResourceLevel::kNormal || (leader_level == ResourceLevel::kLow && has_normal_follower);
+}
+
 // Leads one epoch, from its carry-over until this keeper is fenced: creates entries, replicates them and commits
 // each once any two members have synced it. Nothing commits before the epoch is activated.
 class Leader {
@@ -53,6 +59,7 @@ class Leader {
   const EpochMember* select_successor() const;
 
  private:
+  bool may_displace_followers() const;
   void append_entry(const LogEntry& entry);
   EntryPacer::Instant read_clocks() const;
   // Returns when the next entry is due, or nullopt while too many are uncommitted.

@@ -29,13 +29,19 @@ bool confirms_leader(const ProbeReply& reply, const ReplicaState& state) {
          context.get_monotonic_time() - *state.last_commit_time < context.options.failover_timeout + disk_delay;
 }
 
-// An exhausted member stops the partition's appends. If the leader is short of resources too, the cause is the
-// partition's backlog, and a change of members would only spread it.
-bool should_exclude(const NodeEndpoint& node, const ReplicaStatus& status, const ReplicaState& state) {
-  return status.resource_level == ResourceLevel::kExhausted &&
-         (state.context.resource_level == ResourceLevel::kNormal ||
-          (!state.key.get_record().epochs.empty() &&
-           find_member(get_active_epoch(state.key.get_record()), node.name) == nullptr));
+bool should_exclude(const NodeEndpoint& node, const ReplicaStatus& status, const PeerProbe& probe,
+                    const ReplicaState& state) {
+  if (status.resource_level != ResourceLevel::kExhausted) return false;
+  const PartitionRecord& record = state.key.get_record();
+  if (record.epochs.empty()) return may_displace_members(state.context.resource_level, false);
+  const auto is_member = [&](const NodeEndpoint& peer) {
+    return find_member(get_active_epoch(record), peer.name) != nullptr;
+  };
+  const auto is_normal_member = [&](const PeerProbe::Peer& peer) {
+    return peer.reply && peer.reply->status.resource_level == ResourceLevel::kNormal && is_member(peer.node);
+  };
+  return !is_member(node) ||
+         may_displace_members(state.context.resource_level, std::ranges::any_of(probe.get_peers(), is_normal_member));
 }
 
 // Returns how long an attempt waits for silent keepers once the others suffice.
@@ -156,7 +162,7 @@ void Reconfiguration::evaluate_probe() {
     const Duration probe_duration = context.get_monotonic_time() - step_start_time_;
     if (context.is_available(status) && clock_offset <= context.node.clock.get_max_offset() + probe_duration) {
       available.push_back(
-          {{node, status.incarnation, status.disk}, reply->machine, should_exclude(node, status, state_)});
+          {{node, status.incarnation, status.disk}, reply->machine, should_exclude(node, status, probe_, state_)});
     }
   }
   std::ranges::stable_sort(available, {}, &Candidate::is_fallback);

@@ -143,6 +143,14 @@ TEST_P(DegradedKeeperTest, RoutesAroundFullDisk) {
   expect_recovery();
 }
 
+TEST_P(DegradedKeeperTest, RoutesAroundFullDiskWhileAnotherKeeperIsNearItsLimit) {
+  const std::vector<EpochMember> members = list_partitions().front().epochs.back().members;
+  get_disk_faults(members[0].node.name).max_available_bytes = 600 * kMiB;
+  simulator_.run_for(1s);
+  get_disk_faults(members[1].node.name).max_available_bytes = 400 * kMiB;
+  expect_routing_around(members[1].node.name + " is excluded");
+}
+
 TEST_P(DegradedKeeperTest, RoutesAroundSlowDisk) {
   get_disk_faults("keeper-0").job_latency = {60ms, 90ms};
   expect_routing_around("the disk of keeper-0 is slow");
