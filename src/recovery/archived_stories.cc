@@ -3,10 +3,10 @@
 #include <future>
 
 #include "clock/saved_time.h"
+#include "merger/catalog/catalog_rebuild.h"
 #include "merger/files/archive_objects.h"
 #include "metadata/keys.h"
 #include "recovery/archived_metadata.h"
-#include "recovery/catalog_rebuild.h"
 #include "recovery/metadata_image.h"
 
 namespace storylog {

@@ -7,8 +7,8 @@
 
 #include "clock/saved_time.h"
 #include "merger/catalog/catalog_storage.h"
+#include "merger/files/stored_files.h"
 #include "metadata/records.h"
-#include "recovery/stored_files.h"
 
 namespace storylog {
 

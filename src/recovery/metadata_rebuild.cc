@@ -4,10 +4,10 @@
 
 #include "clock/saved_time.h"
 #include "core/logging.h"
+#include "merger/catalog/catalog_rebuild.h"
 #include "metadata/keys.h"
 #include "metadata/machine.h"
 #include "metadata/unknown_time.h"
-#include "recovery/catalog_rebuild.h"
 #include "replication/epoch_file.h"
 #include "replication/membership.h"
 #include "schema/coordinator_messages.h"

@@ -21,6 +21,9 @@ bool expand_manifest(CatalogRecord& record, const LoadedManifest& manifest) {
   const std::span<const Extent> retained =
       find_extents_from(manifest.listed_extents, std::max(manifest.extent.start, record.expired_through));
   record.extents.insert(record.extents.erase(stored), retained.begin(), retained.end());
+  for (const Extent& extent : retained) {
+    if (extent.is_lost) record.lost_through = std::max(record.lost_through, extent.end);
+  }
   return true;
 }
 

@@ -44,6 +44,7 @@ struct LoadedManifest {
 
 // Gives up those of the ascending `extents` that the record still has, as far as one update can. Those of
 // `manifests` that contain one are first replaced by their extents; each must precede the manifests that it lists.
+// A lost manifest must be in both, and is only replaced by its extents.
 bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> extents,
                                std::span<const LoadedManifest> manifests);
 

@@ -4,6 +4,7 @@
 
 #include "core/logging.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/manifest_rebuild.h"
 #include "merger/ids/id_notifier.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/segment_reader.h"
@@ -25,10 +26,12 @@ struct LostSegmentService::Search {
   struct Candidate {
     Extent extent;
     std::optional<Extent> joined_copy;  // Of its manifest.
+    bool is_in_record = false;
   };
 
   StoryId story;
   Responder<EmptyReply> responder;
+  Timestamp expired_through;
   std::deque<Candidate> unvisited_extents;  // Ascending.
   std::vector<LoadedManifest> manifests;
   std::vector<Candidate> segments;
@@ -66,9 +69,9 @@ void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& requ
   const StoryId story = request.story;
   tiers_.catalog.read_record(story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
     if (!record) return responder.send_error(record.error());
-    const auto search = std::make_shared<Search>(Search{story, responder});
+    const auto search = std::make_shared<Search>(Search{story, responder, (*record)->expired_through});
     for (const Extent& extent : (*record)->extents) {
-      if (extent.level > 0) search->unvisited_extents.push_back({extent});
+      if (extent.level > 0) search->unvisited_extents.push_back({.extent = extent, .is_in_record = true});
       if (extent.level == 0 && extent.file) search->segments.push_back({extent});
     }
     // Manifests may list millions of segments, of which a lost one matters only if an id index stops at it.
@@ -85,23 +88,41 @@ void LostSegmentService::add_manifest_segments(const SearchPointer& search, Time
     const Search::Candidate candidate = std::move(unvisited.front());
     unvisited.pop_front();
     const Extent& extent = candidate.extent;
-    if (extent.end <= start || !extent.file) continue;
+    if ((extent.end <= start && !candidate.is_in_record) || !extent.file) continue;
     if (extent.level == 0) {
       search->segments.push_back(candidate);
       ++search->manifest_segment_count;
       continue;
     }
-    const auto on_loaded = [this, search, start, extent](const Result<SegmentLocator::ManifestPointer>& loaded) {
+    const auto on_loaded = [this, search, start, extent](const Result<Manifest>& loaded) {
       if (!loaded) return check_segments(search);
-      const Manifest& manifest = **loaded;
+      const Manifest& manifest = *loaded;
       search->manifests.push_back({extent, manifest.extents});
       for (size_t index = manifest.extents.size(); index-- > 0;)
         search->unvisited_extents.push_front({manifest.extents[index], manifest.joined_copy});
       add_manifest_segments(search, start);
     };
-    return tiers_.locator.load_manifest(search->story, extent, on_loaded);
+    return load_or_rebuild_manifest(search, extent, on_loaded);
   }
   check_segments(search);
+}
+
+// It bypasses the locator, whose cache would hide a loss that stops the other mergers.
+void LostSegmentService::load_or_rebuild_manifest(const SearchPointer& search, const Extent& extent,
+                                                  const Callback<Manifest>& callback) {
+  const StoryId story = search->story;
+  const auto on_rebuilt = [=](const Result<std::vector<Extent>>& extents) {
+    if (!extents) return search->responder.send_error(extents.error());
+    search->lost_extents.push_back(extent);
+    callback(Manifest{story, *extents});
+  };
+  tiers_.fetcher.fetch_manifest(story, extent, [=, this](Result<Manifest> manifest) {
+    if (manifest && manifest->joined_copy) manifest->joined_copy->file = extent.file;
+    if (manifest || manifest.error().code != ErrorCode::kDataLoss) return callback(std::move(manifest));
+    const auto start_rebuild =
+        std::bind_front(rebuild_manifest_extents, std::ref(tiers_), story, extent, search->expired_through);
+    rebuilds_.join_request({extent.file, extent.bytes.offset}, start_rebuild, on_rebuilt);
+  });
 }
 
 void LostSegmentService::check_segments(const SearchPointer& search) {
@@ -133,7 +154,7 @@ void LostSegmentService::update_catalog(const SearchPointer& search) {
     if (!records.contains(story) || mutation(story, updated))
       return search->responder.send_error({ErrorCode::kUnavailable, "the catalog does not name all lost segments yet"});
     if (!search->lost_extents.empty())
-      STORYLOG_LOG(kWarning, "gave up {} segments of story {}", search->lost_extents.size(), story);
+      STORYLOG_LOG(kWarning, "gave up {} segments or manifests of story {}", search->lost_extents.size(), story);
     notify_id_holders(tiers_, records, [search] { search->responder.send_reply({}); });
   });
 }

@@ -7,6 +7,7 @@ namespace storylog {
 
 // A segment whose copies are all gone holds back its story's id lookups and `archived_through`. This service replaces
 // it by a lost extent, but only on an operator's request, because a disk that looks wiped may just be unmounted.
+// It replaces a lost manifest by the extents that the archive still has of its range.
 class LostSegmentService {
  public:
   LostSegmentService(Tiers& tiers, IdSectionReader& ids);
@@ -18,6 +19,8 @@ class LostSegmentService {
   void abandon_segments(const AbandonLostSegmentsRequest& request, const Responder<EmptyReply>& responder);
   // Adds a bounded number of the segments inside manifests, from `start` on.
   void add_manifest_segments(const SearchPointer& search, Timestamp start);
+  // The callback gets what a lost manifest has listed, as far as that still exists.
+  void load_or_rebuild_manifest(const SearchPointer& search, const Extent& extent, const Callback<Manifest>& callback);
   void check_segments(const SearchPointer& search);
   void update_catalog(const SearchPointer& search);
   // Yields kDataLoss if the segment is lost. Without `verifies_events`, it reads only the index and the ids.
@@ -25,6 +28,8 @@ class LostSegmentService {
 
   Tiers& tiers_;
   IdSectionReader& ids_;
+  // By the manifest's file and offset. A rebuild can outlast a request, which the coordinator then repeats.
+  RequestCoalescer<std::pair<SegmentFileId, uint64_t>, std::vector<Extent>> rebuilds_{1};
 };
 
 }  // namespace storylog

@@ -1,4 +1,4 @@
-#include "recovery/catalog_rebuild.h"
+#include "merger/catalog/catalog_rebuild.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-// An id index that must be rebuilt although a segment inside a manifest has lost its object and its summary.
+// An id index that must be rebuilt although a manifest, or a segment inside it, has lost its object and its summary.
 #include "merger/catalog/catalog_edits.h"
 #include "merger/files/file_summary.h"
 #include "schema/admin_messages.h"
@@ -55,6 +55,18 @@ class LostManifestSegment : public TierCluster {
     EXPECT_EQ(retry->timestamp, timestamps_.at(index));
   }
 
+  void expect_all_original_timestamps() {
+    for (size_t index = 0; index < timestamps_.size(); ++index)
+      ASSERT_NO_FATAL_FAILURE(expect_original_timestamp(index)) << "index=" << index;
+  }
+
+  // The first extent, which must be a manifest of `level`.
+  void lose_manifest(int level) {
+    const Extent manifest = get_catalog_record().extents.at(0);
+    ASSERT_EQ(manifest.level, level);
+    lose_object(manifest);
+  }
+
   std::vector<Timestamp> timestamps_;
 };
 
@@ -82,6 +94,51 @@ TEST_F(LostManifestSegment, JoinedCopySuppliesItsIds) {
   expect_original_timestamp(2);
   accept_loss();
   EXPECT_EQ(get_catalog_record().lost_through, Timestamp());
+}
+
+TEST_F(LostManifestSegment, AcceptingTheLossOfAManifestKeepsItsSegments) {
+  archive_segments(kManifestFanOut + 3);
+  lose_manifest(1);
+  lose_id_indexes();
+  ASSERT_FALSE(append_id(2));
+  accept_loss();
+  expect_all_original_timestamps();
+  EXPECT_TRUE(append_id(timestamps_.size()));
+  EXPECT_EQ(get_catalog_record().lost_through, Timestamp());
+}
+
+TEST_F(LostManifestSegment, AcceptingTheLossOfAManifestKeepsTheManifestsInIt) {
+  archive_segments(kManifestFanOut * (kManifestFanOut + 1));
+  lose_manifest(2);
+  lose_id_indexes();
+  accept_loss();
+  expect_all_original_timestamps();
+  EXPECT_EQ(get_catalog_record().lost_through, Timestamp());
+}
+
+TEST_F(LostManifestSegment, AcceptingTheLossOfAManifestRestoresReadsWhileTheIdIndexIsIntact) {
+  append_events();
+  archive_segments(kManifestFanOut + 3);
+  lose_manifest(1);
+  for (Host* merger : list_mergers()) merger->process->kill();
+  simulator_.run_for(10s);
+  ASSERT_EQ(get_replay_error(), ErrorCode::kDataLoss);
+  accept_loss();
+  EXPECT_EQ(get_replay_error(), std::nullopt);
+}
+
+TEST_F(LostManifestSegment, AcceptingTheLossOfAManifestAndASegmentGivesUpOnlyThatSegment) {
+  archive_segments(3);
+  const Extent lost = get_catalog_record().extents.at(1);
+  archive_segments(kManifestFanOut);
+  lose_object(lost);
+  lose_manifest(1);
+  lose_id_indexes();
+  accept_loss();
+  expect_original_timestamp(0);
+  expect_original_timestamp(2);
+  EXPECT_TRUE(append_id(timestamps_.size()));
+  EXPECT_EQ(get_catalog_record().lost_through, lost.end);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "recovery/stored_files.h"
+#include "merger/files/stored_files.h"
 
 namespace storylog {
 

@@ -1,4 +1,4 @@
-#include "recovery/stored_files.h"
+#include "merger/files/stored_files.h"
 
 #include <algorithm>
 

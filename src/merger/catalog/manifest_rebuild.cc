@@ -1,0 +1,60 @@
+#include "merger/catalog/manifest_rebuild.h"
+
+#include <algorithm>
+
+#include "merger/catalog/catalog_rebuild.h"
+#include "runtime/concurrent_loop.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kDirectoryConcurrency = 4;  // Leaves maintenance threads for the verification of uploads.
+
+std::vector<Extent> select_extents(StoryId story, const Extent& manifest, Timestamp expired_through,
+                                   std::vector<Extent> candidates) {
+  // The manifest may have listed a loss, whose ids are free again, in place of an upload that still has its events.
+  std::vector<Extent> lost_segments;
+  if (!manifest.excludes_loss) std::ranges::copy_if(candidates, std::back_inserter(lost_segments), &Extent::is_lost);
+  std::erase_if(candidates, [&](const Extent& extent) {
+    const auto overlaps_extent = [&](const Extent& lost) { return lost.start < extent.end && extent.start < lost.end; };
+    return extent.level == 0 && !extent.is_lost && std::ranges::any_of(lost_segments, overlaps_extent);
+  });
+  // Of equal ranges the first is selected. A joined copy would make its originals obsolete, unlike their manifest.
+  std::ranges::stable_sort(candidates, std::greater(), &Extent::level);
+  StoredFiles files;
+  for (const Extent& extent : candidates) files.copy_counts[extent.file] = 1;
+  files.segments[story] = std::move(candidates);
+  const CatalogRecord range{.expired_through = std::max(manifest.start, expired_through),
+                            .merged_through = manifest.end};
+  return rebuild_catalog_record(story, range, files, LogState::kLost, {}).extents;
+}
+
+}  // namespace
+
+void rebuild_manifest_extents(Tiers& tiers, StoryId story, const Extent& manifest, Timestamp expired_through,
+                              const Callback<std::vector<Extent>>& callback) {
+  const auto candidates = std::make_shared<std::vector<Extent>>();
+  const auto read_directory = [=, &tiers](size_t directory_index, const Callback<void>& on_done) {
+    const auto add_candidates = [=](const Result<std::vector<SegmentFileTable>>& tables) {
+      if (!tables) return on_done(tables.error());
+      for (const SegmentFileTable& table : *tables) {
+        for (const SegmentFileEntry& entry : table.entries) {
+          const Extent& extent = entry.extent;
+          if (entry.story == story && extent.file != manifest.file && extent.level < manifest.level &&
+              manifest.start <= extent.start && extent.end <= manifest.end)
+            candidates->push_back(extent);
+        }
+      }
+      on_done({});
+    };
+    tiers.archive.run_maintenance_job<std::vector<SegmentFileTable>>(
+        [directory_index](ObjectStore& store) { return read_archive_tables(store, directory_index); }, add_candidates);
+  };
+  run_operations(tiers.runtime, kArchiveDirectoryCount, kDirectoryConcurrency, read_directory,
+                 [=](const Result<void>& read) {
+                   if (!read) return callback(read.error());
+                   callback(select_extents(story, manifest, expired_through, std::move(*candidates)));
+                 });
+}
+
+}  // namespace storylog
