@@ -1,5 +1,6 @@
 // The holders of a story's id index, and the lookups that keepers send to them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "keeper/ids/id_searcher.h"
 #include "schema/admin_messages.h"
@@ -155,6 +156,28 @@ TEST_F(IdIndexTest, AnotherMergerAnswersWhileBothHoldersAreDown) {
   archive_ids("old");
   for (Host* holder : list_id_holders()) stop_host(*holder);
   EXPECT_LT(append_ids("old"), 3s);
+}
+
+TEST_F(IdIndexTest, KnownIssueLookupReadsFewSegmentsWhileBothHoldersAreDown) {
+  constexpr size_t kSegmentCount = 100;
+  options_.repair_after = 1h;
+  options_.collect_interval = 1h;
+  options_.archive_after = 500ms;
+  start_cluster();
+  for (size_t index = 0; index < kSegmentCount; ++index) {
+    append_ids(std::to_string(index), 1);
+    simulator_.run_for(3s);
+  }
+  archive_ids("last");
+  const auto count_lookup_reads = [this](const std::string& prefix) {
+    const size_t initial_count = simulator_.get_object_store().get_read_count();
+    append_ids(prefix, 1);
+    return simulator_.get_object_store().get_read_count() - initial_count;
+  };
+  ASSERT_LT(count_lookup_reads("0"), kSegmentCount / 10);
+  for (Host* holder : list_id_holders()) stop_host(*holder);
+  const size_t read_count = count_lookup_reads("1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_count, kSegmentCount / 10), "read_count");
 }
 
 TEST_F(IdIndexTest, ReplacesAnAbsentHolderOfAnIdleStoryUntilItReturns) {

@@ -1,4 +1,6 @@
 // A split story whose id owner loses its log while no merger can publish the lost range.
+#include <gtest/gtest-spi.h>
+
 #include "client/read/range_reader.h"
 #include "metadata/keys.h"
 #include "simulation/harness/cluster_operator.h"
@@ -23,12 +25,12 @@ class LostIdOwner : public TierCluster {
   }
 
   // Each id has its own writer, so that all shards store some.
-  TimestampsById append_ids(size_t id_count) {
+  TimestampsById append_ids(size_t id_count, std::string_view prefix = "id") {
     TimestampsById timestamps;
     for (size_t index = 0; index < id_count; ++index) {
       StoryWriter writer(*session_, kStoryPath, StoryWriterOptions{});
       std::optional<AppendResult> result;
-      writer.append_event({.operation_id = fmt::format("id-{}", index)},
+      writer.append_event({.operation_id = fmt::format("{}-{}", prefix, index)},
                           [&](const AppendResult& appended) { result = appended; });
       simulator_.run_until([&] { return result.has_value(); }, 10min);
       if (result.value()) timestamps[result.value()->operation_id] = result.value()->timestamp;
@@ -97,6 +99,17 @@ TEST_F(LostIdOwner, FindsLostEventsInAnUploadThatIsInItsGracePeriod) {
   const TimestampsById retries = append_ids(2 * kIdCount);
   EXPECT_EQ(retries.size(), 2 * kIdCount);
   EXPECT_TRUE(std::ranges::includes(retries, originals));
+}
+
+TEST_F(LostIdOwner, KnownIssueAcceptsNewIdsWhileAnUploadWithLostEventsIsInItsGracePeriod) {
+  scenario_.merger_count = 1;
+  options_.archive_grace = 1h;
+  start_split_story();
+  ASSERT_EQ(append_ids(kIdCount).size(), kIdCount);
+  simulator_.run_for(3s);
+  lose_owner_partition();
+  simulator_.run_for(36s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(append_ids(1, "new").size(), 1), "append_ids");
 }
 
 TEST_F(LostIdOwner, IntactShardsSurviveTheLossOfAnUploadWithLostEventsAndOfItsOnlyCopy) {
