@@ -12,10 +12,13 @@ the second event too, with the verdict `complete`.
 The `replay` of Python and C++ collects all events, so it starts once more if its start can move. A follow has no end, and returns each
 use of an id.
 
-**Cost.** For a story with a retention or a range that stays open, one map lookup per event, and up to 400,000 hashes per replay. If more events than that expire
-during a replay that reaches the open range, it fails with `EXPIRED`.
+**Cost.** For a story with a retention or a range that stays open, one map lookup per event, and up to 400,000 hashes per replay.
 
 **Tests.** `AReplayAcrossAnExpiryDoesNotReturnAnIdTwice` and `test_replay_across_an_expiry_returns_an_id_once`.
 
-**Untried.** A `set-retention` during the replay can free any id. A replay whose range stays open for more than 250 ms therefore also
-remembers its first 200,000 ids. A later id that is freed in that way is not noticed; that takes a lookup before the verdict.
+**Still open.** Ids beyond those 400,000 are not checked, nor beyond the first 200,000 if `set-retention` frees them during the replay
+(`ReusedIdDetectorTest.KnownIssueNoticesAReusedIdBeyondItsLimit`). The first fix failed the replay as soon as that many events might have
+expired, by the clock. A tester showed that this made a story unreadable after a downtime, which does not count towards the retention
+(`AcceptsAnyNumberOfOldEventsWithDistinctIds`). It would also fail every replay of a busy story whose end is some seconds away.
+
+**Untried.** Once the set is full, look up the ids of the replay's newest events in the story before the verdict.

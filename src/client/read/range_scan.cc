@@ -68,8 +68,7 @@ std::optional<Result<EventBatch>> RangeScan::take_batch() {
   interleave_events(buffers, frontier, max_bytes, batch);
   for (const PageBuffer* buffer : buffers) context_.mark_story_due(buffer->get_story_index());
 
-  if (auto valid = reused_ids_.check_events(batch.events, context_.get_session().estimate_cluster_time()); !valid)
-    return valid.error();
+  if (auto valid = reused_ids_.check_events(batch.events); !valid) return valid.error();
   const Result<bool> has_news = tracker.finish_batch(batch);
   if (!has_news) return has_news.error();
   if (!*has_news) return std::nullopt;

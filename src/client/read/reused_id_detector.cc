@@ -20,14 +20,13 @@ void ReusedIdDetector::add_story(const StoryLayout& layout, Timestamp cluster_ti
   Story story;
   if (end_ - cluster_time > kClockMargin - window) story.open_from = cluster_time - window - kClockMargin;
   if (layout.retention) {
-    story.min_lifetime =
-        std::max(*layout.retention, window + kMinRetention / 2) - kClockMargin;  // See get_expired_through.
-    story.min_distance = story.min_lifetime - window;
+    const Duration min_lifetime = std::max(*layout.retention, window + kMinRetention / 2);  // See get_expired_through.
+    story.min_distance = min_lifetime - kClockMargin - window;
   }
   if (layout.retention || story.open_from) stories_.try_emplace(layout.story.path, story);
 }
 
-Result<void> ReusedIdDetector::check_events(std::span<const Event> events, Timestamp cluster_time) {
+Result<void> ReusedIdDetector::check_events(std::span<const Event> events) {
   if (stories_.empty()) return {};
   for (const Event& event : events) {
     const auto entry = stories_.find(event.story);
@@ -45,18 +44,9 @@ Result<void> ReusedIdDetector::check_events(std::span<const Event> events, Times
                         "repeat the replay, or use a later start",
                         event.story, event.operation_id);
     }
-    if (event.timestamp - story.overflow_time > story.min_distance &&
-        cluster_time - story.overflow_time > story.min_lifetime) {
-      return make_error(ErrorCode::kExpired,
-                        "too many events of story {} have expired during the replay; use a later start", event.story);
-    }
-    if (!remembers_id) continue;
+    if (!remembers_id || id_hashes_.size() >= kMaxIdCount) continue;
     story.first_time = std::min(story.first_time, event.timestamp);
-    if (id_hashes_.size() < kMaxIdCount) {
-      id_hashes_.insert(hash);
-    } else {
-      story.overflow_time = std::min(story.overflow_time, event.timestamp);
-    }
+    id_hashes_.insert(hash);
   }
   return {};
 }

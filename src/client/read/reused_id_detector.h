@@ -13,7 +13,8 @@
 namespace storylog {
 
 // Keeps one replay from returning an operation id twice. That needs an event which expires during the replay, and a
-// later one which reuses its id before the range closes. Only the ids of events that old are remembered. Performs no
+// later one which reuses its id before the range closes. Only the ids of events that old are remembered, up to
+// a limit. Performs no
 // I/O.
 class ReusedIdDetector {
  public:
@@ -21,17 +22,16 @@ class ReusedIdDetector {
   explicit ReusedIdDetector(Timestamp end) : end_(end) {}
 
   void add_story(const StoryLayout& layout, Timestamp cluster_time);
-  // Takes the replay's events in order. Returns kExpired if one has the id of an earlier one, or may have.
-  Result<void> check_events(std::span<const Event> events, Timestamp cluster_time);
+  // Takes the replay's events in order. Returns kExpired if one has the id of an earlier one.
+  Result<void> check_events(std::span<const Event> events);
 
  private:
   struct Story {
-    Duration min_lifetime = Duration::max();  // Of an event, by the retention at the start of the replay.
-    Duration min_distance = Duration::max();  // Between the timestamps of two events with one id, by that retention.
+    Duration min_distance =
+        Duration::max();  // Between the timestamps of two events with one id, by the initial retention.
     // Present if its range stays open for so long that the retention may be shortened meanwhile.
     std::optional<Timestamp> open_from;
-    Timestamp first_time = Timestamp::max();     // Of its remembered events.
-    Timestamp overflow_time = Timestamp::max();  // Of the first event that may expire and did not fit `id_hashes_`.
+    Timestamp first_time = Timestamp::max();  // Of its remembered events.
   };
 
   const Timestamp end_;
