@@ -12,7 +12,8 @@ unconditional.
 **Fix.** The records of stories, quotas and nodes have a `change_count`. A client reads it, and sends it with its change. The change
 applies only at that count, and raises it, even if it changes nothing else: that cancels the attempts of an earlier call that timed out.
 An attempt with an outdated count succeeds if it has nothing to change. Otherwise a client that still waits reads the count again.
-A deletion raises the count, and the next story of the path inherits it.
+A deletion raises the count, and the next story of the path inherits it. A creation raises it too: a tester of the first fix showed
+that a `set-retention` which had failed with `NOT_FOUND` could otherwise still reach the new story.
 
 | Rejected | Why |
 |---|---|

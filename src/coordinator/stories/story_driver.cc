@@ -78,7 +78,7 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
     const Timestamp deleted_at = record ? record->deleted_at : Timestamp();
     record = make_story_record(path, settings.value_or(StorySettings()));
     record->expired_through = deleted_at;
-    record->change_count = change_count;
+    record->change_count = change_count + 1;
     record->unknown_ranges = context_.node.unknown_ranges;
     if (supplies_timestamps) record->story.is_window_narrow = false;
     record->story.may_repeat_claims = may_repeat_claims;

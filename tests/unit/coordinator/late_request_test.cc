@@ -69,6 +69,14 @@ TEST_F(LateRequestTest, RetentionDoesNotReachTheNextStoryOfThePath) {
   EXPECT_EQ(read_story_record(kStory).retention, std::nullopt);
 }
 
+TEST_F(LateRequestTest, RetentionForAMissingStoryDoesNotReachALaterOne) {
+  const SetRetentionRequest attempt = make_attempt(SetRetentionRequest{kStory, 1h});
+  ASSERT_THAT(call_coordinator(attempt), FailsWith(kNotFound));
+  ASSERT_THAT(append_event(kStory, "first"), Succeeds());
+  EXPECT_THAT(call_coordinator(attempt), FailsWith(kOperationIdConflict));
+  EXPECT_EQ(read_story_record(kStory).retention, std::nullopt);
+}
+
 TEST_F(LateRequestTest, StoryStaysDeleted) {
   expect_late_attempt_refused(CreateStoryRequest{kStory}, [&] {
     ASSERT_THAT(delete_story(kStory), Succeeds());
