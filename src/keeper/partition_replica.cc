@@ -217,6 +217,16 @@ void PartitionReplica::handle_request(FenceClaimsRequest request, Responder<Cont
   if (!try_forward_request(request, responder)) handle_request<FenceClaimsRequest>(request, std::move(responder));
 }
 
+void PartitionReplica::handle_request(ListUnpublishedShardsRequest request,
+                                      Responder<ListUnpublishedShardsReply> responder) {
+  if (!try_forward_request(request, responder))
+    handle_request<ListUnpublishedShardsRequest>(request, std::move(responder));
+}
+
+void PartitionReplica::handle_request(TrimStoriesRequest request, Responder<ControlReply> responder) {
+  if (!try_forward_request(request, responder)) handle_request<TrimStoriesRequest>(request, std::move(responder));
+}
+
 void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {
   route_watchers_.watch_route(request, std::move(responder));
 }
@@ -279,6 +289,7 @@ PartitionLoad PartitionReplica::make_load_report() const {
   if (const Result<void> intact = partition_.log.check_intact(); !intact) report.loss_cause = intact.error().message;
   report.is_table_nearly_full = leadership_ && leadership_->proposer.is_table_nearly_full();
   if (leadership_) report.free_shard_count = leadership_->proposer.estimate_free_shard_count();
+  if (leadership_) report.stuck_handoffs = leadership_->handoffs.list_stuck_handoffs();
   if (leadership_) leadership_->load_meter.fill_report(partition_.state, report);
   return report;
 }

@@ -1,11 +1,13 @@
 #include "merger/merger_directory.h"
 
 #include "metadata/machine.h"
+#include "schema/merger_messages.h"
 
 namespace storylog {
 namespace {
 
 constexpr Duration kRefreshInterval = 500ms;
+constexpr Duration kProbeTimeout = 1s;
 
 void ignore_result(const Result<void>& /*result*/) {}
 
@@ -67,7 +69,8 @@ std::vector<const NodeRecord*> MergerDirectory::list_available_mergers(MergerOpe
   std::vector<const NodeRecord*> mergers;
   for (const NodeStatus& merger : listing_.mergers) {
     const auto suspension = suspended_until_.find({merger.node.disk, operation});
-    const bool is_suspended = suspension != suspended_until_.end() && now < suspension->second;
+    const bool is_suspended =
+        (suspension != suspended_until_.end() && now < suspension->second) || is_unreachable(merger.node.name);
     if (merger.is_live && merger.state == NodeState::kActive && !is_suspended) mergers.push_back(&merger.node);
   }
   const auto own_position = std::ranges::lower_bound(mergers, context_.self.name, {}, &NodeRecord::name);
@@ -79,6 +82,28 @@ void MergerDirectory::suspend_merger(DiskId disk, MergerOperation operation, Dur
   const MonotonicTime now = context_.get_monotonic_time();
   std::erase_if(suspended_until_, [&](const auto& entry) { return entry.second <= now; });
   suspended_until_[{disk, operation}] = now + duration;
+  if (const NodeStatus* merger = find_merger(disk)) start_probing(merger->node.name);
+}
+
+void MergerDirectory::start_probing(const std::string& name) {
+  if (name != context_.self.name && probed_mergers_.insert(name).second) send_probe(name);
+}
+
+void MergerDirectory::send_probe(const std::string& name) {
+  const auto merger = std::ranges::find_if(
+      listing_.mergers, [&](const NodeStatus& status) { return status.is_live && status.node.name == name; });
+  if (merger == listing_.mergers.end()) return stop_probing(name);
+  const auto on_reply = [this, name](const Result<MergerStatus>& status) {
+    if (status) return stop_probing(name);
+    unreachable_mergers_.insert(name);
+    context_.session.schedule_task(kRefreshInterval, [this, name] { send_probe(name); });
+  };
+  context_.get_rpc_client().call(merger->node.address, GetMergerStatusRequest{}, kProbeTimeout, on_reply);
+}
+
+void MergerDirectory::stop_probing(const std::string& name) {
+  probed_mergers_.erase(name);
+  unreachable_mergers_.erase(name);
 }
 
 }  // namespace storylog

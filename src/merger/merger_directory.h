@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "merger/merger_context.h"
@@ -33,16 +35,24 @@ class MergerDirectory {
   // Divides numbered tasks evenly between the live mergers.
   bool is_assigned_to_self(size_t task_index) const;
 
-  // Returns the live mergers that are neither draining nor suspended, in cyclic name order from this one on.
+  // Returns the live mergers that are not draining, suspended or unreachable, in cyclic name order from this one on.
   std::vector<const NodeRecord*> list_available_mergers(MergerOperation operation) const;
-  // Excludes a merger that failed a request from list_available_mergers for `duration`.
+  // Excludes a merger that failed a request from list_available_mergers for `duration`, and probes it.
   void suspend_merger(DiskId disk, MergerOperation operation, Duration duration);
+  // Probes a merger until it answers or is no longer live. From the first failed probe until then, it is unreachable.
+  void start_probing(const std::string& name);
+  bool is_unreachable(const std::string& name) const { return unreachable_mergers_.contains(name); }
 
  private:
+  void send_probe(const std::string& name);
+  void stop_probing(const std::string& name);
+
   const MergerContext& context_;
   ListMergersReply listing_;
   std::map<DiskId, size_t> merger_indexes_;
   std::map<std::pair<DiskId, MergerOperation>, MonotonicTime> suspended_until_;
+  std::set<std::string> probed_mergers_;
+  std::set<std::string> unreachable_mergers_;
   bool is_leaving_ = false;
   PeriodicTimer refresh_timer_;
 };

@@ -144,9 +144,10 @@ struct ListUnpublishedShardsRequest {
   using Reply = ListUnpublishedShardsReply;
 
   PartitionId partition;
-  ShardId start_after;  // The last shard of the previous page.
+  ShardId start_after;             // The last shard of the previous page.
+  bool allows_forwarding = false;  // Set by Session::call_leader.
 
-  STORYLOG_FIELDS((1, partition), (2, start_after))
+  STORYLOG_FIELDS((1, partition), (2, start_after), (3, allows_forwarding))
 };
 
 struct StoryWatermark {
@@ -167,8 +168,9 @@ struct TrimStoriesRequest {
 
   PartitionId partition;
   std::vector<StoryWatermark> watermarks;
+  bool allows_forwarding = false;  // Set by Session::call_leader.
 
-  STORYLOG_FIELDS((1, partition), (2, watermarks))
+  STORYLOG_FIELDS((1, partition), (2, watermarks), (3, allows_forwarding))
 };
 
 // Lets an open shard store new claims again, although its lost ranges may have held their ids.
@@ -243,6 +245,16 @@ struct ShardLoad {
                   (6, offered_rate_growth), (7, writer_count))
 };
 
+struct StuckHandoff {
+  StoryId story;
+  ShardId shard;
+  bool has_ended = false;  // The shard accepts no events, and the story's reads wait for the successors.
+  Duration duration{};     // Since its end or, before that, since the leader started the handoff.
+  std::vector<PartitionId> awaited_partitions;  // Of the successors that are not open.
+
+  STORYLOG_FIELDS((1, story), (2, shard), (3, has_ended), (4, duration), (5, awaited_partitions))
+};
+
 struct PartitionLoad {
   PartitionId partition;
   Epoch epoch;
@@ -254,13 +266,14 @@ struct PartitionLoad {
   Timestamp committed_through;            // The clock of the last applied entry, or the epoch if none.
   Duration commit_lag{};                  // The age of `committed_through`.
   Duration commit_latency{};  // The mean time from the creation of a recent entry to its commit. Zero unless leading.
-  bool is_table_nearly_full = false;  // No more shards should be placed in the partition. False unless leading.
-  std::string loss_cause;             // Not empty while committed entries are lost on every keeper.
-  uint64_t free_shard_count = 0;      // An estimate of the shards that can still be placed. Zero unless leading.
+  bool is_table_nearly_full = false;         // No more shards should be placed in the partition. False unless leading.
+  std::string loss_cause;                    // Not empty while committed entries are lost on every keeper.
+  uint64_t free_shard_count = 0;             // An estimate of the shards that can still be placed. Zero unless leading.
+  std::vector<StuckHandoff> stuck_handoffs;  // Empty unless leading.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, is_leader), (4, is_caught_up), (5, shard_count), (6, load),
                   (7, busiest_shards), (8, committed_through), (9, commit_lag), (10, commit_latency),
-                  (11, is_table_nearly_full), (20, loss_cause), (30, free_shard_count))
+                  (11, is_table_nearly_full), (20, loss_cause), (30, free_shard_count), (50, stuck_handoffs))
 };
 
 struct ChronicleLoad {

@@ -13,15 +13,31 @@ namespace storylog {
 
 constexpr size_t kMaxFileTransferBytes = 2 * kMiB;  // Of one request or reply.
 
+struct ReportShardsReply {
+  std::vector<StoryId> failing_stories;  // The reported ones that the owner repeatedly fails to merge.
+
+  STORYLOG_FIELDS((1, failing_stories))
+};
+
 // Passes a keeper's listing on to the owner of the shards' stories.
 struct ReportShardsRequest {
   static constexpr MethodId kMethod = 130;
-  using Reply = EmptyReply;
+  using Reply = ReportShardsReply;
 
   std::vector<ShardDescription> shards;
   Duration merge_delay{};  // Added to tiers.merge_after for ranges that do not fill a file.
 
   STORYLOG_FIELDS((1, shards), (2, merge_delay))
+};
+
+// From a merger that has failed to list the partition's shards. The receiver polls it too, for a few seconds.
+struct DelegatePollingRequest {
+  static constexpr MethodId kMethod = 137;
+  using Reply = EmptyReply;
+
+  PartitionId partition;
+
+  STORYLOG_FIELDS((1, partition))
 };
 
 // The range [start, end) of a story, which becomes one segment.

@@ -7,12 +7,18 @@
 #include "metadata/keys.h"
 #include "metadata/partition_route.h"
 #include "schema/clock_messages.h"
+#include "schema/liveness_messages.h"
 
 namespace storylog {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kPollTimeout = 2s;
+
+// After this time, the other coordinators have noticed a crash too.
+bool is_unreachable_merger(const NodeStatus& status) {
+  return status.node.role == NodeRole::kMerger && !status.is_live && status.absent_for >= kPollInterval * 3 / 2;
+}
 
 // Each overload returns whether the node answered.
 bool apply_reply(NodeView& node, Result<KeeperLoad> load) {
@@ -36,6 +42,7 @@ bool apply_reply(const NodeView& node, const Result<GetTimeReply>& reply) {
 
 ClusterMonitor::ClusterMonitor(const NodeContext& node, Session& session)
     : runtime_(node.runtime),
+      own_name_(node.self.name),
       session_(session),
       nodes_(runtime_, node.metadata, kNodePrefix, std::bind_front(&ClusterMonitor::apply_node_record, this)),
       node_states_(runtime_, node.metadata, kNodeStatePrefix,
@@ -43,7 +50,17 @@ ClusterMonitor::ClusterMonitor(const NodeContext& node, Session& session)
                      apply_node_state((current != nullptr ? current : previous)->name);
                    }),
       partitions_(runtime_, node.metadata, kPartitionPrefix,
-                  std::bind_front(&ClusterMonitor::apply_partition_record, this)) {}
+                  std::bind_front(&ClusterMonitor::apply_partition_record, this)) {
+  node.server.register_handler<FindLiveMergersRequest>(
+      [this](const FindLiveMergersRequest& request, const Responder<FindLiveMergersReply>& responder) {
+        FindLiveMergersReply reply;
+        for (const NodeStatus& merger : get_mergers()) {
+          if (merger.is_live && std::ranges::count(request.mergers, merger.node.incarnation) > 0)
+            reply.mergers.push_back(merger.node.incarnation);
+        }
+        responder.send_reply(reply);
+      });
+}
 
 bool ClusterMonitor::is_loaded() const {
   return nodes_.is_loaded() && node_states_.is_loaded() && partitions_.is_loaded() &&
@@ -99,7 +116,41 @@ void ClusterMonitor::poll_nodes(Duration keeper_interval, KeeperAllowances allow
     const bool has_allowances = allowances.contains(name);
     poll_node(node, poll, {has_allowances, std::move(allowances[name])});
   }
+  query_coordinators();
   discard_derived_state();
+}
+
+void ClusterMonitor::query_coordinators() {
+  FindLiveMergersRequest request;
+  for (const auto& [name, node] : view_.nodes) {
+    if (is_unreachable_merger(node.status)) request.mergers.push_back(node.status.node.incarnation);
+  }
+  for (const auto& [name, node] : view_.nodes) {
+    if (node.status.node.role != NodeRole::kCoordinator || name == own_name_) continue;
+    PollState& poll = polls_.at(name);
+    if (request.mergers.empty()) poll.live_mergers.clear();
+    if (request.mergers.empty() || runtime_.get_monotonic_time() < poll.next_query_time) continue;
+    poll.next_query_time = MonotonicTime::max();
+    const auto on_reply = [this, &poll](Result<FindLiveMergersReply> reply) {
+      poll.live_mergers = reply ? std::move(reply->mergers) : std::vector<IncarnationId>();
+      poll.next_query_time = runtime_.get_monotonic_time() + kPollInterval / 2;
+      announced_mergers_.reset();
+    };
+    session_.get_rpc_client().call(node.status.node.address, request, kPollTimeout, poll.scope.bind(on_reply));
+  }
+}
+
+const std::vector<NodeStatus>& ClusterMonitor::get_announced_mergers() {
+  if (announced_mergers_) return *announced_mergers_;
+  for (NodeStatus& merger : announced_mergers_.emplace(get_mergers())) {
+    const auto reaches_merger = [&](const auto& entry) {
+      return std::ranges::count(entry.second.live_mergers, merger.node.incarnation) > 0;
+    };
+    if (!is_unreachable_merger(merger) || std::ranges::none_of(polls_, reaches_merger)) continue;
+    merger.is_live = true;
+    merger.absent_for = {};
+  }
+  return *announced_mergers_;
 }
 
 template <typename Request>
@@ -154,6 +205,7 @@ const std::vector<NodeStatus>& ClusterMonitor::list_nodes(NodeRole role) {
 void ClusterMonitor::discard_derived_state() {
   load_model_.reset();
   nodes_by_role_.clear();
+  announced_mergers_.reset();
 }
 
 }  // namespace storylog

@@ -37,6 +37,9 @@ class ClusterMonitor {
   LoadModel& get_load_model();
   const std::vector<NodeStatus>& get_mergers() { return list_nodes(NodeRole::kMerger); }
   const std::vector<NodeStatus>& get_coordinators() { return list_nodes(NodeRole::kCoordinator); }
+  // Like get_mergers, but one that only another coordinator reaches is live too. Clients and other nodes get this list,
+  // so that one coordinator's bad link neither hides a merger from them nor makes them disagree.
+  const std::vector<NodeStatus>& get_announced_mergers();
 
  private:
   struct PollState {
@@ -44,6 +47,9 @@ class ClusterMonitor {
     std::optional<MonotonicTime> first_failure_time;
     bool is_pending = false;
     bool has_result = false;
+    // Of a coordinator: which of the mergers that do not answer this one are live there.
+    std::vector<IncarnationId> live_mergers;
+    MonotonicTime next_query_time;
     CallbackScope scope;
   };
 
@@ -54,16 +60,19 @@ class ClusterMonitor {
   template <typename Request>
   void send_poll(NodeView& node, PollState& poll, const Request& request = {});
   void finish_poll(NodeView& node, PollState& poll, bool is_live);
+  void query_coordinators();
   const std::vector<NodeStatus>& list_nodes(NodeRole role);
   void discard_derived_state();
 
   Runtime& runtime_;
+  std::string own_name_;
   Session& session_;
   ClusterView view_;
   std::map<std::string, PollState> polls_;
   MonotonicTime last_poll_time_ = runtime_.get_monotonic_time();
   std::optional<LoadModel> load_model_;
   std::map<NodeRole, std::vector<NodeStatus>> nodes_by_role_;
+  std::optional<std::vector<NodeStatus>> announced_mergers_;
   RecordCache<NodeRecord> nodes_;
   RecordCache<NodeStateRecord> node_states_;
   RecordCache<PartitionRecord> partitions_;

@@ -23,12 +23,14 @@ struct PartitionProgress {
 struct LoadSummary {
   std::map<PartitionId, PartitionProgress> partitions;
   std::map<StoryId, uint64_t> story_rates;
+  std::map<StoryId, std::vector<StuckHandoff>> stuck_handoffs;
 };
 
 struct StoryRank {
   Duration overdue_lag{};
   uint64_t events_per_second = 0;
   const StoryRecord* record = nullptr;
+  std::set<std::string> awaited_leaders{};  // Of the successors of its ended shards.
 
   bool operator<(const StoryRank& other) const {
     return std::tie(other.overdue_lag, other.events_per_second, record->story.path) <
@@ -47,6 +49,8 @@ LoadSummary summarize_reports(const ClusterView& view) {
       }
       for (const ShardLoad& shard : replica.busiest_shards)
         summary.story_rates[shard.story] += shard.load.events_per_second;
+      for (const StuckHandoff& handoff : replica.stuck_handoffs)
+        summary.stuck_handoffs[handoff.story].push_back(handoff);
     }
   }
   return summary;
@@ -67,10 +71,25 @@ void find_overdue_keepers(const ClusterView& view, const EpochRecord& epoch, Par
   if (!progress.committed_through) progress.commit_lag = std::max(shortest_absence.value_or(0s), kMaxCommitLag);
 }
 
+void add_stuck_handoff(const ClusterView& view, const StuckHandoff& handoff, StoryRank& rank, ClusterStatus& status) {
+  status.problems.push_back(fmt::format("story {} has a stuck handoff: shard {} has waited {} for partition {}",
+                                        rank.record->story.path, handoff.shard,
+                                        Duration(std::chrono::floor<std::chrono::seconds>(handoff.duration)),
+                                        fmt::join(handoff.awaited_partitions, ", ")));
+  if (!handoff.has_ended) return;
+  rank.overdue_lag = std::max(rank.overdue_lag, handoff.duration);
+  for (const PartitionId id : handoff.awaited_partitions) {
+    const auto partition = view.partitions.find(id);
+    if (partition != view.partitions.end() && !partition->second.epochs.empty())
+      rank.awaited_leaders.insert(partition->second.epochs.back().members.front().node.name);
+  }
+}
+
 StoryProgress describe_progress(const StoryRank& rank, LoadSummary& summary) {
   const StoryDescriptor& story = rank.record->story;
   StoryProgress progress{.path = story.path, .events_per_second = rank.events_per_second};
-  std::set<std::string> overdue_keepers;
+  if (rank.overdue_lag > 0s) progress.lag = rank.overdue_lag + story.acceptance_window;
+  std::set<std::string> overdue_keepers = rank.awaited_leaders;
   for (const ShardDescriptor& shard : rank.record->shards) {
     const PartitionProgress& partition = summary.partitions[shard.partition];
     progress.lag = std::max(progress.lag, partition.commit_lag + story.acceptance_window);
@@ -101,6 +120,9 @@ void add_story_progress(const ClusterView& view, const std::vector<const StoryRe
     for (const ShardDescriptor& shard : record->shards) {
       const PartitionProgress& partition = summary.partitions[shard.partition];
       if (!partition.overdue_keepers.empty()) rank.overdue_lag = std::max(rank.overdue_lag, partition.commit_lag);
+    }
+    if (const auto stuck = summary.stuck_handoffs.find(record->story.id); stuck != summary.stuck_handoffs.end()) {
+      for (const StuckHandoff& handoff : stuck->second) add_stuck_handoff(view, handoff, rank, status);
     }
     if (rank.overdue_lag > 0s) ++status.lagging_story_count;
     ranks.push_back(rank);

@@ -8,6 +8,7 @@
 #include "coordinator/stories/story_record.h"
 #include "core/coverage.h"
 #include "core/names.h"
+#include "metadata/id_holders.h"
 #include "metadata/keys.h"
 #include "metadata/partition_route.h"
 #include "runtime/post_result.h"
@@ -76,6 +77,7 @@ LookupService::LookupService(CoordinatorContext& context, StoryDriver& driver) :
   server.register_handler<ListMergersRequest>([this](ListMergersRequest, const Responder<ListMergersReply>& responder) {
     responder.send_reply(list_mergers());
   });
+  server.register_handler<ReadIdsRequest>(std::bind_front(&LookupService::relay_id_lookup, this));
 }
 
 void LookupService::resolve_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder) {
@@ -248,8 +250,23 @@ Result<PartitionRoute> LookupService::get_route(PartitionId partition) const {
   return make_partition_route(entry->second, context_.node.runtime.get_cluster_id());
 }
 
+// For a keeper that reaches no merger.
+void LookupService::relay_id_lookup(const ReadIdsRequest& request, const Responder<IdSearchResult>& responder) {
+  constexpr size_t kMaxRelayedCount = 256;
+  if (relayed_count_ >= kMaxRelayedCount)
+    return responder.send_error(make_error(ErrorCode::kOverloaded, "{} id lookups are being relayed", relayed_count_));
+  const std::vector<NodeEndpoint> holders = rank_id_holders(request.search.slice, context_.cluster.get_mergers());
+  if (holders.empty()) return responder.send_error({ErrorCode::kUnavailable, "no merger is known to be live"});
+  ++relayed_count_;
+  context_.session.get_rpc_client().call(holders.front().address, request, kIdRequestTimeout,
+                                         [this, responder](const Result<IdSearchResult>& result) {
+                                           --relayed_count_;
+                                           responder.send_result(result);
+                                         });
+}
+
 ListMergersReply LookupService::list_mergers() {
-  ListMergersReply reply{.mergers = context_.cluster.get_mergers()};
+  ListMergersReply reply{.mergers = context_.cluster.get_announced_mergers()};
   for (const auto& [id, partition] : context_.cluster.get_view().partitions) reply.partitions.push_back(id);
   return reply;
 }

@@ -4,6 +4,7 @@
 
 #include "coordinator/stories/story_driver.h"
 #include "runtime/request_coalescer.h"
+#include "schema/id_messages.h"
 
 namespace storylog {
 
@@ -36,9 +37,11 @@ class LookupService {
   // The yielded `expired_through` is as of the last confirmation. With `bypasses_cache`, it is current and stored.
   void find_story(StoryId story, bool bypasses_cache, const StoryCallback& callback);
   Result<PartitionRoute> get_route(PartitionId partition) const;
+  void relay_id_lookup(const ReadIdsRequest& request, const Responder<IdSearchResult>& responder);
   ListMergersReply list_mergers();
 
   CoordinatorContext& context_;
+  size_t relayed_count_ = 0;
   StoryDriver& driver_;
   RequestCoalescer<std::string, ResolveStoryReply> creations_;  // By path.
   size_t pending_path_read_count_ = 0;

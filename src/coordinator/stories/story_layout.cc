@@ -7,13 +7,25 @@
 #include "metadata/partition_route.h"
 
 namespace storylog {
+namespace {
+
+std::vector<NodeEndpoint> select_mergers(StoryId story, const std::vector<NodeStatus>& mergers) {
+  constexpr size_t kMergerCount = 4;
+  std::vector<NodeEndpoint> live_mergers = rank_mergers(story, mergers, kMergerCount);
+  if (!live_mergers.empty()) return live_mergers;
+  // The client may reach mergers that no coordinator does.
+  std::vector<NodeStatus> all_mergers = mergers;
+  for (NodeStatus& merger : all_mergers) merger.is_live = true;
+  return rank_mergers(story, all_mergers, kMergerCount);
+}
+
+}  // namespace
 
 StoryLayout make_story_layout(CoordinatorContext& context, const StoryRecord& record) {
-  constexpr size_t kMergerCount = 4;
   StoryLayout layout{.story = record.story,
                      .shards = record.shards,
                      .expired_through = context.confirmer.get_expired_through(record),
-                     .mergers = rank_mergers(record.story.id, context.cluster.get_mergers(), kMergerCount)};
+                     .mergers = select_mergers(record.story.id, context.cluster.get_announced_mergers())};
   layout.retention = record.retention;
   layout.unknown_ranges = list_unknown_ranges(record);
   layout.cluster_unknown_ranges = context.node.unknown_ranges;

@@ -78,7 +78,7 @@ void IdSearcher::start_search(const SliceSearchPointer& slice_search) {
   slice_search->deadline = now + kIdRequestTimeout;
   slice_search->starts_at_second_holder =
       ranking.size() > 1 && slow_mergers_.get_rank(ranking[1].name, now) < slow_mergers_.get_rank(ranking[0].name, now);
-  if (needs_event_read(slice_search->search)) slice_search->max_attempt_count = 0;
+  if (needs_event_read(slice_search->search) || mergers_.needs_relay()) slice_search->max_attempt_count = 0;
   start_next_attempt(slice_search);
 }
 

@@ -1,10 +1,16 @@
 #include "keeper/ids/merger_caller.h"
 
+#include "metadata/merger_ranking.h"
+#include "runtime/concurrent_loop.h"
+
 namespace storylog::keeper {
 namespace {
 
 constexpr Duration kRefreshInterval = 5s;
 constexpr Duration kRefreshTimeout = 2s;
+constexpr size_t kProbedMergerCount = 3;
+constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kProbeInterval = 500ms;
 
 }  // namespace
 
@@ -20,6 +26,32 @@ std::optional<NodeEndpoint> MergerCaller::select_merger(IdSlice slice, const std
   if (ranking->empty()) return std::nullopt;
   health_.prefer_node(preferred_name);
   return health_.select_node(*ranking, get_time());
+}
+
+void MergerCaller::mark_failed(const std::string& merger_name) {
+  health_.mark_failed(merger_name, get_time());
+  if (!std::exchange(is_probing_, true)) probe_mergers();
+}
+
+void MergerCaller::probe_mergers() {
+  const std::vector<NodeEndpoint> mergers = rank_mergers({}, mergers_, kProbedMergerCount);
+  const auto failure_count = std::make_shared<size_t>();
+  const auto send_probe = [this, mergers, failure_count](size_t index, const Task& on_done) {
+    const auto on_reply = [failure_count, on_done](const Result<FindIdsReply>& reply) {
+      if (!reply && reply.error().code != ErrorCode::kOverloaded) ++*failure_count;
+      on_done();
+    };
+    session_.get_rpc_client().call(mergers[index].address, FindIdsRequest{}, kProbeTimeout, scope_.bind(on_reply));
+  };
+  const auto finish_probes = [this, failure_count, merger_count = mergers.size()] {
+    needs_relay_ = merger_count > 0 && *failure_count == merger_count;
+    if (needs_relay_ && get_time() >= next_refresh_time_) refresh_mergers({});
+    session_.schedule_task(kProbeInterval, scope_.bind([this] {
+      is_probing_ = needs_relay_;
+      if (is_probing_) probe_mergers();
+    }));
+  };
+  run_concurrent_loop(session_.get_runtime(), mergers.size(), SIZE_MAX, send_probe, scope_.bind(finish_probes));
 }
 
 void MergerCaller::refresh_mergers(Callback<void> callback) {

@@ -26,7 +26,9 @@ class MergerCaller {
   // Asks a coordinator for the mergers. `callback` may be empty.
   void refresh_mergers(Callback<void> callback);
   // Makes call_merger avoid the merger for a while.
-  void mark_failed(const std::string& merger_name) { health_.mark_failed(merger_name, get_time()); }
+  void mark_failed(const std::string& merger_name);
+  // Returns whether the live mergers do not answer this keeper, so that a coordinator must relay its lookups.
+  bool needs_relay() const { return needs_relay_; }
 
   // Makes one attempt, at the first merger that has not failed recently: `preferred_name`, then the others by rank.
   template <typename Request>
@@ -35,6 +37,10 @@ class MergerCaller {
     const auto send_request = [=, this, request = std::move(request), callback = std::move(callback)] {
       const std::optional<NodeEndpoint> merger = select_merger(slice, preferred_name);
       if (!merger) return callback(Error{ErrorCode::kUnavailable, "no merger is known to be live"}, {});
+      if constexpr (std::is_same_v<Request, ReadIdsRequest>) {
+        const auto on_relayed = [callback](Result<IdSearchResult> result) { callback(std::move(result), {}); };
+        if (needs_relay_) return session_.call_coordinator(request, kIdRequestTimeout, scope_.bind(on_relayed));
+      }
       const auto on_reply = [this, name = merger->name, callback](Result<typename Request::Reply> reply,
                                                                   SharedBytes attachment) {
         if (!reply) mark_failed(name);
@@ -49,11 +55,15 @@ class MergerCaller {
  private:
   MonotonicTime get_time() const { return session_.get_runtime().get_monotonic_time(); }
   std::optional<NodeEndpoint> select_merger(IdSlice slice, const std::string& preferred_name);
+  // Sets `needs_relay_`, and repeats while that is true.
+  void probe_mergers();
 
   Session& session_;
   std::vector<NodeStatus> mergers_;
   std::map<IdSlice, Ranking> rankings_;  // A cache for `mergers_`.
   NodeHealth health_;
+  bool is_probing_ = false;
+  bool needs_relay_ = false;
   MonotonicTime next_refresh_time_;
   RequestCoalescer<std::monostate, void> refreshes_;
   CallbackScope scope_;

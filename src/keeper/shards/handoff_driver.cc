@@ -22,6 +22,7 @@ HandoffDriver::Handoff& HandoffDriver::start_handoff(const ShardRecord& source) 
   const auto [handoff, is_new] = handoffs_.try_emplace(source.shard.id);
   if (!is_new) return handoff->second;
   STORYLOG_CHECK(!source.successors.empty(), "shard={}", source.shard.id);
+  handoff->second.start_time = partition_.keeper.node.runtime.get_monotonic_time();
   const Task on_progress = [this, shard = source.shard.id] {
     partition_.keeper.node.runtime.post_task(scope_.bind([this, shard] { advance_handoff(shard); }));
   };
@@ -60,6 +61,24 @@ void HandoffDriver::abandon_handoffs() {
   for (const auto& [shard, handoff] : std::exchange(handoffs_, {})) {
     for (const auto& responder : handoff.responders) responder.send_error(Proposer::make_deposed_error());
   }
+}
+
+std::vector<StuckHandoff> HandoffDriver::list_stuck_handoffs() const {
+  constexpr Duration kMaxEndingDuration = 1s;
+  constexpr Duration kMaxPrefetchDuration = 30s;
+  std::vector<StuckHandoff> stuck_handoffs;
+  for (const auto& [shard, handoff] : handoffs_) {
+    const ShardRecord& source = *proposer_.find_shard(shard);
+    StuckHandoff stuck{source.story.id, shard, source.has_ended()};
+    stuck.duration = stuck.has_ended ? partition_.state.get_clock() - source.min_stamp
+                                     : partition_.keeper.node.runtime.get_monotonic_time() - handoff.start_time;
+    if (stuck.duration < (stuck.has_ended ? kMaxEndingDuration : kMaxPrefetchDuration)) continue;
+    for (const auto& transfer : handoff.transfers) {
+      if (!transfer->is_successor_open()) stuck.awaited_partitions.push_back(transfer->get_successor().partition);
+    }
+    stuck_handoffs.push_back(std::move(stuck));
+  }
+  return stuck_handoffs;
 }
 
 void HandoffDriver::advance_handoff(ShardId shard) {

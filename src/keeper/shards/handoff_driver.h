@@ -30,11 +30,13 @@ class HandoffDriver {
   void stop_cancelled_handoffs();
   // Answers the waiting callers with kOutcomeUnknown.
   void abandon_handoffs();
+  std::vector<StuckHandoff> list_stuck_handoffs() const;
 
  private:
   struct Handoff {
     std::vector<std::unique_ptr<ShardTransfer>> transfers;
     std::vector<Responder<ControlReply>> responders;
+    MonotonicTime start_time;
   };
 
   Handoff& start_handoff(const ShardRecord& source);

@@ -20,6 +20,7 @@ class ShardTransfer {
 
   // If the transfer has caught up, returns a time below which the successor has all ids.
   std::optional<Timestamp> get_prefetched_through() const { return prefetched_through_; }
+  const ShardDescriptor& get_successor() const { return successor_; }
   bool is_successor_open() const { return is_successor_open_; }
 
  private:

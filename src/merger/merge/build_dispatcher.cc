@@ -55,6 +55,13 @@ void BuildDispatcher::finish_build(BuildId id, const Result<BuildSegmentsReply>&
   BuildSegmentsReply result;
   if (reply) {
     result = *reply;
+    // The builder may be cut off from the keepers. This merger's own builds continue, in case the keepers are at fault.
+    const auto is_unavailable = [](const PendingRangeOutcome& outcome) {
+      return outcome.error && outcome.error->code == ErrorCode::kUnavailable;
+    };
+    if (node.mapped().builder != tiers_.self.disk && std::ranges::any_of(result.outcomes, is_unavailable) &&
+        std::ranges::none_of(result.outcomes, [](const auto& outcome) { return outcome.extent.has_value(); }))
+      tiers_.directory.suspend_merger(node.mapped().builder, MergerOperation::kBuild, 10s);
   } else {
     STORYLOG_COVER("merger.build_failed");
     STORYLOG_LOG(kWarning, "cannot merge {} pending ranges: {}", pending_ranges.size(), reply.error());

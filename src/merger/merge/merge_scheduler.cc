@@ -9,8 +9,21 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxPendingRangesPerBuild = 512;
+constexpr Duration kMinFailureDuration = 2s;
+constexpr Duration kMaxFailureInterval = 15s;  // Exceeds the timeouts of one attempt.
 
 }  // namespace
+
+void MergeScheduler::Story::record_failure(MonotonicTime now) {
+  phase = Phase::kFailed;
+  if (now > last_failure_time + kMaxFailureInterval) first_failure_time = now;
+  last_failure_time = now;
+}
+
+bool MergeScheduler::Story::is_failing(MonotonicTime now) const {
+  return now <= last_failure_time + kMaxFailureInterval &&
+         last_failure_time >= first_failure_time + kMinFailureDuration;
+}
 
 MergeScheduler::MergeScheduler(Tiers& tiers, ManifestWriter& manifests)
     : tiers_(tiers),
@@ -23,9 +36,8 @@ MergeScheduler::MergeScheduler(Tiers& tiers, ManifestWriter& manifests)
         reload_failed_stories();
       }) {
   tiers.server.register_handler<ReportShardsRequest>(
-      [this](const ReportShardsRequest& report, const Responder<EmptyReply>& responder) {
-        handle_report(report);
-        responder.send_reply({});
+      [this](const ReportShardsRequest& report, const Responder<ReportShardsReply>& responder) {
+        responder.send_reply(handle_report(report));
       });
 }
 
@@ -35,7 +47,7 @@ uint64_t MergeScheduler::get_unpublished_bytes() const {
   return size_bytes;
 }
 
-void MergeScheduler::handle_report(const ReportShardsRequest& report) {
+ReportShardsReply MergeScheduler::handle_report(const ReportShardsRequest& report) {
   std::set<StoryId> reported_stories;
   for (const ShardDescription& shard : report.shards) {
     if (!stories_.contains(shard.story.id)) new_stories_.insert(shard.story.id);
@@ -43,8 +55,13 @@ void MergeScheduler::handle_report(const ReportShardsRequest& report) {
     plan.update_shard(shard, tiers_.get_monotonic_time(), report.merge_delay);
     reported_stories.insert(shard.story.id);
   }
-  // Each call visits all shards of the story, of which thousands can accumulate while nothing is published.
-  for (const StoryId id : reported_stories) notify_keepers(id, stories_.at(id).plan);
+  ReportShardsReply reply;
+  for (const StoryId id : reported_stories) {
+    // Each call visits all shards of the story, of which thousands can accumulate while nothing is published.
+    notify_keepers(id, stories_.at(id).plan);
+    if (stories_.at(id).is_failing(tiers_.get_monotonic_time())) reply.failing_stories.push_back(id);
+  }
+  return reply;
 }
 
 void MergeScheduler::remove_stale_stories() {
@@ -89,7 +106,7 @@ void MergeScheduler::reload_failed_stories() {
 
 void MergeScheduler::apply_records(const std::set<StoryId>& requested_ids, const CatalogRecords& records) {
   for (const StoryId id : requested_ids) {
-    if (!records.contains(id) && stories_.contains(id)) stories_.at(id).phase = Phase::kFailed;
+    if (!records.contains(id) && stories_.contains(id)) stories_.at(id).record_failure(tiers_.get_monotonic_time());
   }
   manifests_.schedule_manifests(records);
   for (const auto& [id, record] : records) {
@@ -214,7 +231,7 @@ void MergeScheduler::finish_build(BuildId build, const std::vector<PendingRange>
     if (!outcomes[index].error) continue;
     STORYLOG_COVER("merger.pending_range_failed");
     STORYLOG_LOG(kInfo, "cannot merge story {:?}: {}", pending_ranges[index].story.path, *outcomes[index].error);
-    entry->second.phase = Phase::kFailed;
+    entry->second.record_failure(tiers_.get_monotonic_time());
   }
 }
 
@@ -244,6 +261,9 @@ void MergeScheduler::publish_segments() {
   tiers_.catalog.update_records(ids, std::move(mutation), [this, ids](const CatalogRecords& records) {
     STORYLOG_COVER("merger.publish_finished");
     is_publishing_ = false;
+    for (const auto& [id, record] : records) {
+      if (stories_.contains(id)) stories_.at(id).last_failure_time = MonotonicTime::min();
+    }
     apply_records(ids, records);
   });
 }

@@ -33,13 +33,19 @@ class MergeScheduler {
   struct Story {
     StoryPlan plan;
     Phase phase = Phase::kNew;
+    // Of the failures since its last publication.
+    MonotonicTime first_failure_time = MonotonicTime::min();
+    MonotonicTime last_failure_time = MonotonicTime::min();
+
+    void record_failure(MonotonicTime now);
+    bool is_failing(MonotonicTime now) const;
   };
   struct Candidate {
     StoryPlan* plan = nullptr;
     PendingRangeProposal pending_range;
   };
 
-  void handle_report(const ReportShardsRequest& report);
+  ReportShardsReply handle_report(const ReportShardsRequest& report);
   void run_scheduler();
   void remove_stale_stories();
   std::set<StoryId> list_failed_stories() const;
