@@ -37,7 +37,9 @@ class SessionCall : protected RetriedCall::Handler {
 
   void fail_call(ErrorCode code, std::string_view target) {
     const auto self = session_.get_scheduler().release_task(id_);
-    request_.report_error(make_error(code, "request to {} failed: {}", target, call_.get_last_failure().message));
+    const std::string& cause =
+        lacks_replica_ && replica_failure_ ? *replica_failure_ : call_.get_last_failure().message;
+    request_.report_error(make_error(code, "request to {} failed: {}", target, cause));
   }
 
   Session& session_;
@@ -55,12 +57,17 @@ class SessionCall : protected RetriedCall::Handler {
     }
     if (result && rejection->route) session_.update_route(*rejection->route);
     const Error error = result ? convert_rejection(*rejection) : result.error();
+    lacks_replica_ = result && rejection->reason == RejectionReason::kWrongKeeper && !rejection->route;
+    if (result && !lacks_replica_) replica_failure_ = add_error_context(error, node_name).message;
     handle_failure(error);
     call_.report_failure(node_name, error, result ? rejection->retry_delay : 0ms);
   }
 
   const TaskId id_;
   const ErasedRequest request_;
+  // A keeper without a replica of the partition cannot know the cause, so its rejection must not hide another's.
+  bool lacks_replica_ = false;  // Of the last failed attempt.
+  std::optional<std::string> replica_failure_;
 };
 
 class CoordinatorCall final : public SessionCall {
