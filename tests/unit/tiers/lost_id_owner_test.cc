@@ -105,10 +105,12 @@ TEST_F(LostIdOwner, KnownIssueAcceptsNewIdsWhileAnUploadWithLostEventsIsInItsGra
   scenario_.merger_count = 1;
   options_.archive_grace = 1h;
   start_split_story();
-  ASSERT_EQ(append_ids(kIdCount).size(), kIdCount);
+  const TimestampsById originals = append_ids(kIdCount);
+  ASSERT_EQ(originals.size(), kIdCount);
   simulator_.run_for(3s);
   lose_owner_partition();
   simulator_.run_for(36s);
+  EXPECT_TRUE(std::ranges::includes(originals, append_ids(kIdCount))) << "an id of the upload was stored again";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(append_ids(1, "new").size(), 1), "append_ids");
 }
 
