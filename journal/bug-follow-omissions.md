@@ -9,5 +9,5 @@
   returns the omissions in a batch of their own, whose cursor is directly before the first event. A story is listed again whenever
   more of it is skipped.
 - **Cost.** One more progress mark for such a batch.
-- **Tests.** `test_a_follow_lists_a_lost_range_before_the_events_that_follow_it`, `test_follow_lists_a_deleted_story_before_any_later_event`.
+- **Tests.** `test_follow_lists_a_lost_range_before_any_later_event`, `test_follow_lists_a_deleted_story_before_any_later_event`.
 - **Untried.** The simulation's checker does not verify that a follow lists its skipped stories.

@@ -1,10 +1,12 @@
-"""A follow lists the stories that it skips."""
+"""A follow lists the stories and the lost ranges that it skips."""
 
 import itertools
 import json
 
 import storylog
+from support.recovery import SETTINGS, append_events, wait_until_archived
 from support.streaming import stream_command
+from support.waiting import wait_until
 
 
 def test_follow_lists_a_deleted_story_before_any_later_event(shared_cluster, client, chronicle_name):
@@ -28,3 +30,38 @@ def test_follow_lists_a_deleted_story_before_any_later_event(shared_cluster, cli
     with stream_command(shared_cluster, "follow", chronicle_name, "--start=0", "--skip-expired") as process:
         marks = list(itertools.takewhile(lambda record: "cursor" in record, map(json.loads, process.stdout)))
     assert [path for mark in marks for path in mark.get("skipped_stories", [])] == [deleted_path]
+
+
+def test_follow_lists_a_lost_range_before_any_later_event(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with storylog.connect(cluster.endpoint) as client:
+        story = client.story("lab/job")
+        wait_until_archived(client, story.path, append_events(client, story.path, 1))
+        for node in cluster.list_nodes("merger"):
+            cluster.kill_node(node["name"])
+        story.append("lost", timeout=60)
+        keepers = [node["name"] for node in cluster.list_nodes("keeper")]
+        for name in keepers:
+            cluster.kill_node(name)
+        for name in keepers:
+            cluster.wipe_node(name)
+        cluster.run_local_command("start", expected_status=None)
+        for partition in (1, 2, 3):
+            arguments = ("partition", "reopen", partition)
+            wait_until(
+                lambda arguments=arguments: (
+                    cluster.run_client_command(*arguments, expected_status=None).exit_status == 0
+                )
+            )
+        later_events = append_events(client, story.path, 2)
+        wait_until_archived(client, story.path, later_events)
+        # Once the keepers have trimmed, one page of a merger has both the lost range and the later events.
+        arguments = ("replay", story.path, "--tier=keeper", f"--start={later_events[-1][0]}")
+        wait_until(lambda: cluster.run_client_command(*arguments, expected_status=None).exit_status == 1)
+
+        lost_ranges = []
+        with story.follow(skip_lost=True, progress=True) as stream:
+            while getattr(item := next(stream), "timestamp", None) != later_events[0][0]:
+                lost_ranges += getattr(item, "lost_ranges", [])
+
+    assert [lost_range.story for lost_range in lost_ranges[:1]] == [story.path]

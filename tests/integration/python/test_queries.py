@@ -166,15 +166,3 @@ def test_a_backup_advances_past_a_lost_range(damaged_cluster, tmp_path):
     assert export.pyarrow.parquet.read_table(tmp_path)["operation_id"].to_pylist() == ["0", "2"]
     source = export.ArchiveSource("lab", settings={"archive.directory": damaged_cluster.directory / "archive"})
     assert export.write_arrow(source, tmp_path / "events.arrow", skip_lost=True).lost_ranges == verdict.lost_ranges
-
-
-def test_a_follow_lists_a_lost_range_before_the_events_that_follow_it(damaged_cluster):
-    with storylog.connect(damaged_cluster.endpoint) as client:
-        story = client.story("lab/story")
-        replay = story.replay(skip_lost=True)
-        lost_ranges = []
-        with story.follow(skip_lost=True, progress=True) as stream:
-            while (item := next(stream)) != replay.events[-1]:
-                lost_ranges += getattr(item, "lost_ranges", [])
-
-    assert lost_ranges == replay.lost_ranges
