@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "core/format.h"
+#include "runtime/linux/fork_lock.h"
 
 namespace storylog::io {
 
@@ -21,6 +22,9 @@ Result<std::thread> start_background_thread(Function function) {
   ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
   Result<std::thread> thread = std::thread();
   try {
+    // When glibc reuses a stack, it frees the thread-local blocks before it clears their pointers. A child that is
+    // forked in between would free them again.
+    const auto guard = block_fork();
     thread = std::thread(std::move(function));
   } catch (const std::system_error& error) {
     thread = make_error(ErrorCode::kUnavailable, "cannot start a thread: {}", error.what());
