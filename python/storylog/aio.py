@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import signal
+import sys
 from collections.abc import Awaitable, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
@@ -278,8 +279,17 @@ class Client:
             if _is_interrupt(cancellation):
                 await asyncio.to_thread(self._connection.close_after_interrupt)
             else:
+                asyncio.get_running_loop().call_soon(self._close_if_interrupted)
                 closed.add_done_callback(lambda _: self._connection.close_and_print_failures())
             raise
+
+    def _close_if_interrupted(self) -> None:
+        """Detect Ctrl-C after a cancellation that has no context, like that of a task that was runnable.
+
+        This must be a callback of the event loop, where the current exception is the one that asyncio.run is handling.
+        """
+        if _is_interrupt(sys.exc_info()[1]):
+            asyncio.get_running_loop().run_in_executor(None, self._connection.close_after_interrupt)
 
     async def __aenter__(self) -> Self:
         return self
@@ -288,6 +298,7 @@ class Client:
         if _is_interrupt(exception):
             await asyncio.to_thread(self._connection.close_after_interrupt)
         elif isinstance(exception, asyncio.CancelledError):
+            asyncio.get_running_loop().call_soon(self._close_if_interrupted)
             await self._wait_for_close(None)
             self._connection.close_and_print_failures()  # Raising them would undo the cancellation.
         else:

@@ -157,6 +157,62 @@ def test_interrupt_bounds_the_flush_of_an_asyncio_client(cluster, signal_keepers
     assert "a buffered append failed" in process.stderr.read()
 
 
+RUNNABLE_TASK_PROGRAM = """
+import asyncio, storylog
+
+async def run_writer():
+    async with storylog.aio.connect() as client:
+        writer = client.story("lab/run").writer()
+        await (await writer.append(""))
+        input("connected\\n")
+        await writer.append("")
+        asyncio.get_running_loop().call_soon(print, "buffered")
+        while True:
+            await asyncio.sleep(0)
+
+async def main():
+    task = asyncio.create_task(run_writer())
+    {setup}
+    await asyncio.wait([task])
+
+asyncio.run(main())
+"""
+
+
+@pytest.fixture
+def interrupt_runnable_task(cluster, signal_keepers, start_script):
+    """A function that interrupts a program with a buffered event in an outage, and returns its process."""
+
+    def interrupt_program(setup):
+        process = start_script(RUNNABLE_TASK_PROGRAM.format(setup=setup), cluster)
+        assert process.stdout.readline() == "connected\n"
+        signal_keepers(signal.SIGSTOP)
+        print(file=process.stdin, flush=True)
+        assert process.stdout.readline() == "buffered\n"
+        process.send_signal(signal.SIGINT)
+        return process
+
+    return interrupt_program
+
+
+def test_interrupt_bounds_the_flush_of_a_runnable_task(interrupt_runnable_task):
+    # Python 3.10 otherwise raises KeyboardInterrupt anywhere in a busy event loop, which can drop the task's next step.
+    handler = "signal.SIGINT, signal.default_int_handler, signal.SIGINT, None"
+    setup = f"if sys.version_info < (3, 11): asyncio.get_running_loop().add_signal_handler({handler})"
+    process = interrupt_runnable_task(setup)
+    assert process.wait(60) == -signal.SIGINT  # The writer's own timeout is 120 s.
+    assert "a buffered append failed" in process.stderr.read()
+
+
+def test_cancellation_by_a_signal_handler_reports_its_wait(interrupt_runnable_task, signal_keepers, cluster):
+    process = interrupt_runnable_task("asyncio.get_running_loop().add_signal_handler(signal.SIGINT, task.cancel)")
+    assert "for the cluster to acknowledge 1 events" in process.stderr.readline()
+    signal_keepers(signal.SIGCONT)
+    assert process.wait(60) == 0
+    with storylog.connect(cluster.endpoint) as client:
+        assert len(client.story("lab/run").replay().events) == 2
+
+
 def test_logging_handler_of_a_child_keeps_its_spool_directory(count_stored_events, tmp_path):
     source = f"""
         import logging, storylog, warnings
