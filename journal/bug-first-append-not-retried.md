@@ -14,4 +14,4 @@ first append's extra round trip.
 
 **Test.** `ClaimExpiryTest.NewClientRetriesItsFirstAppendAfterALostReply`.
 
-**Untried.** A cached layout from before the retention was shortened still gives a horizon that is too old for a new sender.
+A cached layout from before the retention was shortened is [a separate case](bug-stale-retention-horizon.md).

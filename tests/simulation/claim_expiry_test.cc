@@ -16,6 +16,35 @@ struct ClaimExpiryTest : ClaimTest {
     simulator.run_for(interval);
     return update_claim(first, ClaimAction::kRenew)->expires_at.value() - lease;
   }
+
+  // Appends through the session `first`, and runs `inject_fault` during the call.
+  AppendResult append_with_new_writer(std::string_view operation_id, const std::function<void()>& inject_fault) {
+    std::optional<AppendResult> result;
+    StoryWriter writer(first, kStory, {});
+    writer.append_event({.operation_id = operation_id}, [&](AppendResult appended) { result = std::move(appended); });
+    inject_fault();
+    simulator.run_until([&] { return result.has_value(); });
+    return result.value();
+  }
+
+  AppendResult append_with_lost_reply() {
+    cut_replies();
+    return append_with_new_writer("new", [this] {
+      simulator.run_for(100ms);
+      simulator.get_network().reset_connections("agent-0");
+      simulator.get_network().heal_all();
+    });
+  }
+
+  // Leaves the session `first` with open connections and the layout from before a shorter retention.
+  void shorten_cached_retention() {
+    call_coordinator(CreateStoryRequest{kStory, {.retention = 1h}});
+    ASSERT_TRUE(append_with_new_writer("first", [] {}));
+    set_retention(3s);
+    append_event({.operation_id = "expired"});
+    simulator.run_for(6s);
+    append_event({.operation_id = "expired"});  // The keeper learns of the expiry.
+  }
 };
 
 TEST_F(ClaimExpiryTest, ReplacedOwnerCannotFinishAfterItsStepsHaveExpired) {
@@ -163,15 +192,23 @@ TEST_F(ClaimExpiryTest, NewClientRetriesItsFirstAppendAfterALostReply) {
   wait_for_expiry(append_event({.operation_id = "expired"}));
   append_event({.operation_id = "expired"});                        // The keeper learns of the expiry.
   ASSERT_TRUE(run_operation(first, {kStory, {"other", "first"}}));  // Opens the connections.
-  cut_replies();
-  std::optional<AppendResult> result;
-  StoryWriter writer(first, kStory, {});
-  writer.append_event({.operation_id = "new"}, [&](AppendResult appended) { result = std::move(appended); });
+  const AppendResult result = append_with_lost_reply();
+  EXPECT_TRUE(result) << result.error().message;
+}
+
+TEST_F(ClaimExpiryTest, NewWriterRetriesAfterAnotherHasMetTheShortenedRetention) {
+  shorten_cached_retention();
+  ASSERT_TRUE(append_with_new_writer("refused once", [] {}));
   simulator.run_for(100ms);
-  simulator.get_network().reset_connections("agent-0");
-  simulator.get_network().heal_all();
-  simulator.run_until([&] { return result.has_value(); });
-  EXPECT_TRUE(result.value()) << result.value().error().message;
+  const AppendResult result = append_with_lost_reply();
+  EXPECT_TRUE(result) << result.error().message;
+}
+
+// See journal/bug-stale-retention-horizon.md.
+TEST_F(ClaimExpiryTest, KnownIssueFirstAppendAfterAShortenedRetentionIsNotRetried) {
+  shorten_cached_retention();
+  const bool is_stored = append_with_lost_reply().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
 }
 
 }  // namespace

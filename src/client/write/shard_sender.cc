@@ -293,6 +293,7 @@ void ShardSender::handle_error(BatchIterator batch, const Error& error) {
 void ShardSender::handle_rejection(BatchIterator batch, const Attempt& attempt, const Rejection& rejection) {
   if (rejection.reason == RejectionReason::kInvalidIdHorizon && batch->delivery.unanswered_attempt_count > 0)
     owner_.handle_failure(remove_batch(batch), convert_rejection(rejection));
+  if (rejection.reason == RejectionReason::kInvalidIdHorizon) owner_.refresh_layout();
   if (rejection.reason == RejectionReason::kUnknownDictionary) compressor_.discard_dictionary();
   if (rejection.route) session_.update_route(*rejection.route);
   if (rejection.shard_end && rejection.reason == RejectionReason::kIdOwnerEnded) {

@@ -35,6 +35,7 @@ class ShardSender {
     virtual void handle_shard_end() = 0;
     virtual void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) = 0;
     // The shard has been unusable for a while, so it may have ended long ago and been removed.
+    // Or the keeper has refused the id horizon, so the retention that later writers start from may be outdated.
     virtual void refresh_layout() = 0;
   };
 
