@@ -1,5 +1,7 @@
 #include "client/session_call.h"
 
+#include <set>
+
 #include "client/session.h"
 
 namespace storylog::client {
@@ -27,6 +29,11 @@ class SessionCall : protected RetriedCall::Handler {
   // Runs before an attempt is reported as failed.
   virtual void handle_failure(const Error& error) = 0;
   virtual void handle_success(const std::string& /*node_name*/) {}
+  // Returns whether another node may succeed where one has failed with `error`.
+  virtual bool can_retry(const Error& error) const { return is_retryable(error.code); }
+  virtual void report_failure(const std::string& node_name, const Error& error, Duration min_delay) {
+    call_.report_failure(node_name, error, min_delay);
+  }
 
   bool is_forwardable() const { return request_.is_forwardable; }
 
@@ -35,11 +42,15 @@ class SessionCall : protected RetriedCall::Handler {
                           call_.get_scope().bind(std::bind_front(&SessionCall::handle_result, this, node.name)));
   }
 
-  void fail_call(ErrorCode code, std::string_view target) {
+  void fail_call(const Error& error) {
     const auto self = session_.get_scheduler().release_task(id_);
+    request_.report_error(error);
+  }
+
+  void fail_call(ErrorCode code, std::string_view target) {
     const std::string& cause =
         lacks_replica_ && replica_failure_ ? *replica_failure_ : call_.get_last_failure().message;
-    request_.report_error(make_error(code, "request to {} failed: {}", target, cause));
+    fail_call(make_error(code, "request to {} failed: {}", target, cause));
   }
 
   Session& session_;
@@ -49,7 +60,7 @@ class SessionCall : protected RetriedCall::Handler {
  private:
   void handle_result(const std::string& node_name, const Result<const Rejection*>& result, const Task& complete) {
     const Rejection* rejection = result ? *result : nullptr;
-    if (result ? !rejection || rejection->reason == RejectionReason::kShardEnded : !is_retryable(result.error().code)) {
+    if (result ? !rejection || rejection->reason == RejectionReason::kShardEnded : !can_retry(result.error())) {
       call_.report_success(node_name);
       handle_success(node_name);
       const auto self = session_.get_scheduler().release_task(id_);
@@ -60,7 +71,7 @@ class SessionCall : protected RetriedCall::Handler {
     lacks_replica_ = result && rejection->reason == RejectionReason::kWrongKeeper && !rejection->route;
     if (result && !lacks_replica_) replica_failure_ = add_error_context(error, node_name).message;
     handle_failure(error);
-    call_.report_failure(node_name, error, result ? rejection->retry_delay : 0ms);
+    report_failure(node_name, error, result ? rejection->retry_delay : 0ms);
   }
 
   const TaskId id_;
@@ -89,8 +100,23 @@ class CoordinatorCall final : public SessionCall {
     --pending_attempt_count_;
     if (error.code == ErrorCode::kOutcomeUnknown) attempt_timeout_ = std::min<Duration>(2 * attempt_timeout_, 1min);
   }
-  void handle_call_failure(const Error& error) override { fail_call(error.code, "a coordinator"); }
+  // A bad certificate or another protocol version concerns one coordinator, so each is tried before the call fails.
+  bool can_retry(const Error& error) const override {
+    return is_retryable(error.code) || error.code == ErrorCode::kUnauthenticated;
+  }
+  void report_failure(const std::string& node_name, const Error& error, Duration min_delay) override {
+    failed_nodes_.insert(node_name);
+    if (error.code == ErrorCode::kUnauthenticated) refusal_ = error;
+    if (!refusal_) return call_.report_failure(node_name, error, min_delay);
+    if (failed_nodes_.size() >= session_.get_coordinators().size()) return fail_call(*refusal_);
+    call_.report_failure(node_name, {ErrorCode::kUnavailable, error.message}, min_delay);
+  }
+  void handle_call_failure(const Error& error) override {
+    refusal_ ? fail_call(*refusal_) : fail_call(error.code, "a coordinator");
+  }
 
+  std::set<std::string> failed_nodes_;
+  std::optional<Error> refusal_;  // The last one with kUnauthenticated.
   int pending_attempt_count_ = 0;
   Duration attempt_timeout_ = 1s;  // Starts short to skip a paused coordinator, and grows to allow a slow request.
 };

@@ -61,6 +61,23 @@ def test_client_refuses_a_server_of_another_ca(secure_cluster, tmp_path):
     assert "cannot verify the peer's certificate" in message
 
 
+def test_client_skips_a_listed_endpoint_with_a_bad_certificate(secure_cluster):
+    address = secure_cluster.local.endpoint.split(",")[0]
+    endpoint = f"{address.replace('127.0.0.1', '127.1')},{address}"  # The certificate lacks the first name.
+    for _ in range(20):  # Each client starts at a random endpoint.
+        options = {"ca_file": secure_cluster.ca_file, "timeout": 60}
+        storylog.connect(endpoint, token=secure_cluster.admin_token, **options).close()
+        with pytest.raises(storylog.UnauthenticatedError, match="no token with id"):
+            storylog.connect(endpoint, token="slt_" + "0" * 64, **options)
+
+
+def test_client_reports_a_bad_certificate_although_another_endpoint_is_down(secure_cluster, tmp_path):
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        endpoint = f"{secure_cluster.local.endpoint},127.0.0.1:{closed_socket.getsockname()[1]}"
+        assert "cannot verify" in get_connection_error(endpoint, "--ca-file", create_certificate(tmp_path)["ca_file"])
+
+
 def test_client_refuses_a_certificate_for_another_host(secure_cluster):
     endpoint = secure_cluster.local.endpoint.replace("127.0.0.1", "127.1")  # The same address under another name.
     assert "mismatch" in get_connection_error(endpoint, "--ca-file", secure_cluster.ca_file)
