@@ -16,6 +16,7 @@ from .claims import (
     convert_claim,
     convert_ids,
     convert_update,
+    validate_holder,
 )
 
 
@@ -106,6 +107,6 @@ class StoryClaims:
 
     async def _update_claim(self, holder: HolderFields, fields: UpdateFields) -> ClaimStatus:
         *status, _won, _stale = await self._dispatcher.start_operation(
-            _native.start_claim_update, self._story, holder, fields
+            _native.start_claim_update, self._story, validate_holder(holder), fields
         )
         return ClaimStatus(*status)

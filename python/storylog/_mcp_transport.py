@@ -16,10 +16,28 @@ from pydantic import ValidationError
 
 # Matches an escaped backslash and a whole pair too, so that neither is taken for an unpaired surrogate.
 _ESCAPE = re.compile(r"\\\\|\\u[dD][89abAB]\w\w\\u[dD][c-fC-F]\w\w|(\\u[dD][89a-fA-F][0-9a-fA-F]{2})")
+_STRING_OR_BRACKET = re.compile(r"""("(?:[^"\\]|\\.)*"?|[][{}])""")
+_MAX_ID_DIGIT_COUNT = 100
 
 
 def _replace_unpaired_surrogates(line: str) -> str:
     return _ESCAPE.sub(lambda match: r"\ufffd" if match[1] else match[0], line)
+
+
+def _parse_request_id(line: str) -> Any:
+    """Skip nested values and long integers, which can exceed the limits of the json module."""
+    outer_tokens = []
+    depth = 0
+    for token in _STRING_OR_BRACKET.split(line):
+        depth -= token in ("]", "}")
+        if depth <= 1:
+            outer_tokens.append(token)
+        depth += token in ("[", "{")
+    return json.loads(
+        "".join(outer_tokens),
+        strict=False,
+        parse_int=lambda digits: int(digits) if len(digits) <= _MAX_ID_DIGIT_COUNT else None,
+    )["id"]
 
 
 def _make_refusal(line: str) -> JSONRPCError | None:
@@ -28,8 +46,8 @@ def _make_refusal(line: str) -> JSONRPCError | None:
         JSONRPCMessage.model_validate_json(line)
     except ValidationError as error:
         refusal = ErrorData(code=INVALID_REQUEST, message=error.errors()[0]["msg"])
-        with contextlib.suppress(ValueError, LookupError, TypeError, RecursionError):
-            return JSONRPCError(jsonrpc="2.0", id=json.loads(line, strict=False)["id"], error=refusal)
+        with contextlib.suppress(ValueError, LookupError, TypeError):
+            return JSONRPCError(jsonrpc="2.0", id=_parse_request_id(line), error=refusal)
     return None
 
 

@@ -107,11 +107,13 @@ def _convert_value(value: Any) -> object:
         pairs = [(_convert_key(key), member) for key, member in value.items()]
         members = dict(pairs)
         return members if len(members) == len(pairs) else pairs  # A dict would drop the values of a repeated key.
+    numpy = sys.modules.get("numpy")
+    if numpy and isinstance(value, numpy.matrix):  # Its rows are matrices too.
+        return numpy.asarray(value)
     if field_names := getattr(getattr(value, "dtype", None), "names", None):  # A structured array or one of its rows.
         return list(value) if value.ndim else {name: value[name] for name in field_names}
     if _is_text_type(value.__class__):
         return str(value)
-    numpy = sys.modules.get("numpy")
     if numpy and isinstance(value, numpy.ndarray | numpy.generic) and value.dtype.kind in "mM":
         return list(value) if value.ndim else _convert_numpy_time(value, *numpy.datetime_data(value.dtype))
     if hasattr(value, "tolist"):

@@ -122,6 +122,13 @@ def convert_update(
     return action, lease_ns, _convert_payload(result), convert_duration("timeout", timeout)
 
 
+def validate_holder(holder: HolderFields) -> HolderFields:
+    _operation_id, _owner, generation, _timestamp = holder
+    if not 0 <= generation < 1 << 64:
+        raise InvalidArgumentError(f"generation={generation} is not between 0 and 2**64 - 1")
+    return holder
+
+
 def convert_ids(operation_ids: str | Iterable[str] | None) -> list[str] | None:
     return None if operation_ids is None else convert_text_list(operation_ids)
 
@@ -190,5 +197,5 @@ class StoryClaims:
         return _native.list_claims(self._story, convert_ids(operation_ids), convert_duration("timeout", timeout))
 
     def _update_claim(self, holder: HolderFields, fields: UpdateFields) -> ClaimStatus:
-        *status, _won, _stale = _native.update_claim(self._story, holder, fields)
+        *status, _won, _stale = _native.update_claim(self._story, validate_holder(holder), fields)
         return ClaimStatus(*status)

@@ -61,6 +61,16 @@ Result<std::unique_ptr<LockFile>> open_ended_file(const std::string& path) {
   return file;
 }
 
+// Removes a header that a killed writer has not renamed. Its log has no events yet.
+void remove_abandoned_header(const std::string& directory, const std::string& name) {
+  const std::string own_name = fmt::format("{:016x}-{:016x}-{:08x}{}", parse_name_number(name, 0),
+                                           parse_name_number(name, kNumberDigitCount + 1),
+                                           parse_name_number(name, 2 * (kNumberDigitCount + 1)), kSpoolNewHeaderSuffix);
+  if (name != own_name) return;
+  const std::string path = fmt::format("{}/{}", directory, name);
+  if (const auto file = open_ended_file(path); file && *file) ::unlink(path.c_str());
+}
+
 class SpoolLister {
  public:
   SpoolLister(std::string directory, std::string_view story_path)
@@ -104,6 +114,7 @@ class SpoolLister {
       const std::string log_name = name.substr(0, kLogNameBytes);
       const std::string_view suffix = get_suffix_after_offset(name);
       if (name.substr(kLogNameBytes) == kSpoolHeaderSuffix) log_names.insert(log_name);
+      if (story_path_.empty()) remove_abandoned_header(directory_, name);
       // A header is created before the other files, and removed after all but the marker.
       if (file_names.contains(log_name + std::string(kSpoolHeaderSuffix)) ||
           ::access(get_header_path(directory_, name).c_str(), F_OK) == 0) {

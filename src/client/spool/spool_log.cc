@@ -141,11 +141,11 @@ uint64_t SpoolLog::get_unsent_bytes() const {
 }
 
 // The header gets its name only once it is locked, so that nobody takes its writer for one that has ended.
-Result<void> SpoolLog::create_header() {
+Result<void> SpoolLog::create_header(int remaining_retry_count) {
   sequence_ = std::max<uint64_t>(sequence_ + 1, get_nanoseconds(std::chrono::system_clock::now()));
   base_path_ = fmt::format("{}/{}-{:016x}-{:08x}", directory_, get_spool_name_prefix(get_story_path()), sequence_,
                            std::random_device()());
-  const std::string temporary_path = base_path_ + ".new";
+  const std::string temporary_path = base_path_ + std::string(kSpoolNewHeaderSuffix);
   const std::string path = base_path_ + std::string(kSpoolHeaderSuffix);
   // A cleaner of scratch space may have removed the directory while it was empty.
   if (auto created = create_spool_directory(directory_); !created) return created;
@@ -158,6 +158,9 @@ Result<void> SpoolLog::create_header() {
   if (!created) {
     ::unlink(temporary_path.c_str());
     header_file_.reset();
+    // A `spool flush` removes the file if it finds it before it is locked.
+    if (created.error().code == ErrorCode::kNotFound && remaining_retry_count > 0)
+      return create_header(remaining_retry_count - 1);
   }
   return created;
 }

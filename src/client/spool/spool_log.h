@@ -14,6 +14,7 @@
 namespace storylog::client {
 
 constexpr std::string_view kSpoolHeaderSuffix = ".spool";
+constexpr std::string_view kSpoolNewHeaderSuffix = ".new";
 constexpr std::string_view kSpoolSegmentSuffix = ".events";
 constexpr std::string_view kSpoolMarkerSuffix = ".sent";
 constexpr std::string_view kSpoolRetainedSuffix = ".events.refused";
@@ -89,7 +90,7 @@ class SpoolLog {
   // These require `mutex_`.
   std::string get_file_path(uint64_t offset, std::string_view suffix) const;
   std::map<uint64_t, Segment>::iterator find_segment(uint64_t offset);
-  Result<void> create_header();
+  Result<void> create_header(int remaining_retry_count = 3);
   Result<void> write_header();
   Result<void> create_segment();
   Result<void> remove_sent_segments();

@@ -31,6 +31,8 @@ numpy = pytest.importorskip("numpy")
         ([numpy.datetime64("2027-01-08T09:00", "us"), numpy.datetime64("12000")], ["2027-01-08T09:00:00", "12000"]),
         ([numpy.datetime64("2027-01-08T09:00", "ns")], ["2027-01-08T09:00:00"]),
         (numpy.array([(10**9,)], dtype=[("duration", "m8[ns]")]), [{"duration": 1}]),
+        (numpy.array([["2027-01-08", "NaT"]], dtype="M8[D]").view(numpy.matrix), [["2027-01-08", None]]),
+        (numpy.array([[(1,)]], dtype=[("step", "i4")]).view(numpy.matrix), [[{"step": 1}]]),
     ],
 )
 def test_labels_are_stored(story, payload, expected_value):

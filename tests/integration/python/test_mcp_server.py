@@ -161,6 +161,15 @@ def test_claims_renews_finishes_and_lists(run_session, story):
     run_session(use_session)
 
 
+@pytest.mark.parametrize("generation", [-1, 2**64])
+def test_generation_out_of_range_is_an_invalid_argument(run_session, story, generation):
+    arguments = {"story": story.path, "operation_id": "launch", "owner": "agent", "generation": generation}
+    error = run_session(lambda session: session.call_tool("release_claim", arguments))
+    assert error.isError and "INVALID_ARGUMENT" in error.content[0].text
+    with pytest.raises(storylog.InvalidArgumentError, match=f"generation={generation}"):
+        story.release_claim("launch", "agent", generation)
+
+
 def test_answers_calls_that_the_parser_of_the_library_refuses(shared_cluster, story):
     command = [sys.executable, "-m", "storylog.mcp_server", "--endpoint", shared_cluster.endpoint]
     pipes = dict.fromkeys(("stdin", "stdout"), subprocess.PIPE)
@@ -179,6 +188,12 @@ def test_answers_calls_that_the_parser_of_the_library_refuses(shared_cluster, st
         print(json.dumps({"jsonrpc": "2.0", "method": "notifications/initialized"}), file=server.stdin)
         assert not append_payload("\ude00 \\ud83d \U0001f600 \ud83d")["result"]["isError"]
         assert "recursion limit" in append_payload(json.loads("[" * 300 + "]" * 300))["error"]["message"]
+        for value in ["[" * 100_000 + "]" * 100_000, "9" * 5000]:
+            request = f'{{"jsonrpc":"2.0","method":"ping","params":{{"id":"]\\"}}","value":{value}}},"id":2}}'
+            print(request, file=server.stdin)
+            reply = send_request("ping")
+            assert reply["id"] == 2 and "error" in reply
+            assert json.loads(server.stdout.readline())["id"] == 1
     assert [event.payload.decode() for event in story.replay().events] == ["\ufffd \\ud83d \U0001f600 \ufffd"]
 
 

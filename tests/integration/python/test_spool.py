@@ -1,6 +1,7 @@
 """Writers with a spool, and `storylog spool flush`. A port that does not listen stands for a stopped cluster."""
 
 import asyncio
+import fcntl
 import functools
 import json
 import logging
@@ -480,3 +481,19 @@ def test_the_append_command_spools_and_then_sends_the_backlog(unreachable_endpoi
     assert "timestamp" in records[-1]
     assert [event.operation_id for event in story.replay().events] == [record["operation_id"] for record in records]
     assert not list(spool.iterdir())
+
+
+def test_flush_removes_only_the_unrenamed_headers_of_ended_writers(spool, flush_spool):
+    spool.mkdir()
+    abandoned_path, locked_path = (spool / f"{1:016x}-{sequence:016x}-{3:08x}.new" for sequence in (1, 2))
+    foreign_path = spool / f"{'x' * 42}.new"
+    abandoned_path.touch()
+    foreign_path.touch()
+    with locked_path.open("w") as locked_file:
+        fcntl.lockf(locked_file, fcntl.LOCK_EX)
+        flush_spool()
+    assert set(spool.iterdir()) == {locked_path, foreign_path}
+
+
+def test_flush_of_a_missing_directory_fails(spool, flush_spool):
+    assert str(spool) in flush_spool(expected_status=1).record["message"]
