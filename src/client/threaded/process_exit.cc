@@ -126,11 +126,14 @@ bool run_with_timeout(Task task, Duration timeout) {
   return true;
 }
 
+// Uses SIGALRM, because timer_create needs librt with the oldest supported glibc.
 void schedule_kill(std::chrono::seconds delay) {
-  sigevent event{.sigev_signo = SIGKILL, .sigev_notify = SIGEV_SIGNAL};
-  const itimerspec setting{.it_value = {.tv_sec = delay.count()}};
-  timer_t timer{};
-  if (::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) ::timer_settime(timer, 0, &setting, nullptr);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGALRM);
+  ::signal(SIGALRM, SIG_DFL);
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  ::alarm(delay.count());
 }
 
 [[noreturn]] void wait_for_signal(ProcessState& state) {
