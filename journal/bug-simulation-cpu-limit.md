@@ -9,3 +9,7 @@ the mergers' polls of unpublished shards, whose cost grows with the number of en
 
 **Decision.** This is the cost of a workload, against a limit of the runner, and breaks no promise. The limit stays, because it also ends real hangs.
 The other seed that never finished was not recorded, so it cannot be examined. The runner names each seed that exceeds the limit.
+
+**Seed 400003141 on 4872b25** is no hang either. With `SIGXCPU` ignored, it ends after about 404 simulated seconds and passes every check.
+That took 175 s of CPU time on a loaded machine, against the limit of 120 s. After its faults, it damages six disks in turn while the workload
+continues, and four of the waits for a repair take 49 to 100 simulated seconds each.
