@@ -70,12 +70,22 @@ void ReadContext::report_lost_range(const std::string& story_path, const TimeRan
   fail_read(add_error_context(make_lost_range_error(range, source), "cannot read " + story_path));
 }
 
+bool ReadContext::is_after_follow_start(Timestamp timestamp) const {
+  return is_follow() && timestamp > session_.convert_to_cluster_time(parameters_.start_time);
+}
+
+void ReadContext::record_opened_story(const StoryDescriptor& story) {
+  if (parameters_.starts_at_retained_times) first_creation_times_.try_emplace(story.path, story.created_at);
+}
+
 void ReadContext::report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause) {
   tracker_.add_skipped_story(story_path);
+  // The default start omits only the oldest events of a path.
+  const auto first = first_creation_times_.find(story_path);
+  const bool has_opened_predecessor = first != first_creation_times_.end() && first->second < created_at;
   // A follow lists no stories, so it must not silently miss the events of one that was created while it lagged.
   const bool is_default_start =
-      parameters_.starts_at_retained_times &&
-      (!is_follow() || created_at <= session_.convert_to_cluster_time(parameters_.start_time));
+      parameters_.starts_at_retained_times && !has_opened_predecessor && !is_after_follow_start(created_at);
   if (!parameters_.skips_expired && !is_default_start) fail_read(make_expiry_error(story_path, cause));
 }
 

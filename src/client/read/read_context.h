@@ -91,6 +91,10 @@ class ReadContext {
 
   // Ends the read. Only the first error is kept.
   void fail_read(Error error);
+  // Returns whether the read is a follow that was called before `timestamp`.
+  bool is_after_follow_start(Timestamp timestamp) const;
+  // Call it before reading a chronicle's story. The default start then skips no later story with the same path.
+  void record_opened_story(const StoryDescriptor& story);
   // For a story that lacks the start of its range. Lists it as skipped if the read allows that, and otherwise ends the
   // read with kExpired. `created_at` may be the epoch for a story that is older than the read.
   void report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause);
@@ -127,6 +131,7 @@ class ReadContext {
   Timestamp busy_until_;
   boost::intrusive::list<DemandListener, boost::intrusive::constant_time_size<false>> demand_listeners_;
   std::vector<StoryIndex> due_stories_;
+  std::map<std::string, Timestamp> first_creation_times_;  // Of the first opened story, by path.
   size_t source_count_ = 0;
   bool is_update_scheduled_ = false;
   std::unique_ptr<Timer> deadline_timer_;

@@ -100,6 +100,8 @@ void RegistryReader::apply_entry(const CachedChronicle::Entry& entry) {
     add_pending_story(entry.content.story, entry.content.path, entry.timestamp);
   } else if (entry.timestamp <= context_.get_parameters().start.timestamp) {
     pending_stories_.erase(entry.content.story);
+  } else if (pending_stories_.contains(entry.content.story) && !context_.is_after_follow_start(entry.timestamp)) {
+    deleted_stories_.insert(entry.content.story);
   }
 }
 
@@ -172,9 +174,11 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   if (!reply) return handle_lost_story(story, false);
   const auto pending = pending_stories_.extract(story);
   if (!pending) return;
+  if (deleted_stories_.erase(story) > 0) reply->layout.reset();
   if (reply->layout) {
     // The coordinator may not have recorded the registration yet.
     if (!unregistered_stories_.contains(story)) reply->layout->story.created_at = pending.mapped().get_floor();
+    context_.record_opened_story(reply->layout->story);
     return on_story_(std::move(*reply->layout));
   }
   const ReadParameters& parameters = context_.get_parameters();

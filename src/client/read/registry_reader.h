@@ -47,6 +47,7 @@ class RegistryReader {
   std::unique_ptr<StoryReader> registry_;
   std::set<StoryId> known_stories_;
   std::set<StoryId> unregistered_stories_;  // Their floors are only lower bounds of their creation times.
+  std::set<StoryId> deleted_stories_;       // Pending stories with a tombstone, which overrides an outdated layout.
   std::function<void(StoryLayout)> on_story_;
   std::map<StoryId, VerdictTracker::Source> pending_stories_;  // The floor of each is its creation time.
   std::deque<StoryId> unrequested_stories_;

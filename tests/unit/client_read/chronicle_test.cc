@@ -36,6 +36,56 @@ TEST_F(ChronicleTest, NamesADeletedStoryOnlyIfTheRangeOverlapsIt) {
   expect_complete(*run_replay({.end = deletion_time - 100ms}, {"c"}), "c/");
 }
 
+TEST_F(ChronicleTest, IgnoresTheCachedLayoutOfAStoryWithATombstone) {
+  model.create_story("c/deleted");
+  append_events(5, "c/deleted");
+  append_events(5);
+  expect_complete(*run_replay({}, {"c"}), "c/");  // Caches the layout.
+  model.delete_story("c/deleted");
+  simulator.run_for(100ms);
+  const Timestamp recreation_time = simulator.get_time();
+  model.create_story("c/deleted");
+  append_events(5, "c/deleted");
+  model.delete_story("c/deleted");
+  simulator.run_for(100ms);
+  // Caches the deletion of the second story only.
+  expect_complete(*run_replay({.start = recreation_time, .skip_expired = true}, {"c"}), "c/s");
+  cluster.coordinator.process->pause();
+
+  const auto read = run_replay({}, {"c"});
+  expect_complete(*read, "c/s");
+  EXPECT_THAT(read->verdict.value().skipped_stories, testing::ElementsAre("c/deleted"));
+
+  const auto follow = start_read(FollowOptions{}, {"c"});
+  simulator.run_for(3s);
+  EXPECT_EQ(follow->get_error_code(), std::nullopt);
+  EXPECT_EQ(follow->final_events, read->final_events);
+
+  // After kExpired, a read restarts with fresh layouts, which needs a coordinator.
+  const auto failed_read = run_replay({.start = Timestamp(), .end = recreation_time}, {"c"});
+  EXPECT_EQ(failed_read->get_error_code(), ErrorCode::kUnavailable);
+  EXPECT_THAT(failed_read->final_events, testing::IsEmpty());
+}
+
+TEST_F(ChronicleTest, DefaultStartSkipsNoEventsAfterReturnedEventsOfTheSamePath) {
+  model.create_story("c/deleted");
+  append_events(5, "c/deleted");
+  const auto read = start_read(ReplayOptions{.end = Now{2s}}, {"c"});
+  const auto skipping_read = start_read(ReplayOptions{.end = Now{2s}, .skip_expired = true}, {"c"});
+  ASSERT_TRUE(simulator.run_until([&] { return read->final_events.size() == 5; }));
+  simulator.run_for(100ms);
+  model.delete_story("c/deleted");
+  simulator.run_for(100ms);
+  model.create_story("c/deleted");
+  append_events(1, "c/deleted");
+  model.delete_story("c/deleted");
+
+  wait_until_finished(*read);
+  EXPECT_EQ(read->get_error_code(), ErrorCode::kExpired);
+  wait_until_finished(*skipping_read);
+  EXPECT_THAT(skipping_read->verdict.value().skipped_stories, testing::ElementsAre("c/deleted"));
+}
+
 TEST_F(ChronicleTest, RefetchesEventsThatExceedTheMemoryBudget) {
   constexpr size_t kStoryCount = 100;
   for (size_t index = 0; index < kStoryCount; ++index) model.create_story(fmt::format("c/{}", index));
