@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| One of four keepers had 8 MiB above its reserve. It refused a whole chronicle for good, and `status` listed no problem | A keeper refused a holder by its own free space, and the refusal kept it above the reserve, below which it would have left | If none of its peers is within a factor of two of refusing, it counts as exhausted and leaves. Otherwise `status` names the refused chronicles and stories |
+| One of four keepers had 8 MiB above its reserve. It refused a whole chronicle for good, and `status` listed no problem | A keeper refused a holder by its own free space, and the refusal kept it above the reserve, below which it would have left | If none of its peers is within a factor of two of refusing, and a spare can replace it, it counts as exhausted and leaves. Otherwise `status` names the refused chronicles and stories |
 | Without etcd, one full follower stopped its partitions | Its notice applied until it was excluded, which needs etcd | While the leader and the other follower can commit, the leader sends it no entries and ignores its notice |
 
 A flood that fills all keepers of a partition alike still moves nothing.
@@ -14,3 +14,17 @@ intervals that grow to 60 s, until the balancer replaces it. A refused holder no
 
 **Tests:** `RoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents`, `ContinuesWithoutEtcdUnlessAFullFollowerIsNeeded` and
 `RefusesOnlyTheChronicleWhoseLongWindowRetainsTheLog`. A full *leader* still needs etcd, like any failover.
+
+## A regression of the first fix
+
+**Found** by an independent tester of these fixes. **Symptom:** one of *three* keepers left for a chronicle's share, and nothing could replace
+it. It dropped and copied its replicas in cycles, which took it up to 57 MiB below its reserve. One crash of another keeper then stopped all
+chronicles. 0.3.0 refused only the holder.
+
+**Fix.** A keeper leaves for a share only if each partition of which it is a home has a spare. **Cost:** with three keepers, the holder is
+refused as in 0.3.0, and `status` names it.
+
+**Test:** `SmallDiskWithoutSpareTest.KeepsItsReplicasAndRefusesOnlyTheHolder`. It replaces the three-keeper case of
+`RoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents`, which required the keeper to leave.
+
+**Untried:** a spare that is down but not yet replaced, or that shares a machine with another home, counts too, so the cycles remain possible there.

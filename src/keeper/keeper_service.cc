@@ -207,8 +207,9 @@ bool KeeperService::update_excess_holders() {
 void KeeperService::update_back_pressure() {
   const bool is_share_low = update_excess_holders();
   // If its peers have room for the holder, this keeper is the cause of the refusal, and leaves like an exhausted one.
+  // Without a replacement, it would rejoin in cycles, and each copy of the logs would consume its reserve.
   const bool should_leave = !excess_holders_.empty() && std::ranges::all_of(replicas_, [](const auto& entry) {
-    return entry.second.has_normal_peers();
+    return entry.second.is_replaceable();
   });
   resource_monitor_.update_resource_level(compute_index_bytes(), is_share_low,
                                           should_leave ? excess_holders_.begin()->second : std::string());

@@ -62,7 +62,7 @@ class PartitionReplica final : public StateMachine {
   void apply_back_pressure(const BackPressureNotice& notice);
   // Calls apply_back_pressure here, and on the leader if this keeper is a member of the active epoch.
   void report_back_pressure(const std::string& source, const std::string& cause, bool is_exhausted);
-  bool has_normal_peers() const { return partition_.log.has_normal_peers(); }
+  bool is_replaceable() const { return partition_.log.is_replaceable(); }
   // Trims the log, and does a leader's periodic work. `interval` is the time since the previous call.
   void run_maintenance(Duration interval);
   bool release_trimmed_memory() { return partition_.state.release_trimmed_memory(); }

@@ -38,7 +38,7 @@ class Replica final : public ReplicatedLog {
   Result<void> check_readable() const override;
   Result<void> check_intact() const override { return data_loss_ ? *data_loss_ : catch_up_.check_recoverable(); }
   Epoch get_unrepaired_epoch() const override { return state_.key.get_record().unrepaired_epoch; }
-  bool has_normal_peers() const override;
+  bool is_replaceable() const override;
   bool try_suspend_follower(std::string_view node_name) override {
     return leader_ && leader_->try_suspend_follower(node_name);
   }

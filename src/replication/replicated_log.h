@@ -96,8 +96,9 @@ class ReplicatedLog {
   // Returns PartitionRecord::unrepaired_epoch. A leader never sees zero too early.
   virtual Epoch get_unrepaired_epoch() const = 0;
 
-  // Returns false if this keeper is a member, and another one was last known to be above ResourceLevel::kNormal.
-  virtual bool has_normal_peers() const = 0;
+  // Returns false if this keeper is a home and no spare can replace it, or if it is a member and another one was last
+  // known to be above ResourceLevel::kNormal.
+  virtual bool is_replaceable() const = 0;
   // If this keeper leads and can commit without the exhausted follower, sends it no entries for a short time and
   // returns true. Unlike a change of members, that needs no metadata store.
   virtual bool try_suspend_follower(std::string_view node_name) = 0;

@@ -190,25 +190,52 @@ TEST_P(DegradedKeeperTest, RoutesAroundExhaustedMemory) {
   EXPECT_LE(count_new_epochs(), epoch_count + 6);  // It joins and leaves its three partitions once.
 }
 
-TEST_P(DegradedKeeperTest, RoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents) {
-  session_.call_coordinator(CreateStoryRequest{"c/window", {.acceptance_window = 10min}}, 1s, [](const auto&) {});
-  simulator_.run_for(1s);
-  std::string payload(256 * kKiB, 0);
-  std::ranges::generate(payload, [this] { return session_.get_runtime().generate_random(); });
-  StoryWriter writer(session_, "c/window", {});
-  for (int count = 0; count < 20; ++count) writer.append_event({.payload = payload}, [](const AppendResult&) {});
-  simulator_.run_for(2s);
-  const auto holder = std::ranges::max_element(cluster_.get_hosts(), {}, [](const Host& host) {
-    return host.role == NodeRole::kKeeper ? host.machine.get_disk().get_used_bytes() : 0;
-  });
-  get_disk_faults(holder->get_name()) = {.capacity_bytes = 64 * kMiB,
-                                         .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
+class SmallKeeperDiskTest : public DegradedNodeTest {
+ protected:
+  using DegradedNodeTest::DegradedNodeTest;
+
+  // Leaves one keeper too little space for the unpublished events of the chronicle, and returns its name.
+  std::string limit_disk_for_chronicle(const std::string& chronicle) {
+    const std::string path = chronicle + "/window";
+    session_.call_coordinator(CreateStoryRequest{path, {.acceptance_window = 10min}}, 1s, [](const auto&) {});
+    simulator_.run_for(1s);
+    std::string payload(256 * kKiB, 0);
+    std::ranges::generate(payload, [this] { return session_.get_runtime().generate_random(); });
+    StoryWriter writer(session_, path, {});
+    for (int count = 0; count < 20; ++count) writer.append_event({.payload = payload}, [](const AppendResult&) {});
+    simulator_.run_for(2s);
+    const auto holder = std::ranges::max_element(cluster_.get_hosts(), {}, [](const Host& host) {
+      return host.role == NodeRole::kKeeper ? host.machine.get_disk().get_used_bytes() : 0;
+    });
+    get_disk_faults(holder->get_name()) = {.capacity_bytes = 64 * kMiB,
+                                           .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
+    return holder->get_name();
+  }
+};
+
+struct SmallDiskWithSpareTest : SmallKeeperDiskTest {
+  SmallDiskWithSpareTest() : SmallKeeperDiskTest(6) {}
+};
+
+struct SmallDiskWithoutSpareTest : SmallKeeperDiskTest {
+  SmallDiskWithoutSpareTest() : SmallKeeperDiskTest(3) {}
+};
+
+TEST_F(SmallDiskWithSpareTest, RoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents) {
+  const std::string keeper = limit_disk_for_chronicle("c");
   expect_appends_within(1s, 500ms);
-  EXPECT_THAT(operator_.fetch_problems(),
-              Contains(HasSubstr("exceeds its share of the disk on " + holder->get_name())));
-  expect_appends_within(1s, GetParam() > 3 ? 150s : 20s);
-  if (GetParam() == 3) return;
+  EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr("exceeds its share of the disk on " + keeper)));
+  expect_appends_within(1s, 150s);
   for (const PartitionRecord& partition : list_partitions()) EXPECT_EQ(partition.epochs.back().members.size(), 3);
+}
+
+TEST_F(SmallDiskWithoutSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) {
+  const std::string keeper = limit_disk_for_chronicle("holder");
+  expect_appends_within(kMaxFreeze, 20s);
+  EXPECT_EQ(count_new_epochs(), 0);
+  EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr(keeper + " refuses appends to holder")));
+  simulator_.get_network().isolate_machine(keeper == "keeper-0" ? "keeper-1" : "keeper-0");
+  expect_appends_within(1s, 5s);
 }
 
 TEST_F(DegradedNodeTest, ContinuesWithoutEtcdUnlessAFullFollowerIsNeeded) {

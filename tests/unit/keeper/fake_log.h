@@ -44,7 +44,7 @@ class FakeLog final : public ReplicatedLog {
   Result<void> check_readable() const override { return {}; }
   Result<void> check_intact() const override { return {}; }
   Epoch get_unrepaired_epoch() const override { return partition_.unrepaired_epoch; }
-  bool has_normal_peers() const override { return false; }
+  bool is_replaceable() const override { return false; }
   bool try_suspend_follower(std::string_view /*node_name*/) override { return false; }
   void request_frequent_closes() override { ++partition_.close_request_count; }
   void trim_prefix(LogIndex index) override { partition_.first_index = std::max(partition_.first_index, index); }
