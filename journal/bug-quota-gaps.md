@@ -13,3 +13,13 @@ part of a rate. An event does not count between its closing and its merge.
 
 **Tests:** `OpenEventsCountOnceTowardsTheByteQuota`, `HoldsARateQuotaAgainstOneLargeBatch` and
 `KeepersThatRestartWithoutACoordinatorKeepTheQuota`.
+
+## A regression of the first fix
+
+**Found** by an independent tester of these fixes. **Symptom:** while a leader was paused, a chronicle at 60% of its quota got
+`QUOTA_EXCEEDED` for 1.5 s. **Cause:** the coordinator added that leader's last report, which it keeps for 2 s, to that of the successor.
+
+**Fix.** Leaders report open events by partition, and only the report with the highest epoch counts. The field moved within wire protocol 5.
+During a change of leader, a partition's open events can still be omitted briefly, which refuses nobody.
+
+**Test:** `LongWindowTest.OpenEventsCountOnceWhileTheirLeaderIsUnreachable`.

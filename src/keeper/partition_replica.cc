@@ -290,6 +290,7 @@ PartitionLoad PartitionReplica::make_load_report() const {
   report.is_table_nearly_full = leadership_ && leadership_->proposer.is_table_nearly_full();
   if (leadership_) report.free_shard_count = leadership_->proposer.estimate_free_shard_count();
   if (leadership_) report.stuck_handoffs = leadership_->handoffs.list_stuck_handoffs();
+  if (leadership_) report.open_events = count_open_events(partition_.state);
   if (leadership_) leadership_->load_meter.fill_report(partition_.state, report);
   return report;
 }

@@ -255,6 +255,14 @@ struct StuckHandoff {
   STORYLOG_FIELDS((1, story), (2, shard), (3, has_ended), (4, duration), (5, awaited_partitions))
 };
 
+// A chronicle's events in the open ranges of long acceptance windows.
+struct OpenEvents {
+  std::string chronicle;
+  EventTotals totals;
+
+  STORYLOG_FIELDS((1, chronicle), (2, totals))
+};
+
 struct PartitionLoad {
   PartitionId partition;
   Epoch epoch;
@@ -270,19 +278,20 @@ struct PartitionLoad {
   std::string loss_cause;                    // Not empty while committed entries are lost on every keeper.
   uint64_t free_shard_count = 0;             // An estimate of the shards that can still be placed. Zero unless leading.
   std::vector<StuckHandoff> stuck_handoffs;  // Empty unless leading.
+  std::vector<OpenEvents> open_events;       // Empty unless leading.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, is_leader), (4, is_caught_up), (5, shard_count), (6, load),
                   (7, busiest_shards), (8, committed_through), (9, commit_lag), (10, commit_latency),
-                  (11, is_table_nearly_full), (20, loss_cause), (30, free_shard_count), (50, stuck_handoffs))
+                  (11, is_table_nearly_full), (20, loss_cause), (30, free_shard_count), (50, stuck_handoffs),
+                  (51, open_events))
 };
 
 struct ChronicleLoad {
   std::string chronicle;
   double events_per_second = 0;            // Stored.
   double throttled_events_per_second = 0;  // In the requests, repeated ones too, that the rate quota rejected.
-  EventTotals open_totals;                 // Of the events in the open ranges of long acceptance windows.
 
-  STORYLOG_FIELDS((1, chronicle), (2, events_per_second), (3, throttled_events_per_second), (4, open_totals))
+  STORYLOG_FIELDS((1, chronicle), (2, events_per_second), (3, throttled_events_per_second))
 };
 
 struct KeeperLoad {
@@ -301,7 +310,7 @@ struct KeeperLoad {
   std::string back_pressure_cause;  // Not empty while it lacks disk space or memory, and so leaves its partitions.
   std::vector<PartitionLoad> partitions;
   Duration clock_error{};
-  std::vector<ChronicleLoad> chronicles;     // Those with recent or open events on this leader, sorted by name.
+  std::vector<ChronicleLoad> chronicles;     // Those with recent events on this leader, sorted by name.
   std::vector<std::string> refused_sources;  // The chronicles and stories that exceed their share of memory or disk.
 
   STORYLOG_FIELDS((1, loop_utilization), (2, wal_bytes), (3, index_bytes), (4, back_pressure_cause), (5, partitions),

@@ -34,10 +34,10 @@ class LongWindowTest : public testing::Test {
     return call_coordinator(ResolveStoryRequest{path}).layout;
   }
 
-  std::map<PartitionId, StoryDescriptor> create_story_in_each_partition() {
+  std::map<PartitionId, StoryDescriptor> create_story_in_each_partition(Duration window = 15ms) {
     std::map<PartitionId, StoryDescriptor> stories;
     for (int index = 0; stories.size() < scenario_.keeper_count; ++index) {
-      const StoryLayout layout = create_story(fmt::format("other/{}", index), 15ms);
+      const StoryLayout layout = create_story(fmt::format("other/{}", index), window);
       stories[layout.shards.front().partition] = layout.story;
     }
     return stories;
@@ -147,6 +147,16 @@ TEST_F(LongWindowTest, OpenEventsCountOnceTowardsTheByteQuota) {
   for (int round = 0; round < 400; ++round, simulator_.run_for(100ms))
     ASSERT_LE(call_coordinator(DescribeChronicleRequest{"late"}).event_count, 1);
   EXPECT_EQ(append_event(kStory).error().code, ErrorCode::kQuotaExceeded);
+}
+
+TEST_F(LongWindowTest, OpenEventsCountOnceWhileTheirLeaderIsUnreachable) {
+  const PartitionId partition = create_story(kStory, 1h).shards.front().partition;
+  ASSERT_TRUE(append_event(kStory));
+  simulator_.run_for(3s);
+  simulator_.get_network().isolate_machine(session_.find_route(partition)->keepers.front().name);
+  for (int round = 0; round < 50; ++round, simulator_.run_for(100ms))
+    ASSERT_LE(call_coordinator(DescribeChronicleRequest{"late"}).event_count, 1);
+  EXPECT_EQ(call_coordinator(DescribeChronicleRequest{"late"}).event_count, 1);
 }
 
 TEST_F(LongWindowTest, LaterEventDoesNotDelayTheErasureOfDeletedStories) {

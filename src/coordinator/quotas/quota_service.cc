@@ -104,12 +104,19 @@ KeeperAllowances QuotaService::compute_allowances() const {
 
 QuotaService::ChronicleLoads QuotaService::sum_loads() const {
   ChronicleLoads loads;
+  // The last report of a deposed leader has the same open events as that of its successor.
+  std::map<PartitionId, const PartitionLoad*> leader_reports;
   for (const auto& [name, node] : context_.cluster.get_view().nodes) {
-    for (const ChronicleLoad& load : node.load.chronicles) {
-      ChronicleLoad& sum = loads[load.chronicle];
-      sum.events_per_second += load.events_per_second;
-      sum.open_totals += load.open_totals;
+    for (const ChronicleLoad& load : node.load.chronicles)
+      loads[load.chronicle].events_per_second += load.events_per_second;
+    for (const PartitionLoad& report : node.load.partitions) {
+      if (!report.is_leader) continue;
+      const PartitionLoad*& newest_report = leader_reports[report.partition];
+      if (newest_report == nullptr || newest_report->epoch < report.epoch) newest_report = &report;
     }
+  }
+  for (const auto& [partition, report] : leader_reports) {
+    for (const OpenEvents& events : report->open_events) loads[events.chronicle].open_totals += events.totals;
   }
   return loads;
 }

@@ -20,7 +20,11 @@ class QuotaService {
   KeeperAllowances compute_allowances() const;
 
  private:
-  using ChronicleLoads = std::map<std::string, ChronicleLoad>;
+  struct LoadSum {
+    double events_per_second = 0;
+    EventTotals open_totals;
+  };
+  using ChronicleLoads = std::map<std::string, LoadSum>;
 
   ChronicleLoads sum_loads() const;
   ChronicleDescription make_description(const std::string& chronicle, const ChronicleLoads& loads) const;

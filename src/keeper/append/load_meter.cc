@@ -85,25 +85,29 @@ AppendLoad LoadMeter::make_append_load(const Quantities& rates, uint64_t backlog
 }
 
 void LoadMeter::add_chronicle_loads(const PartitionState& state, ChronicleLoads& loads) const {
-  const auto get_load = [&](const StoredShard& shard) -> ChronicleLoad& {
-    const auto [entry, is_new] = loads.try_emplace(get_chronicle_name(shard.record.story.path));
-    if (is_new) entry->second.chronicle = entry->first;
-    return entry->second;
-  };
   for (const auto& [shard_id, meter] : shards_) {
     const StoredShard* shard = state.find_shard(shard_id);
     if (shard == nullptr || is_registry_path(shard->record.story.path)) continue;
-    ChronicleLoad& load = get_load(*shard);
-    load.events_per_second += meter.rates[kEvents];
-    load.throttled_events_per_second += meter.rates[kThrottledEvents];
+    const auto [entry, is_new] = loads.try_emplace(get_chronicle_name(shard->record.story.path));
+    if (is_new) entry->second.chronicle = entry->first;
+    entry->second.events_per_second += meter.rates[kEvents];
+    entry->second.throttled_events_per_second += meter.rates[kThrottledEvents];
   }
+}
+
+std::vector<OpenEvents> count_open_events(const PartitionState& state) {
+  std::map<std::string_view, EventTotals> chronicles;
   for (const ShardId shard_id : state.get_unpublished_shards()) {
     const StoredShard& shard = *state.find_shard(shard_id);
-    if (shard.record.has_ended() && shard.record.successors.empty()) continue;  // Its story is deleted.
+    if (shard.record.is_deleted()) continue;
     const EventTotals totals =
         shard.open_events.count_events_from(state.get_clock() - shard.record.story.get_open_duration());
-    if (totals.event_count > 0) get_load(shard).open_totals += totals;
+    if (totals.event_count > 0) chronicles[get_chronicle_name(shard.record.story.path)] += totals;
   }
+  std::vector<OpenEvents> open_events;
+  open_events.reserve(chronicles.size());
+  for (const auto& [name, totals] : chronicles) open_events.push_back({std::string(name), totals});
+  return open_events;
 }
 
 void LoadMeter::fill_report(const PartitionState& state, PartitionLoad& report) const {

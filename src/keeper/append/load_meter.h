@@ -12,6 +12,8 @@ namespace storylog::keeper {
 
 using ChronicleLoads = std::map<std::string_view, ChronicleLoad>;
 
+std::vector<OpenEvents> count_open_events(const PartitionState& state);
+
 // Measures the append traffic of a leader's shards. Shards without recent traffic cost nothing.
 class LoadMeter {
  public:

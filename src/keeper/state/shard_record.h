@@ -58,6 +58,7 @@ struct ShardRecord {
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
+  bool is_deleted() const { return has_ended() && successors.empty(); }
   bool has_unpublished_events() const { return get_event_end() > trimmed_through; }
 
   // Returns the latest time that must be published before the log is deleted, or the epoch. A registration stands for
