@@ -15,6 +15,16 @@ follows. No format changes. Ids that a handoff imports get no snapshot before th
 **Test:** `LongWindowTest.LaterEventDoesNotDelayTheErasureOfDeletedStories`. With both delays shortened, 300 simulation seeds
 passed; 234 had such a snapshot, and 202 a relocation.
 
+## A deleted story that had a long window itself
+
+**Found** by an independent tester of this fix. **Symptom:** its payload was still in all WALs after 330 s. **Cause:** the leader logged no
+snapshot before the later event, because the deleted one seemed to retain the log for as long.
+
+**Fix.** On such a deletion, the leader computes again how long the remaining stories retain the log. **Cost:** a scan of the partition's shard
+table for each deleted shard with a late event, and at most one more snapshot.
+
+**Test:** `LongWindowTest.LaterEventDoesNotDelayTheErasureOfDeletedStoriesWithLongWindows`.
+
 ## Open: an earlier event retains everything after it
 
 For up to two windows, the merged events of other chronicles stay in the log behind such an event, and can fill the disks. The story itself is

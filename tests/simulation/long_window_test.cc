@@ -175,6 +175,19 @@ TEST_F(LongWindowTest, LaterEventDoesNotDelayTheErasureOfDeletedStories) {
   EXPECT_THAT(*replay_ids({}), ElementsAre("later"));
 }
 
+TEST_F(LongWindowTest, LaterEventDoesNotDelayTheErasureOfDeletedStoriesWithLongWindows) {
+  constexpr std::string_view kPayload = "a secret payload";
+  create_story(kStory, 1h);
+  const std::map<PartitionId, StoryDescriptor> stories = create_story_in_each_partition(1h);
+  for (const auto& [partition, story] : stories) ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  for (const auto& [partition, story] : stories) call_coordinator(DeleteStoryRequest{story.path, story.id});
+  ASSERT_TRUE(append_event(kStory, {.operation_id = "later"}));
+  ASSERT_THAT(list_files_with(kPayload), testing::Not(IsEmpty()));
+  simulator_.run_for(5min);
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+  EXPECT_THAT(*replay_ids({}), ElementsAre("later"));
+}
+
 // See journal/bug-long-window-retains-log.md.
 TEST_F(LongWindowTest, KnownIssueEarlierEventRetainsNoMergedEventsOfOtherChronicles) {
   constexpr std::string_view kPayload = "a merged payload";

@@ -308,6 +308,7 @@ Result<DescribeShardReply> ShardCommands::execute_request(const EndShardRequest&
     record->successors.clear();
     record->end_at(partition_.log.advance_clock(), ShardState::kEnded);
     proposer_.update_shard(*record);
+    proposer_.release_late_events(*record);
   }
   return DescribeShardReply{.description = describe_shard(*record)};
 }
@@ -319,6 +320,7 @@ void ShardCommands::trim_shard(ShardId shard, const StoryWatermark& watermark) {
     std::ignore = execute_request(EndShardRequest{partition_.id, shard});
   }
   if (!current_record->has_unpublished_events()) return;
+  if (watermark.is_deleted) proposer_.release_late_events(*current_record);
   ShardRecord record = *current_record;
   // The open part of the shard's own lost range is published long after the loss, which may have been accepted since.
   const bool is_own_loss = record.shard.hash_range == HashRange() && record.predecessors.empty() &&

@@ -170,6 +170,20 @@ void Proposer::separate_late_event(const ShardRecord& shard, Timestamp timestamp
   log_snapshot();
 }
 
+void Proposer::release_late_events(const ShardRecord& shard) {
+  const auto get_closing_clock = [](const ShardRecord& record) {
+    return compute_closing_clock(record.get_highest_id_time(), record.story.get_open_duration());
+  };
+  if (get_closing_clock(shard) <= log_.advance_clock() + kMaxExtraRetention) return;
+  // A plain reset would log a snapshot for each deletion while another story with a long window is written.
+  closing_clock_ = {};
+  for (const auto& [shard_id, record] : shards_) {
+    if (record.has_unpublished_events() && !record.is_deleted() && record.story.id != shard.story.id)
+      closing_clock_ = std::max(closing_clock_, get_closing_clock(record));
+  }
+  separated_closing_clock_ = std::min(separated_closing_clock_, closing_clock_);
+}
+
 void Proposer::maintain_snapshots() {
   const Timestamp now = log_.advance_clock();
   // The separated event may have been refused.

@@ -76,6 +76,9 @@ class Proposer {
   // retain the log for much longer than the earlier ones, logs a snapshot first, so that those can be erased without
   // it.
   void separate_late_event(const ShardRecord& shard, Timestamp timestamp);
+  // Call it when the story of `shard` is deleted. Its events no longer retain the log, so the next late event may need
+  // a snapshot of its own.
+  void release_late_events(const ShardRecord& shard);
 
   EntryContent take_entry_content();
   void handle_applied_entry(LogIndex index);
@@ -108,7 +111,7 @@ class Proposer {
   bool is_building_snapshot_ = false;
   Timestamp last_snapshot_time_;
   size_t bytes_since_snapshot_ = 0;
-  Timestamp closing_clock_;            // Closes all events and registrations that this leader has added.
+  Timestamp closing_clock_;  // Closes all events and registrations that this leader has added and not released.
   Timestamp separated_closing_clock_;  // Closes the event before which separate_late_event last logged a snapshot.
   std::deque<CommitWaiter> commit_callbacks_;
 };
