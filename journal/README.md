@@ -126,3 +126,102 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [large-cluster-runs](large-cluster-runs.md): Runs on up to 960 machines
 - [one-machine-runs](one-machine-runs.md): The data path of 0.3.0 on one machine
 - [campaign-start](campaign-start.md): The campaign start at full size
+- [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on the data path
+
+## Bugs
+
+[Remaining limits](remaining-limits.md) says which recorded defects are no bugs, and has the untried leads.
+
+- [accept-loss-aborts](bug-accept-loss-aborts.md): `story accept-loss '*'` stopped at a deleted story
+- [append-file-input-end](bug-append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
+- [archive-replay-downtime](bug-archive-replay-downtime.md): `archive replay` counted downtime as retention
+- [archive-replay-verdicts](bug-archive-replay-verdicts.md): Wrong verdicts of `archive replay`
+- [asyncio-append-order](bug-asyncio-append-order.md): asyncio appends that waited for buffer space were overtaken
+- [asyncio-cancellation](bug-asyncio-cancellation.md): An asyncio cancellation withdrew buffered events after 1 s
+- [asyncio-stream-duplicates](bug-asyncio-stream-duplicates.md): Tasks that shared an asyncio stream each got every event
+- [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
+- [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
+- [child-thread-exit](bug-child-thread-exit.md): A forked child lost the events of a thread that connected late
+- [claim-two-results](bug-claim-two-results.md): Two owners and two results when a claim's events expire
+- [client-input-edges](bug-client-input-edges.md): Matrices, unparsable MCP requests, generations and spool leftovers
+- [cold-start-by-a-minority](bug-cold-start-by-a-minority.md): A minority with wrong clocks set the cluster time after 45 s
+- [concurrent-node-removals](bug-concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
+- [conditional-claims](bug-conditional-claims.md): Conditional claims: expired leases, evicted owners and unreadable ranges
+- [coordinator-cut-link](bug-coordinator-cut-link.md): One coordinator that could not reach the mergers made reads and id lookups fail
+- [corrupt-gzip-stream](bug-corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
+- [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
+- [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
+- [endless-lost-range](bug-endless-lost-range.md): After a restore, a connected client saw a lost range without an end
+- [equal-timestamps](bug-equal-timestamps.md): Many events at one timestamp made a merged story unreadable
+- [exit-in-signal-handler](bug-exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
+- [exit-without-writer](bug-exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
+- [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
+- [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
+- [follow-omissions](bug-follow-omissions.md): A follow did not report what it had omitted
+- [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
+- [fork-during-thread-start](bug-fork-during-thread-start.md): A child forked while a client started a thread could abort
+- [full-disks-unnamed](bug-full-disks-unnamed.md): Errors did not name the full disks
+- [handoff-across-cut-link](bug-handoff-across-cut-link.md): One cut link between two leaders blocked a handoff
+- [hidden-rejection-cause](bug-hidden-rejection-cause.md): A keeper without a replica hid the cause of a failed call
+- [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
+- [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
+- [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
+- [late-administrative-requests](bug-late-administrative-requests.md): A late attempt of an administrative call undid a later one
+- [leader-near-its-limit](bug-leader-near-its-limit.md): A leader near its limit did not exclude a full follower
+- [log-end-evidence](bug-log-end-evidence.md): A shortened log could go unnoticed after a power loss
+- [logging-handler-relative-paths](bug-logging-handler-relative-paths.md): A forked `LoggingHandler` resolved relative paths again
+- [long-window-after-loss](bug-long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
+- [long-window-retains-log](bug-long-window-retains-log.md): A long window kept other stories' events in the WAL
+- [lookups-wait-for-a-rebuild](bug-lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index (open)
+- [lost-manifest](bug-lost-manifest.md): A lost manifest blocked its story for good
+- [lost-redirect](bug-lost-redirect.md): A rewritten file without its redirect was missing from listings
+- [mcp-unparsed-request](bug-mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
+- [merger-cut-link](bug-merger-cut-link.md): One cut link stopped merging, and then appends, while `status` was healthy
+- [new-ids-wait-for-an-upload](bug-new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events (open)
+- [newest-object-lost](bug-newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
+- [node-removal-stops](bug-node-removal-stops.md): A `node remove` that timed out did not continue
+- [one-bad-certificate](bug-one-bad-certificate.md): One endpoint's bad certificate failed some connects
+- [one-full-keeper](bug-one-full-keeper.md): One keeper's disk stopped appends that the others could take
+- [outdated-story-cache](bug-outdated-story-cache.md): A coordinator without etcd applied outdated retentions
+- [payload-conversions](bug-payload-conversions.md): Python payloads lost values or units
+- [plan-overload](bug-plan-overload.md): Retries kept a slow merger overloaded with plans
+- [quota-gaps](bug-quota-gaps.md): Three ways around a quota
+- [reads-without-etcd](bug-reads-without-etcd.md): Without etcd and one merger, archived stories were unreadable
+- [recovered-log-end](bug-recovered-log-end.md): Recovery left a new epoch out of the progress file
+- [recovery-forgets-lost-claims](bug-recovery-forgets-lost-claims.md): A claim had two winners after a recovery without the merged files
+- [recreated-story-not-found](bug-recreated-story-not-found.md): A recreated story was `NOT_FOUND` while no coordinator answered
+- [rehearsal-on-backup](bug-rehearsal-on-backup.md): A rehearsal on the backup itself spoiled all later backups
+- [repeated-registrations](bug-repeated-registrations.md): Repeated ids stalled the keepers of a split story
+- [resend-unknown-outcome](bug-resend-unknown-outcome.md): `resend` forgot that an event might be stored
+- [restart-with-clocks-behind](bug-restart-with-clocks-behind.md): A restart with clocks behind repeated the time in which etcd was down
+- [restore-beside-original](bug-restore-beside-original.md): A restored cluster acted on its original's nodes
+- [restore-repeats-epochs](bug-restore-repeats-epochs.md): Connected clients could not append after a restore
+- [restore-resumes-too-early](bug-restore-resumes-too-early.md): A restore could resume in ranges that were read as complete
+- [restore-retention](bug-restore-retention.md): A restore expired ranges by the wall clock and by an unconfirmed retention
+- [restore-revives-tokens](bug-restore-revives-tokens.md): A restore revived revoked tokens
+- [restored-story-short-replay](bug-restored-story-short-replay.md): After a restore, a complete replay became a shorter complete one
+- [revocation-announcement](bug-revocation-announcement.md): A node without etcd kept a revoked token
+- [s3-xml-depth](bug-s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
+- [segment-index-sizes](bug-segment-index-sizes.md): A segment index dictated the size of allocations
+- [selection-across-a-loss](bug-selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
+- [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
+- [simulation-cpu-limit](bug-simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
+- [spool-backlog-not-synced](bug-spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
+- [spool-descriptors](bug-spool-descriptors.md): Finished spooling writers exhausted the job's file descriptors
+- [spool-false-data-loss](bug-spool-false-data-loss.md): After a power loss, `spool flush` reported `DATA_LOSS` for stored events
+- [spool-full-disk-refusal](bug-spool-full-disk-refusal.md): A spool on a full disk could not drain past a refused event
+- [spool-header-damage](bug-spool-header-damage.md): A damaged spool header blocked all events of its log
+- [spool-lost-end](bug-spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
+- [spool-recreated-story](bug-spool-recreated-story.md): A spool's events could fill a recreated story
+- [stale-retention-horizon](bug-stale-retention-horizon.md): A cached retention kept appends from being retried
+- [streamed-append-status](bug-streamed-append-status.md): The status of a streamed append claimed more than was stored
+- [stuck-handoff-status](bug-stuck-handoff-status.md): `status` missed a shard with a stuck handoff
+- [thread-limit-abort](bug-thread-limit-abort.md): At the thread limit, the client aborted its job
+- [tier-replay-ignored-wait](bug-tier-replay-ignored-wait.md): A replay of one tier with a future end ignored `wait` and `timeout`
+- [tls-fork](bug-tls-fork.md): With TLS, a forked child could hang in `connect`
+- [unreadable-metadata-object](bug-unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
+- [unreadable-wal-after-fsync](bug-unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
+- [unreported-single-copy](bug-unreported-single-copy.md): `status` was healthy while a published file had one copy
+- [upload-memory](bug-upload-memory.md): HTTP read a body before it verified the token
+- [verify-after-restore](bug-verify-after-restore.md): Every backup failed its verification after a restore
+- [verify-ignores-metadata](bug-verify-ignores-metadata.md): `archive verify` passed a backup with lost metadata

@@ -1,0 +1,21 @@
+# What the fixes of 0.4.0 cost on the data path
+
+01fac01 (0.3.0) and 00c9f1c alternated three times on an otherwise idle 32-core AMD EPYC virtual machine. [Performance](../docs/performance.md#version-040)
+has the main figures. The only intended cost is the [second fsync](bug-log-end-evidence.md) for each batch of a log.
+
+```sh
+K='--keepers 14 --processes 15 --follower-processes 1'
+bench/run_scenarios.py \
+  'baseline --writers 250 --warmup 4s --duration 7s --set tiers.archive_after=2s --set tiers.archive_grace=2s' \
+  'baseline --rate 200 --writers 1 --readers 1 --stories 1 --duration 5s' "fleet --rate 150000 --duration 10s $K" \
+  'bulk --warmup 3s --duration 5s' "fleet --rate 150000 --duration 12s $K --fault kill --fault-after-seconds 14"
+```
+
+| Thousand events per server CPU-second | 01fac01 | 00c9f1c |
+|---|---|---|
+| 50,000 events/s | 27, 28, 29 | 27, 27, 27 |
+| 150,000 events/s | 18, 18, 18 | 18, 17, 17 |
+| Batching writers | 54, 110, 102 | 87, 95, 93 |
+
+A lone append pays the fsync in full, about 0.8 ms at p99. Under load, the latencies of the two versions overlap. The median peak rate fell by 7%,
+which is within the range of 01fac01 only because of its slow first run. Claims, spools and reads of stories with a retention were not measured.

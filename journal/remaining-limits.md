@@ -1,0 +1,56 @@
+# Recorded defects that are no bugs, loosened checks, and untried leads
+
+Every defect that the journal and the manual of 0.3.0 recorded was checked against the promises. Those that break one have a file named `bug-*.md`.
+
+## No promise is broken
+
+| Defect | Decision |
+|---|---|
+| Restoring a snapshot of etcd can change complete answers | Outside the fault model. The runbook forbids it, and `recover` replaces it |
+| The archive has the only copy after its grace period | An assumption of the fault model |
+| Unlabelled virtual machines on one host count as separate machines | Inherent: a guest cannot see its host. `node.machine` says it |
+| `status` misses corruption until a read or the scrubber finds it | Inherent: only reading an object shows its damage |
+| A partition waits if two keepers, the leader among them, fail within 2 s | Inherent with two synchronous copies, and a row of "What a fault costs" |
+| A flooding chronicle raises the others' p99 | A missed speed goal |
+| A reshard or deletion waits while a handoff's target partition is unavailable | No deadline is promised, and the command continues when the partition returns |
+| With one merger machine left, keepers take at most about 95,000 events/s each | A limit of capacity, with a clear refusal |
+| A follower on a saturated link leaves and rejoins | It costs only speed; appends continue |
+| A read of 140 stories can take over 120 s | Only in a build with reduced limits |
+| Each pair of a read and a story takes 2.7 KB outside the read budget | A cost that sizing.md states |
+| Freezes of up to 676 ms without a fault, and slow bursts of creations | Missed speed goals |
+| Two clones that both own the advertised address displace each other | Inherent: only their network can tell which is the original |
+| An archive that needs over 300 ms per request is never healthy | A stated limit, which errs towards unhealthy |
+| `local start` does not name etcd 3.3 as the cause of its failure | That version is not supported, and detecting it would be a feature |
+| Node certificates cannot be revoked, tokens do not expire, data is not encrypted | Missing features |
+
+## The keepers' growing memory
+
+LEAK
+
+## Checks that had been loosened
+
+A tester who had written none of them gave the verdicts.
+
+| Check | Verdict |
+|---|---|
+| The campaign's claim retention, the step count of long claims, `latest` before a lost range | Restored with the fixes of those bugs |
+| The limit for appends after a loss includes the archive's grace period | It was too wide with mergers on several machines. T4STATE |
+| Drains are suspended during some repairs | Acceptable. It hides that repeated drains can starve a catch-up, which affects only liveness |
+| Writer order exempts a retry that follows lost events | Strict enough: it needs damage beyond the fault model, and a read that proves the loss |
+| The tick test repeats its load until a lower bound is met | It could hide a mostly broken tick, on which no promise depends. T10STATE |
+| The balancer's model runs seeds 1 to 4 | Seeds 10 and 15 of 24 exceed its limit of 2% delayed events, with 2.35% and 3.26%. That is a speed goal |
+
+## Untried leads
+
+The files of the bugs have more.
+
+- **Administration.** A refused call, such as `node remove`, does not raise the change count. `partition reopen` on a partition that merely lacks a leader stores
+  a permission for the whole epoch. `join_recovery` does not check that a data directory took part in the previous recovery.
+- **Restore.** An older backup, if the lost cluster's time was far ahead of the new clocks. An upgrade during an unfinished recovery of 0.3.0. An archive with
+  several buckets. Stale metadata in backups while the archiving merger is cut off from etcd. After a restore, a connected reader of a story that the backup
+  lacks got `UNAVAILABLE` instead of `NOT_FOUND`, and a follow `EXPIRED` instead of `DATA_LOSS`.
+- **Keepers.** A second loss inside an open lost range. A crash while a WAL file is rewritten. A stale quota file without coordinators. A leader that reaches all
+  keepers, but to which none can connect. With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.
+- **Clients.** The C++ client under sanitizers. `std::exit` in a signal handler hung in 12 of 25 runs of a tight loop on `is_ready` and `take_failures`. A supplied
+  timestamp less than 500 ms ahead can delay its reader's next stamp by that much. Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
+- **Never run.** Sliced id indexes under real faults, etcd 3.6, NFS and Amazon S3.
