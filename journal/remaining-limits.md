@@ -51,6 +51,6 @@ The files of the bugs have more.
   lacks got `UNAVAILABLE` instead of `NOT_FOUND`, and a follow `EXPIRED` instead of `DATA_LOSS`.
 - **Keepers.** A second loss inside an open lost range. A crash while a WAL file is rewritten. A stale quota file without coordinators. A leader that reaches all
   keepers, but to which none can connect. With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.
-- **Clients.** The C++ client under sanitizers. `std::exit` in a signal handler hung in 12 of 25 runs of a tight loop on `is_ready` and `take_failures`. A supplied
+- **Clients.** The C++ client under sanitizers. `std::exit` in a handler that interrupts a read or the wait for a result. A supplied
   timestamp less than 500 ms ahead can delay its reader's next stamp by that much. Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
 - **Never run.** Sliced id indexes under real faults, etcd 3.6, NFS and Amazon S3.

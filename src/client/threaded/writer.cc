@@ -48,7 +48,9 @@ AppendResult AppendFuture::wait_for_result() const {
 }
 
 void AppendFuture::add_callback(AppendCallback callback) const {
-  is_ready() ? callback(wait_for_result()) : completion_->add_observer(std::move(callback));
+  if (is_ready()) return callback(wait_for_result());
+  const client::SignalDeferral deferral;
+  completion_->add_observer(std::move(callback));
 }
 
 Writer::Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<EventBuffer> buffer)
@@ -102,16 +104,24 @@ FlushResult Writer::flush() const {
 }
 
 void Writer::notify_when_flushed(std::function<void()> callback) const {
+  const client::SignalDeferral deferral;
   buffer_->notify_when_flushed(std::move(callback));
 }
 
-FlushResult Writer::take_failures() const { return buffer_->take_failures(); }
+FlushResult Writer::take_failures() const {
+  const client::SignalDeferral deferral;
+  return buffer_->take_failures();
+}
 
-Result<void> Writer::check_spool() const { return buffer_->check_open(); }
+Result<void> Writer::check_spool() const {
+  const client::SignalDeferral deferral;
+  return buffer_->check_open();
+}
 
 bool Writer::has_capacity() const { return buffer_->has_capacity(); }
 
 void Writer::notify_on_capacity(std::function<void()> callback) const {
+  const client::SignalDeferral deferral;
   buffer_->notify_on_capacity(std::move(callback));
 }
 

@@ -3,7 +3,9 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
+#include <thread>
 
 #include "core/units.h"
 #include "unreachable_client.h"
@@ -69,6 +71,22 @@ TEST(ProcessExitDeathTest, HandlerThatCallsExitDoesNotDeadlockWithAnAppend) {
     while (true) std::ignore = writer.append({std::string_view(static_cast<const char*>(kPage), kKiB)});
   };
   EXPECT_EXIT(run_program(), testing::ExitedWithCode(7), "a buffered append failed: UNAVAILABLE");
+}
+
+TEST(ProcessExitDeathTest, HandlerThatCallsExitDoesNotDeadlockWithAPollForFailures) {
+  const auto run_program = [] {
+    ::alarm(60);
+    std::signal(SIGTERM, [](int) { std::exit(7); });  // NOLINT(bugprone-signal-handler)
+    const Writer writer = buffer_failing_event(100ms);
+    std::atomic<int> poll_count = 0;
+    std::thread([&poll_count, thread = ::pthread_self()] {
+      while (poll_count < 10'000) std::this_thread::yield();
+      ::pthread_kill(thread, SIGTERM);  // NOLINT(bugprone-bad-signal-to-kill-thread)
+    }).detach();
+    for (;; ++poll_count) std::ignore = writer.take_failures();
+  };
+  for (int run_index = 0; run_index < 10 && !HasFailure(); ++run_index)
+    EXPECT_EXIT(run_program(), testing::ExitedWithCode(7), "");
 }
 
 TEST(ProcessExitDeathTest, UnhandledSignalEndsTheProcessAfterABoundedFlush) {
