@@ -26,6 +26,7 @@ void RouteTable::adopt_cluster(ClusterId cluster) {
   const ClusterId previous = std::exchange(cluster_, cluster);
   if (!previous) return;
   earlier_clusters_.insert(previous);
+  session_.handle_restore();
   for (auto& [partition, entry] : entries_) {
     if (entry.route) entry.route->epoch = {};
     for (Waiter& waiter : entry.waiters) waiter.known_epoch.reset();

@@ -101,6 +101,13 @@ const StoryLayout& Session::cache_layout(const std::string& path, StoryLayout la
 
 void Session::invalidate_story(const std::string& path) { layouts_.erase(path); }
 
+void Session::handle_restore() {
+  ++restore_count_;
+  layouts_.clear();
+  read_state_->chronicles = {};
+  read_state_->claims = {};
+}
+
 bool Session::has_newer_route(PartitionId partition, Epoch known_epoch) const {
   const PartitionRoute* route = find_route(partition);
   return route != nullptr && route->epoch > known_epoch;

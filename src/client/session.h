@@ -59,6 +59,9 @@ class Session {
   // Returns the cached copy, whose `expired_through` does not decrease if a coordinator with an older cache answers.
   const StoryLayout& cache_layout(const std::string& path, StoryLayout layout);
   void invalidate_story(const std::string& path);
+  // Discards every cache of stories, chronicles and claims, because a restore may have undone what they hold.
+  void handle_restore();
+  uint64_t get_restore_count() const { return restore_count_; }
 
   // Returns the newest known route, or null. The pointer is valid until control returns to the event loop.
   const PartitionRoute* find_route(PartitionId partition) const { return routes_.find_route(partition); }
@@ -124,6 +127,7 @@ class Session {
   std::unique_ptr<WorkerPool> compression_pool_;
   Duration clock_offset_ = Duration::min();  // Estimated cluster time minus monotonic time.
   Timestamp min_timestamp_;
+  uint64_t restore_count_ = 0;
   CallbackScope scope_;
 };
 

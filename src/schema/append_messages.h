@@ -112,6 +112,8 @@ struct AppendRequest {
   std::optional<Timestamp> required_ids_from;
   // A new event is refused with kInvalidArgument if the story may have had a shorter retention.
   Duration required_retention{};
+  // With `required_ids_from`, a new event is also refused with kExpired if the story may have lost ids above this time.
+  std::optional<Timestamp> required_intact_from;
   // Set by the keeper that checks the client's rights, if they do not suffice for events that satisfy can_affect_claim.
   std::optional<Error> claim_refusal;
 
@@ -119,7 +121,7 @@ struct AppendRequest {
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
                   (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
                   (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from), (41, required_retention),
-                  (50, claim_refusal))
+                  (42, required_intact_from), (50, claim_refusal))
 };
 
 }  // namespace storylog

@@ -29,8 +29,11 @@ struct ResolveStoryRequest {
   bool creates_if_missing = false;   // Set for appends. Never revives a deleted story.
   StoryId expected_story;            // If set, and that story was deleted, the reply is kExpired.
   bool supplies_timestamps = false;  // A story that this request creates does not start with a narrow window.
+  // A missing story is kDataLoss if a recovery may have lost it, until that loss is accepted.
+  bool reports_lost_story = false;
 
-  STORYLOG_FIELDS((1, path), (2, creates_if_missing), (3, expected_story), (4, supplies_timestamps))
+  STORYLOG_FIELDS((1, path), (2, creates_if_missing), (3, expected_story), (4, supplies_timestamps),
+                  (5, reports_lost_story))
 };
 
 // From a keeper that has widened the window of one shard. Widens it on all shards and in the story's record.

@@ -293,13 +293,18 @@ void ClaimOperation::send_step(const ClaimStep& step) {
   phase_ = Phase::kAppending;
   // So the stamp follows the previous step and, for a takeover, the expiry, whatever any clock shows.
   session_.raise_min_timestamp(std::max(view_.newest ? view_.newest->timestamp : Timestamp(), view_time_));
+  // The view's step may since have been lost, and the claim won again with lower numbers. One search decides that; the
+  // keeper's bound may lie in the future, so it cannot be required again.
+  std::optional<Timestamp> intact_from;
+  if (view_.newest && !was_view_refused_) intact_from = std::max(view_.newest->timestamp, view_time_);
   // Any other step with this number was stored from `required_ids_from` on.
   writer_ = std::make_unique<StoryWriter>(
       session_, request_.story_path,
       StoryWriterOptions{.timeout = request_.options.timeout,
                          .required_ids_from = view_.newest ? view_.compute_anchor_time() : view_time_,
                          .required_retention = has_checked_retention_ ? 0ns : compute_required_retention(step),
-                         .max_deadline = compute_max_stamp(step).value_or(Timestamp::max())});
+                         .max_deadline = compute_max_stamp(step).value_or(Timestamp::max()),
+                         .required_intact_from = intact_from});
 
   std::string nonce = fmt::format("{:016x}", session_.get_runtime().generate_random());
   nonce += fmt::format("{:016x}", session_.get_runtime().generate_random());
@@ -320,6 +325,7 @@ void ClaimOperation::handle_append_error(const ClaimStep& step, const AppendErro
   conflict_timestamp_ = error.timestamp;
   conflict_number_ = step.number;
   if (error.timestamp) return start_search(step.number, view_.newest ? find_take_time(view_) : error.timestamp);
+  was_view_refused_ |= error.code == ErrorCode::kExpired;
   if (error.code == ErrorCode::kExpired) return search_ ? retry_search() : start_search(0, std::nullopt);
   if (!is_cancelled_ && error.code == ErrorCode::kInvalidArgument && step.lease && !has_checked_retention_)
     return check_retention(step);

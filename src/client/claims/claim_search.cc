@@ -192,6 +192,10 @@ void ClaimSearch::handle_verdict(const Verdict& verdict) {
                          scope_.bind([this, retained_from](const Result<StoryLayout>& layout) {
                            if (!layout) return handle_read_error(layout.error());
                            created_at_ = layout->story.created_at;
+                           may_be_lost_story_ = layout->story.may_repeat_claims &&
+                                                std::ranges::any_of(layout->unknown_ranges, [](const TimeRange& range) {
+                                                  return range.start < range.end;
+                                                });
                            const Timestamp expiry = std::max(layout->expired_through, retained_from);
                            if (expiry > created_at_) expired_through_ = std::max(expired_through_, expiry);
                            start_lookup();
@@ -199,7 +203,7 @@ void ClaimSearch::handle_verdict(const Verdict& verdict) {
 }
 
 void ClaimSearch::handle_read_error(const Error& error) {
-  if (error.code == ErrorCode::kNotFound) return end_ ? restart_search() : finish_search(make_snapshot());
+  if (error.code == ErrorCode::kNotFound) return end_ ? restart_search() : check_missing_story();
   if (error.code != ErrorCode::kExpired) return finish_search(error);
   // The read has dropped the cached layout. Only a deleted story fails to resolve with kExpired.
   session_.resolve_story({.path = request_.story_path}, request_.timeout,
@@ -207,6 +211,18 @@ void ClaimSearch::handle_read_error(const Error& error) {
                            const bool is_deleted = !layout && layout.error().code == ErrorCode::kExpired;
                            is_deleted ? finish_search(layout.error()) : restart_search();
                          }));
+}
+
+void ClaimSearch::check_missing_story() {
+  if (!request_.claim_ids) return finish_search(make_snapshot());
+  const auto on_reply = [this](const Result<ResolveStoryReply>& reply) {
+    if (reply) return restart_search();
+    may_be_lost_story_ = reply.error().code == ErrorCode::kDataLoss;
+    if (!may_be_lost_story_ && reply.error().code != ErrorCode::kNotFound) return finish_search(reply.error());
+    finish_search(make_snapshot());
+  };
+  session_.call_coordinator(ResolveStoryRequest{.path = request_.story_path, .reports_lost_story = true},
+                            request_.timeout, scope_.bind(on_reply));
 }
 
 void ClaimSearch::restart_search() {
@@ -239,7 +255,8 @@ ClaimSnapshot ClaimSearch::make_snapshot() {
       .time = end_.value_or(Timestamp()), .open_from = open_from_, .expired_through = expired_through_};
   for (auto& [claim_id, entry] : entries_) {
     ClaimView& view = entry.view;
-    view.is_complete = lost_through_ <= (view.newest ? view.newest->timestamp : Timestamp());
+    view.is_complete =
+        view.newest ? lost_through_ <= view.newest->timestamp : lost_through_ == Timestamp() && !may_be_lost_story_;
     if (entry.condition_error) {
       view.is_complete = false;
       snapshot.condition_errors.emplace(claim_id, *entry.condition_error);

@@ -60,6 +60,7 @@ class ClaimSearch {
   void handle_batch(const EventBatch& batch);
   void handle_verdict(const Verdict& verdict);
   void handle_read_error(const Error& error);
+  void check_missing_story();
   void restart_search();
   void check_conditions();
   void handle_condition(ClaimView& view, const Result<ConditionCheck::Outcome>& outcome);
@@ -77,6 +78,7 @@ class ClaimSearch {
   // The ends of the story's expired range and of its last lost range, after each of which a claim may continue.
   Timestamp expired_through_;
   Timestamp lost_through_;
+  bool may_be_lost_story_ = false;  // A recovery may have lost a story with this path, and its claims.
   std::unique_ptr<RangeReader> reader_;
   std::vector<ClaimView*> unchecked_views_;
   std::map<std::string, ConditionCheck> condition_checks_;  // By claim id.

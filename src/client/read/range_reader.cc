@@ -76,16 +76,35 @@ class RangeReader::Implementation {
     planner_ = std::make_unique<ReadPlanner>(session_, specification_, [this](Result<ReadPlan> plan) {
       planner_.reset();
       if (!plan) return handle_error(plan.error());
+      restore_count_ = plan->registries.empty() ? std::nullopt : std::optional(session_.get_restore_count());
+      if (!specification_.wait && restore_count_ && specification_.start)
+        set_cursor(encode_cursor(plan->parameters.start));
       scan_ = std::make_unique<SelectingScan>(session_, std::move(*plan), [this] { advance_scan(); });
     });
   }
 
+  void set_cursor(std::string cursor) {
+    specification_.start.reset();
+    specification_.cursor = std::move(cursor);
+  }
+
+  // A restore may undo deletions that the scan of a chronicle has applied, so a new scan continues the read.
+  void discard_scan() {
+    scan_.reset();
+    if (specification_.wait && has_returned_batch_)
+      final_error_ = Error{ErrorCode::kUnavailable, "the cluster was restored during the replay; repeat it"};
+    if (callback_ && !deferred_batch_) read_batch(std::exchange(callback_, nullptr));
+  }
+
   void advance_scan() {
+    if (restore_count_ && *restore_count_ != session_.get_restore_count()) return discard_scan();
     std::optional<Result<EventBatch>> result = scan_->advance_scan(callback_ != nullptr && !deferred_batch_);
     if (!result) return;
     Result<EventBatch>& batch = *result;
     if (!batch) return handle_error(batch.error());
     can_restart_ = false;
+    has_returned_batch_ = true;
+    if (!specification_.wait && restore_count_) set_cursor(batch->cursor);
     if (batch->verdict) {
       scan_.reset();
       final_error_ = Error{ErrorCode::kInvalidArgument, "the replay has already returned its verdict"};
@@ -148,6 +167,8 @@ class RangeReader::Implementation {
   std::unique_ptr<Implementation> loss_reader_;
   std::optional<EventBatch> deferred_batch_;  // Its omissions have been returned.
   bool can_restart_ = true;
+  bool has_returned_batch_ = false;
+  std::optional<uint64_t> restore_count_;  // The session's when the scan began, if it reads a chronicle.
   std::optional<Error> final_error_;
   CallbackScope scope_;
 };

@@ -321,6 +321,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     AppendRequest request{
         .partition = shard.partition, .shard = shard.id, .writer = writer_id_, .sequence = ++request_count_};
     request.required_ids_from = options_.required_ids_from;
+    request.required_intact_from = options_.required_intact_from;
     request.required_retention = options_.required_retention;
     if (shard.routes_by_writer && !shard.hash_range.contains(0))
       request.id_owner = shard_map_->find_shard(0).get_reference();

@@ -18,9 +18,10 @@ struct StoryWriterOptions {
   bool waits_for_tick = false;  // Small batches are sent at the tick of a busy keeper. See flush_events.
   // Receives each failed event whose append has `reports_failure`, before its callback. It must not use the writer.
   std::function<void(const EventView&, const AppendError&)> on_failure;
-  std::optional<Timestamp> required_ids_from;  // See AppendRequest.
-  Duration required_retention{};               // See AppendRequest.
-  Timestamp max_deadline = Timestamp::max();   // No event is stored after this cluster time.
+  std::optional<Timestamp> required_ids_from;     // See AppendRequest.
+  Duration required_retention{};                  // See AppendRequest.
+  Timestamp max_deadline = Timestamp::max();      // No event is stored after this cluster time.
+  std::optional<Timestamp> required_intact_from;  // See AppendRequest.
   // If it returns true for an event's error, the writer sends nothing more and cancels its appends. No later event can
   // then overtake that one before another writer sends it again.
   std::function<bool(ErrorCode)> should_stop;

@@ -11,6 +11,7 @@
 #include "metadata/id_holders.h"
 #include "metadata/keys.h"
 #include "metadata/partition_route.h"
+#include "metadata/unknown_time.h"
 #include "runtime/post_result.h"
 #include "schema/route_messages.h"
 
@@ -89,11 +90,27 @@ void LookupService::resolve_story(const ResolveStoryRequest& request, const Resp
     return responder.send_result(make_resolve_reply(request, *cached));
   }
   if (request.creates_if_missing && !request.expected_story) return create_story(request, responder);
+  if (cached == nullptr && request.reports_lost_story && !context_.node.unknown_ranges.empty())
+    return check_story_loss(request, responder);
   if (cached == nullptr) return resolve_uncached_story(request, responder);
   if (cached->state == StoryState::kCreating && (is_expected || !request.expected_story)) {
     return driver_.delegate_or_create_story({request.path}, make_resolve_sender(request, responder));
   }
   driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated, make_resolve_sender(request, responder));
+}
+
+void LookupService::check_story_loss(ResolveStoryRequest request, const Responder<ResolveStoryReply>& responder) {
+  if (pending_path_read_count_ >= kMaxPathReadCount) return responder.send_error(make_overload_error());
+  ++pending_path_read_count_;
+  request.reports_lost_story = false;
+  const auto on_read = [=, this](const Result<StoredRecord<UnknownTimeRecord>>& stored) {
+    --pending_path_read_count_;
+    if (!stored) return responder.send_error(stored.error());
+    if (!stored->record || stored->record->allows_claims(get_chronicle_name(request.path)))
+      return resolve_story(request, responder);
+    responder.send_error(make_error(ErrorCode::kDataLoss, "a recovery may have lost story {:?}", request.path));
+  };
+  read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey, on_read);
 }
 
 void LookupService::resolve_uncached_story(const ResolveStoryRequest& request,

@@ -24,6 +24,7 @@ class LookupService {
   void register_confirmed_handler(void (LookupService::*handler)(const Request&,
                                                                  const Responder<typename Request::Reply>&));
   void resolve_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
+  void check_story_loss(ResolveStoryRequest request, const Responder<ResolveStoryReply>& responder);
   void resolve_uncached_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
   Callback<StoryRecord> make_resolve_sender(const ResolveStoryRequest& request,
                                             const Responder<ResolveStoryReply>& responder);

@@ -115,6 +115,9 @@ Result<void> CheckedAppend::check_required_ids(const StoredShard& shard) const {
     return make_error(ErrorCode::kInvalidArgument, "the story's retention may be {}, but required_retention is {}",
                       retention, call_.request.required_retention);
   }
+  if (const Timestamp lost_through = id_check_.get_lost_through(shard);
+      lost_through > call_.request.required_intact_from.value_or(Timestamp::max()))
+    return make_error(ErrorCode::kExpired, "operation ids of the events before {} may have been lost", lost_through);
   const Timestamp created_at = shard.record.story.created_at;
   const Timestamp required_from = *call_.request.required_ids_from;
   const Timestamp kept_from =
