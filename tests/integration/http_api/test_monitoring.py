@@ -120,8 +120,9 @@ def test_writers_follow_the_tick_of_a_loaded_keeper(start_cluster):
         assert (summary["error_count"], summary["violation_count"]) == (0, 0)
         metrics = "".join(read_metrics(cluster, f"keeper-{index}") for index in range(3))
         ticked_counts.append(sum(map(float, re.findall(r"storylog_keeper_tick_offset_seconds_count (.+)", metrics))))
-        assert ticked_counts[-1] - ticked_counts[-2] < 1500  # Each writer sends at most one such request per 10 ms.
-        return ticked_counts[-1]
+        ticked_count = ticked_counts[-1] - ticked_counts[-2]
+        assert ticked_count < 1500  # Each writer sends at most one such request per 10 ms.
+        return ticked_count
 
     # On a slow machine, one run sends fewer and larger requests.
     wait_until(lambda: run_load() > 100)

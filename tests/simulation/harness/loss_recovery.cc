@@ -67,7 +67,8 @@ Result<void> Simulation::recover_from_loss(int max_round_count) {
   };
   while (!simulator_.run_until([&] { return std::ranges::all_of(cluster_.get_hosts(), has_appended); }, 2s)) {
     // New ids wait for an upload that has lost events, which mergers on one machine publish after its grace period.
-    const bool has_delayed_upload = count_lost_event_announcements() > initial_announcement_count;
+    const bool has_delayed_upload =
+        count_lost_event_announcements() > initial_announcement_count && operator_.are_active_mergers_on_one_machine();
     const Duration publication_delay = has_delayed_upload ? scenario_.node_options.merger.archive_grace : 0s;
     if (simulator_.get_time() > reopening_time + kRecoveryTimeout + publication_delay)
       return Error{ErrorCode::kUnavailable, "a client cannot append to every story after the loss"};
