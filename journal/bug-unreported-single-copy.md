@@ -14,4 +14,7 @@ published ones until they are confirmed. Every merger restarts in a recovery.
 
 **Test.** `SingleUploadCopy.StatusReportsAFileThatARecoveryHasPublishedFromItsOnlyCopy`.
 
-**Untried.** `node remove --lost` of the last merger on another machine leaves published single copies too.
+**The same after a removal.** A developer saw in the code that `node remove --lost` of the last merger on another machine leaves
+published single copies too. A merger now marks every copy that it holds while it has such a peer, and reports it until it is
+confirmed, so `status` can be unhealthy for one grace period after that removal. The test is
+`SingleUploadCopy.StatusReportsAPublishedFileAfterTheRemovalOfTheOtherMerger`.

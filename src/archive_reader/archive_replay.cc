@@ -158,8 +158,9 @@ class ArchivePlanner {
       auto skipped = skip_story(path, fmt::format("has expired below {}", expired_through), may_skip);
       if (!skipped) return skipped;
     }
-    for (const TimeRange& range : list_unknown_ranges(record)) {
-      if (!is_named || std::max(range.start, start_) >= std::min(range.end, end_)) continue;
+    for (TimeRange range : list_unknown_ranges(record)) {
+      if (!is_named) range.start = std::max(range.start, record.story.created_at);  // The registry reports the rest.
+      if (std::max(range.start, start_) >= std::min(range.end, end_)) continue;
       const std::string source(is_registry_path(path) ? get_chronicle_name(path) : path);
       if (!options_.skip_lost) return make_lost_range_error(range, source);
       scan_->add_lost_range({source, range.start, range.end});

@@ -117,20 +117,30 @@ class StoryDescriber {
   int attempt_count_ = 0;
 };
 
+void request_deletion(Session& session, const std::string& path, bool is_detached, Duration timeout,
+                      Callback<void> callback) {
+  const auto on_deleted = [&session, path, callback = std::move(callback)](const Result<EmptyReply>& reply) {
+    session.invalidate_story(path);
+    callback(reply ? Result<void>() : reply.error());
+  };
+  const auto on_described = [&session, path, is_detached, timeout,
+                             on_deleted](const Result<DescribeStoryReply>& reply) {
+    if (!reply) return on_deleted(reply.error());
+    session.call_coordinator(DeleteStoryRequest{path, reply->layout.story.id, is_detached}, timeout, on_deleted);
+  };
+  session.call_coordinator(DescribeStoryRequest{path}, timeout, on_described);
+}
+
 class BulkDeletion {
  public:
-  BulkDeletion(client::TaskId id, Session& session, std::vector<std::string> paths, Duration timeout,
-               Callback<void> callback)
-      : id_(id), session_(session), paths_(std::move(paths)), timeout_(timeout), callback_(std::move(callback)) {}
+  BulkDeletion(client::TaskId id, Session& session, DeletionList list, Duration timeout, Callback<void> callback)
+      : id_(id), session_(session), list_(std::move(list)), timeout_(timeout), callback_(std::move(callback)) {}
 
   void start_deletions() {
-    for (; result_ && !paths_.empty() && pending_count_ < kConcurrentDeletionCount; paths_.pop_back()) {
+    for (; !list_.paths.empty() && pending_count_ < kConcurrentDeletionCount; list_.paths.pop_back()) {
       ++pending_count_;
-      delete_story(session_, paths_.back(), timeout_, [this](const Result<void>& result) {
-        --pending_count_;
-        if (!result && result.error().code != ErrorCode::kNotFound) result_ = result;
-        start_deletions();
-      });
+      request_deletion(session_, list_.paths.back(), list_.is_detached, timeout_,
+                       std::bind_front(&BulkDeletion::handle_result, this, list_.is_detached));
     }
     if (pending_count_ > 0) return;
     const auto self = session_.get_scheduler().release_task(id_);
@@ -138,9 +148,19 @@ class BulkDeletion {
   }
 
  private:
+  void handle_result(bool was_detached, const Result<void>& result) {
+    --pending_count_;
+    if (!result && result.error().code != ErrorCode::kNotFound) {
+      if (result_) result_ = result;
+      if (was_detached || result.error().code != ErrorCode::kUnavailable) list_.paths.clear();
+      list_.is_detached = true;
+    }
+    start_deletions();
+  }
+
   client::TaskId id_;
   Session& session_;
-  std::vector<std::string> paths_;
+  DeletionList list_;
   Duration timeout_;
   Callback<void> callback_;
   size_t pending_count_ = 0;
@@ -167,20 +187,12 @@ void describe_story(Session& session, const std::string& path, Duration timeout,
 }
 
 void delete_story(Session& session, const std::string& path, Duration timeout, Callback<void> callback) {
-  const auto on_deleted = [&session, path, callback = std::move(callback)](const Result<EmptyReply>& reply) {
-    session.invalidate_story(path);
-    callback(reply ? Result<void>() : reply.error());
-  };
-  const auto on_described = [&session, path, timeout, on_deleted](const Result<DescribeStoryReply>& reply) {
-    if (!reply) return on_deleted(reply.error());
-    session.call_coordinator(DeleteStoryRequest{path, reply->layout.story.id}, timeout, on_deleted);
-  };
-  session.call_coordinator(DescribeStoryRequest{path}, timeout, on_described);
+  request_deletion(session, path, /*is_detached=*/false, timeout, std::move(callback));
 }
 
-void delete_stories(Session& session, std::vector<std::string> paths, Duration timeout, Callback<void> callback) {
+void delete_stories(Session& session, DeletionList list, Duration timeout, Callback<void> callback) {
   auto& deletion =
-      session.get_scheduler().create_task<BulkDeletion>(session, std::move(paths), timeout, std::move(callback));
+      session.get_scheduler().create_task<BulkDeletion>(session, std::move(list), timeout, std::move(callback));
   session.schedule_task(0ms, [&deletion] { deletion.start_deletions(); });
 }
 

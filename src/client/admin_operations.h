@@ -15,8 +15,14 @@ void describe_story(Session& session, const std::string& path, Duration timeout,
 
 void delete_story(Session& session, const std::string& path, Duration timeout, Callback<void> callback);
 
-// Deletes several stories at a time, each within `timeout`, and stops at the first error. Skips missing stories.
-void delete_stories(Session& session, std::vector<std::string> paths, Duration timeout, Callback<void> callback);
+struct DeletionList {
+  std::vector<std::string> paths;
+  bool is_detached = false;  // See DeleteStoryRequest.
+};
+
+// Deletes several stories at a time, each within `timeout`, and yields the first error. Skips missing stories. After a
+// timeout, the remaining deletions are detached. Any other error, or that of a detached deletion, stops it.
+void delete_stories(Session& session, DeletionList list, Duration timeout, Callback<void> callback);
 
 // Yields the first healthy status, or the last status once `wait` has passed. Until then, it retries unavailable
 // coordinators. `timeout` applies only if `wait` is zero. Stops without a result when `scope` ends.

@@ -130,9 +130,22 @@ class Verifier {
     return {};
   }
 
+  // Returns the key of the first damaged successor of `file`, or else that of its missing original.
+  Result<std::string> find_damaged_successor(SegmentFileId file) {
+    const Result<std::vector<ArchiveObject>> successors = list_rewritten_objects(store_, file);
+    if (!successors) return successors.error();
+    for (const ArchiveObject& successor : *successors) {
+      const Result<SegmentFileDraft> content = read_verified_object(store_, successor);
+      if (!content && content.error().code == ErrorCode::kDataLoss) return successor.key;
+    }
+    return make_archive_key(file);
+  }
+
   Result<void> add_unreadable_file(SegmentFileId file, const std::optional<ArchiveObject>& original,
                                    const Error& cause) {
-    UnreadableFile unreadable{make_archive_key(file), cause.message, original.has_value()};
+    const Result<std::string> key = original ? original->key : find_damaged_successor(file);
+    if (!key) return key.error();
+    UnreadableFile unreadable{*key, cause.message, original.has_value()};
     if (Result<FileSummary> summary = read_file_summary(store_, file)) {
       if (!summary->manifests.empty()) return {};  // Readers use that copy, and the scrubber restores the object.
       unreadable.entries = std::move(summary->entries);

@@ -74,9 +74,10 @@ struct DeleteStoryRequest {
   using Reply = EmptyReply;
 
   std::string path;
-  StoryId story;  // Keeps a delayed request from deleting a later story with this path.
+  StoryId story;             // Keeps a delayed request from deleting a later story with this path.
+  bool is_detached = false;  // Replies once the deletion is recorded.
 
-  STORYLOG_FIELDS((1, path), (2, story))
+  STORYLOG_FIELDS((1, path), (2, story), (3, is_detached))
 };
 
 // Pins the number of shards, and replies once the story has that many.

@@ -14,6 +14,8 @@
 namespace storylog {
 
 constexpr Duration kMinRetention = std::chrono::seconds(1);
+// A lost range that extends further into the future stays open, and takes new events.
+constexpr Duration kMaxClosedLossLead = std::chrono::seconds(1);
 
 // The times in [start, end).
 struct TimeRange {
@@ -151,21 +153,26 @@ struct StoryRecord {
                   (15, change_count), (20, unknown_ranges), (21, is_retention_suspended))
 };
 
-// Returns the ranges in which a lost story may have had the path of `record`.
+// Returns the ranges in which a lost story with the path of `record` may have had events. It is taken to have had the
+// same acceptance window, so with a long one, its supplied timestamps may follow the recovery and this story's
+// creation.
 inline std::vector<TimeRange> list_unknown_ranges(const StoryRecord& record) {
   std::vector<TimeRange> ranges = record.unknown_ranges;
-  for (TimeRange& range : ranges)
-    range = {std::max(range.start, record.expired_through), std::min(range.end, record.story.created_at)};
+  const Duration window = record.story.acceptance_window;
+  for (TimeRange& range : ranges) {
+    range = {std::max(range.start, record.expired_through),
+             window > kMaxClosedLossLead ? range.end + window : std::min(range.end, record.story.created_at)};
+  }
   return ranges;
 }
 
-// Returns where a read without a start begins. One that ends before the story's creation is about its lost predecessor,
-// if there may have been one.
+// Returns where a read without a start begins. One that ends before the story's creation, and no later than an unknown
+// range, is about the story's lost predecessor.
 inline Timestamp get_default_start(const StoryDescriptor& story, Timestamp expired_through,
                                    const std::vector<TimeRange>& unknown_ranges, Timestamp end) {
   Timestamp start = story.created_at;
   for (const TimeRange& range : unknown_ranges) {
-    if (end <= story.created_at && range.start < range.end) start = std::min(start, range.start);
+    if (end <= std::min(story.created_at, range.end) && range.start < range.end) start = std::min(start, range.start);
   }
   return std::max(start, expired_through);
 }

@@ -6,6 +6,7 @@
 #include "node/data_directory.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/socket_address.h"
+#include "tls/certificate_directory.h"
 
 namespace storylog {
 namespace {
@@ -32,10 +33,15 @@ Result<void> check_configuration(const ServerOptions& options) {
     add_result(io::split_address(options.http.listen_address));
     add_result(check_listener_security(options, "http.listen_address", options.http.listen_address));
   }
-  add_result(
-      validate_advertised_address(node.advertise_address.empty() ? node.listen_address : node.advertise_address));
+  const Address& address = node.advertise_address.empty() ? node.listen_address : node.advertise_address;
+  const Result<void> is_address_valid = validate_advertised_address(address);
+  add_result(is_address_valid);
   add_result(check_outgoing_security(options));
-  add_result(create_tls_decorator(options.tls));
+  const auto tls_decorator = create_tls_decorator(options.tls);
+  add_result(tls_decorator);
+  const Result<io::HostAndPort> advertised = io::split_address(address);
+  if (is_address_valid && advertised && tls_decorator && !options.tls.certificate_file.empty())
+    add_result(check_certificate_host(options.tls.certificate_file, advertised->host));
   LinuxRuntime runtime;
   add_result(create_etcd_store(runtime, runtime.get_tcp_network(), options.etcd));
   // With any cluster id, the creation of the store reads no marker.

@@ -180,4 +180,14 @@ Result<std::chrono::sys_seconds> read_certificate_expiry(const std::string& path
   return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&expiry)));
 }
 
+Result<void> check_certificate_host(const std::string& path, const std::string& host) {
+  const Result<Owned<X509>> certificate = read_pem_file(path, PEM_read_bio_X509);
+  if (!certificate) return certificate.error();
+  constexpr int kMalformedAddress = -2;
+  int outcome = X509_check_ip_asc(certificate->get(), host.c_str(), 0);
+  if (outcome == kMalformedAddress) outcome = X509_check_host(certificate->get(), host.data(), host.size(), 0, nullptr);
+  if (outcome == 1) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the certificate in {} is not valid for host {:?}", path, host);
+}
+
 }  // namespace storylog

@@ -34,4 +34,7 @@ class CertificateDirectory {
 // Returns the time at which the first certificate in a PEM file expires.
 Result<std::chrono::sys_seconds> read_certificate_expiry(const std::string& path);
 
+// Fails unless the first certificate in a PEM file is valid for `host`, a DNS name or an IP address.
+Result<void> check_certificate_host(const std::string& path, const std::string& host);
+
 }  // namespace storylog

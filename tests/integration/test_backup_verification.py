@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -226,6 +227,57 @@ def test_documented_copy_replaces_no_object_and_takes_no_summary_without_its_obj
         run_documented_copy(archive, backup, f"touch $ARCHIVE/summaries/00/{len(content)}")
         assert not (backup / f"summaries/00/{len(content)}").exists()
         assert {(backup / key).read_text() for key in keys} == {"intact"}
+
+
+def test_verification_names_a_truncated_rewritten_object(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/s")[-1][0] + 1)
+    kill_all_nodes(cluster)
+    backup = copy_archive(cluster, tmp_path / "backup")
+    # A successor that keeps all entries equals its original.
+    for original in list(backup.glob("segments/*/*.segments")):
+        directory = backup / "rewritten" / original.parent.name / original.stem
+        directory.mkdir(parents=True)
+        original.rename(directory / f"{1:016x}-{original.name}")
+    verify_archive(backup, 0)
+    successors = set(backup.glob("rewritten/*/*/*.segments"))
+    for path in successors:
+        os.truncate(path, path.stat().st_size // 2)
+    named_paths = {backup / record["object"] for record in verify_archive(backup, 1).records if "object" in record}
+    assert named_paths
+    assert named_paths <= successors
+
+
+@pytest.mark.parametrize(
+    "new_window",
+    [
+        "1h",
+        pytest.param(
+            None, marks=pytest.mark.xfail(reason="the lost story's window is lost with it", raises=AssertionError)
+        ),
+    ],
+)
+def test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost(start_cluster, tmp_path, new_window):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/old")[-1][0] + 1)
+        backup = copy_archive(cluster, tmp_path / "backup")
+        client.admin().create_story("c/new", acceptance_window="1h")
+        timestamp = client.story("c/new").append("payload", timestamp=time.time_ns() + 1800 * 10**9).timestamp
+    restore_archive(cluster, backup)
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        client.admin().create_story("c/new", acceptance_window=new_window)
+        for source in ("c/new", "c"):
+            bounds = [f"--start={timestamp}", f"--end={timestamp + 1}"]
+            answer = cluster.run_client_command("replay", source, *bounds, expected_status=None)
+            assert answer.records[-1].get("error") == "DATA_LOSS"
+        later_start = timestamp + 3600 * 10**9
+        assert client.story("c/new").replay(start=later_start, end=later_start + 1, wait=0).events == []
+    archive = cluster.directory / "archive"
+    for source in ("c/new", "c"):
+        wait_until(lambda name=source: replay_archive(archive, name, *bounds).records[-1].get("error") == "DATA_LOSS")
 
 
 @pytest.mark.xfail(reason="the backup is the same with and without the deletion", raises=AssertionError)

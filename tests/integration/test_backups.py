@@ -88,6 +88,7 @@ def test_story_that_is_newer_than_the_backup_has_an_unknown_past(start_cluster, 
         cluster.run_client_command("story", "accept-loss", "*")
         for path in ("c/old", "other/new", "c/later"):
             assert client.story(path).claim("launch", "second", timeout=60).won
+        assert replay_events(client, "c/later", end=new_events[-1][0]) == []
 
 
 def test_idle_time_that_the_backup_proves_is_not_lost(start_cluster):

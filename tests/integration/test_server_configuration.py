@@ -78,6 +78,23 @@ def test_check_names_every_problem(tmp_path):
         assert expected_text in message
 
 
+@pytest.mark.parametrize(
+    ("host", "is_valid"), [("127.0.0.2", True), ("localhost", True), ("127.0.0.3", False), ("other.invalid", False)]
+)
+def test_check_requires_a_certificate_for_the_advertised_host(tmp_path, host, is_valid):
+    run_storylog("certificates", "create", "--directory", tmp_path, "--node=127.0.0.2,localhost")
+    settings = {
+        "node.name": "keeper-0",
+        "node.data_directory": tmp_path / "data",
+        "node.advertise_address": f"{host}:7402",
+        "tls.ca_file": tmp_path / "ca.crt",
+        "tls.certificate_file": tmp_path / "node-127.0.0.2.crt",
+        "tls.key_file": tmp_path / "node-127.0.0.2.key",
+    }
+    record = check_configuration("keeper", settings, 0 if is_valid else 2)
+    assert is_valid or f'not valid for host "{host}"' in record["message"]
+
+
 def test_every_unknown_setting_of_a_file_is_named(tmp_path):
     (tmp_path / "node.toml").write_text('keeper.page_interval = "1ms"\nreplication.batch_interval = "1ms"\n')
     message = run_storylog("server", "--check", "--config", tmp_path / "node.toml", expected_status=2).record["message"]

@@ -1,5 +1,8 @@
+import signal
+
 import pytest
 
+import storylog
 from support.waiting import wait_until
 
 
@@ -99,3 +102,20 @@ def test_busy_story_is_split_and_merged_again(start_cluster):
 
     split_story = wait_until(lambda: count_shards(story := load_story()) > 1 and story)
     wait_until(lambda: count_shards(split_story) == 1)
+
+
+def test_chronicle_deletion_continues_after_its_timeout(start_cluster):
+    cluster = start_cluster()
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        # The command deletes 32 stories at a time.
+        for index in range(40):
+            client.admin(timeout=60).create_story(f"c/s{index}")
+    keepers = [node["name"] for node in cluster.list_nodes("keeper")]
+    for name in keepers:
+        cluster.signal_node(name, signal.SIGSTOP)
+    try:
+        assert get_error(cluster, "chronicle", "delete", "c", "--timeout=5s") == "UNAVAILABLE"
+    finally:
+        for name in keepers:
+            cluster.signal_node(name, signal.SIGCONT)
+    wait_until(lambda: cluster.run_client_command("story", "list", "c").records == [])

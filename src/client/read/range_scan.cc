@@ -27,7 +27,12 @@ RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
 void RangeScan::add_story(StoryLayout layout, StoryRole role) {
   StoryPosition start = get_story_position(context_.get_parameters().start, layout.story.path);
   // The registry lists an earlier story with the same path separately.
-  if (role == StoryRole::kChronicleMember) start = std::max(start, {layout.story.created_at, {}});
+  if (role == StoryRole::kChronicleMember) {
+    start = std::max(start, {layout.story.created_at, {}});
+    const Timestamp retained_from = std::max(layout.story.created_at, layout.expired_through);
+    for (const TimeRange& range : layout.unknown_ranges)
+      context_.report_lost_range(layout.story.path, {std::max(range.start, retained_from), range.end});
+  }
   if (start.timestamp < layout.expired_through) {
     context_.report_expired_story(layout.story.path, role == StoryRole::kNamed ? Timestamp() : layout.story.created_at,
                                   fmt::format("has expired below {}", layout.expired_through));

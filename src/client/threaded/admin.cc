@@ -59,15 +59,20 @@ Result<void> Admin::delete_story(std::string path) const {
 
 Result<uint64_t> Admin::delete_chronicle(const std::string& chronicle) const {
   uint64_t story_count = 0;
+  std::optional<Error> timeout_error;
   for (std::optional<std::string> page_token = ""; page_token;) {
     const Result<Page<StorySummary>> page = list_stories(chronicle, *page_token);
     if (!page) return page.error();
-    std::vector<std::string> paths;
-    for (const StorySummary& story : page->items) paths.push_back(story.path);
-    if (auto deleted = run_operation(*thread_, delete_stories, paths, timeout_); !deleted) return deleted.error();
-    story_count += paths.size();
+    DeletionList list{.is_detached = timeout_error.has_value()};
+    for (const StorySummary& story : page->items) list.paths.push_back(story.path);
+    if (auto deleted = run_operation(*thread_, delete_stories, list, timeout_); !deleted) {
+      if (timeout_error || deleted.error().code != ErrorCode::kUnavailable) return deleted.error();
+      timeout_error = deleted.error();
+    }
+    story_count += list.paths.size();
     page_token = page->next_token;
   }
+  if (timeout_error) return *timeout_error;
   if (story_count == 0) return make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", chronicle);
   return story_count;
 }

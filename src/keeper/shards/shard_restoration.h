@@ -5,9 +5,6 @@
 
 namespace storylog::keeper {
 
-// A lost range that extends further into the future stays open, and takes new events.
-constexpr Duration kMaxClosedLossLead = 1s;
-
 // Requires that the shard has not ended. `partition_clock` is that of the last entry that survived. The lost entries
 // may have added events, ended the shard or opened it, so it serves nothing until it is restored.
 void suspend_shard(ShardRecord& record, Timestamp partition_clock);

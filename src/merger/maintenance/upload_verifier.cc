@@ -77,7 +77,7 @@ void UploadVerifier::check_health(const HealthChecks::ProblemsCallback& callback
     // Without another machine, a file is normally published only after its grace period.
     const bool has_other_machine = has_merger_on_other_machine();
     const auto count = std::ranges::count_if(tiers_.local_files.get_upload_copies(), [&](const auto& entry) {
-      return !partners.contains(entry.second.partner) && (has_other_machine || entry.second.is_sole_copy);
+      return !partners.contains(entry.second.partner) && (has_other_machine || entry.second.may_be_published);
     });
     if (count == 0) return callback({});
     callback({fmt::format("has {} copies of new archive objects that lack a second one", count)});
@@ -146,7 +146,9 @@ void UploadVerifier::start_checks() {
   const bool has_two_holders = tiers_.replicator.can_send_two_upload_copies();
   const std::set<IncarnationId> partners = list_possible_partners();
   std::vector<std::pair<MonotonicTime, SegmentFileId>> candidates;
+  const bool has_other_machine = has_merger_on_other_machine();
   for (const auto& [file, copy] : tiers_.local_files.get_upload_copies()) {
+    if (has_other_machine) tiers_.local_files.find_upload_copy(file)->may_be_published = true;
     if (!tiers_.archive.get_status())
       suspend_grace_period(*tiers_.local_files.find_upload_copy(file), previous_time, now);
     if (running_checks_.size() == kMaxRunningCheckCount || running_checks_.contains(file)) continue;
@@ -257,7 +259,7 @@ void UploadVerifier::accept_copy(const EncodedFile& file) {
     copy.uploaders[merger.node.disk] = tiers_.get_monotonic_time();
   if (has_merger_on_other_machine()) return finish_check(file.table.file);
   check_published(tiers_, file.table.entries, [this, id = file.table.file](bool may_be_published) {
-    tiers_.local_files.find_upload_copy(id)->is_sole_copy = may_be_published;
+    tiers_.local_files.find_upload_copy(id)->may_be_published = may_be_published;
     finish_check(id);
   });
 }

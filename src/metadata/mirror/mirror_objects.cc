@@ -61,12 +61,24 @@ Result<std::optional<MirrorObject>> read_mirror_object(ObjectStore& store, const
   return std::nullopt;
 }
 
-Result<void> apply_continuations(ObjectStore& store, const std::vector<ListedObject>& objects, MirrorObject& state) {
+// An S3 server may answer for a torn object as in an outage. It counts as damaged if listings succeed meanwhile.
+Result<std::optional<MirrorObject>> read_superseded_object(ObjectStore& store, const ObjectInfo& info) {
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    Result<std::optional<MirrorObject>> object = read_mirror_object(store, info);
+    if (object || object.error().code != ErrorCode::kUnavailable || !list_mirror_objects(store)) return object;
+  }
+  STORYLOG_LOG(kWarning, "ignoring the unreadable, superseded metadata object {}", info.key);
+  return std::nullopt;
+}
+
+Result<void> apply_continuations(ObjectStore& store, const std::vector<ListedObject>& objects, MirrorObject& state,
+                                 decltype(&read_mirror_object) read_object = read_mirror_object) {
   for (const ListedObject& object : objects) {
     const bool is_continuation = object.position.generation == state.position.generation && object.base_revision &&
                                  object.base_revision <= state.position.revision && object.position > state.position;
     if (!is_continuation) continue;
-    const Result<std::optional<MirrorObject>> changes = read_mirror_object(store, object.info);
+    const Result<std::optional<MirrorObject>> changes = read_object(store, object.info);
     if (!changes) return changes.error();
     if (*changes && (!(*changes)->recovery || (*changes)->recovery == state.recovery)) state.apply_changes(**changes);
   }
@@ -163,10 +175,11 @@ Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const M
   std::set<RecoveryId> recoveries = {newest.recovery};
   for (auto object = objects->rbegin(); object != objects->rend(); ++object) {
     if (object->base_revision || (object->position.generation == 0 && recoveries.contains({}))) continue;
-    Result<std::optional<MirrorObject>> snapshot = read_mirror_object(store, object->info);
+    Result<std::optional<MirrorObject>> snapshot = read_superseded_object(store, object->info);
     if (!snapshot) return snapshot.error();
     if (!*snapshot || !recoveries.insert((*snapshot)->recovery).second) continue;
-    if (auto applied = apply_continuations(store, *objects, **snapshot); !applied) return applied.error();
+    if (auto applied = apply_continuations(store, *objects, **snapshot, read_superseded_object); !applied)
+      return applied.error();
     states.push_back(std::move(**snapshot));
   }
   return states;

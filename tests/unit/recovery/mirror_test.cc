@@ -40,6 +40,21 @@ TEST_F(MirrorTest, CopiesUnknownKeysAndDeletionsButNoTransientKeys) {
   EXPECT_EQ(load_values(), (Values{{"catalog/1", "2"}, {"future_key", "3"}}));
 }
 
+TEST_F(MirrorTest, IgnoresAnUnreadableObjectOfASupersededGeneration) {
+  put_and_wait("key", "1");
+  put_and_wait("key", "2");
+  const auto superseded_objects = destination_.get_objects();
+  const MirrorObject newest{.position = {1, Revision{1}}, .recovery = RecoveryId{1}};
+  ASSERT_TRUE(write_mirror_object(destination_, newest));
+  ASSERT_GE(superseded_objects.size(), 2);
+  for (const auto& [key, content] : superseded_objects) {
+    destination_.get_unreadable_keys() = {key};
+    EXPECT_TRUE(load_other_mirrors(destination_, newest)) << key;
+  }
+  destination_.set_error_probability(1);
+  EXPECT_FALSE(load_other_mirrors(destination_, newest));
+}
+
 TEST_F(MirrorTest, LosesNoChangeInOutagesOfTheDestinationOrTheWatch) {
   Values expected;
   destination_.set_error_probability(0.5);

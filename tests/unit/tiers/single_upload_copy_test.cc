@@ -1,4 +1,5 @@
 // Uploads while mergers on two machines are not available.
+#include "client/admin_operations.h"
 #include "simulation/harness/metadata_loss.h"
 #include "unit/tiers/archive_cluster.h"
 
@@ -98,6 +99,27 @@ TEST_F(SingleUploadCopy, StatusReportsAFileThatARecoveryHasPublishedFromItsOnlyC
   ASSERT_GE(get_catalog_record().merged_through, end_);
   wait_for_problems(lacks_second_copy);
   wait_until_confirmed();
+  EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
+}
+
+TEST_F(SingleUploadCopy, StatusReportsAPublishedFileAfterTheRemovalOfTheOtherMerger) {
+  scenario_.merger_count = 2;
+  options_.archive_grace = 2min;
+  start_cluster();
+  simulator_.run_for(150s);
+  append_events();
+  wait_until_archived();
+  ASSERT_GT(count_upload_copies(), 0);
+  Host& lost_merger = *list_mergers().front();
+  lost_merger.process->pause();
+  simulator_.run_for(20s);
+  ASSERT_TRUE(wait_for_result<void>([&](auto callback) {
+    change_node(*session_, {lost_merger.get_name(), NodeChange::kRemoveLost}, 10s, callback);
+  }));
+  simulator_.run_for(5s);
+  const auto lacks_second_copy = testing::Contains(testing::HasSubstr("lack a second one"));
+  EXPECT_THAT(fetch_problems(), lacks_second_copy);
+  simulator_.run_for(3min);
   EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
 }
 
