@@ -20,5 +20,11 @@ the command's timeout. That was not timed on a large archive. No format or messa
 
 **Tests.** `LostManifestSegment.AcceptingTheLossOfAManifest*`.
 
-**Untried.** A lost manifest inside another one stays `DATA_LOSS` for reads while the id index is intact, because finding it takes a read of
+**Defects of the first fix.** An independent tester of it found two. If the manifest's last segment was lost too, no candidate reached the end of
+its range, and the merger crashed. That end is now always a point of the search. And `status` listed the manifest as lost for good, because only
+expiry made a manifest obsolete. The scrubber now also checks that the catalog still refers to it. The tests are
+`AcceptingTheLossOfAManifestAndItsLastSegmentGivesUpOnlyThatSegment` and `StatusNoLongerListsARebuiltManifest`.
+
+**Untried.** While the archive is unavailable, the command rebuilds nothing and still succeeds; `status` then keeps the loss.
+A lost manifest inside another one stays `DATA_LOSS` for reads while the id index is intact, because finding it takes a read of
 every manifest.

@@ -219,8 +219,13 @@ def test_exports_to_parquet(archive, tmp_path):
         expected_row = {name: event[name] for name in ("story", "operation_id", "kind", "run_id")}
         assert row == expected_row | {"payload": event.get("payload"), "payload_binary": binary, "provisional": False}
     assert export.read_table(source, kinds="absent").num_rows == 0
+    removals = export.ArchiveSource("removals", settings=archive.settings, program=STORYLOG_BINARY)
     with pytest.raises(storylog.ExpiredError):
-        export.read_table(export.ArchiveSource("removals", settings=archive.settings, program=STORYLOG_BINARY))
+        export.read_table(removals, start=0)
+    verdict = export.write_parquet(removals, tmp_path / "removals.parquet")
+    assert list(verdict.skipped_stories) == ["removals/deleted", "removals/expired", "removals/recreated"]
+    payloads = pyarrow.parquet.read_table(tmp_path / "removals.parquet")["payload"].to_pylist()
+    assert payloads == ["first of kept", "second of recreated"]
 
 
 @pytest.mark.parametrize("retention", ["7d", "59s"])

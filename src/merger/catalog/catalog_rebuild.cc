@@ -80,7 +80,7 @@ std::map<Timestamp, Path> find_cheapest_paths(const CatalogRecord& record, const
     paths.try_emplace(start);
     paths.try_emplace(candidate.extent->end);
   }
-  for (const Timestamp time : {empty_range.start, empty_range.end})
+  for (const Timestamp time : {empty_range.start, empty_range.end, record.merged_through})
     paths.try_emplace(std::max(time, record.expired_through));
   const auto offer_path = [](Path& path, const Path& offered) {
     if (!path.cost || offered.cost < path.cost) path = offered;

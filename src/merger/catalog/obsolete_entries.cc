@@ -38,6 +38,17 @@ void check_obsolete(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, 
   run_concurrent_loop(tiers.runtime, entries.size(), 1, check_next_entry, [=] { callback(*are_all_obsolete); });
 }
 
+void check_manifest_replaced(Tiers& tiers, const SegmentFileEntry& manifest, std::span<const Extent> extents,
+                             const ObsoleteCallback& callback) {
+  extents = find_extents_from(extents, manifest.extent.end - 1ns);
+  if (extents.empty()) return callback(false);
+  if (extents.front().level <= manifest.extent.level) return callback(extents.front() != manifest.extent);
+  const auto on_loaded = [=, &tiers](const Result<SegmentLocator::ManifestPointer>& parent) {
+    parent ? check_manifest_replaced(tiers, manifest, (*parent)->extents, callback) : callback(false);
+  };
+  tiers.locator.load_manifest(manifest.story, extents.front(), on_loaded);
+}
+
 void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries,
                      const std::function<void(bool)>& callback) {
   const auto may_be_published = std::make_shared<bool>(false);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "merger/tiers.h"
@@ -18,6 +19,10 @@ inline bool is_expired(const SegmentFileEntry& entry, const CatalogRecord& recor
 // Yields true if the catalog proves each of the archived `entries` obsolete. It may miss an expiry that is not in the
 // cached records.
 void check_obsolete(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, const ObsoleteCallback& callback);
+
+// Yields true if `extents`, those of the story's current record, prove that it no longer refers to `manifest`.
+void check_manifest_replaced(Tiers& tiers, const SegmentFileEntry& manifest, std::span<const Extent> extents,
+                             const ObsoleteCallback& callback);
 
 // Yields false only if the current catalog proves that it refers to none of the segments among `entries`.
 void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries,

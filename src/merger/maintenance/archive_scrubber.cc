@@ -186,7 +186,9 @@ void ArchiveScrubber::review_failure(const SegmentFileEntry& entry, const Error&
   };
   apply_expiry(tiers_, {entry}, [=, this](const Retentions& /*retentions*/) {
     tiers_.catalog.read_record(entry.story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
-      record ? check_obsolete(tiers_, {entry}, on_checked) : finish_check(entry.extent.bytes.size_bytes);
+      if (!record) return finish_check(entry.extent.bytes.size_bytes);
+      if (entry.extent.level == 0 || is_expired(entry, **record)) return check_obsolete(tiers_, {entry}, on_checked);
+      check_manifest_replaced(tiers_, entry, (*record)->extents, on_checked);
     });
   });
 }

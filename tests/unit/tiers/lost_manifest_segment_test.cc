@@ -1,13 +1,14 @@
 // An id index that must be rebuilt although a manifest, or a segment inside it, has lost its object and its summary.
 #include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/segment_locator.h"
 #include "merger/files/file_summary.h"
 #include "schema/admin_messages.h"
-#include "unit/tiers/tier_cluster.h"
+#include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {
 namespace {
 
-class LostManifestSegment : public TierCluster {
+class LostManifestSegment : public ArchiveCluster {
  protected:
   LostManifestSegment() {
     options_.archive_after = 500ms;
@@ -139,6 +140,37 @@ TEST_F(LostManifestSegment, AcceptingTheLossOfAManifestAndASegmentGivesUpOnlyTha
   expect_original_timestamp(2);
   EXPECT_TRUE(append_id(timestamps_.size()));
   EXPECT_EQ(get_catalog_record().lost_through, lost.end);
+}
+
+TEST_F(LostManifestSegment, AcceptingTheLossOfAManifestAndItsLastSegmentGivesUpOnlyThatSegment) {
+  archive_segments(kManifestFanOut + 3);
+  const Extent manifest = get_catalog_record().extents.at(0);
+  const std::string& object = objects_.at(make_archive_key(manifest.file));
+  const Result<Manifest> content =
+      decode_manifest(layout_.story.id, object.substr(manifest.bytes.offset, manifest.bytes.size_bytes));
+  ASSERT_TRUE(content);
+  lose_object(content->extents.back());
+  lose_manifest(1);
+  lose_id_indexes();
+  accept_loss();
+  expect_original_timestamp(0);
+  expect_original_timestamp(timestamps_.size() - 1);
+  EXPECT_EQ(get_catalog_record().lost_through, manifest.end);
+}
+
+TEST_F(LostManifestSegment, StatusNoLongerListsARebuiltManifest) {
+  append_events();
+  archive_segments(kManifestFanOut + 3);
+  lose_manifest(1);
+  for (Host* merger : list_mergers()) merger->process->kill();
+  simulator_.run_for(10s);
+  ASSERT_EQ(get_replay_error(), ErrorCode::kDataLoss);
+  const auto lists_loss = testing::Contains(testing::HasSubstr("missing or damaged"));
+  wait_for_problems(lists_loss);
+  simulator_.run_for(10s);
+  ASSERT_THAT(fetch_problems(), lists_loss);
+  accept_loss();
+  wait_for_problems(testing::Not(lists_loss));
 }
 
 }  // namespace
