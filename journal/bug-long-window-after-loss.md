@@ -24,23 +24,6 @@ id twice. That was not attempted.
 
 **Test:** `LongWindowTest.KnownIssueSplitStoryTakesCallerChosenIdsAfterALoss`.
 
-## Open: an accepted loss returns after a split or move
+## An accepted loss returned after a split or move
 
-**Found** by an independent tester of this fix. **Symptom:** one window after `accept-loss`, claims and renewals of a resharded story fail with
-`DATA_LOSS` again, and `status` lists no problem. One more `accept-loss` ends it.
-
-**Cause.** The publication of the open part raises the successors' `lost_through` above the accepted time. Only an unsplit shard without
-predecessors knows that this is the old loss.
-
-**Why it is open.** Three designs were examined against the code, and none was built:
-
-| Design | Defect |
-|---|---|
-| Accept through the end of the range, or let successors inherit that end | A watermark carries only the end of the published lost extents. A *second* loss of a sibling or predecessor inside the range looks the same, so a claim that it destroyed could be won twice |
-| The merger adds the time of the loss from its shard descriptions | They can be older than the read that found the loss |
-| Defer handoffs until the range is published | It blocks splits and moves for up to two windows |
-
-A safe fix must carry the time of each loss through verdicts, the catalog and watermarks, which changes a stored format.
-
-**Test:** `LongWindowTest.KnownIssueAcceptedLossStaysAcceptedAfterAReshard`.
-**Untried:** by the code, the accepted time already covers a second loss of another shard's events that are older than the acceptance.
+**Found** by an independent tester of this fix. It is fixed together with [an acceptance that covered a later loss](bug-acceptance-covers-later-loss.md).

@@ -41,6 +41,7 @@ struct Extent {
   // Of its events. Both are 0 if an earlier version wrote it.
   uint64_t event_count = 0;
   uint64_t record_bytes = 0;
+  Timestamp last_loss_at;  // With `is_lost`, the highest ReadShardReply::last_loss_at of the read that built it.
 
   bool is_archived() const { return holders.empty(); }
   // Equality decides whether a file is deleted, so it ignores the totals, which one copy of an extent may lack.
@@ -53,7 +54,8 @@ struct Extent {
   }
 
   STORYLOG_FIELDS((1, start), (2, end), (3, empty_through), (4, file), (5, bytes), (6, index_size_bytes), (7, level),
-                  (8, holders), (10, is_lost), (11, excludes_loss), (20, event_count), (21, record_bytes))
+                  (8, holders), (10, is_lost), (11, excludes_loss), (12, last_loss_at), (20, event_count),
+                  (21, record_bytes))
 };
 
 // Returns the extent of a range of which no event survived.
@@ -83,8 +85,10 @@ struct CatalogRecord {
   bool is_deleted() const { return expired_through == Timestamp::max(); }
   Timestamp lost_through;     // The end of the last lost extent.
   uint8_t id_slice_bits = 0;  // IdSlice::bit_count of the slices that are kept current. Never decreases.
+  Timestamp last_loss_at;     // Over all extents that were ever published.
 
-  STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (10, lost_through), (11, id_slice_bits))
+  STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (10, lost_through), (11, id_slice_bits),
+                  (12, last_loss_at))
 };
 
 struct CatalogChunkReference {
@@ -105,9 +109,10 @@ struct CatalogHead {
   Timestamp lost_through;
   uint8_t id_slice_bits = 0;
   EventTotals totals;  // Of [expired_through, merged_through).
+  Timestamp last_loss_at;
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (4, chunks), (10, lost_through),
-                  (11, id_slice_bits), (20, totals))
+                  (11, id_slice_bits), (12, last_loss_at), (20, totals))
 };
 
 // Decodes one field of a CatalogHead.

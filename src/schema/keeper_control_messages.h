@@ -156,9 +156,10 @@ struct StoryWatermark {
   bool is_deleted = false;      // Instead, ends all of the story's shards in the partition and discards their events.
   Timestamp lost_through;       // The end of the last lost range below `published_through`.
   bool has_pending_lost_events = false;  // An upload in its grace period has events that a shard has lost.
+  Timestamp last_loss_at;                // CatalogRecord::last_loss_at.
 
   STORYLOG_FIELDS((1, story), (2, published_through), (3, is_deleted), (20, lost_through),
-                  (21, has_pending_lost_events))
+                  (21, has_pending_lost_events), (22, last_loss_at))
 };
 
 // Lets the partition's shards of these stories trim. Stories without a shard in the partition are ignored.
@@ -173,7 +174,7 @@ struct TrimStoriesRequest {
   STORYLOG_FIELDS((1, partition), (2, watermarks), (3, allows_forwarding))
 };
 
-// Lets an open shard store new claims again, although its lost ranges may have held their ids.
+// Lets an open shard store new claims again, although the story's lost ranges so far may have held their ids.
 struct AcceptShardLossRequest {
   static constexpr MethodId kMethod = 58;
   using Reply = ControlReply;

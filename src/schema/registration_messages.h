@@ -67,9 +67,10 @@ struct ResolveIdsReply {
   Timestamp trim_point;            // Originals below it may be omitted.
   Timestamp awaited_lost_through;  // `lost_through`, or the epoch once the wait for its publication has ended.
   Timestamp lost_through;          // The end of the shard's last lost range.
+  Timestamp last_loss_at;          // When the last loss that the shard knows was recorded.
 
   STORYLOG_FIELDS((1, rejection), (2, originals), (3, passed_bound), (4, trim_point), (5, awaited_lost_through),
-                  (6, lost_through))
+                  (6, lost_through), (7, last_loss_at))
 };
 
 // Asks a shard whether it has stored ids that are registered for it. The reply reflects committed state only.

@@ -5,7 +5,7 @@ import shlex
 
 import pytest
 
-from fault.fault_cluster import run_fault_cluster
+from fault.fault_cluster import RECOVERY_TIMEOUT_SECONDS, has_three_members, run_fault_cluster
 from fault.file_damage import list_wal_files, truncate_file
 from support.waiting import wait_until
 
@@ -237,3 +237,38 @@ def test_story_accepts_chosen_ids_again_after_its_lost_segments_are_given_up(tmp
         for story in STORIES[1:]:
             cluster.run_client_command("story", "accept-loss", story, "--timeout=1m")
         cluster.wait_until_healthy()
+
+
+def test_acceptance_does_not_apply_to_a_later_loss_of_earlier_claims(tmp_path):
+    with run_fault_cluster(tmp_path, keepers=7) as cluster:
+
+        def reshard_story(shard_count):
+            cluster.run_client_command("story", "reshard", CLAIM_STORY, f"--shards={shard_count}", "--timeout=1m")
+            return cluster.wait_for_record(has_three_members, "story", "describe", CLAIM_STORY)["shards"]
+
+        def reopen_advised_partitions():
+            for command in list_commands(cluster):
+                if command.startswith("partition reopen"):
+                    cluster.run_client_command(*shlex.split(command), expected_status=None)
+            return cluster.run_client_command("status").record["healthy"]
+
+        cluster.append_events(CLAIM_STORY, [{"payload": "first"}])
+        sources = reshard_story(2)
+        cluster.wait_until_healthy()
+        claim_ids = [f"run-{index}" for index in range(12)]
+        # Without mergers, the claims stay in the logs of the ended shards.
+        assert run_claim(cluster, "loads-the-id-filter", "first").record["won"]
+        with cluster.keep_killed(*cluster.list_node_names("merger")):
+            assert all(run_claim(cluster, claim_id, "first").record["won"] for claim_id in claim_ids)
+            (successor,) = reshard_story(1)
+            cluster.wait_for_record(bool, "story", "accept-loss", CLAIM_STORY)
+            names = max(sources, key=lambda shard: shard["partition"] != successor["partition"])["members"]
+            with cluster.keep_killed(*cluster.list_node_names("keeper")):
+                for name in names:
+                    cluster.wipe_node(name)
+        wait_until(reopen_advised_partitions, RECOVERY_TIMEOUT_SECONDS)
+        cluster.wait_for_watermark(CLAIM_STORY, "archived_through")
+
+        assert not any(run_claim(cluster, claim_id, "second").record.get("won") for claim_id in claim_ids)
+        cluster.run_client_command("story", "accept-loss", CLAIM_STORY, "--timeout=1m")
+        assert run_claim(cluster, "new", "second").record["won"]

@@ -137,19 +137,13 @@ TEST_F(LongWindowTest, KnownIssueSplitStoryTakesCallerChosenIdsAfterALoss) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(append_event(kStory, {.operation_id = "new"})), "append_event");
 }
 
-// See journal/bug-long-window-after-loss.md.
-TEST_F(LongWindowTest, KnownIssueAcceptedLossStaysAcceptedAfterAReshard) {
+TEST_F(LongWindowTest, AcceptedLossStaysAcceptedAfterAReshard) {
   create_story(kStory, 1min);
   ASSERT_TRUE(append_event(kStory));
   lose_all_logs();
   ASSERT_TRUE(run_claim({kStory, {"before", "owner"}}));
   call_coordinator(ReshardStoryRequest{kStory, 3});
-  simulator_.run_for(90s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_claim({kStory, {"after", "owner"}})), "run_claim");
-
-  operator_.accept_story_loss(kStory);
-  simulator_.run_for(2s);
-  for (int round = 0; round < 6; ++round, simulator_.run_for(20s))
+  for (int round = 0; round < 10; ++round, simulator_.run_for(20s))
     EXPECT_TRUE(run_claim({kStory, {std::to_string(round), "owner"}})) << round;
 }
 

@@ -55,6 +55,9 @@ class RangeReader::Implementation {
       : session_(session), specification_(std::move(specification)) {}
 
   void limit_batch_size(uint32_t max_bytes) { specification_.parameters.max_batch_bytes = max_bytes; }
+  void set_loss_time_observer(std::function<void(Timestamp)> observer) {
+    specification_.parameters.loss_time_observer = std::move(observer);
+  }
 
   void read_batch(Callback<EventBatch> callback) {
     STORYLOG_CHECK(!callback_, "another read_batch call is pending");
@@ -188,6 +191,10 @@ RangeReader::RangeReader(Session& session, std::vector<std::string> sources, Fol
 RangeReader::~RangeReader() = default;
 
 void RangeReader::limit_batch_size(uint32_t max_bytes) { implementation_->limit_batch_size(max_bytes); }
+
+void RangeReader::set_loss_time_observer(std::function<void(Timestamp)> observer) {
+  implementation_->set_loss_time_observer(std::move(observer));
+}
 
 void RangeReader::read_batch(Callback<EventBatch> callback) { implementation_->read_batch(std::move(callback)); }
 

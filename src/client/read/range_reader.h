@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,6 +25,8 @@ class RangeReader {
 
   // Ends each batch after `max_bytes`, if `page_bytes` is higher. Must precede read_batch.
   void limit_batch_size(uint32_t max_bytes);
+  // With `skip_lost`, passes each ReadShardReply::last_loss_at to `observer`. Must precede read_batch.
+  void set_loss_time_observer(std::function<void(Timestamp)> observer);
 
   // Only one call may be pending. A replay ends with a batch that
   // has a verdict. A follow never ends, and yields a batch, possibly without events, at least every 100 ms while

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -41,6 +42,7 @@ struct ReadParameters {
   bool ignores_retention = false;         // The read may then have an expired event, and a later one with its id.
   bool starts_at_retained_times = false;  // Each story starts at its own oldest retained time.
   TimeSet unselected_times;               // Mergers apply `selection` only between its ranges, to each gap separately.
+  std::function<void(Timestamp)> loss_time_observer;  // See RangeReader::set_loss_time_observer. May be empty.
 
   uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
 };

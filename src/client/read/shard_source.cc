@@ -213,6 +213,7 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
     return observer_.handle_trim(reply.trimmed_through);
   }
   if (story_.skips_lost) {
+    if (const auto& observer = context_.get_parameters().loss_time_observer) observer(reply.last_loss_at);
     context_.report_lost_range(story_.layout.story.path, reply.lost_range);
   } else if (const Timestamp position = buffer_.get_fetch_position().timestamp;
              reply.lost_range.contains(position) && position < context_.get_parameters().end) {

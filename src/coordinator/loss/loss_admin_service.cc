@@ -85,7 +85,12 @@ LossAdminService::LossAdminService(CoordinatorContext& context, StoryDriver& dri
     : context_(context), driver_(driver) {
   RpcServer& server = context.node.server;
   server.register_handler<ReopenPartitionRequest>(std::bind_front(&LossAdminService::reopen_partition, this));
-  server.register_handler<AcceptStoryLossRequest>(std::bind_front(&LossAdminService::accept_story_loss, this));
+  server.register_handler<AcceptStoryLossRequest>(
+      [this](const AcceptStoryLossRequest& request, const Responder<EmptyReply>& responder) {
+        // A shard accepts the losses up to its clock, which may lag by the offset. A loss's time leads by it.
+        context_.session.schedule_task(2 * context_.node.clock.get_max_offset(),
+                                       scope_.bind([=, this] { accept_story_loss(request, responder); }));
+      });
 }
 
 void LossAdminService::reopen_partition(const ReopenPartitionRequest& request,
@@ -104,6 +109,13 @@ void LossAdminService::reopen_partition(const ReopenPartitionRequest& request,
     if (partition.unrepaired_epoch) return responder.send_reply({});
     return responder.send_error(
         make_error(ErrorCode::kInvalidArgument, "partition {} is open, and reports no lost data", request.partition));
+  }
+  if (find_loss_cause(view, partition).empty()) {
+    if (partition.unrepaired_epoch || is_loss_accepted(partition)) return responder.send_reply({});
+    return responder.send_error(
+        make_error(ErrorCode::kUnavailable,
+                   "partition {} has no leader, but reports no lost data; `storylog status` names what it waits for",
+                   partition.id));
   }
   const auto mutation = [epoch = partition.epochs.back().number](std::optional<PartitionRecord>& record, Transaction&) {
     if (!record || record->accepted_loss_epoch >= epoch) return false;

@@ -44,11 +44,12 @@ void add_new_id(RegisteredIds& new_ids, const CheckedId& id) {
   range.end = std::max(range.end, id.registered_range.end + 1ns);
 }
 
-void raise_lost_through(Proposer& proposer, ShardId shard, Timestamp lost_through) {
+void raise_lost_through(Proposer& proposer, ShardId shard, Timestamp lost_through, Timestamp last_loss_at) {
   const ShardRecord& proposed_record = *proposer.find_shard(shard);
-  if (lost_through <= proposed_record.lost_through) return;
+  if (lost_through <= proposed_record.lost_through && last_loss_at <= proposed_record.last_loss_at) return;
   ShardRecord record = proposed_record;
-  record.lost_through = lost_through;
+  record.lost_through = std::max(record.lost_through, lost_through);
+  record.last_loss_at = std::max(record.last_loss_at, last_loss_at);
   record.highest_timestamp = std::max(record.highest_timestamp, lost_through - 1ns);  // So a watermark trims it.
   proposer.update_shard(std::move(record));
   proposer.request_entry();
@@ -112,7 +113,8 @@ void IdOwner::start_lookup(Call call, const StoredShard& owner, IdStep step) {
 
 std::optional<Rejection> IdOwner::check_new_ids(const Call& call, const StoredShard& owner) const {
   // A new registration hides the one that revealed another shard's loss, so the owner must commit that loss first.
-  if (call.check.may_miss_lost_events(owner) || call.check.get_lost_through(owner) > owner.record.lost_through)
+  if (call.check.may_miss_lost_events(owner) || call.check.get_lost_through(owner) > owner.record.lost_through ||
+      call.check.get_last_loss_at(owner) > owner.record.last_loss_at)
     return make_unpublished_loss_rejection();
   if (const std::string* cause = partition_.back_pressure.find_cause(owner.record.story.path))
     return make_back_pressure_rejection(*cause);
@@ -125,7 +127,8 @@ std::optional<Rejection> IdOwner::check_new_ids(const Call& call, const StoredSh
 void IdOwner::finish_call(const Call& call, const StoredShard& owner, std::optional<Rejection> rejection) {
   const std::span<const CheckedId> ids = call.check.get_ids();
   const std::vector<uint32_t>& id_counts = call.request.id_counts;
-  raise_lost_through(proposer_, owner.record.shard.id, call.check.get_lost_through(owner));
+  raise_lost_through(proposer_, owner.record.shard.id, call.check.get_lost_through(owner),
+                     call.check.get_last_loss_at(owner));
   if (!rejection) rejection = check_new_ids(call, owner);
   owner.ids->load_surviving_ids(partition_.keeper.session, owner.record, partition_.log.advance_clock());
   const auto is_decided = [&](const CheckedId& id) { return id.original || (id.step == IdStep::kDone && !rejection); };
@@ -196,7 +199,8 @@ ResolveIdsReply resolve_ids(const PartitionState& state, const ResolveIdsRequest
       .trim_point = ids.get_trim_point(),
       .awaited_lost_through =
           has_publication_wait_ended(shard->record, state.get_clock()) ? Timestamp() : shard->record.lost_through,
-      .lost_through = shard->record.lost_through};
+      .lost_through = shard->record.lost_through,
+      .last_loss_at = shard->record.last_loss_at};
   uint32_t index = 0;
   for (const IdFingerprint fingerprint : load_array<IdFingerprint>(request.fingerprints)) {
     if (const IdRecord* original = ids.get_table().find_entries(fingerprint, ids.get_committed_end_sequence()).event)

@@ -128,7 +128,10 @@ bool IdCheck::finish_resolution(const StoredShard& shard, const IdResolution& re
     } else if (bound <= reply.passed_bound && reply.awaited_lost_through <= *pin_) {
       STORYLOG_COVER("ids.registration_void");
       id.void_bound = bound;
-      if (reply.lost_through > *pin_) resolved_lost_through_ = std::max(resolved_lost_through_, reply.lost_through);
+      if (reply.lost_through > *pin_) {
+        resolved_lost_through_ = std::max(resolved_lost_through_, reply.lost_through);
+        resolved_last_loss_at_ = std::max(resolved_last_loss_at_, reply.last_loss_at);
+      }
     } else {
       is_resolved = false;
     }
@@ -206,8 +209,9 @@ Timestamp IdCheck::get_min_id_horizon(const StoredShard& shard) const {
 Timestamp IdCheck::get_unaccepted_lost_through(const StoredShard& shard) const {
   const ShardRecord& record = shard.record;
   const Timestamp lost_through = std::max(record.lost_through, resolved_lost_through_);
-  return std::max(owner_unaccepted_lost_through_,
-                  record.accepted_loss_through < lost_through ? lost_through : Timestamp());
+  const bool is_accepted =
+      lost_through <= record.accepted_loss_through && get_last_loss_at(shard) <= record.loss_accepted_at;
+  return std::max(owner_unaccepted_lost_through_, is_accepted ? Timestamp() : lost_through);
 }
 
 }  // namespace storylog::keeper

@@ -84,6 +84,9 @@ class IdCheck {
   Timestamp get_lost_through(const StoredShard& shard) const {
     return std::max({owner_lost_through_, resolved_lost_through_, shard.record.lost_through});
   }
+  Timestamp get_last_loss_at(const StoredShard& shard) const {
+    return std::max(resolved_last_loss_at_, shard.record.last_loss_at);
+  }
   // Returns the end of the last lost range that this shard or the id owner has not accepted, or the epoch.
   Timestamp get_unaccepted_lost_through(const StoredShard& shard) const;
 
@@ -104,6 +107,7 @@ class IdCheck {
   Timestamp expired_through_;
   // The end of an unpublished lost range of a shard whose registration is void. No watermark has reported it yet.
   Timestamp resolved_lost_through_;
+  Timestamp resolved_last_loss_at_;
   // From the id owner, if that is another shard.
   Timestamp bound_;
   Timestamp owner_expired_through_;

@@ -55,7 +55,10 @@ ReadShardReply ShardReader::make_reply(const ShardRecord& record, const StoryPos
     if (predecessor.highest_timestamp >= position.timestamp) reply.predecessors.push_back(predecessor);
   }
   reply.shard_end = record.get_end();
-  if (record.lost_range.end > position.timestamp) reply.lost_range = record.lost_range;
+  if (record.lost_range.end > position.timestamp) {
+    reply.lost_range = record.lost_range;
+    reply.last_loss_at = record.last_loss_at;
+  }
   reply.close_delay = close_delay_;
   reply.open_duration = record.story.get_open_duration();
   reply.epoch = epoch_;

@@ -6,6 +6,7 @@
 #include "keeper/rejections.h"
 #include "keeper/shards/shard_restoration.h"
 #include "keeper/shards/window_widening.h"
+#include "schema/registration_messages.h"
 #include "schema/shard_coverage.h"
 
 namespace storylog::keeper {
@@ -322,7 +323,7 @@ void ShardCommands::trim_shard(ShardId shard, const StoryWatermark& watermark) {
   if (!current_record->has_unpublished_events()) return;
   if (watermark.is_deleted) proposer_.release_late_events(*current_record);
   ShardRecord record = *current_record;
-  // The open part of the shard's own lost range is published long after the loss, which may have been accepted since.
+  // The open part of the shard's own lost range is published long after the loss, and lacks no claim.
   const bool is_own_loss = record.shard.hash_range == HashRange() && record.predecessors.empty() &&
                            watermark.lost_through <= record.lost_range.end;
   // The ids that leave memory now may be those of a lost predecessor, which no merger will find.
@@ -330,6 +331,7 @@ void ShardCommands::trim_shard(ShardId shard, const StoryWatermark& watermark) {
     record.lost_through = watermark.lost_through;
     record.highest_timestamp = std::max(record.highest_timestamp, record.lost_through - 1ns);
   }
+  record.last_loss_at = std::max(record.last_loss_at, watermark.last_loss_at);
   const bool is_trimmed = record.trim_through(watermark.is_deleted ? Timestamp::max() : watermark.published_through);
   const bool extends_wait = watermark.has_pending_lost_events && record.trimmed_through < record.lost_through;
   if (extends_wait) record.lost_events_pending_at = partition_.log.advance_clock();
@@ -373,8 +375,10 @@ Result<ControlReply> ShardCommands::execute_request(const AcceptShardLossRequest
   if (current_record == nullptr || !current_record->is_open())
     return ControlReply{make_not_open_rejection(request.shard)};
   ShardRecord record = *current_record;
-  // A lost range of another shard may reach this one only with a later watermark.
-  record.accepted_loss_through = std::max(record.lost_through, partition_.log.advance_clock());
+  record.loss_accepted_at = std::max({record.loss_accepted_at, record.last_loss_at, partition_.log.advance_clock()});
+  // A lost range of another shard may reach this one only with a later watermark. See restore_shard for its end.
+  record.accepted_loss_through =
+      std::max(record.lost_through, record.get_window_end(record.loss_accepted_at) + kMaxBoundLead + 1ns);
   proposer_.update_shard(std::move(record));
   return ControlReply();
 }

@@ -39,10 +39,12 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
   // No lost entry has closed a time above `clock_limit`. Closing the rest of the range too keeps new events out of it,
   // but no stamp is possible until it has passed.
   const Timestamp closed_end = end <= clock_limit + kMaxClosedLossLead + 1ns ? end : clock_limit + 1ns;
+  const Timestamp loss_time = std::max({clock_limit, record.last_loss_at, record.loss_accepted_at + 1ns});
   if (start < end) {
     const bool has_earlier_loss = record.lost_range.end > std::max(record.trimmed_through, published_through);
     record.lost_range = {has_earlier_loss ? record.lost_range.start : start, end};
     record.lost_through = std::max(record.lost_through, closed_end);
+    record.last_loss_at = loss_time;
   }
   if (record.story.acceptance_window > kMaxClosedLossLead)  // See has_publication_wait_ended.
     record.lost_events_pending_at = std::max(record.lost_events_pending_at, clock_limit);
@@ -50,6 +52,7 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
     // Other shards may store ids under lost registrations. Only their published events reveal those ids.
     record.highest_bound = std::max(record.highest_bound, clock_limit + record.story.acceptance_window + kMaxBoundLead);
     record.lost_through = std::max(record.lost_through, record.highest_bound + 1ns);
+    record.last_loss_at = loss_time;
   }
   // The shard counts as unpublished through the lost range, which makes the mergers record it.
   record.highest_timestamp = std::max({Timestamp(), end - 1ns, published_through - 1ns});

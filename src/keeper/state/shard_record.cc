@@ -62,7 +62,9 @@ ShardInheritance ShardRecord::get_inheritance() const {
           highest_bound,
           story.is_window_narrow,
           lost_events_pending_at,
-          claims_expired_through};
+          claims_expired_through,
+          last_loss_at,
+          loss_accepted_at};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
@@ -76,6 +78,8 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   highest_future_id_time = std::max(highest_future_id_time, inheritance.highest_future_id_time);
   lost_through = std::max(lost_through, inheritance.lost_through);
   accepted_loss_through = std::max(accepted_loss_through, inheritance.accepted_loss_through);
+  last_loss_at = std::max(last_loss_at, inheritance.last_loss_at);
+  loss_accepted_at = std::max(loss_accepted_at, inheritance.loss_accepted_at);
   lost_events_pending_at = std::max(lost_events_pending_at, inheritance.lost_events_pending_at);
   ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
   claims_expired_through = std::max(claims_expired_through, inheritance.claims_expired_through);

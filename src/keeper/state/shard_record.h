@@ -55,6 +55,10 @@ struct ShardRecord {
   std::optional<Duration> min_retention;
   Timestamp widened_at;              // The shard was closed through it when its narrow window was widened.
   Timestamp claims_expired_through;  // The highest FenceClaimsRequest::expired_through.
+  // The clock limit of the last known restoration of any shard of the story. New claims are also refused until the next
+  // field reaches it, because a new lost range may end below `accepted_loss_through`.
+  Timestamp last_loss_at;
+  Timestamp loss_accepted_at;
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
@@ -94,8 +98,8 @@ struct ShardRecord {
                   (7, trimmed_through), (8, skipped_ids_through), (9, prefetched_ids_through), (10, changed_at),
                   (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
                   (15, highest_bound), (16, widened_at), (20, is_suspended), (21, lost_range), (22, lost_through),
-                  (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at),
-                  (30, claims_expired_through))
+                  (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at), (26, last_loss_at),
+                  (27, loss_accepted_at), (30, claims_expired_through))
 };
 
 }  // namespace storylog::keeper

@@ -21,9 +21,7 @@ bool expand_manifest(CatalogRecord& record, const LoadedManifest& manifest) {
   const std::span<const Extent> retained =
       find_extents_from(manifest.listed_extents, std::max(manifest.extent.start, record.expired_through));
   record.extents.insert(record.extents.erase(stored), retained.begin(), retained.end());
-  for (const Extent& extent : retained) {
-    if (extent.is_lost) record.lost_through = std::max(record.lost_through, extent.end);
-  }
+  for (const Extent& extent : retained) record_loss(record, extent);
   return true;
 }
 
@@ -96,11 +94,17 @@ void check_catalog_edit(const CatalogRecord& previous, const CatalogRecord& reco
   STORYLOG_CHECK(record.lost_through >= previous.lost_through, "lost_through={}", record.lost_through);
 }
 
+void record_loss(CatalogRecord& record, const Extent& extent) {
+  if (!extent.is_lost) return;
+  record.lost_through = std::max(record.lost_through, extent.end);
+  record.last_loss_at = std::max(record.last_loss_at, extent.last_loss_at);
+}
+
 bool append_extent(CatalogRecord& record, const Extent& extent) {
   if (extent.start != record.merged_through || extent.end <= extent.start) return false;
   record.extents.push_back(extent);
   record.merged_through = extent.end;
-  if (extent.is_lost) record.lost_through = std::max(record.lost_through, extent.end);
+  record_loss(record, extent);
   return true;
 }
 

@@ -34,6 +34,9 @@ void check_catalog_edit(const CatalogRecord& previous, const CatalogRecord& reco
 // Publishes a segment that starts exactly at record.merged_through.
 bool append_extent(CatalogRecord& record, const Extent& extent);
 
+// Raises `lost_through` and `last_loss_at` if `extent` is lost.
+void record_loss(CatalogRecord& record, const Extent& extent);
+
 // Publishes a copy in place of the merged extents with the same range, of which the first is in copy.source_file.
 bool replace_with_copy(CatalogRecord& record, const SegmentFileEntry& copy);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "merger/catalog/catalog_edits.h"
+
 namespace storylog {
 namespace {
 
@@ -139,9 +141,7 @@ CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const 
   }
   record.extents.assign(extents.rbegin(), extents.rend());
   expire_missing_prefix(record, files, retention_cutoff);
-  for (const Extent& extent : record.extents) {
-    if (extent.is_lost) record.lost_through = std::max(record.lost_through, extent.end);
-  }
+  for (const Extent& extent : record.extents) record_loss(record, extent);
   return record;
 }
 

@@ -46,6 +46,7 @@ Result<CatalogVersion> assemble_version(StoryId story, const Entries& entries, c
   if (!head) return head.error();
   const auto record = std::make_shared<CatalogRecord>(CatalogRecord{head->expired_through, head->merged_through});
   record->lost_through = head->lost_through;
+  record->last_loss_at = head->last_loss_at;
   record->id_slice_bits = head->id_slice_bits;
   const auto add_extents = [&](Extents extents) { std::ranges::copy(extents, std::back_inserter(record->extents)); };
   const std::map<uint64_t, Extents> known_chunks = index_chunks(known);
@@ -130,6 +131,7 @@ void read_catalog_version(Runtime& runtime, MetadataStore& metadata, StoryId sto
 CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, CatalogRecord record) {
   CatalogHead head{record.expired_through, record.merged_through};
   head.lost_through = record.lost_through;
+  head.last_loss_at = record.last_loss_at;
   head.id_slice_bits = record.id_slice_bits;
   head.totals = count_retained_events(record);
   CatalogWrite write{.transaction = {.conditions = {{make_catalog_key(story), previous.revision}}},

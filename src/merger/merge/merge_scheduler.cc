@@ -114,7 +114,7 @@ void MergeScheduler::apply_records(const std::set<StoryId>& requested_ids, const
     if (entry == stories_.end()) continue;
     Story& story = entry->second;
     story.phase = Phase::kReady;
-    story.plan.advance_watermark(record->merged_through, record->lost_through);
+    story.plan.advance_watermark(record->merged_through, record->lost_through, record->last_loss_at);
     changed_stories_.insert(id);
     notify_keepers(id, story.plan);
   }
@@ -124,7 +124,8 @@ void MergeScheduler::notify_keepers(StoryId id, StoryPlan& plan) {
   const StoryWatermark watermark{.story = id,
                                  .published_through = plan.get_watermark(),
                                  .lost_through = plan.get_lost_through(),
-                                 .has_pending_lost_events = plan.has_pending_lost_events()};
+                                 .has_pending_lost_events = plan.has_pending_lost_events(),
+                                 .last_loss_at = plan.get_last_loss_at()};
   std::set<PartitionId> partitions = plan.take_partitions_to_trim();
   if (watermark.has_pending_lost_events) {
     STORYLOG_COVER("merger.lost_events_announced");

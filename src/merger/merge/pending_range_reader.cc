@@ -25,6 +25,8 @@ PendingRangeReader::PendingRangeReader(Session& session, const PendingRange& pen
       content_{pending_range.story.id, pending_range.start, pending_range.end},
       consume_budget_(std::move(consume_budget)),
       callback_(std::move(callback)) {
+  reader_.set_loss_time_observer(
+      [this](Timestamp loss_time) { content_.last_loss_at = std::max(content_.last_loss_at, loss_time); });
   read_batch();
 }
 

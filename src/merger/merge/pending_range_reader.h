@@ -18,6 +18,7 @@ struct PendingRangeContent {
   std::vector<EventView> events;
   std::vector<std::shared_ptr<const void>> buffers;
   bool is_lost = false;
+  Timestamp last_loss_at;  // Extent::last_loss_at.
 };
 
 // Reads a pending range, or a non-empty prefix of it, from the keepers.

@@ -29,6 +29,7 @@ SegmentFileDraft encode_segments(const std::vector<PendingRangeContent>& content
   for (size_t index = 0; index < contents.size(); ++index) {
     draft.add_segment(std::exchange(segments[index], {}));
     draft.table.entries.back().extent.is_lost = contents[index].is_lost;
+    draft.table.entries.back().extent.last_loss_at = contents[index].last_loss_at;
   }
   draft.finish_content();
   return draft;

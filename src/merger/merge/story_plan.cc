@@ -118,7 +118,8 @@ std::set<PartitionId> StoryPlan::list_partitions() const {
   return partitions;
 }
 
-void StoryPlan::advance_watermark(Timestamp merged_through, Timestamp lost_through) {
+void StoryPlan::advance_watermark(Timestamp merged_through, Timestamp lost_through, Timestamp last_loss_at) {
+  last_loss_at_ = std::max(last_loss_at_, last_loss_at);
   lost_through_ = std::max(lost_through_, lost_through);
   merged_through_ = std::max(merged_through_, merged_through);
   pending_ranges_.erase(pending_ranges_.begin(), pending_ranges_.lower_bound(merged_through_));

@@ -60,8 +60,9 @@ class StoryPlan {
   // Returns whether a built pending range has events that a shard has lost since. It must not accept their ids again.
   bool has_pending_lost_events() const;
   std::set<PartitionId> list_partitions() const;
-  void advance_watermark(Timestamp merged_through, Timestamp lost_through = {});
+  void advance_watermark(Timestamp merged_through, Timestamp lost_through = {}, Timestamp last_loss_at = {});
   Timestamp get_lost_through() const { return lost_through_; }
+  Timestamp get_last_loss_at() const { return last_loss_at_; }
   Timestamp get_watermark() const { return merged_through_; }
   // Returns the partitions that must be told the watermark, and removes the shards that it has passed.
   std::set<PartitionId> take_partitions_to_trim();
@@ -89,6 +90,7 @@ class StoryPlan {
   std::map<Timestamp, PendingRange> pending_ranges_;  // By start. Disjoint, and not below `merged_through_`.
   Timestamp merged_through_;
   Timestamp lost_through_;
+  Timestamp last_loss_at_;
 };
 
 }  // namespace storylog

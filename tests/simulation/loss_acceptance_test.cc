@@ -1,0 +1,147 @@
+// An operator's acceptance applies to the losses before it, and to no later one.
+#include <gmock/gmock.h>
+
+#include "client/claims/claim_operation.h"
+#include "metadata/keys.h"
+#include "schema/admin_messages.h"
+#include "simulation/harness/cluster_operator.h"
+
+namespace storylog::simulation {
+namespace {
+
+constexpr const char* kStory = "lab/story";
+constexpr int kClaimCount = 12;
+
+class LossAcceptanceTest : public testing::Test {
+ protected:
+  LossAcceptanceTest() { simulator_.run_for(10s); }
+
+  template <typename Request>
+  Result<typename Request::Reply> call_coordinator(const Request& request) {
+    std::optional<Result<typename Request::Reply>> reply;
+    session_.call_coordinator(request, 20s, [&](auto result) { reply = std::move(result); });
+    simulator_.run_until([&] { return reply.has_value(); });
+    return reply.value();
+  }
+
+  std::vector<ShardDescriptor> list_shards() { return call_coordinator(ResolveStoryRequest{kStory})->layout.shards; }
+
+  std::set<std::string> list_members(PartitionId partition) {
+    const KeyValue entry = simulator_.get_metadata().get_key(make_partition_key(partition)).value();
+    const PartitionRecord record = *deserialize_versioned<PartitionRecord>(entry.value);
+    std::set<std::string> names;
+    for (const EpochMember& member : record.epochs.back().members) names.insert(member.node.name);
+    return names;
+  }
+
+  // Each call has a new session, so the claims of a split story are spread over its shards.
+  ClaimResult run_claim(const std::string& claim_id, const std::string& owner) {
+    Session& session = claim_sessions_.emplace_back(
+        simulator_.start_process(fmt::format("agent-{}", claim_sessions_.size())), cluster_.get_coordinators());
+    std::optional<ClaimResult> result;
+    const ClaimOperation operation(session, {kStory, {claim_id, owner}},
+                                   [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+    simulator_.run_until([&] { return result.has_value(); });
+    return result.value();
+  }
+
+  int count_won_claims(const std::string& id_prefix, const std::string& owner) {
+    int won_count = 0;
+    for (int index = 0; index < kClaimCount; ++index) {
+      const ClaimResult result = run_claim(fmt::format("{}-{}", id_prefix, index), owner);
+      EXPECT_TRUE(result || result.error().code == ErrorCode::kDataLoss) << result.error().message;
+      if (result && result->won) ++won_count;
+    }
+    return won_count;
+  }
+
+  void wipe_members(PartitionId partition) {
+    for (const std::string& name : list_members(partition)) {
+      cluster_.get_host(name).machine.cut_power();
+      cluster_.get_host(name).machine.get_disk().wipe();
+    }
+    simulator_.run_for(5s);
+  }
+
+  void lose_log(PartitionId partition, PartitionId intact_partition) {
+    std::set<std::string> members = list_members(partition);
+    members.merge(list_members(intact_partition));
+    ASSERT_GE(members.size(), 5) << "the partitions share more than one keeper";
+    wipe_members(partition);
+    ASSERT_TRUE(operator_.reopen_partitions(2min));
+  }
+
+  Simulator simulator_;
+  const Scenario scenario_{
+      .keeper_count = 9, .coordinator_count = 1, .merger_count = 2, .node_options = {.data_directory = "/data"}};
+  WorkloadState workload_;
+  SimulatedCluster cluster_{simulator_, scenario_, workload_};
+  ClusterOperator operator_{simulator_, cluster_};
+  Session session_{simulator_.start_process("client"), cluster_.get_coordinators()};
+  std::list<Session> claim_sessions_;
+};
+
+TEST_F(LossAcceptanceTest, LaterLossOfEarlierClaimsIsNotAccepted) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 30s}}));
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  const std::vector<ShardDescriptor> sources = list_shards();
+  ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+
+  const PartitionId open_partition = list_shards().front().partition;
+  ASSERT_NO_FATAL_FAILURE(lose_log(sources[sources[0].partition == open_partition ? 1 : 0].partition, open_partition));
+  for (int round = 0; round < 6; ++round, simulator_.run_for(15s))
+    EXPECT_EQ(count_won_claims("run", "second"), 0) << round;
+  EXPECT_EQ(count_won_claims("refused", "second"), 0);
+
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
+}
+
+TEST_F(LossAcceptanceTest, SecondLossInsideAnAcceptedOpenRangeIsNotAccepted) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 40s}}));
+  wipe_members(list_shards().front().partition);
+  ASSERT_TRUE(operator_.reopen_partitions(2min));
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  const std::vector<ShardDescriptor> sources = list_shards();
+  ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
+
+  const PartitionId open_partition = list_shards().front().partition;
+  ASSERT_NO_FATAL_FAILURE(lose_log(sources[sources[0].partition == open_partition ? 1 : 0].partition, open_partition));
+  for (int round = 0; round < 6; ++round, simulator_.run_for(20s))
+    EXPECT_EQ(count_won_claims("run", "second"), 0) << round;
+
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
+}
+
+TEST_F(LossAcceptanceTest, AcceptanceDirectlyAfterTheReopeningAppliesToIntactShards) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1s}}));
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  const std::vector<ShardDescriptor> shards = list_shards();
+  ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  for (int round = 0; round < 2; ++round, simulator_.run_for(10s))
+    EXPECT_EQ(count_won_claims(std::to_string(round), "owner"), kClaimCount) << round;
+}
+
+TEST_F(LossAcceptanceTest, ReopeningWithoutALossDoesNotApplyToALaterLoss) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+  const PartitionId partition = list_shards().front().partition;
+  const std::set<std::string> members = list_members(partition);
+  for (const std::string& name : members) simulator_.get_network().isolate_machine(name);
+  simulator_.run_for(5s);
+  EXPECT_FALSE(call_coordinator(ReopenPartitionRequest{partition}));
+
+  wipe_members(partition);
+  for (const std::string& name : members) simulator_.get_network().reconnect_machine(name);
+  simulator_.run_for(15s);
+  EXPECT_THAT(call_coordinator(GetClusterStatusRequest{})->problems,
+              testing::Contains(testing::HasSubstr(fmt::format("`storylog partition reopen {}`", partition))));
+}
+
+}  // namespace
+}  // namespace storylog::simulation
