@@ -42,12 +42,14 @@ def test_chronicle_reads_include_a_story_whose_deletion_was_undone(cluster, clie
         restore_archive(cluster, backup)
 
         with storylog.connect(cluster.endpoint, timeout=60) as writer:
+            # The stories' lost ranges end at different times, and each stamp exceeds the earlier ones.
+            first_timestamp = writer.story("c/b").append("restored").timestamp
             acks = [writer.story(path).append("restored") for path in ("c/a", "c/b", "c/b")]
         expected_timestamps = [ack.timestamp for ack in acks]
         result = chronicle.replay(start=acks[0].timestamp, end=acks[-1].timestamp + 1, wait=60)
         assert result.complete
         assert [event.timestamp for event in result.events] == expected_timestamps
-        assert [event.timestamp for event in itertools.islice(stream, 2)] == expected_timestamps[:2]
+        assert [event.timestamp for event in itertools.islice(stream, 3)] == [first_timestamp, *expected_timestamps[:2]]
 
 
 def test_owner_of_a_lost_claim_does_not_evict_the_new_owner(cluster, client, backup):
