@@ -19,8 +19,4 @@ range that has begun. The merger takes the time from the read that finds the ran
 **Tests:** `LossAcceptanceTest`, `LongWindowTest.AcceptedLossStaysAcceptedAfterAReshard` and
 `test_acceptance_does_not_apply_to_a_later_loss_of_earlier_claims`.
 
-**Untried:**
-
-- A request that is delayed, for example by a paused coordinator, accepts the losses up to its arrival.
-- `recover` turns missing merged files into lost extents if any shard of the story has lost all disks. By the code, an intact, idle id owner
-  learns of them only with its next watermark, and may grant a claim until then.
+**Untried:** by the code, a request that is delayed, for example by a paused coordinator, accepts the losses up to its arrival.

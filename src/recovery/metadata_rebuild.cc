@@ -251,9 +251,15 @@ class MetadataRebuild {
 
   void rebuild_catalog(StoryRecord story, LogState logs) {
     if (story.state == StoryState::kDeleted) return;
-    const bool are_logs_lost = std::ranges::any_of(
-        story.shards, [this](const ShardDescriptor& shard) { return lost_partitions_.contains(shard.partition); });
-    if (are_logs_lost) logs = LogState::kLost;
+    const auto is_lost = [this](const ShardDescriptor& shard) { return lost_partitions_.contains(shard.partition); };
+    const auto are_all_lost = [&](const std::vector<ShardDescriptor>& shards) {
+      return std::ranges::all_of(shards, is_lost);
+    };
+    if (std::ranges::any_of(story.shards, is_lost)) {
+      const bool is_every_log_lost =
+          are_all_lost(story.shards) && std::ranges::all_of(story.handoffs, are_all_lost, &HandoffIntent::successors);
+      logs = is_every_log_lost ? LogState::kLost : LogState::kPartlyLost;
+    }
     // The host's clock only decides which error a range gets whose files are already gone.
     const Timestamp retention_cutoff = image_.compute_collectable_through(story, input_.wall_time);
     const CatalogVersion previous = image_.get_catalog_version(story.story.id);

@@ -5,6 +5,7 @@
 #include "metadata/keys.h"
 #include "schema/admin_messages.h"
 #include "simulation/harness/cluster_operator.h"
+#include "simulation/harness/metadata_loss.h"
 
 namespace storylog::simulation {
 namespace {
@@ -55,8 +56,8 @@ class LossAcceptanceTest : public testing::Test {
     return won_count;
   }
 
-  void wipe_members(PartitionId partition) {
-    for (const std::string& name : list_members(partition)) {
+  void wipe_nodes(const std::set<std::string>& names) {
+    for (const std::string& name : names) {
       cluster_.get_host(name).machine.cut_power();
       cluster_.get_host(name).machine.get_disk().wipe();
     }
@@ -67,7 +68,7 @@ class LossAcceptanceTest : public testing::Test {
     std::set<std::string> members = list_members(partition);
     members.merge(list_members(intact_partition));
     ASSERT_GE(members.size(), 5) << "the partitions share more than one keeper";
-    wipe_members(partition);
+    wipe_nodes(list_members(partition));
     ASSERT_TRUE(operator_.reopen_partitions(2min));
   }
 
@@ -101,7 +102,7 @@ TEST_F(LossAcceptanceTest, LaterLossOfEarlierClaimsIsNotAccepted) {
 
 TEST_F(LossAcceptanceTest, SecondLossInsideAnAcceptedOpenRangeIsNotAccepted) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 40s}}));
-  wipe_members(list_shards().front().partition);
+  wipe_nodes(list_members(list_shards().front().partition));
   ASSERT_TRUE(operator_.reopen_partitions(2min));
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
@@ -128,6 +129,28 @@ TEST_F(LossAcceptanceTest, AcceptanceDirectlyAfterTheReopeningAppliesToIntactSha
     EXPECT_EQ(count_won_claims(std::to_string(round), "owner"), kClaimCount) << round;
 }
 
+TEST_F(LossAcceptanceTest, RecoveryWithoutMergedFilesFreesNoClaimAtAnIntactIdOwner) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+  simulator_.run_for(30s);  // The keepers trim the claims.
+  std::set<std::string> names = list_members(list_shards().back().partition);
+  names.insert({"merger-0", "merger-1"});
+  MetadataLoss loss(simulator_, cluster_);
+  loss.destroy_metadata(10ms, false);
+  wipe_nodes(names);
+  ASSERT_TRUE(simulator_.run_until([&] { return !loss.is_recovering(); }));
+  ASSERT_TRUE(operator_.reopen_partitions(2min));
+  simulator_.run_for(30s);
+  for (int index = 0; index < kClaimCount; ++index) {
+    const ClaimResult result = run_claim(fmt::format("run-{}", index), "second");
+    EXPECT_FALSE(result && result->won) << index;
+  }
+
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
+}
+
 TEST_F(LossAcceptanceTest, ReopeningWithoutALossDoesNotApplyToALaterLoss) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
   const PartitionId partition = list_shards().front().partition;
@@ -136,7 +159,7 @@ TEST_F(LossAcceptanceTest, ReopeningWithoutALossDoesNotApplyToALaterLoss) {
   simulator_.run_for(5s);
   EXPECT_FALSE(call_coordinator(ReopenPartitionRequest{partition}));
 
-  wipe_members(partition);
+  wipe_nodes(members);
   for (const std::string& name : members) simulator_.get_network().reconnect_machine(name);
   simulator_.run_for(15s);
   EXPECT_THAT(call_coordinator(GetClusterStatusRequest{})->problems,

@@ -26,6 +26,8 @@ struct Candidate {
   bool is_published = false;
 };
 
+bool is_any_log_lost(LogState logs) { return logs == LogState::kPartlyLost || logs == LogState::kLost; }
+
 size_t get_copy_count(const StoredFiles& files, const Extent& extent) {
   const auto count = files.copy_counts.find(extent.file);
   return count == files.copy_counts.end() ? 0 : count->second;
@@ -44,7 +46,7 @@ bool lacks_copy_on_present_disk(const StoredFiles& files, const Extent& extent) 
 bool may_extend_record(const StoredFiles& files, const Extent& extent, LogState logs) {
   if (logs == LogState::kUntrimmed)
     return get_copy_count(files, extent) >= (extent.is_archived() ? kSafeObjectCopyCount : 2U);
-  return logs == LogState::kLost || !lacks_copy_on_present_disk(files, extent);
+  return is_any_log_lost(logs) || !lacks_copy_on_present_disk(files, extent);
 }
 
 Cost add_extent_cost(Cost cost, const StoredFiles& files, const Candidate& candidate, Duration length) {
@@ -116,13 +118,13 @@ CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const 
                                      Timestamp retention_cutoff) {
   if (record.is_deleted()) return record;
   TimeRange empty_range;
-  if (const auto tail = files.empty_tails.find(story); tail != files.empty_tails.end() && logs == LogState::kLost)
+  if (const auto tail = files.empty_tails.find(story); tail != files.empty_tails.end() && is_any_log_lost(logs))
     empty_range = {tail->second.start, tail->second.end};
   const std::map<Timestamp, Path> paths =
       find_cheapest_paths(record, files, empty_range, list_candidates(story, record, files, logs));
   auto point = paths.lower_bound(record.merged_through);
   for (auto later = point; later != paths.end(); ++later) {
-    if (logs == LogState::kLost || later->second.cost->lost <= point->second.cost->lost) point = later;
+    if (is_any_log_lost(logs) || later->second.cost->lost <= point->second.cost->lost) point = later;
   }
   record.merged_through = point->first;
 
@@ -132,7 +134,7 @@ CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const 
     const Extent* extent = point->second.last_extent;
     point = extent != nullptr ? paths.find(std::max(extent->start, record.expired_through)) : std::prev(point);
     // A missing archive object stays in the catalog, because it may be uploaded again. A missing merged file stays too
-    // if the keepers have their logs: they know of no loss, so only its failing id lookups make them refuse claims.
+    // if any shard has its log: that shard knows of no loss, so only its failing id lookups make it refuse claims.
     const bool is_gap =
         extent == nullptr || (logs == LogState::kLost && !extent->is_archived() && is_missing(files, *extent));
     extents.push_back(is_gap ? make_lost_extent(point->first, end) : *extent);

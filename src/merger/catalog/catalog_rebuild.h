@@ -8,6 +8,7 @@ namespace storylog {
 enum class LogState {
   kUntrimmed,     // Everything from `merged_through` on. The result extends only over segments with two copies.
   kMaybeTrimmed,  // The record may be older than their trim point, so the result extends to the first gap.
+  kPartlyLost,    // Like kLost, but another shard has its log, so missing merged files stay in the result.
   kLost,          // The result extends to the last segment, or to the end of the empty tail.
 };
 
