@@ -43,6 +43,13 @@ class LongWindowTest : public testing::Test {
     return stories;
   }
 
+  StoryDescriptor create_story_in_partition(PartitionId partition, Duration window) {
+    while (true) {
+      const StoryLayout layout = create_story(fmt::format("colocated/{}", colocated_story_count_++), window);
+      if (layout.shards.front().partition == partition) return layout.story;
+    }
+  }
+
   AppendResult append_event(const std::string& path, const NewEvent& event = {}) {
     std::optional<AppendResult> result;
     StoryWriter writer(session_, path, {});
@@ -103,6 +110,7 @@ class LongWindowTest : public testing::Test {
   SimulatedCluster cluster_{simulator_, scenario_, workload_};
   ClusterOperator operator_{simulator_, cluster_};
   Session session_{simulator_.start_process("client"), cluster_.get_coordinators()};
+  int colocated_story_count_ = 0;
 };
 
 TEST_F(LongWindowTest, LostRangeInTheFutureStaysOpenAndHoldsNoStampBack) {
@@ -169,6 +177,27 @@ TEST_F(LongWindowTest, OpenEventsCountOnceWhileTheirLeaderIsUnreachable) {
   EXPECT_EQ(call_coordinator(DescribeChronicleRequest{"late"}).event_count, 1);
 }
 
+TEST_F(LongWindowTest, OpenEventsCountFromTheCreationOfTheirStoryAndAcrossReshards) {
+  const StoryDescriptor story = create_story(kStory, 1h).story;
+  create_story("late/empty", 1h);
+  uint64_t event_count = 0;
+  for (const uint32_t shard_count : {3, 2, 1, 2}) {
+    for (int count = 0; count < 20; ++count)
+      ASSERT_TRUE(append_event(kStory, {.operation_id = std::to_string(event_count++)}));
+    call_coordinator(ReshardStoryRequest{kStory, shard_count});
+    for (int count = 0; count < 20; ++count, ++event_count) ASSERT_TRUE(append_event(kStory));
+    simulator_.run_for(10s);
+    EXPECT_EQ(call_coordinator(DescribeChronicleRequest{"late"}).event_count, event_count);
+  }
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) cluster_.get_host(name).machine.cut_power();
+  simulator_.run_for(75s);
+  EXPECT_EQ(call_coordinator(DescribeChronicleRequest{"late"}).event_count, event_count);
+
+  call_coordinator(DeleteStoryRequest{story.path, story.id});
+  simulator_.run_for(10s);
+  EXPECT_EQ(call_coordinator(DescribeChronicleRequest{"late"}).event_count, 0);
+}
+
 TEST_F(LongWindowTest, LaterEventDoesNotDelayTheErasureOfDeletedStories) {
   constexpr std::string_view kPayload = "a secret payload";
   create_story(kStory, 1h);
@@ -196,6 +225,34 @@ TEST_F(LongWindowTest, LaterEventDoesNotDelayTheErasureOfDeletedStoriesWithLongW
   simulator_.run_for(5min);
   EXPECT_THAT(list_files_with(kPayload), IsEmpty());
   EXPECT_THAT(*replay_ids({}), ElementsAre("later"));
+}
+
+TEST_F(LongWindowTest, LaterEventBeforeTheDeletionDoesNotDelayTheErasure) {
+  constexpr std::string_view kPayload = "a secret payload";
+  const StoryDescriptor story = create_story_in_partition(create_story(kStory, 1h).shards.front().partition, 1h);
+  ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  simulator_.run_for(2s);
+  ASSERT_TRUE(append_event(kStory, {.operation_id = "later"}));
+  call_coordinator(DeleteStoryRequest{story.path, story.id});
+  ASSERT_THAT(list_files_with(kPayload), testing::Not(IsEmpty()));
+  simulator_.run_for(5min);
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) cluster_.get_host(name).machine.cut_power();
+  simulator_.run_for(10s);
+  EXPECT_THAT(*replay_ids({}), ElementsAre("later"));
+}
+
+// See journal/bug-later-event-before-deletion.md.
+TEST_F(LongWindowTest, KnownIssueLaterEventBeforeTwoDeletionsDoesNotDelayTheErasure) {
+  constexpr std::string_view kPayload = "a secret payload";
+  const PartitionId partition = create_story(kStory, 1h).shards.front().partition;
+  const std::array stories = {create_story_in_partition(partition, 1h), create_story_in_partition(partition, 1h)};
+  for (const StoryDescriptor& story : stories) ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  ASSERT_TRUE(append_event(kStory));
+  for (const StoryDescriptor& story : stories) call_coordinator(DeleteStoryRequest{story.path, story.id});
+  simulator_.run_for(5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_files_with(kPayload), IsEmpty()), "list_files_with");
 }
 
 // See journal/bug-long-window-retains-log.md.

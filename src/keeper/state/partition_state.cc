@@ -62,7 +62,7 @@ Result<void> PartitionState::apply_entry(const LogEntry& entry, ShardObserver& o
   if (entry.index != applied_index_ + 1) {
     applied = restore_snapshot(entry, observer);
   } else if (entry.content.is_snapshot) {
-    track_snapshot(entry.index);
+    track_snapshot(entry);
   } else {
     applied = apply_sections(entry, observer);
   }
@@ -86,13 +86,19 @@ Result<void> PartitionState::restore_snapshot(const LogEntry& entry, ShardObserv
   return {};
 }
 
-void PartitionState::track_snapshot(LogIndex index) {
-  constexpr size_t kMaxSnapshotCount = 128;  // One a minute, for twice the longest acceptance window.
+void PartitionState::track_snapshot(const LogEntry& entry) {
+  constexpr size_t kMaxSnapshotCount = 256;  // Two a minute, for twice the longest acceptance window.
   if (snapshots_.size() == kMaxSnapshotCount) {
-    // Dropping every second one keeps them spread over the log, so that a long backlog is freed in steps.
-    for (auto snapshot = snapshots_.begin(); snapshot != snapshots_.end();) snapshot = snapshots_.erase(snapshot) + 1;
+    // Dropping the one that leaves the shortest gap keeps them spread over the whole untrimmed log, so that a backlog
+    // is freed in steps even if it never ends.
+    const auto compute_gap = [&](ptrdiff_t index) { return snapshots_[index + 1].clock - snapshots_[index - 1].clock; };
+    ptrdiff_t dropped_index = 1;
+    for (ptrdiff_t index = 2; index + 1 < std::ssize(snapshots_); ++index) {
+      if (compute_gap(index) < compute_gap(dropped_index)) dropped_index = index;
+    }
+    snapshots_.erase(snapshots_.begin() + dropped_index);
   }
-  UntrimmedSnapshot snapshot{.index = index};
+  UntrimmedSnapshot snapshot{.index = entry.index, .clock = entry.clock};
   for (const ShardId shard : unpublished_shards_) {
     snapshot.required_trim_points.emplace_back(shard, shards_.at(shard).record.get_event_end());
   }
@@ -199,7 +205,8 @@ Result<void> PartitionState::apply_events(StoredShard& shard, const LogEntry& en
     shard.record.highest_timestamp = std::max(shard.record.highest_timestamp, event.timestamp);
   }
   if (shard.record.story.get_open_duration() >= OpenEventTotals::kMinOpenDuration) {
-    shard.open_events.remove_events_before(closed_through);
+    // Not `closed_through`: the second that contains the shard's floor can stay open for a whole window.
+    shard.open_events.remove_events_before(clock_ - shard.record.story.get_open_duration());
     for (const IndexEntry& event : new_events_) shard.open_events.add_event(event.timestamp, event.size);
   }
   new_id_count_ += new_events_.size();

@@ -81,11 +81,12 @@ class PartitionState {
 
   struct UntrimmedSnapshot {
     LogIndex index = 0;
+    Timestamp clock;
     std::vector<std::pair<ShardId, Timestamp>> required_trim_points;
   };
 
   Result<void> restore_snapshot(const LogEntry& entry, ShardObserver& observer);
-  void track_snapshot(LogIndex index);
+  void track_snapshot(const LogEntry& entry);
   Result<void> apply_sections(const LogEntry& entry, ShardObserver& observer);
   Result<void> apply_section(const LogEntry& entry, const EntrySection& section, ShardObserver& observer);
   void apply_shard_record(ShardRecord record, ShardObserver& observer);

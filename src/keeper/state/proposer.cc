@@ -66,7 +66,6 @@ void Proposer::add_events(ShardId shard, SectionType type, SharedBytes body, Tim
   ShardRecord& record = shards_.at(shard);
   STORYLOG_CHECK(record.is_open(), "shard={}", shard);
   record.highest_timestamp = std::max(record.highest_timestamp, highest_timestamp);
-  raise_closing_clock(record, highest_timestamp);
   builder_.add_section({type, shard, std::move(body), first_stamp_});
   allocated_stamps_ = 0ns;
 }
@@ -85,7 +84,6 @@ void Proposer::add_registration(const StoredShard& owner, const RegisteredIds& i
   ShardRecord& record = shards_.at(owner.record.shard.id);
   STORYLOG_CHECK(!record.has_ended() && !ids.fingerprints.empty(), "shard={}", record.shard.id);
   record.highest_bound = std::max(record.highest_bound, ids.registration.range.end);
-  raise_closing_clock(record, ids.registration.range.end);
   owner.ids->reserve_registration(ids);
   builder_.add_section({SectionType::kRegistration, record.shard.id,
                         SharedBytes(encode_registration(ids.registration, ids.fingerprints))});
@@ -158,40 +156,50 @@ void Proposer::remove_expired_shards(Timestamp now) {
   });
 }
 
-void Proposer::raise_closing_clock(const ShardRecord& shard, Timestamp timestamp) {
-  closing_clock_ = std::max(closing_clock_, compute_closing_clock(timestamp, shard.story.get_open_duration()));
-}
-
 void Proposer::separate_late_event(const ShardRecord& shard, Timestamp timestamp) {
   const Timestamp closing_clock = compute_closing_clock(timestamp, shard.story.get_open_duration());
-  if (closing_clock <= std::max(separated_closing_clock_, log_.advance_clock()) + kMaxExtraRetention) return;
+  auto& [highest, second_highest] = separated_events_;
+  if (highest.closing_clock < second_highest.closing_clock) std::swap(highest, second_highest);
+  // The event of another story retains the log only until that story is deleted.
+  SeparatedEvent& separated = highest.story == shard.story.id ? highest : second_highest;
+  if (closing_clock <= std::max(separated.closing_clock, log_.advance_clock()) + kMaxExtraRetention) return;
   STORYLOG_COVER("keeper.late_event_separated");
-  separated_closing_clock_ = closing_clock;
+  separated = {shard.story.id, shard.shard.id, closing_clock};
+  has_separated_event_ = true;
   log_snapshot();
 }
 
 void Proposer::release_late_events(const ShardRecord& shard) {
-  const auto get_closing_clock = [](const ShardRecord& record) {
-    return compute_closing_clock(record.get_highest_id_time(), record.story.get_open_duration());
-  };
-  if (get_closing_clock(shard) <= log_.advance_clock() + kMaxExtraRetention) return;
-  // A plain reset would log a snapshot for each deletion while another story with a long window is written.
-  closing_clock_ = {};
-  for (const auto& [shard_id, record] : shards_) {
-    if (record.has_unpublished_events() && !record.is_deleted() && record.story.id != shard.story.id)
-      closing_clock_ = std::max(closing_clock_, get_closing_clock(record));
+  for (SeparatedEvent& separated : separated_events_) {
+    if (separated.story == shard.story.id) separated = {};
   }
-  separated_closing_clock_ = std::min(separated_closing_clock_, closing_clock_);
+}
+
+void Proposer::release_refused_events() {
+  for (SeparatedEvent& separated : separated_events_) {
+    const ShardRecord* shard = find_shard(separated.shard);
+    if (shard == nullptr) {
+      separated = {};
+    } else {
+      separated.closing_clock =
+          std::min(separated.closing_clock,
+                   compute_closing_clock(shard->get_highest_id_time(), shard->story.get_open_duration()));
+    }
+  }
 }
 
 void Proposer::maintain_snapshots() {
   const Timestamp now = log_.advance_clock();
-  // The separated event may have been refused.
-  if (now - last_snapshot_time_ >= options_.snapshot_interval)
-    separated_closing_clock_ = std::min(separated_closing_clock_, closing_clock_);
-  if (!is_snapshot_due(now)) return;
-  remove_expired_shards(now);
-  log_snapshot();
+  if (now - last_snapshot_time_ >= options_.snapshot_interval) release_refused_events();
+  const bool has_separated_event = std::exchange(has_separated_event_, false);
+  if (is_snapshot_due(now)) {
+    remove_expired_shards(now);
+    log_snapshot();
+  } else if (has_separated_event) {
+    // The snapshots of separate_late_event can prevent any other from becoming due.
+    remove_expired_shards(now);
+    if (builder_.get_size_bytes() > 0) request_entry();
+  }
 }
 
 void Proposer::log_snapshot() {

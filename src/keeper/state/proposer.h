@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <functional>
@@ -70,11 +71,11 @@ class Proposer {
   // Returns the size of everything that waits for a commit.
   size_t get_backlog_bytes() const;
 
-  // If a snapshot is due, removes expired shards and logs the others.
+  // Removes expired shards once per snapshot, and logs a snapshot if one is due.
   void maintain_snapshots();
   // Call it before adding an event of `shard` at `timestamp`, and before reading the clock for it. If the event would
-  // retain the log for much longer than the earlier ones, logs a snapshot first, so that those can be erased without
-  // it.
+  // retain the log for much longer than the earlier ones, now or after the deletion of any one other story, logs a
+  // snapshot first, so that those can be erased without it.
   void separate_late_event(const ShardRecord& shard, Timestamp timestamp);
   // Call it when the story of `shard` is deleted. Its events no longer retain the log, so the next late event may need
   // a snapshot of its own.
@@ -93,9 +94,16 @@ class Proposer {
     bool is_reply = false;
   };
 
+  // An event before which separate_late_event has logged a snapshot.
+  struct SeparatedEvent {
+    StoryId story;
+    ShardId shard;
+    Timestamp closing_clock;
+  };
+
   bool is_snapshot_due(Timestamp now) const;
   void log_snapshot();
-  void raise_closing_clock(const ShardRecord& shard, Timestamp timestamp);
+  void release_refused_events();
   void remove_expired_shards(Timestamp now);
   void add_shard_section(const ShardRecord& record);
 
@@ -111,8 +119,8 @@ class Proposer {
   bool is_building_snapshot_ = false;
   Timestamp last_snapshot_time_;
   size_t bytes_since_snapshot_ = 0;
-  Timestamp closing_clock_;  // Closes all events and registrations that this leader has added and not released.
-  Timestamp separated_closing_clock_;  // Closes the event before which separate_late_event last logged a snapshot.
+  std::array<SeparatedEvent, 2> separated_events_;  // Of the two stories whose separated events close last.
+  bool has_separated_event_ = false;                // Since the last call of maintain_snapshots.
   std::deque<CommitWaiter> commit_callbacks_;
 };
 

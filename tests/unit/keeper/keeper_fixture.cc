@@ -105,9 +105,9 @@ void KeeperFixture::restart_follower(PartitionId partition) {
   simulator_.run_for(5ms);
 }
 
-ShardDescriptor KeeperFixture::create_story(uint64_t id) {
+ShardDescriptor KeeperFixture::create_story(uint64_t id, Duration window) {
   const ShardDescriptor shard{ShardId{id}, kFirstPartition};
-  const StoryDescriptor story{StoryId{id}, fmt::format("chronicle/{}", id), kWindow, story_.created_at};
+  const StoryDescriptor story{StoryId{id}, fmt::format("chronicle/{}", id), window, story_.created_at};
   EXPECT_THAT(call_leader(kFirstPartition, CreateShardRequest{story, shard}), IsAccepted());
   return shard;
 }

@@ -88,7 +88,7 @@ class KeeperFixture : public testing::Test {
   void restart_follower(PartitionId partition);
 
   // Creates another story, with one shard in the first partition.
-  ShardDescriptor create_story(uint64_t id);
+  ShardDescriptor create_story(uint64_t id, Duration window = kWindow);
   AppendRequest make_append_request(const ShardDescriptor& shard = kShard);
   PendingResponse<AppendReply> send_append(const AppendRequest& request, const std::vector<TestEvent>& events);
   Result<AppendReply> try_append(const std::vector<TestEvent>& events, const ShardDescriptor& shard = kShard);

@@ -64,6 +64,45 @@ TEST_F(KeeperTrimTest, TrimsTheLogUnlessAnEventIsUnpublished) {
   EXPECT_LT(count_untrimmed_entries(), 600);
 }
 
+class KeeperFrequentSnapshotTest : public KeeperFixture {
+ protected:
+  KeeperFrequentSnapshotTest() { options_.snapshot_interval_bytes = kKiB; }
+};
+
+// The publication of a busy story with a long acceptance window always lags like this.
+TEST_F(KeeperFrequentSnapshotTest, TrimsTheLogWhileThePublicationLagsByManySnapshots) {
+  constexpr size_t kLagCount = 1500;
+  const std::string payload(10 * kKiB, 'x');
+  const auto count_untrimmed_snapshots = [&] {
+    const FakePartition& partition = partitions_[kFirstPartition];
+    return std::ranges::count_if(partition.entries, [&](const LogEntry& entry) {
+      return entry.index >= partition.first_index && entry.content.is_snapshot;
+    });
+  };
+  std::vector<Timestamp> stamps;
+  while (stamps.size() < 2 * kLagCount) {
+    stamps.push_back(append_events({{.operation_id = std::to_string(stamps.size()), .payload = payload}}).at(0).second);
+    simulator_.run_for(100ms);  // The leader logs at most one snapshot per maintenance interval.
+    if (stamps.size() <= kLagCount || stamps.size() % 100 != 0) continue;
+    publish_events();
+    trim_story(kFirstPartition, stamps[stamps.size() - kLagCount]);
+    simulator_.run_for(1s);
+    ASSERT_GE(count_untrimmed_snapshots(), kLagCount);
+    ASSERT_LT(count_untrimmed_snapshots(), kLagCount + kLagCount / 10);
+  }
+}
+
+TEST_F(KeeperTrimTest, AlternatingStoriesWithLongWindowsCauseTwoSnapshotsAMinute) {
+  const std::array shards = {create_story(2, 1h), create_story(3, 1h), create_story(4, 1h), create_story(5, 1h)};
+  const std::vector<LogEntry>& entries = partitions_[kFirstPartition].entries;
+  const ptrdiff_t start_index = std::ssize(entries);
+  for (int round = 0; round < 30; ++round, simulator_.run_for(5s)) {
+    for (const ShardDescriptor& shard : shards) ASSERT_THAT(try_append({{std::to_string(round)}}, shard), IsAccepted());
+  }
+  const auto is_snapshot = [](const LogEntry& entry) { return entry.content.is_snapshot; };
+  EXPECT_EQ(std::count_if(entries.begin() + start_index, entries.end(), is_snapshot), 3 * 2);
+}
+
 TEST_F(KeeperTrimTest, ReplicaThatStartsFromASnapshotStillDeduplicates) {
   const ShardDescriptor idle_shard = create_story(2);
   const auto published_outcomes = append_events({{"a"}});
@@ -95,6 +134,17 @@ TEST_F(KeeperTrimTest, DeletionFreesTheDataAndLaterTheTombstone) {
   EXPECT_EQ(wait_for_reply(send_request(1, GetKeeperLoadRequest()))->partitions.at(0).shard_count, 0);
   EXPECT_THAT(call_leader(kFirstPartition, delayed_creation), IsRejected(RejectionReason::kUnavailable));
   EXPECT_THAT(call_leader(kFirstPartition, EndShardRequest{kFirstPartition, kShard.id}), IsError(ErrorCode::kExpired));
+}
+
+TEST_F(KeeperTrimTest, RemovesTombstonesWhileAStoryWithALongWindowIsWritten) {
+  const ShardDescriptor shard = create_story(2, 1h);
+  const TrimStoriesRequest deletion{kFirstPartition, {{.story = story_.id, .is_deleted = true}}};
+  for (int round = 0; round < 20; ++round, simulator_.run_for(10s)) {
+    ASSERT_THAT(try_append({{std::to_string(round)}}, shard), IsAccepted());
+    if (round != 10) continue;
+    ASSERT_THAT(call_leader(kFirstPartition, deletion), IsAccepted());
+  }
+  EXPECT_EQ(wait_for_reply(send_request(1, GetKeeperLoadRequest()))->partitions.at(0).shard_count, 1);
 }
 
 TEST_F(KeeperTrimTest, RejectsACreationThatOutlivedAShortTombstoneRetention) {
