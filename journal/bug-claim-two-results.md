@@ -41,8 +41,15 @@ held a lease of 1 h under a retention of 20 s now use 19 s.
 **What remains.** A forgotten claim starts again at generation 1, because nothing of it is stored. If the new owner has the former
 one's name, both have the same id, owner and generation. A Python `Claim` and a C++ `ClaimHolder` now also carry the take's timestamp,
 but a call with only those three values can still update the new claim, which keeps one result
-(`KnownIssueFormerOwnerWithTheNewOwnersNameAndGenerationFinishes`). Starting at a generation derived from the time would close that,
-but would apply to every new claim of such a story, and break programs that count attempts by it.
+(`KnownIssueFormerOwnerWithTheNewOwnersNameAndGenerationFinishes`). That call equals the one that the new owner's job makes,
+which must succeed from any process. Only another generation could tell them apart.
+
+| Rejected option | Reason |
+|---|---|
+| Derive the first generation from the time | A forgotten claim looks like an unused one, so every new claim of the story would get it. 0.3.0 documents the generation as the number of wins |
+| Keep each claim's last generation | It would outlive the retention, for every id that was ever claimed |
+| Refuse the call in a session that remembers the earlier take | A worker or an HTTP coordinator can serve both owners, and would refuse the rightful one. Each CLI call has a new session |
+| Require the take's timestamp | Programs that follow the manual of 0.3.0 pass only the three values |
 
 Shortening the retention below a running lease ends that claim early; its owner gets `LEASE_LOST` once another call has won.
 

@@ -12,10 +12,12 @@ restored history, and readers take the newest step.
 client searches. [Discarding the cache](bug-restore-keeps-client-caches.md) does not suffice: an idle client learns of the
 restore only while it sends the step, and `partition reopen` keeps the cluster id.
 
+The first fix made the check only until a call's first refusal, because a split story's bound may lie in the future. In the simulator, a
+call that was paused after its search, across a second loss, still evicted the new owner. The refusal now carries the keeper's bound, and
+the call's later steps require that no loss ends after it.
+
 **Cost.** One field in `AppendRequest`. The first update of a claim after a loss takes a search and a second append. If the take
 itself is lost, the update now fails with `DATA_LOSS`, as it does in a new client.
 
-**Test.** `test_owner_of_a_lost_claim_does_not_evict_the_new_owner`.
-
-**Untried.** `partition reopen` was not tested. A call makes the check only until one refusal, because a split story's
-bound may lie in the future; so it misses a second loss during the same call.
+**Tests.** `test_owner_of_a_lost_claim_does_not_evict_the_new_owner` for a restore, and `ClaimLossTest` for `partition reopen` and the
+second loss.

@@ -16,4 +16,4 @@ from its cursor, so it behaves as a new client's read does.
 **Test.** `test_chronicle_reads_include_a_story_whose_deletion_was_undone`.
 
 **Untried.** A follow that names its stories, and has skipped a deleted one with `skip_expired`, does not take it up again. It has
-reported that story as skipped.
+reported that story as skipped, so its progress marks no longer cover it.

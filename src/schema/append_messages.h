@@ -113,6 +113,7 @@ struct AppendRequest {
   // A new event is refused with kInvalidArgument if the story may have had a shorter retention.
   Duration required_retention{};
   // With `required_ids_from`, a new event is also refused with kExpired if the story may have lost ids above this time.
+  // That error has one lost range, whose end is the lowest value that would pass.
   std::optional<Timestamp> required_intact_from;
   // Set by the keeper that checks the client's rights, if they do not suffice for events that satisfy can_affect_claim.
   std::optional<Error> claim_refusal;

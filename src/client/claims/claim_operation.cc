@@ -293,10 +293,10 @@ void ClaimOperation::send_step(const ClaimStep& step) {
   phase_ = Phase::kAppending;
   // So the stamp follows the previous step and, for a takeover, the expiry, whatever any clock shows.
   session_.raise_min_timestamp(std::max(view_.newest ? view_.newest->timestamp : Timestamp(), view_time_));
-  // The view's step may since have been lost, and the claim won again with lower numbers. One search decides that; the
-  // keeper's bound may lie in the future, so it cannot be required again.
+  // The view's step may since have been lost, and the claim won again with lower numbers. One search decides that for
+  // each loss. The keeper's bound may lie in the future, and so above `view_time_`.
   std::optional<Timestamp> intact_from;
-  if (view_.newest && !was_view_refused_) intact_from = std::max(view_.newest->timestamp, view_time_);
+  if (view_.newest) intact_from = std::max({view_.newest->timestamp, view_time_, lost_through_});
   // Any other step with this number was stored from `required_ids_from` on.
   writer_ = std::make_unique<StoryWriter>(
       session_, request_.story_path,
@@ -325,7 +325,7 @@ void ClaimOperation::handle_append_error(const ClaimStep& step, const AppendErro
   conflict_timestamp_ = error.timestamp;
   conflict_number_ = step.number;
   if (error.timestamp) return start_search(step.number, view_.newest ? find_take_time(view_) : error.timestamp);
-  was_view_refused_ |= error.code == ErrorCode::kExpired;
+  for (const LostRange& range : error.lost_ranges) lost_through_ = std::max(lost_through_, range.end);
   if (error.code == ErrorCode::kExpired) return search_ ? retry_search() : start_search(0, std::nullopt);
   if (!is_cancelled_ && error.code == ErrorCode::kInvalidArgument && step.lease && !has_checked_retention_)
     return check_retention(step);

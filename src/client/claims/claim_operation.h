@@ -67,7 +67,7 @@ class ClaimOperation {
   bool is_stale_ = false;                // The call's condition has failed.
   bool is_recording_condition_ = false;  // The take is stored and evaluated, and a checkpoint follows it.
   bool has_checked_retention_ = false;
-  bool was_view_refused_ = false;  // A keeper has answered that steps may have expired or been lost.
+  Timestamp lost_through_;  // The end of the last loss that a keeper reported before the latest search.
   MonotonicTime deadline_;
   client::ClaimView view_;
   Timestamp view_time_;  // See ClaimSnapshot::time. The epoch until the claim has been read.

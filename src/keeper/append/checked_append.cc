@@ -116,8 +116,12 @@ Result<void> CheckedAppend::check_required_ids(const StoredShard& shard) const {
                       retention, call_.request.required_retention);
   }
   if (const Timestamp lost_through = id_check_.get_lost_through(shard);
-      lost_through > call_.request.required_intact_from.value_or(Timestamp::max()))
-    return make_error(ErrorCode::kExpired, "operation ids of the events before {} may have been lost", lost_through);
+      lost_through > call_.request.required_intact_from.value_or(Timestamp::max())) {
+    Error error =
+        make_error(ErrorCode::kExpired, "operation ids of the events before {} may have been lost", lost_through);
+    error.lost_ranges.push_back({shard.record.story.path, Timestamp(), lost_through});
+    return error;
+  }
   const Timestamp created_at = shard.record.story.created_at;
   const Timestamp required_from = *call_.request.required_ids_from;
   const Timestamp kept_from =

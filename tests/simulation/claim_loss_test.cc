@@ -1,0 +1,86 @@
+// Claims whose steps are lost with the keepers' logs.
+#include "client/read/shared_read_state.h"
+#include "simulation/claim_fixture.h"
+#include "simulation/harness/cluster_operator.h"
+
+namespace storylog::simulation {
+namespace {
+
+// The parameter is the story's shard count.
+struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
+  // The take is merged, so it survives.
+  void SetUp() override {
+    call_coordinator(CreateStoryRequest{kStory, {.retention = 1h}});
+    call_coordinator(ReshardStoryRequest{kStory, GetParam()});
+    ASSERT_TRUE(take_claim(first, "first", {.lease = 1s})->won);
+    simulator.run_for(10s);
+  }
+
+  void lose_all_logs() {
+    for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
+      cluster.get_host(name).machine.cut_power();
+      cluster.get_host(name).machine.get_disk().wipe();
+    }
+    simulator.run_for(5s);
+    ASSERT_TRUE(cluster_operator.reopen_partitions(2min));
+    simulator.run_for(2s);
+    cluster_operator.accept_story_loss(kStory);
+    simulator.run_for(2s);
+  }
+
+  // Otherwise the next call would have an unanswered attempt, and end with kOutcomeUnknown if it is refused.
+  void reconnect_owner() {
+    for (int index = 0; index < 8; ++index)
+      ASSERT_TRUE(run_operation(first, {kStory, {std::to_string(index), "first"}}));
+  }
+
+  ClusterOperator cluster_operator{simulator, cluster};
+};
+
+TEST_P(ClaimLossTest, OwnerWithLostRenewalsDoesNotEvictTheNewOwner) {
+  renew_claim(2, 0ms);
+  lose_all_logs();
+  ASSERT_TRUE(take_claim(second, "second")->won);
+  reconnect_owner();
+  EXPECT_EQ(update_claim(first, ClaimAction::kFinish).error().code, ErrorCode::kLeaseLost);
+  EXPECT_EQ(get_status().owner, "second");
+}
+
+TEST_P(ClaimLossTest, OwnerFinishesAfterALoss) {
+  renew_claim(2, 0ms);
+  lose_all_logs();
+  reconnect_owner();
+  const ClaimResult finish = update_claim(first, ClaimAction::kFinish);
+  EXPECT_TRUE(finish) << finish.error().message;
+}
+
+TEST_P(ClaimLossTest, CallThatWasRefusedOnceNoticesAnotherLoss) {
+  lose_all_logs();
+  reconnect_owner();
+  auto& process = dynamic_cast<SimulatedProcess&>(first.get_runtime());
+  const auto get_cached_number = [&] {
+    return first.get_read_state().claims.find_view(kStory, claim_id)->newest.value().number;
+  };
+  const ClaimRequest request{kStory, {claim_id, "first", 1}, ClaimAction::kFinish, {.timeout = 5min}};
+  const ClaimResult finish = run_operation(first, request, [&] {
+    // The step is sent at once, and refused because of the first loss.
+    simulator.run_for(50us);
+    process.pause();
+    simulator.run_for(100ms);
+    for (int count = 0; count < 2; ++count) ASSERT_TRUE(update_claim(second, ClaimAction::kRenew));
+    process.resume();
+    // The search finds the renewals, which are then lost.
+    ASSERT_TRUE(simulator.run_until([&] { return get_cached_number() == 2; }));
+    process.pause();
+    lose_all_logs();
+    ASSERT_TRUE(take_claim(start_session(), "second")->won);
+    process.resume();
+  });
+  EXPECT_FALSE(finish);
+  EXPECT_EQ(get_status().owner, "second");
+}
+
+INSTANTIATE_TEST_SUITE_P(ShardCounts, ClaimLossTest, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace storylog::simulation
