@@ -16,9 +16,29 @@ use of an id.
 
 **Tests.** `AReplayAcrossAnExpiryDoesNotReturnAnIdTwice` and `test_replay_across_an_expiry_returns_an_id_once`.
 
-**Still open.** Ids beyond those 400,000 are not checked, nor beyond the first 200,000 if `set-retention` frees them during the replay
-(`ReusedIdDetectorTest.KnownIssueNoticesAReusedIdBeyondItsLimit`). The first fix failed the replay as soon as that many events might have
-expired, by the clock. A tester showed that this made a story unreadable after a downtime, which does not count towards the retention
-(`AcceptsAnyNumberOfOldEventsWithDistinctIds`). It would also fail every replay of a busy story whose end is some seconds away.
+## Beyond the limit
 
-**Untried.** Once the set is full, look up the ids of the replay's newest events in the story before the verdict.
+Ids beyond those 400,000 were not checked, nor beyond the first 200,000 if `set-retention` freed them during the replay.
+
+**Fix.** The detector keeps the time range of the events that it could not remember. Before the replay returns a batch that may reuse
+their ids, `ReusedIdLookup` asks a coordinator how much of that range has expired, and looks up the batch's ids in that part. If no
+coordinator answers, it looks them up in the whole range.
+
+**Cost.** Only beyond the limit, and for batches with events of the range that was open: one coordinator request per story and batch,
+unless an earlier reply covers the batch. After an expiry, or without coordinators, also one lookup per story and 8,192 ids.
+A scan of 500,000 events of 1,000 stories with a window of 15 s took 2.5 and 4.9 s instead of 1.4 and 1.7 s, on an overloaded machine.
+
+**Tests.** `ReusedIdTest`. On a real cluster, a replay of 450,000 expiring events and 300,000 new ones was complete with an id twice.
+It now ends with `EXPIRED` before the second one.
+
+**Still open.** The mergers delete expired events after at least `tiers.collect_interval`, a minute by default. Once they have deleted the start of
+that range, or the story itself is deleted, nothing holds those ids, and the replay continues unchecked
+(`ReusedIdTest.KnownIssueNoticesAReusedIdAfterTheMergersHaveDeletedItsEvent`). It then receives the same replies whether an id is new or reused.
+
+| Rejected option | Reason |
+|---|---|
+| Fail as soon as that many events may have expired, by the clock | The first fix did so. A tester showed that a story was unreadable after a downtime (`AcceptsAnyNumberOfOldEventsWithDistinctIds`) |
+| Fail once the events are deleted | Every long replay of a busy story with a long window or a future end would fail near its end, with distinct ids too |
+| A Bloom filter | At a fixed size, its false positives fail the same replays |
+| Spill the hashes to a file | Each reader, including a coordinator that serves HTTP, would need unbounded disk space |
+| Keepers mark a reused id | They would have to keep every expired id |

@@ -23,8 +23,16 @@ that overlaps such a deleted story now fails. No format or protocol changes.
 **Tests.** `ChronicleTest.IgnoresTheCachedLayoutOfAStoryWithATombstone` and `ChronicleTest.DefaultStartSkipsNoEventsAfterReturnedEventsOfTheSamePath`.
 Both fail without the fix. The seed passes with it, but proves nothing, because its schedule then differs.
 
-**Untried.**
+## A deletion after the range's end
 
-- A read sees no tombstone beyond the end of its range, so during an outage it can still return a deleted story's events from the keepers.
-- After `EXPIRED`, a read discards the chronicle's cached layout and starts again. During an outage it then ends as `UNAVAILABLE`, and
-  the client's later reads of that chronicle need a coordinator too.
+A read sees no tombstone beyond the end of its range. In the simulator, a replay without coordinators therefore still returned a deleted story's
+events from the keepers.
+
+**Fix.** A keeper's reply shows the deletion. If no coordinator has confirmed the story's layout, and the read has consumed nothing of it, the read
+now treats it like a story with a tombstone. While no coordinator answers, `EXPIRED` also no longer discards the chronicle's cached layout. That
+made the read `UNAVAILABLE`, and the client's later reads of the chronicle too.
+
+**Test.** `SkippedStory.AChronicleReplayWithoutACoordinatorOmitsAStoryThatWasDeletedAfterItsEnd`.
+
+**Untried.** A read with `tier` set to `merged` or `archive` asks no keeper. By the code, it returns such events during the outage, until the mergers
+have collected them, like [expired events](bug-outdated-story-cache.md#what-cannot-be-fixed).

@@ -1,9 +1,11 @@
 #include "client/read/range_reader.h"
 
+#include "client/read/layout_refresh.h"
 #include "client/read/read_planner.h"
 #include "client/read/selecting_scan.h"
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "core/names.h"
 
 namespace storylog {
 namespace {
@@ -123,8 +125,12 @@ class RangeReader::Implementation {
   void handle_error(const Error& error) {
     scan_.reset();
     if (error.code == ErrorCode::kExpired) {
-      // A cached layout may belong to a deleted story whose path now names another one.
-      for (const std::string& source : specification_.sources) session_.invalidate_story(get_source_path(source));
+      // A cached layout may belong to a deleted story whose path now names another one. A registry is never deleted,
+      // and later reads need its layout while no coordinator answers.
+      for (const std::string& source : specification_.sources) {
+        const std::string path = get_source_path(source);
+        if (!is_registry_path(path) || !is_coordinator_suspect(session_)) session_.invalidate_story(path);
+      }
       if (std::exchange(can_restart_, false)) {
         STORYLOG_COVER("read.restarted_with_fresh_layouts");
         return plan_read();

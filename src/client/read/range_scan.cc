@@ -47,6 +47,7 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
 std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   const std::optional<Error>& error = context_.get_error();
   context_.get_allowance().start_update(takes_batch);
+  for (const StoryIndex index : context_.take_discarded_stories()) stories_.erase(index);
   for (const auto& registry : registries_) {
     if (!error) registry->advance_registry();
   }
@@ -65,6 +66,7 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
 }
 
 std::optional<Result<EventBatch>> RangeScan::take_batch() {
+  if (id_lookup_.has_batch()) return id_lookup_.take_batch();
   VerdictTracker& tracker = context_.get_tracker();
   const uint32_t max_bytes = context_.get_parameters().get_batch_size_bytes();
   OrderKey frontier = tracker.get_frontier();
@@ -73,12 +75,15 @@ std::optional<Result<EventBatch>> RangeScan::take_batch() {
   interleave_events(buffers, frontier, max_bytes, batch);
   for (const PageBuffer* buffer : buffers) context_.mark_story_due(buffer->get_story_index());
 
-  if (auto valid = reused_ids_.check_events(batch.events); !valid) return valid.error();
+  Result<std::vector<ReuseCandidates>> candidates = reused_ids_.check_events(batch.events);
+  if (!candidates) return candidates.error();
   const Result<bool> has_news = tracker.finish_batch(batch);
   if (!has_news) return has_news.error();
   if (!*has_news) return std::nullopt;
   raise_min_timestamp(batch);
-  return batch;
+  if (candidates->empty()) return batch;
+  id_lookup_.start_check(std::move(batch), std::move(*candidates));
+  return std::nullopt;
 }
 
 void RangeScan::raise_min_timestamp(const EventBatch& batch) {

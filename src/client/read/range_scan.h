@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/read/registry_reader.h"
-#include "client/read/reused_id_detector.h"
+#include "client/read/reused_id_lookup.h"
 #include "storylog/read.h"
 
 namespace storylog {
@@ -42,6 +42,7 @@ class RangeScan {
 
   ReadContext context_;
   ReusedIdDetector reused_ids_{context_.get_parameters().end};
+  ReusedIdLookup id_lookup_{context_};
   std::vector<std::unique_ptr<RegistryReader>> registries_;
   std::map<StoryIndex, StoryReader> stories_;
   StoryIndex story_count_ = 0;

@@ -78,6 +78,11 @@ void ReadContext::record_opened_story(const StoryDescriptor& story) {
   if (parameters_.starts_at_retained_times) first_creation_times_.try_emplace(story.path, story.created_at);
 }
 
+void ReadContext::discard_story(StoryIndex story) {
+  discarded_stories_.push_back(story);
+  schedule_update();
+}
+
 void ReadContext::report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause) {
   tracker_.add_skipped_story(story_path);
   // The default start omits only the oldest events of a path.

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -97,6 +98,12 @@ class ReadContext {
   bool is_after_follow_start(Timestamp timestamp) const;
   // Call it before reading a chronicle's story. The default start then skips no later story with the same path.
   void record_opened_story(const StoryDescriptor& story);
+  // For a chronicle's story whose cached layout no coordinator has confirmed.
+  void mark_story_unconfirmed(StoryId story) { unconfirmed_stories_.insert(story); }
+  bool is_story_unconfirmed(StoryId story) const { return unconfirmed_stories_.contains(story); }
+  // The next update removes `story` before it consumes any event.
+  void discard_story(StoryIndex story);
+  std::vector<StoryIndex> take_discarded_stories() { return std::exchange(discarded_stories_, {}); }
   // For a story that lacks the start of its range. Lists it as skipped if the read allows that, and otherwise ends the
   // read with kExpired. `created_at` may be the epoch for a story that is older than the read.
   void report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause);
@@ -133,6 +140,8 @@ class ReadContext {
   Timestamp busy_until_;
   boost::intrusive::list<DemandListener, boost::intrusive::constant_time_size<false>> demand_listeners_;
   std::vector<StoryIndex> due_stories_;
+  std::vector<StoryIndex> discarded_stories_;
+  std::set<StoryId> unconfirmed_stories_;
   std::map<std::string, Timestamp> first_creation_times_;  // Of the first opened story, by path.
   size_t source_count_ = 0;
   bool is_update_scheduled_ = false;

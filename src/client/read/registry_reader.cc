@@ -138,6 +138,7 @@ void RegistryReader::request_layout(StoryId story) {
   const ReadParameters& parameters = context_.get_parameters();
   const auto cached = cache_->members.find(story);
   const bool is_cached = cached != cache_->members.end();
+  if (is_cached && uses_old_layouts_) context_.mark_story_unconfirmed(story);
   if (is_cached && (uses_old_layouts_ || cached->second.request_time >= parameters.start_time))
     return handle_layout(story, GetStoryReply{.layout = cached->second.layout});
 
@@ -159,6 +160,7 @@ void RegistryReader::handle_reply(StoryId story, MonotonicTime request_time, Res
   if (is_unanswered(reply) && cached != cache_->members.end()) {
     STORYLOG_COVER("read.old_member_layout_used");
     uses_old_layouts_ = true;
+    context_.mark_story_unconfirmed(story);
     reply = GetStoryReply{.layout = cached->second.layout};
   } else if (reply && (cached == cache_->members.end() || cached->second.request_time < request_time)) {
     cache_->members[story] = {reply->layout, request_time};

@@ -14,41 +14,66 @@ constexpr Duration kClockMargin = 250ms;
 
 }  // namespace
 
-void ReusedIdDetector::add_story(const StoryLayout& layout, Timestamp cluster_time) {
+Timestamp compute_min_new_timestamp(const StoryDescriptor& story, Timestamp cluster_time) {
   // A supplied timestamp may precede its append by the acceptance window.
+  return cluster_time - story.acceptance_window - kClockMargin;
+}
+
+Error make_reused_id_error(const Event& event) {
+  return make_error(ErrorCode::kExpired,
+                    "an event of story {} has expired during the replay, and its operation_id={:?} was used again; "
+                    "repeat the replay, or use a later start",
+                    event.story, event.operation_id);
+}
+
+void ReusedIdDetector::add_story(const StoryLayout& layout, Timestamp cluster_time) {
   const Duration window = layout.story.acceptance_window;
   Story story;
-  if (end_ - cluster_time > kClockMargin - window) story.open_from = cluster_time - window - kClockMargin;
+  if (end_ - cluster_time > kClockMargin - window)
+    story.open_from = compute_min_new_timestamp(layout.story, cluster_time);
   if (layout.retention) {
     const Duration min_lifetime = std::max(*layout.retention, window + kMinRetention / 2);  // See get_expired_through.
     story.min_distance = min_lifetime - kClockMargin - window;
   }
-  if (layout.retention || story.open_from) stories_.try_emplace(layout.story.path, story);
+  if (!layout.retention && !story.open_from) return;
+  story.layout = std::make_shared<const StoryLayout>(layout);
+  stories_.try_emplace(layout.story.path, std::move(story));
 }
 
-Result<void> ReusedIdDetector::check_events(std::span<const Event> events) {
-  if (stories_.empty()) return {};
+Result<std::vector<ReuseCandidates>> ReusedIdDetector::check_events(std::span<const Event> events) {
+  std::vector<ReuseCandidates> candidates;
+  if (stories_.empty()) return candidates;
+  std::map<std::string_view, size_t> candidate_indexes;  // By path.
   for (const Event& event : events) {
     const auto entry = stories_.find(event.story);
     if (entry == stories_.end()) continue;
     Story& story = entry->second;
-    const bool may_reuse_id = event.timestamp >= story.open_from.value_or(Timestamp::max()) ||
-                              event.timestamp - story.first_time > story.min_distance;
-    const bool may_lose_id = end_ - event.timestamp > story.min_distance;
-    const bool remembers_id = may_lose_id || (story.open_from && id_hashes_.size() < kMaxIdCount / 2);
-    if (!may_reuse_id && !remembers_id) continue;
-    const uint64_t hash = compute_hash64(event.operation_id, compute_hash64(event.story));
-    if (may_reuse_id && id_hashes_.contains(hash)) {
-      return make_error(ErrorCode::kExpired,
-                        "an event of story {} has expired during the replay, and its operation_id={:?} was used again; "
-                        "repeat the replay, or use a later start",
-                        event.story, event.operation_id);
+    if (story.may_reuse_id(event.timestamp, story.unremembered_range.start)) {
+      const auto [index, is_new] = candidate_indexes.try_emplace(event.story, candidates.size());
+      if (is_new) candidates.push_back({.layout = story.layout});
+      candidates[index->second].unremembered_range = story.unremembered_range;
+      candidates[index->second].events.push_back(event);
     }
-    if (!remembers_id || id_hashes_.size() >= kMaxIdCount) continue;
-    story.first_time = std::min(story.first_time, event.timestamp);
-    id_hashes_.insert(hash);
+    if (!record_id(story, event)) return make_reused_id_error(event);
   }
-  return {};
+  return candidates;
+}
+
+bool ReusedIdDetector::record_id(Story& story, const Event& event) {
+  const bool may_reuse_id = story.is_open(event.timestamp) || story.may_reuse_id(event.timestamp, story.first_time);
+  const bool may_lose_id = end_ - event.timestamp > story.min_distance;
+  bool remembers_id = false;
+  if (may_lose_id || story.open_from) {
+    story.first_time = std::min(story.first_time, event.timestamp);
+    remembers_id = id_hashes_.size() < (may_lose_id ? kMaxIdCount : kMaxIdCount / 2);
+    if (!remembers_id)
+      story.unremembered_range = {std::min(story.unremembered_range.start, event.timestamp), event.timestamp + 1ns};
+  }
+  if (!may_reuse_id && !remembers_id) return true;
+  const uint64_t hash = compute_hash64(event.operation_id, compute_hash64(event.story));
+  if (may_reuse_id && id_hashes_.contains(hash)) return false;
+  if (remembers_id) id_hashes_.insert(hash);
+  return true;
 }
 
 }  // namespace storylog

@@ -3,36 +3,59 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "schema/story.h"
 #include "storylog/read.h"
 
 namespace storylog {
 
+// Events of one story that may reuse the id of an earlier event which the detector has not remembered.
+struct ReuseCandidates {
+  std::shared_ptr<const StoryLayout> layout;
+  TimeRange unremembered_range;  // Contains those earlier events.
+  std::vector<Event> events;     // Ascending.
+};
+
+// Returns a lower bound of the timestamps that `story` stores from `cluster_time` on.
+Timestamp compute_min_new_timestamp(const StoryDescriptor& story, Timestamp cluster_time);
+Error make_reused_id_error(const Event& event);
+
 // Keeps one replay from returning an operation id twice. That needs an event which expires during the replay, and a
 // later one which reuses its id before the range closes. Only the ids of events that old are remembered, up to
-// a limit. Performs no
-// I/O.
+// a limit; ReusedIdLookup checks the others. Performs no I/O.
 class ReusedIdDetector {
  public:
   // `end` is that of the replay.
   explicit ReusedIdDetector(Timestamp end) : end_(end) {}
 
   void add_story(const StoryLayout& layout, Timestamp cluster_time);
-  // Takes the replay's events in order. Returns kExpired if one has the id of an earlier one.
-  Result<void> check_events(std::span<const Event> events);
+  // Takes the replay's events in order. Returns kExpired if one has the id of a remembered one.
+  Result<std::vector<ReuseCandidates>> check_events(std::span<const Event> events);
 
  private:
   struct Story {
+    std::shared_ptr<const StoryLayout> layout;
     Duration min_distance =
         Duration::max();  // Between the timestamps of two events with one id, by the initial retention.
     // Present if its range stays open for so long that the retention may be shortened meanwhile.
     std::optional<Timestamp> open_from;
-    Timestamp first_time = Timestamp::max();  // Of its remembered events.
+    Timestamp first_time = Timestamp::max();                           // Of its events that may lose their ids.
+    TimeRange unremembered_range{Timestamp::max(), Timestamp::max()};  // Contains those of them that exceed the limit.
+
+    bool is_open(Timestamp timestamp) const { return timestamp >= open_from.value_or(Timestamp::max()); }
+    // Returns whether an event at `timestamp` may have the id of one at `original_time`.
+    bool may_reuse_id(Timestamp timestamp, Timestamp original_time) const {
+      return timestamp > original_time && (is_open(timestamp) || timestamp - original_time > min_distance);
+    }
   };
+
+  // Returns false if `event` has the id of a remembered one.
+  bool record_id(Story& story, const Event& event);
 
   const Timestamp end_;
   std::map<std::string, Story, std::less<>> stories_;  // Those that have a retention or are open.

@@ -25,6 +25,7 @@ StoryReader::StoryReader(ReadContext& context, StoryLayout layout, StoryRole rol
     : context_(context), story_(select_story(context.get_parameters(), std::move(layout), role, index)), role_(role) {
   story_.refresh_layout = [this] { refresh_layout(); };
   position_ = std::min(std::max(start, {story_.layout.story.created_at, {}}), {context.get_parameters().end, {}});
+  start_position_ = position_;
   open_sources();
 }
 
@@ -128,7 +129,18 @@ void StoryReader::handle_shard_end(const ShardEnd& shard_end) {
   for (const ShardDescriptor& successor : shard_end.successors) add_shard(successor, shard_end.handoff_time);
   // Updates the session's cache, so that later reads start at the successors.
   if (visited_shards_.size() > known_shard_count) fetch_layout([](const Result<StoryLayout>&) {});
-  if (shard_end.successors.empty() && role_ != StoryRole::kChronicleMember) report_deletion();
+  if (!shard_end.successors.empty()) return;
+  if (role_ == StoryRole::kChronicleMember) return discard_if_unconfirmed(shard_end.handoff_time);
+  report_deletion();
+}
+
+void StoryReader::discard_if_unconfirmed(Timestamp deletion_time) {
+  const StoryDescriptor& story = story_.layout.story;
+  if (!context_.is_story_unconfirmed(story.id) || position_ != start_position_ ||
+      position_.timestamp >= context_.get_parameters().end || context_.is_after_follow_start(deletion_time))
+    return;
+  context_.report_expired_story(story.path, story.created_at, "was deleted");
+  context_.discard_story(story_.index);
 }
 
 void StoryReader::handle_trim(Timestamp trimmed_through) {

@@ -61,6 +61,8 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   bool repeats_reopening(const StoryLayout& layout) const;
   bool can_replace_removed_shard(const StoryLayout& layout) const;
   void replace_layout(StoryLayout layout);
+  // Treats a chronicle's story as deleted before the read if no coordinator has shown otherwise.
+  void discard_if_unconfirmed(Timestamp deletion_time);
   // Returns whether the read continues.
   bool report_deletion();
   TierSource::Observer& get_tier_observer() { return *this; }
@@ -70,6 +72,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   StorySelection story_;
   StoryRole role_;
   StoryPosition position_;  // Exactly the events below it were consumed.
+  StoryPosition start_position_;
   Timestamp trimmed_through_;
   std::unique_ptr<TierSource> tier_source_;
   std::vector<std::unique_ptr<ShardSource>> shard_sources_;

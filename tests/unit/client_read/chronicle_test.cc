@@ -61,9 +61,8 @@ TEST_F(ChronicleTest, IgnoresTheCachedLayoutOfAStoryWithATombstone) {
   EXPECT_EQ(follow->get_error_code(), std::nullopt);
   EXPECT_EQ(follow->final_events, read->final_events);
 
-  // After kExpired, a read restarts with fresh layouts, which needs a coordinator.
   const auto failed_read = run_replay({.start = Timestamp(), .end = recreation_time}, {"c"});
-  EXPECT_EQ(failed_read->get_error_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(failed_read->get_error_code(), ErrorCode::kExpired);
   EXPECT_THAT(failed_read->final_events, testing::IsEmpty());
 }
 

@@ -1,6 +1,5 @@
 #include "client/read/reused_id_detector.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/units.h"
@@ -39,8 +38,14 @@ TEST_F(ReusedIdDetectorTest, AcceptsAnyNumberOfOldEventsWithDistinctIds) {
   EXPECT_FALSE(check_event("0", kEnd - 1us));
 }
 
-TEST_F(ReusedIdDetectorTest, KnownIssueNoticesAReusedIdBeyondItsLimit) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(check_event(std::to_string(kOldEventCount - 1), kEnd - 1ms)), "check_event");
+TEST_F(ReusedIdDetectorTest, RequestsALookupAmongTheEventsBeyondItsLimit) {
+  const std::string operation_id = std::to_string(kOldEventCount - 1);
+  const Event event{.timestamp = kEnd - 1ms, .story = "lab/story", .operation_id = operation_id};
+  const std::vector<ReuseCandidates> candidates = *detector_.check_events({&event, 1});
+  ASSERT_EQ(candidates.size(), 1);
+  EXPECT_EQ(candidates[0].events.at(0).operation_id, operation_id);
+  EXPECT_EQ(candidates[0].unremembered_range.start, kEnd - 2h + 400'000us);
+  EXPECT_TRUE(candidates[0].unremembered_range.contains(kEnd - 2h + (kOldEventCount - 1) * 1us));
 }
 
 }  // namespace

@@ -108,6 +108,28 @@ TEST_F(SkippedStory, SkipExpiredContinuesAfterADeletionWhileAnotherStoryRemains)
   expect_skipped(read_remainder(list_reader), kStoryPath);
 }
 
+TEST_F(SkippedStory, AChronicleReplayWithoutACoordinatorOmitsAStoryThatWasDeletedAfterItsEnd) {
+  options_.merge_after = 1min;
+  start_cluster();
+  append_event(kOtherPath, "deleted");
+  append_event(kStoryPath, "kept");
+  simulator_.run_for(1s);
+  const Timestamp end = session_->estimate_cluster_time();
+  ASSERT_THAT(run_replay({"project"}, {.end = end}).payloads, ElementsAre("deleted", "kept"));
+  delete_story(kOtherPath);
+  simulator_.get_network().cut_link("client", "coordinator-0");
+
+  const Outcome outcome = run_replay({"project"}, {.end = end});
+  ASSERT_TRUE(outcome.verdict) << outcome.verdict.error().message;
+  EXPECT_THAT(outcome.payloads, ElementsAre("kept"));
+  EXPECT_THAT(outcome.verdict->skipped_stories, ElementsAre(kOtherPath));
+
+  const Outcome failure = run_replay({"project"}, {.start = Timestamp(), .end = end});
+  ASSERT_FALSE(failure.verdict);
+  EXPECT_EQ(failure.verdict.error().code, ErrorCode::kExpired);
+  EXPECT_THAT(run_replay({"project"}).payloads, ElementsAre("kept"));
+}
+
 TEST_F(SkippedStory, AReplayAcrossAnExpiryDoesNotReturnAnIdTwice) {
   start_cluster({.retention = 5s});
   append_event(kStoryPath, "first");

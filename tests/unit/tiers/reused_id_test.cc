@@ -1,0 +1,126 @@
+// Replays of more events than a ReusedIdDetector remembers, which expire while the range is open.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "client/read/range_reader.h"
+#include "schema/admin_messages.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+class ReusedIdTest : public TierCluster {
+ protected:
+  // These exceed the detector's limits for a story with a retention, and for one without.
+  static constexpr size_t kExpiringEventCount = 401'000;
+  static constexpr size_t kRetainedEventCount = 201'000;
+  static constexpr size_t kNewEventCount = 12'000;  // More than one lookup takes.
+
+  // The operation ids are the numbers from `first_id` on.
+  void append_ids(size_t first_id, size_t count) {
+    size_t stored_count = 0;
+    for (size_t id = first_id; id < first_id + count; ++id) {
+      const std::string operation_id = std::to_string(id);
+      writer_->append_event({.operation_id = operation_id}, [&](const AppendResult& result) {
+        ASSERT_TRUE(result && !result->duplicate);
+        end_ = std::max(end_, result->timestamp + 1ns);
+        ++stored_count;
+      });
+    }
+    ASSERT_TRUE(simulator_.run_until([&] { return stored_count == count; }));
+  }
+
+  // Stores `event_count` events and reads them, in a replay whose range stays open for `open_duration`.
+  void start_replay(const std::string& source, size_t event_count, Duration open_duration) {
+    append_ids(0, event_count);
+    reader_.emplace(*session_, std::vector{source}, ReplayOptions{.end = Now{open_duration}, .wait = 5min});
+    ASSERT_TRUE(read_events(event_count));
+    ASSERT_EQ(read_count_, event_count);
+  }
+
+  // Reads until the verdict, or until `read_count_` reaches `max_count`.
+  Result<void> read_events(size_t max_count = SIZE_MAX) {
+    while (read_count_ < max_count) {
+      const auto batch = wait_for_result<EventBatch>([&](auto callback) { reader_.value().read_batch(callback); });
+      if (!batch) return batch.error();
+      read_count_ += batch->events.size();
+      if (!batch->verdict) continue;
+      EXPECT_TRUE(batch->verdict->complete);
+      break;
+    }
+    return {};
+  }
+
+  void wait_for_expiry() {
+    const auto fetch_layout = [&](auto callback) { session_->fetch_story_layout({kStoryPath}, 10s, callback); };
+    while (wait_for_result<StoryLayout>(fetch_layout)->expired_through < end_) simulator_.run_for(100ms);
+  }
+
+  void shorten_retention() {
+    ASSERT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+      session_->call_coordinator(SetRetentionRequest{kStoryPath, 2s}, 10s, callback);
+    }));
+    wait_for_expiry();
+  }
+
+  void expect_reuse_error(size_t id) {
+    const Result<void> result = read_events();
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kExpired);
+    EXPECT_THAT(result.error().message, testing::HasSubstr(fmt::format("\"{}\" was used again", id)));
+  }
+
+  std::optional<RangeReader> reader_;
+  size_t read_count_ = 0;
+};
+
+TEST_F(ReusedIdTest, ReplayReturnsNewIdsAndEndsAtAReusedOne) {
+  options_.collect_interval = 1min;
+  start_cluster({.retention = 10s});
+  start_replay(kStoryPath, kExpiringEventCount, 20s);
+  wait_for_expiry();
+  append_ids(kExpiringEventCount, kNewEventCount);
+  ASSERT_TRUE(read_events(kExpiringEventCount + kNewEventCount));
+  append_ids(kExpiringEventCount - 1, 1);
+  expect_reuse_error(kExpiringEventCount - 1);
+  EXPECT_EQ(read_count_, kExpiringEventCount + kNewEventCount);
+}
+
+TEST_F(ReusedIdTest, NoticesAnIdThatAShorterRetentionHasFreedInTheKeeperTier) {
+  options_.merge_after = 1min;
+  options_.collect_interval = 1min;
+  start_cluster();
+  start_replay(kStoryPath, kRetainedEventCount, 10s);
+  shorten_retention();
+  append_ids(kRetainedEventCount - 1, kNewEventCount);
+  expect_reuse_error(kRetainedEventCount - 1);
+}
+
+TEST_F(ReusedIdTest, ChronicleReplayChecksIdsWithoutACoordinator) {
+  options_.collect_interval = 1min;
+  start_cluster();
+  start_replay("project", kRetainedEventCount, 20s);
+  shorten_retention();
+  simulator_.get_network().cut_link("client", "coordinator-0");
+  append_ids(kRetainedEventCount, kNewEventCount);
+  ASSERT_TRUE(read_events(kRetainedEventCount + kNewEventCount));
+  append_ids(kRetainedEventCount - 1, 1);
+  expect_reuse_error(kRetainedEventCount - 1);
+}
+
+// See journal/bug-id-twice-in-one-replay.md.
+TEST_F(ReusedIdTest, KnownIssueNoticesAReusedIdAfterTheMergersHaveDeletedItsEvent) {
+  start_cluster();
+  start_replay(kStoryPath, kRetainedEventCount, 3min);
+  shorten_retention();
+  while (get_catalog_record().expired_through < end_) simulator_.run_for(1s);
+  simulator_.run_for(2min);  // The mergers' cached catalog records follow.
+  append_ids(kRetainedEventCount, 1);
+  ASSERT_TRUE(read_events(kRetainedEventCount + 1));
+  append_ids(kRetainedEventCount - 1, 1);
+  const bool is_complete = read_events().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_complete), "is_complete");
+}
+
+}  // namespace
+}  // namespace storylog::simulation
