@@ -30,6 +30,9 @@ class ArchivePlanner {
       if (!is_registry_path(path)) continue;
       for (auto story = stories_.upper_bound(path); story != stories_.end() && story->first.starts_with(path);
            ++story) {
+        for (const TimeRange& range : list_unknown_ranges_before_creation(story->second.record)) {
+          if (auto reported = report_lost_range(path, range); !reported) return reported.error();
+        }
         if (auto added = add_story(story->second, /*is_named=*/false); !added) return added.error();
       }
     }
@@ -160,16 +163,21 @@ class ArchivePlanner {
     }
     for (TimeRange range : list_unknown_ranges(record)) {
       if (!is_named) range.start = std::max(range.start, record.story.created_at);  // The registry reports the rest.
-      if (std::max(range.start, start_) >= std::min(range.end, end_)) continue;
-      const std::string source(is_registry_path(path) ? get_chronicle_name(path) : path);
-      if (!options_.skip_lost) return make_lost_range_error(range, source);
-      scan_->add_lost_range({source, range.start, range.end});
+      if (auto reported = report_lost_range(path, range); !reported) return reported;
     }
     // A story that is not registered yet starts after all that its registry has archived.
     if (is_named || record.state != StoryState::kCreating) {
       const Timestamp start = std::max({start_, expired_through, record.story.created_at});
       scan_->add_story(story, start, options_.filter, get_complete_through(story));
     }
+    return {};
+  }
+
+  Result<void> report_lost_range(const std::string& path, const TimeRange& range) {
+    if (std::max(range.start, start_) >= std::min(range.end, end_)) return {};
+    const std::string source(is_registry_path(path) ? get_chronicle_name(path) : path);
+    if (!options_.skip_lost) return make_lost_range_error(range, source);
+    scan_->add_lost_range({source, range.start, range.end});
     return {};
   }
 

@@ -153,16 +153,29 @@ struct StoryRecord {
                   (15, change_count), (20, unknown_ranges), (21, is_retention_suspended))
 };
 
-// Returns the ranges in which a lost story with the path of `record` may have had events. It is taken to have had the
-// same acceptance window, so with a long one, its supplied timestamps may follow the recovery and this story's
-// creation.
+// Returns the ranges in which a lost story with the path of `record` may have had events. If `record` was created
+// before the loss was accepted, the lost story is taken to have had the same acceptance window, so with a long one, its
+// supplied timestamps may follow the recovery and this story's creation.
 inline std::vector<TimeRange> list_unknown_ranges(const StoryRecord& record) {
   std::vector<TimeRange> ranges = record.unknown_ranges;
-  const Duration window = record.story.acceptance_window;
+  const Duration window = record.story.may_repeat_claims ? record.story.acceptance_window : Duration();
   for (TimeRange& range : ranges) {
     range = {std::max(range.start, record.expired_through),
              window > kMaxClosedLossLead ? range.end + window : std::min(range.end, record.story.created_at)};
   }
+  return ranges;
+}
+
+// Returns the parts of list_unknown_ranges between a recovery and the story's creation. A chronicle's registry reports
+// them, because a read that ends before the creation does not open the story.
+inline std::vector<TimeRange> list_unknown_ranges_before_creation(const StoryRecord& record) {
+  if (record.state != StoryState::kActive || !record.story.may_repeat_claims) return {};
+  std::vector<TimeRange> ranges = list_unknown_ranges(record);
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    ranges[index] = {std::max(ranges[index].start, record.unknown_ranges[index].end),
+                     std::min(ranges[index].end, record.story.created_at)};
+  }
+  std::erase_if(ranges, [](const TimeRange& range) { return range.start >= range.end; });
   return ranges;
 }
 

@@ -249,16 +249,20 @@ def test_verification_names_a_truncated_rewritten_object(start_cluster, tmp_path
     assert named_paths <= successors
 
 
+LOST_WINDOW_MARK = pytest.mark.xfail(reason="the lost story's window is lost with it", raises=AssertionError)
+
+
 @pytest.mark.parametrize(
-    "new_window",
+    ("new_window", "is_loss_accepted"),
     [
-        "1h",
-        pytest.param(
-            None, marks=pytest.mark.xfail(reason="the lost story's window is lost with it", raises=AssertionError)
-        ),
+        ("1h", False),
+        pytest.param(None, False, marks=LOST_WINDOW_MARK),
+        pytest.param("1h", True, marks=LOST_WINDOW_MARK),
     ],
 )
-def test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost(start_cluster, tmp_path, new_window):
+def test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost(
+    start_cluster, tmp_path, new_window, is_loss_accepted
+):
     cluster = start_cluster(settings=FAST_SETTINGS)
     with storylog.connect(cluster.endpoint, timeout=60) as client:
         wait_until_chronicle_archived(cluster, "c", append_events(client, "c/old")[-1][0] + 1)
@@ -268,6 +272,8 @@ def test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost(start_clu
     restore_archive(cluster, backup)
 
     with storylog.connect(cluster.endpoint, timeout=60) as client:
+        if is_loss_accepted:
+            client.admin().accept_story_loss("*")
         client.admin().create_story("c/new", acceptance_window=new_window)
         for source in ("c/new", "c"):
             bounds = [f"--start={timestamp}", f"--end={timestamp + 1}"]

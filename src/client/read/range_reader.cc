@@ -81,11 +81,17 @@ class RangeReader::Implementation {
     planner_ = std::make_unique<ReadPlanner>(session_, specification_, [this](Result<ReadPlan> plan) {
       planner_.reset();
       if (!plan) return handle_error(plan.error());
-      restore_count_ = plan->registries.empty() ? std::nullopt : std::optional(session_.get_restore_count());
-      if (!specification_.wait && restore_count_ && specification_.start)
-        set_cursor(encode_cursor(plan->parameters.start));
+      restore_count_ = session_.get_restore_count();
+      is_story_replay_ = specification_.wait && plan->registries.empty();
+      if (!specification_.wait) save_follow_start(plan->parameters);
       scan_ = std::make_unique<SelectingScan>(session_, std::move(*plan), [this] { advance_scan(); });
     });
+  }
+
+  void save_follow_start(const ReadParameters& parameters) {
+    if (specification_.start) set_cursor(encode_cursor(parameters.start));
+    specification_.parameters.starts_at_retained_times = parameters.starts_at_retained_times;
+    specification_.parameters.follow_start = parameters.follow_start;
   }
 
   void set_cursor(std::string cursor) {
@@ -93,23 +99,26 @@ class RangeReader::Implementation {
     specification_.cursor = std::move(cursor);
   }
 
-  // A restore may undo deletions that the scan of a chronicle has applied, so a new scan continues the read.
+  // A restore may lose the scan's stories and undo deletions that it has applied, so a new scan continues the read.
   void discard_scan() {
     scan_.reset();
+    specification_.is_after_restore = !specification_.wait;
     if (specification_.wait && has_returned_batch_)
       final_error_ = Error{ErrorCode::kUnavailable, "the cluster was restored during the replay; repeat it"};
     if (callback_ && !deferred_batch_) read_batch(std::exchange(callback_, nullptr));
   }
 
   void advance_scan() {
-    if (restore_count_ && *restore_count_ != session_.get_restore_count()) return discard_scan();
+    const bool was_restored = restore_count_ != session_.get_restore_count() && !specification_.pinned_story;
+    if (was_restored && !is_story_replay_) return discard_scan();
     std::optional<Result<EventBatch>> result = scan_->advance_scan(callback_ != nullptr && !deferred_batch_);
     if (!result) return;
     Result<EventBatch>& batch = *result;
+    if (!batch && was_restored && batch.error().code == ErrorCode::kExpired) return discard_scan();
     if (!batch) return handle_error(batch.error());
     can_restart_ = false;
     has_returned_batch_ = true;
-    if (!specification_.wait && restore_count_) set_cursor(batch->cursor);
+    if (!specification_.wait) set_cursor(batch->cursor);
     if (batch->verdict) {
       scan_.reset();
       final_error_ = Error{ErrorCode::kInvalidArgument, "the replay has already returned its verdict"};
@@ -177,7 +186,8 @@ class RangeReader::Implementation {
   std::optional<EventBatch> deferred_batch_;  // Its omissions have been returned.
   bool can_restart_ = true;
   bool has_returned_batch_ = false;
-  std::optional<uint64_t> restore_count_;  // The session's when the scan began, if it reads a chronicle.
+  bool is_story_replay_ = false;
+  uint64_t restore_count_ = 0;  // The session's when the scan began.
   std::optional<Error> final_error_;
   CallbackScope scope_;
 };

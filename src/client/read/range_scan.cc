@@ -38,6 +38,7 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
                                   fmt::format("has expired below {}", layout.expired_through));
   }
   start = std::max(start, {layout.expired_through, {}});
+  context_.record_story_start(layout.story.path, start.timestamp);
   if (!context_.is_follow() && !context_.get_parameters().ignores_retention)
     reused_ids_.add_story(layout, context_.get_session().estimate_cluster_time());
   ++story_count_;

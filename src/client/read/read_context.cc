@@ -22,6 +22,8 @@ ReadContext::ReadContext(Session& session, ReadParameters parameters, Task on_up
       allowance_(session.get_runtime(), *session.get_read_state().budget, session.get_read_state().queued_reads, usage_,
                  [this] { schedule_update(); }),
       awaited_time_(parameters_.end),
+      default_start_(parameters_.follow_start ? parameters_.follow_start
+                                              : std::make_shared<DefaultStart>(DefaultStart{parameters_.start_time})),
       deadline_timer_(session.get_runtime().create_timer()) {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
   if (parameters_.wait_deadline > now) {
@@ -71,11 +73,16 @@ void ReadContext::report_lost_range(const std::string& story_path, const TimeRan
 }
 
 bool ReadContext::is_after_follow_start(Timestamp timestamp) const {
-  return is_follow() && timestamp > session_.convert_to_cluster_time(parameters_.start_time);
+  return is_follow() && timestamp > session_.convert_to_cluster_time(default_start_->start_time);
 }
 
 void ReadContext::record_opened_story(const StoryDescriptor& story) {
-  if (parameters_.starts_at_retained_times) first_creation_times_.try_emplace(story.path, story.created_at);
+  if (parameters_.starts_at_retained_times)
+    default_start_->first_creation_times.try_emplace(story.path, story.created_at);
+}
+
+void ReadContext::record_story_start(const std::string& story_path, Timestamp start) {
+  if (parameters_.follow_start) default_start_->first_start_times.try_emplace(story_path, start);
 }
 
 void ReadContext::discard_story(StoryIndex story) {
@@ -86,11 +93,15 @@ void ReadContext::discard_story(StoryIndex story) {
 void ReadContext::report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause) {
   tracker_.add_skipped_story(story_path);
   // The default start omits only the oldest events of a path.
-  const auto first = first_creation_times_.find(story_path);
-  const bool has_opened_predecessor = first != first_creation_times_.end() && first->second < created_at;
+  const auto is_below = [&](const std::map<std::string, Timestamp>& times, Timestamp limit) {
+    const auto entry = times.find(story_path);
+    return entry != times.end() && entry->second < limit;
+  };
+  const bool has_read_path = is_below(default_start_->first_creation_times, created_at) ||
+                             is_below(default_start_->first_start_times, parameters_.start.timestamp);
   // A follow lists no stories, so it must not silently miss the events of one that was created while it lagged.
   const bool is_default_start =
-      parameters_.starts_at_retained_times && !has_opened_predecessor && !is_after_follow_start(created_at);
+      parameters_.starts_at_retained_times && !has_read_path && !is_after_follow_start(created_at);
   if (!parameters_.skips_expired && !is_default_start) fail_read(make_expiry_error(story_path, cause));
 }
 

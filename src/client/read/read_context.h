@@ -24,6 +24,13 @@ namespace storylog {
 // For each partition, an entry that follows every event that was acknowledged before the read began.
 using BarrierIndexes = std::map<PartitionId, LogIndex>;
 
+// The state of a read in which each story starts at its own oldest retained time.
+struct DefaultStart {
+  MonotonicTime start_time;
+  std::map<std::string, Timestamp> first_creation_times;  // Of the first opened story, by path.
+  std::map<std::string, Timestamp> first_start_times;     // Where the read of that story began.
+};
+
 // What to read, with all time bounds resolved.
 struct ReadParameters {
   ReadPosition start;
@@ -44,6 +51,7 @@ struct ReadParameters {
   bool starts_at_retained_times = false;  // Each story starts at its own oldest retained time.
   TimeSet unselected_times;               // Mergers apply `selection` only between its ranges, to each gap separately.
   std::function<void(Timestamp)> loss_time_observer;  // See RangeReader::set_loss_time_observer. May be empty.
+  std::shared_ptr<DefaultStart> follow_start;         // Shared by the scans of a follow before and after a restore.
 
   uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
 };
@@ -104,6 +112,8 @@ class ReadContext {
   // The next update removes `story` before it consumes any event.
   void discard_story(StoryIndex story);
   std::vector<StoryIndex> take_discarded_stories() { return std::exchange(discarded_stories_, {}); }
+  // Call it after report_expired_story. A later scan that starts above `start` then skips nothing of that path.
+  void record_story_start(const std::string& story_path, Timestamp start);
   // For a story that lacks the start of its range. Lists it as skipped if the read allows that, and otherwise ends the
   // read with kExpired. `created_at` may be the epoch for a story that is older than the read.
   void report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause);
@@ -142,7 +152,7 @@ class ReadContext {
   std::vector<StoryIndex> due_stories_;
   std::vector<StoryIndex> discarded_stories_;
   std::set<StoryId> unconfirmed_stories_;
-  std::map<std::string, Timestamp> first_creation_times_;  // Of the first opened story, by path.
+  std::shared_ptr<DefaultStart> default_start_;
   size_t source_count_ = 0;
   bool is_update_scheduled_ = false;
   std::unique_ptr<Timer> deadline_timer_;

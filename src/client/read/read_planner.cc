@@ -113,11 +113,27 @@ void ReadPlanner::start_planning() {
 }
 
 void ReadPlanner::resolve_next_path() {
-  const ResolveStoryRequest request{.path = std::move(queued_paths_.back()),
-                                    .expected_story = specification_.pinned_story};
+  resolve_path(queued_paths_.back());
   queued_paths_.pop_back();
-  session_.resolve_story(request, plan_.parameters.timeout,
-                         scope_.bind(std::bind_front(&ReadPlanner::handle_layout, this, request.path)));
+}
+
+void ReadPlanner::resolve_path(const std::string& path) {
+  session_.resolve_story({.path = path, .expected_story = specification_.pinned_story}, plan_.parameters.timeout,
+                         scope_.bind(std::bind_front(&ReadPlanner::handle_layout, this, path)));
+}
+
+void ReadPlanner::handle_lost_source(const std::string& path) {
+  constexpr Duration kRetryInterval = 500ms;
+  const ReadParameters& parameters = plan_.parameters;
+  if (parameters.skips_lost && session_.get_time_until(parameters.start_time + parameters.timeout) > 0ns) {
+    session_.schedule_task(kRetryInterval, scope_.bind([this, path] { resolve_path(path); }));
+    return;
+  }
+  const std::string source(is_registry_path(path) ? get_chronicle_name(path) : path);
+  Error error = make_error(ErrorCode::kDataLoss, "{} was lost in a restore, and has not been created again", source);
+  const Timestamp now = session_.estimate_cluster_time();
+  error.lost_ranges.push_back({source, std::min(parameters.start.timestamp, now), now});
+  finish_planning(error);
 }
 
 void ReadPlanner::handle_layout(const std::string& path, Result<StoryLayout> layout) {
@@ -131,6 +147,8 @@ void ReadPlanner::handle_layout(const std::string& path, Result<StoryLayout> lay
     (is_chronicle ? plan_.registries : plan_.stories).push_back(std::move(*layout));
   } else if (layout.error().code == ErrorCode::kExpired && plan_.parameters.skips_expired) {
     plan_.deleted_paths.push_back(path);
+  } else if (layout.error().code == ErrorCode::kNotFound && specification_.is_after_restore) {
+    return handle_lost_source(path);
   } else {
     return finish_planning(layout.error());
   }
@@ -223,6 +241,8 @@ Result<void> ReadPlanner::set_range(Timestamp now) {
   start =
       specification_.start ? resolve_bound(*specification_.start, now) : std::min(get_oldest_retained_time(end), end);
   plan_.parameters.starts_at_retained_times = !specification_.start && start < end;
+  if (plan_.parameters.starts_at_retained_times && !specification_.wait)
+    plan_.parameters.follow_start = std::make_shared<DefaultStart>(DefaultStart{plan_.parameters.start_time});
   // The caller's clock may be ahead of the cluster's, so a start after "now" selects an empty range.
   if (is_relative(specification_.end) && end == now) end = std::max(start, end);
   if (start > end) return make_error(ErrorCode::kInvalidArgument, "start={} is after end={}", start, end);

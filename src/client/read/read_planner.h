@@ -20,6 +20,7 @@ struct ReadSpecification {
   std::optional<Duration> wait;  // Absent in a follow.
   ReadParameters parameters;     // The planner sets the range, the wait deadline and the selection.
   Result<EventSelection> selection = EventSelection();
+  bool is_after_restore = false;  // The sources existed before a restore, so a missing one is lost.
 };
 
 // Validates a specification, and resolves its names and time bounds.
@@ -32,6 +33,9 @@ class ReadPlanner {
  private:
   void start_planning();
   void resolve_next_path();
+  void resolve_path(const std::string& path);
+  // With skips_lost, waits for up to the read's timeout until `path` is in use again.
+  void handle_lost_source(const std::string& path);
   void handle_layout(const std::string& path, Result<StoryLayout> layout);
   // Plans a read whose stories are all deleted. It has nothing to wait for, so its range must have ended.
   void plan_empty_read();

@@ -183,15 +183,24 @@ void StoryReader::fetch_layout(Callback<StoryLayout> callback) {
 void StoryReader::refresh_layout() {
   if (std::exchange(is_refreshing_layout_, true)) return;
   fetch_layout(scope_.bind([this](Result<StoryLayout> layout) {
-    is_refreshing_layout_ = false;
-    if (layout) {
-      replace_layout(std::move(*layout));
-    } else if (layout.error().code == ErrorCode::kExpired && report_deletion()) {
-      expiration_.reset();
-      close_sources();
-    }
-    if (expiration_) context_.fail_read(*expiration_);
+    if (layout || layout.error().code != ErrorCode::kExpired) return finish_refresh(std::move(layout));
+    // A story that a restore has lost gets the same error. The layout of the path's new story reveals the restore to
+    // the session, and the read then discards this scan.
+    context_.get_session().fetch_story_layout(
+        {.path = get_path()}, context_.get_parameters().timeout,
+        scope_.bind([this, error = layout.error()](const Result<StoryLayout>&) { finish_refresh(error); }));
   }));
+}
+
+void StoryReader::finish_refresh(Result<StoryLayout> layout) {
+  is_refreshing_layout_ = false;
+  if (layout) {
+    replace_layout(std::move(*layout));
+  } else if (layout.error().code == ErrorCode::kExpired && report_deletion()) {
+    expiration_.reset();
+    close_sources();
+  }
+  if (expiration_) context_.fail_read(*expiration_);
 }
 
 bool StoryReader::repeats_reopening(const StoryLayout& layout) const {

@@ -58,6 +58,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   void advance_position();
   void fetch_layout(Callback<StoryLayout> callback);
   void refresh_layout();
+  void finish_refresh(Result<StoryLayout> layout);
   bool repeats_reopening(const StoryLayout& layout) const;
   bool can_replace_removed_shard(const StoryLayout& layout) const;
   void replace_layout(StoryLayout layout);

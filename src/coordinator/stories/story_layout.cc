@@ -3,6 +3,9 @@
 #include <set>
 
 #include "coordinator/stories/story_record.h"
+#include "core/names.h"
+#include "core/time_set.h"
+#include "metadata/keys.h"
 #include "metadata/merger_ranking.h"
 #include "metadata/partition_route.h"
 
@@ -19,6 +22,17 @@ std::vector<NodeEndpoint> select_mergers(StoryId story, const std::vector<NodeSt
   return rank_mergers(story, all_mergers, kMergerCount);
 }
 
+void add_member_unknown_ranges(const StoryCache& stories, StoryLayout& registry) {
+  const std::string prefix = make_story_key(registry.story.path);
+  const auto& entries = stories.get_records().get_entries();
+  TimeSet times;
+  for (auto entry = entries.upper_bound(prefix); entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
+    for (const TimeRange& range : list_unknown_ranges_before_creation(entry->second.record))
+      times.add_range(range.start, range.end);
+  }
+  for (const auto& [end, start] : times.get_starts_by_end()) registry.unknown_ranges.push_back({start, end});
+}
+
 }  // namespace
 
 StoryLayout make_story_layout(CoordinatorContext& context, const StoryRecord& record) {
@@ -29,6 +43,8 @@ StoryLayout make_story_layout(CoordinatorContext& context, const StoryRecord& re
   layout.retention = record.retention;
   layout.unknown_ranges = list_unknown_ranges(record);
   layout.cluster_unknown_ranges = context.node.unknown_ranges;
+  if (!context.node.unknown_ranges.empty() && is_registry_path(record.story.path))
+    add_member_unknown_ranges(context.stories, layout);
   const auto& partitions = context.cluster.get_view().partitions;
   std::set<PartitionId> routed_partitions;
   for (const ShardDescriptor& shard : record.shards) {

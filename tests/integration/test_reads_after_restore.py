@@ -1,0 +1,121 @@
+"""Reads of stories that a restore has lost, or that are created after it, and follows that span it."""
+
+import os
+import time
+
+import pytest
+
+import storylog
+from support.recovery import (
+    SETTINGS,
+    append_events,
+    copy_objects,
+    replay_archive,
+    restore_archive,
+    wait_until_chronicle_archived,
+)
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(settings=SETTINGS | {"tiers.archive_grace": "2s"})
+
+
+@pytest.fixture
+def client(cluster):
+    with storylog.connect(cluster.endpoint, timeout=120) as connected_client:
+        yield connected_client
+
+
+def create_backup(cluster, client, directory):
+    wait_until_chronicle_archived(cluster, "c", append_events(client, "c/old", 1)[0][0] + 1)
+    for prefix in ("metadata", "empty-tails", "summaries", "", "rewritten"):
+        copy_objects(cluster.directory / "archive" / prefix, directory / prefix)
+    return directory
+
+
+def append_history(cluster, path):
+    """Appends more than a follow buffers, and waits until it is archived."""
+    for _ in range(8):
+        cluster.append_events(path, [{"payload": os.urandom(1000).hex()} for _ in range(2000)])
+    wait_until_chronicle_archived(cluster, "c", time.time_ns())
+
+
+def read_through_payload(stream, payload):
+    assert any(event.payload == payload for event in stream)
+
+
+def test_story_with_a_long_window_works_after_the_loss_is_accepted(cluster, client, tmp_path):
+    restore_archive(cluster, create_backup(cluster, client, tmp_path / "backup"))
+    client.admin().accept_story_loss("*")
+    start = client.story("c/old").append("restored").timestamp
+    with client.chronicle("c").follow(start) as stream:
+        client.admin().create_story("c/new", acceptance_window="20s")
+        end = client.story("c/new").append("new").timestamp + 1
+        client.admin().create_story("other/new", acceptance_window="1h")
+        assert not client.story("other/new").replay(wait=0).lost_ranges
+        assert client.chronicle("c").replay(start, end, wait=120).complete
+        assert client.story("c/new").replay(end=end, wait=120).complete
+        read_through_payload(stream, b"new")
+    assert client.story("c/new").claim("launch", "owner", unchanged_since=end, timeout=120).won
+
+
+def test_chronicle_reports_the_unknown_range_of_a_story_before_its_creation(cluster, client, tmp_path):
+    restore_archive(cluster, create_backup(cluster, client, tmp_path / "backup"))
+    timestamp = client.story("c/old").append("restored").timestamp
+    assert client.chronicle("c").replay(timestamp, timestamp + 1, wait=120).complete
+    client.admin().create_story("c/new", acceptance_window="1h")
+    for source in (client.story("c/new"), client.chronicle("c")):
+        with pytest.raises(storylog.DataLossError):
+            source.replay(timestamp, timestamp + 1)
+    assert client.story("c/old").replay(timestamp, timestamp + 1).complete
+    arguments = [cluster.directory / "archive", "c", f"--start={timestamp}", f"--end={timestamp + 1}"]
+    wait_until(lambda: replay_archive(*arguments).records[-1].get("error") == "DATA_LOSS")
+
+
+def test_follow_reports_a_lost_story_as_data_loss(cluster, client, tmp_path):
+    backup = create_backup(cluster, client, tmp_path / "backup")
+    for path in ("c/new", "c/missing"):
+        client.story(path).append("lost")
+    failing_streams = [client.story(path).follow(timeout=120) for path in ("c/missing", "c/new")]
+    skipping_streams = [
+        client.story("c/new").follow(skip_lost=True, timeout=120),
+        client.stories(["c/old", "c/new"]).follow(skip_lost=True, skip_expired=True, timeout=120),
+    ]
+    for stream in failing_streams + skipping_streams:
+        read_through_payload(stream, b"lost")
+    restore_archive(cluster, backup)
+
+    for stream, path in zip(failing_streams, ("c/missing", "c/new"), strict=True):
+        with pytest.raises(storylog.DataLossError) as raised:
+            next(stream)
+        assert [lost_range.story for lost_range in raised.value.lost_ranges] == [path]
+    client.story("c/new").append("restored")
+    for stream in skipping_streams:
+        read_through_payload(stream, b"restored")
+        assert "c/new" in {lost_range.story for lost_range in stream.lost_ranges}
+
+
+def test_lagging_follow_reports_a_lost_story_whose_path_is_in_use_again(cluster, client, tmp_path):
+    backup = create_backup(cluster, client, tmp_path / "backup")
+    append_history(cluster, "c/new")
+    with client.story("c/new").follow(timeout=120) as stream:
+        next(stream)
+        restore_archive(cluster, backup)
+        with storylog.connect(cluster.endpoint, timeout=120) as other_client:
+            other_client.story("c/new").append("restored")
+        with pytest.raises(storylog.DataLossError):
+            read_through_payload(stream, b"restored")
+
+
+def test_lagging_follow_keeps_its_default_start(cluster, client, tmp_path):
+    client.story("c/deleted").append("deleted")
+    append_history(cluster, "c/old")
+    client.admin().delete_story("c/deleted")
+    backup = create_backup(cluster, client, tmp_path / "backup")
+    with client.chronicle("c").follow(skip_lost=True, timeout=120) as stream:
+        next(stream)
+        restore_archive(cluster, backup)
+        client.story("c/old").append("restored")
+        read_through_payload(stream, b"restored")
