@@ -44,12 +44,11 @@ A tester who had written none of them gave the verdicts.
 
 The files of the bugs have more.
 
-- **Administration.** A refused call, such as `node remove`, does not raise the change count. `partition reopen` on a partition that merely lacks a leader stores
-  a permission for the whole epoch. `join_recovery` does not check that a data directory took part in the previous recovery.
+- **Administration.** A refused call, such as `node remove`, does not raise the change count.
 - **Restore.** An older backup, if the lost cluster's time was far ahead of the new clocks. An upgrade during an unfinished recovery of 0.3.0. An archive with
   several buckets. Stale metadata in backups while the archiving merger is cut off from etcd. After a restore, a connected reader of a story that the backup
   lacks got `UNAVAILABLE` instead of `NOT_FOUND`, and a follow `EXPIRED` instead of `DATA_LOSS`.
-- **Keepers.** A second loss inside an open lost range. A crash while a WAL file is rewritten. A stale quota file without coordinators. A leader that reaches all
+- **Keepers.** A crash while a WAL file is rewritten. A stale quota file without coordinators. A leader that reaches all
   keepers, but to which none can connect. With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.
 - **Clients.** The C++ client under sanitizers. `std::exit` in a handler that interrupts a read or the wait for a result. A supplied
   timestamp less than 500 ms ahead can delay its reader's next stamp by that much. Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.

@@ -41,13 +41,15 @@ struct ClusterRecord {
   // The last recovery that found no registered node's disk. The original cluster may still be running beside it.
   RecoveryId last_restore;
   std::optional<RecoveryPrecautions> precautions;  // Of the last recovery.
+  std::vector<DiskId> outdated_disks;              // They joined a recovery after they had missed an earlier one.
 
   // Returns zero for the original metadata.
   RecoveryId get_last_recovery() const { return recoveries.empty() ? RecoveryId() : recoveries.back(); }
   // Returns the id by which peers address the cluster. Stored data has `id`, which a restore preserves.
   ClusterId get_wire_id() const { return {id.value ^ last_restore.value}; }
 
-  STORYLOG_FIELDS((1, id), (2, recoveries), (3, pending_recovery), (4, last_restore), (5, precautions))
+  STORYLOG_FIELDS((1, id), (2, recoveries), (3, pending_recovery), (4, last_restore), (5, precautions),
+                  (6, outdated_disks))
 };
 
 // Returns the key of the archive object whose existence means that a later recovery has replaced the metadata that

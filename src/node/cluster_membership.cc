@@ -40,8 +40,10 @@ Result<void> join_cluster(FileSystem& file_system, const std::string& directory,
                           NodeIdentity& identity) {
   if (auto same = check_cluster_id(directory, stored.id, identity); !same) return same;
   const RecoveryId recovery = stored.get_last_recovery();
-  if (identity.cluster && recovery != (identity.recoveries.empty() ? RecoveryId() : identity.recoveries.back())) {
-    if (!recovery || has_joined(identity, recovery)) return make_superseded_error(directory);
+  const bool has_other_recovery =
+      identity.cluster && recovery != (identity.recoveries.empty() ? RecoveryId() : identity.recoveries.back());
+  if (has_other_recovery && (!recovery || has_joined(identity, recovery))) return make_superseded_error(directory);
+  if (has_other_recovery || std::ranges::count(stored.outdated_disks, identity.disk) > 0) {
     return make_error(ErrorCode::kDataLoss,
                       "etcd was recovered without data directory {:?}; start the node with an empty data directory",
                       directory);

@@ -36,6 +36,7 @@ class MetadataRebuild {
 
   Result<RecoveryOutput> rebuild_keys(ObjectStore* archive) {
     ClusterRecord cluster = make_cluster_record();
+    cluster.outdated_disks = clear_outdated_reports();
     const LogState logs = has_every_coordinator_mirror() ? LogState::kUntrimmed : LogState::kMaybeTrimmed;
     const bool may_be_outdated = logs == LogState::kMaybeTrimmed && may_lack_both_copies();
     if (may_be_outdated) {
@@ -76,6 +77,28 @@ class MetadataRebuild {
         .id = input_.cluster.id, .recoveries = {earlier.begin(), earlier.end()}, .last_restore = previous.last_restore};
     cluster.recoveries.push_back(*input_.cluster.pending_recovery);
     return cluster;
+  }
+
+  // A directory that has missed a recovery counts as empty, because the cluster may have reused its log indexes since.
+  // Returns the disks of all such directories, including those that earlier recoveries have found.
+  std::vector<DiskId> clear_outdated_reports() {
+    const ClusterRecord previous = image_.find_record<ClusterRecord>(kClusterKey).value_or(ClusterRecord{});
+    const RecoveryId recovery = previous.get_last_recovery();
+    std::set<DiskId> disks(previous.outdated_disks.begin(), previous.outdated_disks.end());
+    for (auto& [key, report] : std::exchange(input_.reports, {})) {
+      const bool has_data =
+          report.cluster_time != Timestamp() || report.mirror || !report.epochs.empty() || !report.files.empty();
+      if (has_data && recovery && std::ranges::count(report.recoveries, recovery) == 0) disks.insert(report.disk);
+      if (!disks.contains(report.disk)) {
+        input_.reports.emplace(key, std::move(report));
+        continue;
+      }
+      STORYLOG_LOG(kWarning, "ignoring the data directory of node {:?}: it has missed an earlier recovery",
+                   report.name);
+      input_.reports[make_report_key(report.name, DiskId())] = {.name = report.name,
+                                                                .cluster_time = report.cluster_time};
+    }
+    return {disks.begin(), disks.end()};
   }
 
   // Then the mirror has every change for which anybody waited, unless those disks were rolled back.

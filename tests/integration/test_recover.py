@@ -179,6 +179,34 @@ def test_waits_for_a_missing_node_and_refuses_its_disk_once_it_is_declared_lost(
     assert "etcd was recovered without data directory" in cluster.read_log("keeper-0")
 
 
+def test_later_recovery_does_not_admit_a_directory_that_missed_an_earlier_one(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS, keepers=4)
+    config = write_config(cluster, tmp_path / "merger.toml")
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        events = append_events(client, "c/s")
+        command = Path(f"/proc/{cluster.get_node('keeper-0')['pid']}/cmdline").read_text().split("\0")[:-1]
+        cluster.kill_node("keeper-0")
+        replace_etcd(cluster)
+        wait_until(lambda: run_storylog("recover", "--config", config, "--lost=keeper-0").record["finished"])
+        cluster.run_client_command("node", "readmit", "keeper-0", "--timeout=1m")
+        events += append_events(client, "c/s")
+
+        cluster.kill_node("keeper-1")  # The recovery waits for it, so keeper-0 has time to join.
+        replace_etcd(cluster)
+        assert not run_storylog("recover", "--config", config).record["finished"]
+        log_path = tmp_path / "outdated.log"
+        with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+            try:
+                wait_until(lambda: "etcd is being recovered" in log_path.read_text())
+                cluster.run_local_command("restart", "keeper-1", expected_status=None)
+                wait_until(lambda: run_storylog("recover", "--config", config).record["finished"])
+                wait_until(lambda: "recovered without data directory" in log_path.read_text())
+            finally:
+                process.kill()
+        events += append_events(client, "c/s")
+        assert replay_events(client, "c/s") == events
+
+
 def test_mergers_stop_once_another_etcd_has_taken_over_their_archive(start_cluster, tmp_path):
     cluster = start_cluster(settings=SETTINGS)
     config = write_config(cluster, tmp_path / "merger.toml")
