@@ -9,4 +9,4 @@
 - **Cost.** While a merger is down, each coordinator sends two small requests a second to each other one. After a cut, the merger is
   listed as absent for about 2 s.
 - **Tests.** `CutLink.ACoordinatorThatReachesNoMergerStillListsThemAsLive` and `CutLink.ClientsReadFromMergersThatNoCoordinatorReaches`.
-- **Untried.** A coordinator that reaches neither the mergers nor another coordinator still tells keepers that no merger is live.
+- **Later.** A coordinator that reaches no other coordinator either needed [another fix](bug-cut-coordinator-hides-mergers.md).

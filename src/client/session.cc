@@ -82,6 +82,17 @@ void Session::request_layout(const ResolveStoryRequest& request, Duration timeou
   });
 }
 
+void Session::list_mergers(Duration timeout, Callback<ListMergersReply> callback) {
+  call_coordinator(
+      ListMergersRequest{}, timeout, [this, callback = std::move(callback)](Result<ListMergersReply> reply) {
+        // A merger or a coordinator that has just started causes a shorter absence.
+        const auto is_absent = [](const NodeStatus& merger) { return !merger.is_live && merger.absent_for >= 1s; };
+        if (reply && !reply->mergers.empty() && std::ranges::all_of(reply->mergers, is_absent))
+          coordinator_health_.mark_failed(coordinator_health_.get_preferred_node(), runtime_.get_monotonic_time());
+        callback(std::move(reply));
+      });
+}
+
 void Session::add_coordinators(const std::vector<Address>& addresses) {
   for (const Address& address : addresses) {
     if (std::ranges::count(coordinators_, address, &NodeEndpoint::address) == 0)

@@ -84,6 +84,9 @@ class Session {
                                    timeout, client::get_coordinator_hedge_delay<Request>());
   }
 
+  // Asks any coordinator. If that one reaches no merger, later calls prefer another.
+  void list_mergers(Duration timeout, Callback<ListMergersReply> callback);
+
   // Sends an idempotent request, whose reply has a `rejection` field, to the partition's leader. Follows failovers
   // and retries every rejection except kShardEnded until `timeout`.
   template <typename Request>

@@ -19,7 +19,7 @@ MergerDirectory::MergerDirectory(const MergerContext& context)
 }
 
 void MergerDirectory::refresh_listing(const Callback<void>& callback) {
-  context_.session.call_coordinator(ListMergersRequest{}, 2s, [this, callback](Result<ListMergersReply> reply) {
+  context_.session.list_mergers(2s, [this, callback](Result<ListMergersReply> reply) {
     if (!reply) return callback(reply.error());
     listing_ = std::move(*reply);
     merger_indexes_.clear();

@@ -1,5 +1,7 @@
 import time
 
+from fault.fault_cluster import run_fault_cluster
+from fault.network import FIRST_GROUP_ID, get_port
 from fault.recorded_load import BUSIEST_STORY
 from support.waiting import wait_until
 
@@ -49,3 +51,23 @@ def test_membership_changes_during_kills_and_partitions(network, run_under_load)
             cluster.wipe_node(first)
             load.wait_for_progress()
         cluster.run_client_command("node", "drain", first, "--cancel")
+
+
+def test_merging_continues_while_a_coordinator_can_call_no_merger_and_no_peer(network, tmp_path):
+    stories = [f"project/story-{index}" for index in range(12)]
+    with run_fault_cluster(tmp_path, coordinators=2) as cluster:
+        coordinators = cluster.list_node_names("coordinator")
+        peers = coordinators + cluster.list_node_names("merger")
+        for group_id, name in enumerate(coordinators, FIRST_GROUP_ID):
+            cluster.group_ids[name] = group_id
+            cluster.restart_node(name)
+        for group_id in cluster.group_ids.values():
+            cluster.wait_until_healthy()
+            matches = [f"meta skgid {group_id} tcp dport {get_port(cluster, peer)}" for peer in peers]
+            with network.keep_packets_dropped(matches) as has_dropped_packets:
+                wait_until(has_dropped_packets)
+                time.sleep(4)  # Until the coordinator's polls have timed out.
+                for story in stories:
+                    cluster.run_client_command("append", story, "payload")
+                for story in stories:
+                    cluster.wait_for_watermark(story, "merged_through")

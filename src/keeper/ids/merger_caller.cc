@@ -12,6 +12,10 @@ constexpr size_t kProbedMergerCount = 3;
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kProbeInterval = 500ms;
 
+bool has_live_merger(const std::vector<NodeStatus>& mergers) {
+  return std::ranges::any_of(mergers, &NodeStatus::is_live);
+}
+
 }  // namespace
 
 MergerCaller::Ranking MergerCaller::get_ranking(IdSlice slice) {
@@ -57,12 +61,14 @@ void MergerCaller::probe_mergers() {
 void MergerCaller::refresh_mergers(Callback<void> callback) {
   const auto send_request = [this](const Callback<void>& on_done) {
     const auto on_reply = [this, on_done](Result<ListMergersReply> reply) {
-      next_refresh_time_ = get_time() + kRefreshInterval;
-      if (reply) mergers_ = std::move(reply->mergers);
+      // This keeper may reach mergers that the coordinator does not, so they stay live until its own probes fail.
+      const bool is_ignored = reply && !has_live_merger(reply->mergers) && has_live_merger(mergers_) && !needs_relay_;
+      next_refresh_time_ = get_time() + (is_ignored ? kProbeInterval : kRefreshInterval);
+      if (reply && !is_ignored) mergers_ = std::move(reply->mergers);
       rankings_.clear();
       on_done({});
     };
-    session_.call_coordinator(ListMergersRequest{}, kRefreshTimeout, scope_.bind(on_reply));
+    session_.list_mergers(kRefreshTimeout, scope_.bind(on_reply));
   };
   refreshes_.join_request({}, send_request, std::move(callback));
 }

@@ -78,6 +78,17 @@ class CutLink : public TierCluster {
     simulator_.run_until([&] { return result.has_value(); }, 10min);
     return result.value();
   }
+
+  // Retries for several of the intervals at which keepers list the mergers.
+  void expect_duplicates(const std::string& operation_id, Timestamp original_timestamp) {
+    for (int round = 0; round < 20; ++round, simulator_.run_for(1s)) {
+      const Timestamp start_time = session_->estimate_cluster_time();
+      const AppendResult retry = append_id(operation_id);
+      ASSERT_TRUE(retry) << retry.error().message;
+      ASSERT_EQ(retry->timestamp, original_timestamp);
+      ASSERT_LT(session_->estimate_cluster_time() - start_time, 1s);
+    }
+  }
 };
 
 TEST_F(CutLink, MergingContinuesWithoutTheLinkBetweenAMergerAndTheLeader) {
@@ -133,6 +144,29 @@ TEST_F(CutLink, ACoordinatorThatReachesNoMergerStillListsThemAsLive) {
   simulator_.get_network().isolate_machine(find_owner().get_name());
   simulator_.run_for(6s);
   for (const Address& coordinator : cluster_->get_coordinators()) EXPECT_EQ(count_live_mergers(coordinator), 2);
+}
+
+TEST_F(CutLink, ACoordinatorThatReachesNoMergerAndNoPeerStopsNoIdLookup) {
+  scenario_.coordinator_count = 3;
+  start_cluster();
+  const AppendResult original = append_id("launch");
+  ASSERT_NO_FATAL_FAILURE(expect_merging());
+  for (const std::string& coordinator : list_names(NodeRole::kCoordinator)) {
+    cut_links(coordinator, list_names(NodeRole::kCoordinator));
+    cut_links(coordinator, list_names(NodeRole::kMerger));
+    ASSERT_NO_FATAL_FAILURE(expect_duplicates("launch", original->timestamp)) << coordinator;
+    simulator_.get_network().heal_all();
+    simulator_.run_for(10s);
+  }
+}
+
+TEST_F(CutLink, KeepersLookUpIdsAtMergersThatNoCoordinatorReaches) {
+  start_cluster();
+  const AppendResult original = append_id("launch");
+  ASSERT_NO_FATAL_FAILURE(expect_merging());
+  ASSERT_NO_FATAL_FAILURE(expect_duplicates("launch", original->timestamp));
+  cut_links(list_names(NodeRole::kCoordinator).front(), list_names(NodeRole::kMerger));
+  expect_duplicates("launch", original->timestamp);
 }
 
 TEST_F(CutLink, ClientsReadFromMergersThatNoCoordinatorReaches) {
