@@ -41,7 +41,7 @@ class ArchivePlanner {
 
  private:
   Result<void> load_stories(Timestamp wall_time) {
-    Result<ArchiveContent> content = load_archive_content(store_, wall_time);
+    Result<ArchiveContent> content = load_archive_content(store_, wall_time, {paths_.begin(), paths_.end()});
     if (!content) return content.error();
     for (ArchivedStory& story : content->stories) {
       const std::string path = story.record.story.path;

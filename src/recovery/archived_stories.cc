@@ -3,11 +3,13 @@
 #include <future>
 
 #include "clock/saved_time.h"
+#include "core/names.h"
 #include "merger/catalog/catalog_rebuild.h"
 #include "merger/files/archive_objects.h"
 #include "metadata/keys.h"
 #include "recovery/archived_metadata.h"
 #include "recovery/metadata_image.h"
+#include "recovery/proven_expiry.h"
 
 namespace storylog {
 namespace {
@@ -49,7 +51,8 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
 
 }  // namespace
 
-Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time) {
+Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time,
+                                            const std::set<std::string>& replayed_paths) {
   // In this order, an object that the snapshot names is missing only if it has expired or is lost.
   MirrorTruncation truncation;
   Result<MirrorObject> mirror = load_archived_metadata(store, &truncation);
@@ -77,6 +80,12 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
     const CatalogVersion catalog = image.get_catalog_version(record.story.id);
     const Timestamp cutoff = image.compute_collectable_through(record, wall_time);
     record.expired_through = image.compute_expired_through(record, saved_time);
+    const std::string& path = record.story.path;
+    if (replayed_paths.contains(path) || replayed_paths.contains(fmt::format("{}/", get_chronicle_name(path)))) {
+      const Result<Timestamp> expiry = find_proven_expiry(store, *files, record, image.get_known_through());
+      if (!expiry) return expiry.error();
+      record.expired_through = *expiry;
+    }
     const Timestamp collectable_through = record.retention ? cutoff : Timestamp::min();
     content.stories.push_back(make_archived_story(std::move(record), *catalog.record, *files, collectable_through));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "metadata/mirror/mirror_objects.h"
@@ -36,6 +37,8 @@ struct ArchiveContent {
 // Reads an archive without a cluster, which may also be running. Blocks, and reads the table of every object on several
 // threads. Each record's `expired_through` includes its retention as of the last archived cluster time. `wall_time`
 // affects only ranges whose objects are missing.
-Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time);
+// find_proven_expiry is applied to `replayed_paths`, in which a registry's path stands for its whole chronicle.
+Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time,
+                                            const std::set<std::string>& replayed_paths = {});
 
 }  // namespace storylog

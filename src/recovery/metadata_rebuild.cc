@@ -8,6 +8,7 @@
 #include "metadata/keys.h"
 #include "metadata/machine.h"
 #include "metadata/unknown_time.h"
+#include "recovery/proven_expiry.h"
 #include "replication/epoch_file.h"
 #include "replication/membership.h"
 #include "schema/coordinator_messages.h"
@@ -58,6 +59,8 @@ class MetadataRebuild {
     for (const StoryRecord& story : image_.list_records<StoryRecord>(kStoryPrefix)) rebuild_catalog(story, logs);
     if (may_be_outdated) {
       stop_retentions();
+      if (auto applied = archive != nullptr ? apply_proven_expiries(*archive) : Result<void>(); !applied)
+        return applied.error();
       cluster.precautions = precautions_;
     }
     if (!lost_partitions_.empty()) advance_saved_time();
@@ -169,6 +172,17 @@ class MetadataRebuild {
       }
       image_.put_record(make_story_key(record.story.path), record);
     }
+  }
+
+  Result<void> apply_proven_expiries(ObjectStore& archive) {
+    const Timestamp known_through = image_.get_known_through();
+    for (StoryRecord& record : image_.list_records<StoryRecord>(kStoryPrefix)) {
+      const Result<Timestamp> expiry = find_proven_expiry(archive, input_.files, record, known_through);
+      if (!expiry) return expiry.error();
+      if (std::exchange(record.expired_through, *expiry) != *expiry)
+        image_.put_record(make_story_key(record.story.path), record);
+    }
+    return {};
   }
 
   void apply_deletions() {

@@ -36,6 +36,27 @@ void repeat_until_success(const std::function<void(const Callback<void>&)>& oper
   });
 }
 
+// Removes the owner's claim along with the change, so that the next owner computes and writes all keys again.
+void change_sealed_token_option(MetadataStore& store, const CallbackScope& scope,
+                                const StoredRecord<ClusterRecord>& cluster, const StoredRecord<RecoverySeal>& seal,
+                                bool keeps_tokens, const Callback<StoredRecord<ClusterRecord>>& callback) {
+  const auto set_option = [=](std::optional<LostNodes>& record, Transaction& transaction) {
+    if (seal.record->result || record.value_or(LostNodes{}).keeps_tokens == keeps_tokens) return false;
+    if (!record) record.emplace();
+    record->keeps_tokens = keeps_tokens;
+    transaction.conditions = {make_pending_condition(cluster), {kSealKey, seal.revision}};
+    transaction.writes.push_back({kOwnerKey, std::nullopt});
+    return true;
+  };
+  update_record<LostNodes>(store, scope, kLostNodesKey, set_option, [=](const Result<StoredRecord<LostNodes>>& stored) {
+    if (!stored) return callback(stored.error());
+    if (stored->record.value_or(LostNodes{}).keeps_tokens == keeps_tokens) return callback(cluster);
+    callback(make_error(ErrorCode::kInvalidArgument,
+                        "the recovery has already written the tokens {0} --keep-tokens; repeat the command {0} it",
+                        keeps_tokens ? "without" : "with"));
+  });
+}
+
 }  // namespace
 
 void start_recovery(Runtime& runtime, MetadataStore& store, const CallbackScope& scope, ClusterId cluster,
@@ -58,17 +79,20 @@ void start_recovery(Runtime& runtime, MetadataStore& store, const CallbackScope&
       const LostNodes previous = record.value_or(LostNodes{});
       std::set<std::string> names(previous.names.begin(), previous.names.end());
       names.insert(lost_nodes.names.begin(), lost_nodes.names.end());
-      record = LostNodes{{names.begin(), names.end()},
-                         previous.includes_all || lost_nodes.includes_all,
-                         previous.keeps_tokens || lost_nodes.keeps_tokens};
+      record = LostNodes{
+          {names.begin(), names.end()}, previous.includes_all || lost_nodes.includes_all, lost_nodes.keeps_tokens};
       if (serialize(*record) == serialize(previous)) return false;
       transaction.conditions = {make_pending_condition(*stored), {kSealKey, {}}};
       return true;
     };
-    update_record<LostNodes>(store, scope, kLostNodesKey, add_nodes, [=, &store](const auto& added) {
+    update_record<LostNodes>(store, scope, kLostNodesKey, add_nodes, [=, &store, &scope](const auto& added) {
       if (added) return callback(stored);
       // A sealed recovery needs no further node.
-      store.get_key(kSealKey, [=](const auto& seal) { seal&&* seal ? callback(stored) : callback(added.error()); });
+      const auto on_seal = [=, &store, &scope](const Result<StoredRecord<RecoverySeal>>& seal) {
+        if (!seal || !seal->record) return callback(added.error());
+        change_sealed_token_option(store, scope, *stored, *seal, lost_nodes.keeps_tokens, callback);
+      };
+      read_record<RecoverySeal>(store, kSealKey, scope.bind(on_seal));
     });
   };
   update_record<ClusterRecord>(store, scope, kClusterKey, create_record, on_stored);

@@ -12,7 +12,7 @@ namespace storylog {
 
 // Marks an empty store as being recovered, or adds `lost_nodes` to the recovery that is pending there. `cluster` is
 // zero if it is unknown. Yields the store's record, which has no pending recovery if the store holds a usable cluster;
-// nothing was changed then.
+// nothing was changed then. The last call decides `keeps_tokens`, or fails if the tokens are already written otherwise.
 void start_recovery(Runtime& runtime, MetadataStore& store, const CallbackScope& scope, ClusterId cluster,
                     const LostNodes& lost_nodes, const Callback<StoredRecord<ClusterRecord>>& callback);
 

@@ -75,7 +75,8 @@ struct LostNodes {
   STORYLOG_FIELDS((1, names), (2, includes_all), (3, keeps_tokens))
 };
 
-// While it exists, reports and lost nodes cannot change, so every owner computes the same keys.
+// While it exists, reports and lost nodes cannot change, so every owner computes the same keys. A change of
+// `keeps_tokens` affects only their values, and ends the current ownership.
 struct RecoverySeal {
   static constexpr uint8_t kFormatVersion = 1;
 

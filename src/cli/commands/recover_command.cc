@@ -46,7 +46,9 @@ std::string describe_outcome(const RecoveryOutcome& outcome) {
                         fmt::join(progress.missing_nodes, ", "));
   }
   if (!progress.obstacle.empty()) text += fmt::format("Not finished because {}.\n", progress.obstacle);
-  return text + "A merger, or this command, finishes it once all have started; then check `storylog status`.";
+  return text +
+         "A merger, or this command, finishes it once all have started. Then repeat this command to see "
+         "whether tokens were revoked or retentions suspended, and check `storylog status`.";
 }
 
 ExitStatus run_recover_command(const RecoverArguments& arguments, Output& output) {

@@ -9,31 +9,25 @@
 #include "storage/segment/segment_reader.h"
 
 namespace storylog {
-namespace {
 
-Result<void> add_deletions(ObjectStore& store, StoryId registry, const Extent& extent,
-                           std::map<StoryId, Timestamp>& deletions) {
+Result<void> visit_archived_events(ObjectStore& store, StoryId story, const Extent& extent,
+                                   const std::function<void(const EventView&)>& visit) {
   RewrittenFilePointer rewritten_file;
   const Result<std::string> segment = read_archived_ranges(store, extent.file, {extent.bytes}, rewritten_file);
   if (!segment) return segment.error();
   const auto read_range = [&](ByteRange range) -> Result<std::string> {
     return segment->substr(std::min<size_t>(range.offset, segment->size()), range.size_bytes);
   };
-  const Result<SegmentIndex> index = decode_segment_index(*read_range(get_index_range(extent)), registry, extent);
+  const Result<SegmentIndex> index = decode_segment_index(*read_range(get_index_range(extent)), story, extent);
   if (!index) return index.error();
   const SegmentQuery query{{extent.start}, extent.end, {}};
-  for (const BlockRead& blocks : plan_block_reads(*index, query)) {
+  for (const BlockRead& blocks : split_oversized_reads(plan_block_reads(*index, query))) {
     const Result<std::string> records = decode_block_read(blocks, *read_byte_ranges(blocks.ranges, read_range), query);
     if (!records) return records.error();
-    for (const EventView event : EventRecords(*records)) {
-      const Result<RegistryEntry> entry = deserialize_versioned<RegistryEntry>(event.payload);
-      if (entry && entry->is_deletion) deletions[entry->story] = event.timestamp;
-    }
+    for (const EventView event : EventRecords(*records)) visit(event);
   }
   return {};
 }
-
-}  // namespace
 
 void StoredFiles::add_file(const SegmentFileTable& table) {
   ++copy_counts[table.file];
@@ -73,7 +67,10 @@ Result<std::map<StoryId, Timestamp>> read_archived_deletions(ObjectStore& store,
     if (!files.stories.contains(id) || !is_registry_path(files.stories.at(id).path)) continue;
     for (const Extent& extent : extents) {
       if (extent.end <= start || !extent.is_archived()) continue;
-      const Result<void> added = add_deletions(store, id, extent, deletions);
+      const Result<void> added = visit_archived_events(store, id, extent, [&](const EventView& event) {
+        const Result<RegistryEntry> entry = deserialize_versioned<RegistryEntry>(event.payload);
+        if (entry && entry->is_deletion) deletions[entry->story] = event.timestamp;
+      });
       if (!added && added.error().code != ErrorCode::kDataLoss) return added.error();
     }
   }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
 
+#include "core/event_record.h"
 #include "merger/files/empty_tails.h"
 #include "storage/object_store.h"
 #include "storage/segment/segment_file.h"
@@ -31,6 +33,10 @@ struct StoredFiles {
 // only its file's id: reads do not need the table, so the file may still serve the extents that the catalog names.
 // Blocks.
 Result<std::vector<SegmentFileTable>> read_archive_tables(ObjectStore& store, size_t directory_index);
+
+// Visits the events of an archived segment in any order. Returns kDataLoss if it is missing or damaged. Blocks.
+Result<void> visit_archived_events(ObjectStore& store, StoryId story, const Extent& extent,
+                                   const std::function<void(const EventView&)>& visit);
 
 // Returns the deletions that the archived registry segments above `start` record, with their timestamps. Skips damaged
 // segments. Blocks.
