@@ -34,10 +34,10 @@ A tester who had written none of them gave the verdicts.
 | Check | Verdict |
 |---|---|
 | The campaign's claim retention, the step count of long claims, `latest` before a lost range | Restored with the fixes of those bugs |
-| The limit for appends after a loss includes the archive's grace period | It was too wide with mergers on several machines. T4STATE |
+| The limit for appends after a loss includes the archive's grace period | It was too wide with mergers on several machines. It now applies only to mergers on one machine |
 | Drains are suspended during some repairs | Acceptable. It hides that repeated drains can starve a catch-up, which affects only liveness |
 | Writer order exempts a retry that follows lost events | Strict enough: it needs damage beyond the fault model, and a read that proves the loss |
-| The tick test repeats its load until a lower bound is met | It could hide a mostly broken tick, on which no promise depends. T10STATE |
+| The tick test repeats its load until a lower bound is met | It could hide a mostly broken tick, on which no promise depends. One run of the load must now meet the bound |
 | The balancer's model runs seeds 1 to 4 | Seeds 10 and 15 of 24 exceed its limit of 2% delayed events, with 2.35% and 3.26%. That is a speed goal |
 
 ## Untried leads
@@ -52,4 +52,5 @@ The files of the bugs have more.
   keepers, but to which none can connect. With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.
 - **Clients.** The C++ client under sanitizers. `std::exit` in a handler that interrupts a read or the wait for a result. A supplied
   timestamp less than 500 ms ahead can delay its reader's next stamp by that much. Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
+- **Mergers.** While one merger is cut off from the others, some stories stop merging, and `status` can name reachable mergers as unconfirmed.
 - **Never run.** Sliced id indexes under real faults, etcd 3.6, NFS and Amazon S3.
