@@ -11,6 +11,7 @@
 - **Test.** `ProcessExitDeathTest.HandlerThatCallsExitDoesNotDeadlockWithAnAppend`, in which a page fault raises the signal under the lock.
 - **Second fix.** A tester of the first one saw a loop on `take_failures` hang in 12 of 25 runs. That call, `check_spool` and the
   registration of callbacks now block the signals too (`HandlerThatCallsExitDoesNotDeadlockWithAPollForFailures`).
+  Another tester saw a writer's destructor hang, so posting any task blocks them (`HandlerThatCallsExitDoesNotDeadlockWithTheReleaseOfAHandle`).
 - **Remaining.** `std::exit` is not async-signal-safe, and no library can flush on a thread that was interrupted inside the program's
   own `malloc`. Short unprotected spans also remain in the client: the first tick after a handler is set, the wait for a result, and
   reads. Calling the previous handler is always safe, and the manual now names it first.

@@ -51,6 +51,7 @@ The files of the bugs have more.
 - **Keepers.** A crash while a WAL file is rewritten. A stale quota file without coordinators. A leader that reaches all
   keepers, but to which none can connect. With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.
 - **Clients.** The C++ client under sanitizers. `std::exit` in a handler that interrupts a read or the wait for a result. A supplied
-  timestamp less than 500 ms ahead can delay its reader's next stamp by that much. Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
+  timestamp less than 500 ms ahead can delay its reader's next stamp by that much. A masked `numpy.matrix` as a payload raises an unclear error.
+  One bad certificate and a paused coordinator together give `UNAUTHENTICATED`. Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
 - **Mergers.** While one merger is cut off from the others, some stories stop merging, and `status` can name reachable mergers as unconfirmed.
 - **Never run.** Sliced id indexes under real faults, etcd 3.6, NFS and Amazon S3.

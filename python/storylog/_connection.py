@@ -15,7 +15,8 @@ from . import _native
 from ._arguments import Duration, convert_optional_duration
 from .errors import InvalidArgumentError, StorylogError
 
-_FLUSH_TIMEOUT_AFTER_INTERRUPT_NS = 1_000_000_000
+FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS = 1
+_FLUSH_TIMEOUT_AFTER_INTERRUPT_NS = FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS * 10**9
 
 FilePath = str | os.PathLike[str]
 

@@ -22,7 +22,7 @@ from ._arguments import (
 )
 from ._async_admin import Admin
 from ._async_claims import Claim, StoryClaims
-from ._connection import Connection, Credentials, FilePath
+from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath
 from ._dispatcher import Dispatcher
 from ._reading import (
     BaseEventSource,
@@ -267,6 +267,8 @@ class Client:
 
     async def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
+        if timeout is None and _is_interrupt(sys.exc_info()[1]):
+            timeout = FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS
         await self._wait_for_close(timeout)
         self._connection.close(timeout)
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
@@ -17,7 +18,7 @@ from ._arguments import (
     convert_event,
     convert_text_list,
 )
-from ._connection import Connection, Credentials, FilePath
+from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath
 from ._reading import (
     BaseEventSource,
     BufferedStream,
@@ -215,6 +216,8 @@ class Client:
 
     def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
+        if timeout is None and isinstance(sys.exc_info()[1], KeyboardInterrupt):
+            timeout = FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS
         self._connection.close(timeout)
 
     def __enter__(self) -> Self:

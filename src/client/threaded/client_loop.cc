@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "client/read/shared_read_state.h"
+#include "client/threaded/process_exit.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace storylog::client {
@@ -34,6 +35,7 @@ Result<void> ClientLoop::check_process() const {
 
 Result<void> ClientLoop::post_task(Task task) {
   if (auto usable = check_process(); !usable) return usable;
+  const SignalDeferral deferral;
   const std::lock_guard lock(mutex_);
   if (is_closing_) return Error{ErrorCode::kUnavailable, "the client is closed"};
   runtime_->post_from_any_thread(std::move(task));
@@ -41,6 +43,7 @@ Result<void> ClientLoop::post_task(Task task) {
 }
 
 void ClientLoop::begin_close(std::optional<Duration> timeout) {
+  const SignalDeferral deferral;
   const std::lock_guard lock(mutex_);
   is_closing_ = true;
   if (runtime_) runtime_->post_from_any_thread([this, timeout] { drain_writes(timeout); });

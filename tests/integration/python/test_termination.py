@@ -157,6 +157,34 @@ def test_interrupt_bounds_the_flush_of_an_asyncio_client(cluster, signal_keepers
     assert "a buffered append failed" in process.stderr.read()
 
 
+@pytest.mark.parametrize(("module", "prefix"), [("storylog", ""), ("storylog.aio", "await ")])
+def test_interrupt_bounds_a_close_in_a_finally_block(cluster, signal_keepers, start_script, module, prefix):
+    source = f"""
+        import asyncio, storylog
+
+        async def run_writer():
+            client = {prefix}{module}.connect()
+            try:
+                writer = client.story("lab/run").writer()
+                input("connected\\n")
+                {prefix}writer.append("")
+                raise KeyboardInterrupt
+            finally:
+                {prefix}client.close()
+
+        try:
+            asyncio.run(run_writer())
+        except storylog.StorylogError as error:
+            print(len(error.failed_events))
+    """
+    process = start_script(source, cluster)
+    assert process.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    print(file=process.stdin, flush=True)
+    assert process.wait(60) == 0  # The writer's own timeout is 120 s.
+    assert process.stdout.read() == "1\n"
+
+
 RUNNABLE_TASK_PROGRAM = """
 import asyncio, storylog
 

@@ -73,20 +73,32 @@ TEST(ProcessExitDeathTest, HandlerThatCallsExitDoesNotDeadlockWithAnAppend) {
   EXPECT_EXIT(run_program(), testing::ExitedWithCode(7), "a buffered append failed: UNAVAILABLE");
 }
 
-TEST(ProcessExitDeathTest, HandlerThatCallsExitDoesNotDeadlockWithAPollForFailures) {
-  const auto run_program = [] {
+// Repeats `call` until a signal's handler calls std::exit.
+void expect_exit_during_call(const std::function<void(client::ClientLoop&, const Writer&)>& call) {
+  const auto run_program = [&] {
     ::alarm(60);
     std::signal(SIGTERM, [](int) { std::exit(7); });  // NOLINT(bugprone-signal-handler)
-    const Writer writer = buffer_failing_event(100ms);
+    const std::shared_ptr<ClientThread> client_thread = create_unreachable_client_thread({});
+    const Writer writer = Client(client_thread).story("chronicle/story").writer({.timeout = 100ms});
+    EXPECT_TRUE(writer.append({"buffered"}));
     std::atomic<int> poll_count = 0;
     std::thread([&poll_count, thread = ::pthread_self()] {
       while (poll_count < 10'000) std::this_thread::yield();
       ::pthread_kill(thread, SIGTERM);  // NOLINT(bugprone-bad-signal-to-kill-thread)
     }).detach();
-    for (;; ++poll_count) std::ignore = writer.take_failures();
+    for (;; ++poll_count) call(*client_thread->get_loop(), writer);
   };
-  for (int run_index = 0; run_index < 10 && !HasFailure(); ++run_index)
+  for (int run_index = 0; run_index < 10 && !testing::Test::HasFailure(); ++run_index)
     EXPECT_EXIT(run_program(), testing::ExitedWithCode(7), "");
+}
+
+TEST(ProcessExitDeathTest, HandlerThatCallsExitDoesNotDeadlockWithAPollForFailures) {
+  expect_exit_during_call([](client::ClientLoop&, const Writer& writer) { std::ignore = writer.take_failures(); });
+}
+
+TEST(ProcessExitDeathTest, HandlerThatCallsExitDoesNotDeadlockWithTheReleaseOfAHandle) {
+  expect_exit_during_call(
+      [](client::ClientLoop& loop, const Writer&) { loop.release_object(loop.allocate_object_id()); });
 }
 
 TEST(ProcessExitDeathTest, UnhandledSignalEndsTheProcessAfterABoundedFlush) {
