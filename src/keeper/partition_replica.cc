@@ -146,7 +146,8 @@ void PartitionReplica::handle_append(AppendCall call) {
   }
   const NodeEndpoint* leader = find_remote_leader();
   if (leader != nullptr && call.request.allows_forwarding) return forward_append(std::move(call), leader->address);
-  if (!send_data_loss(call.responder)) send_rejection(call.responder, make_not_leader_rejection());
+  if (call.request.waits_for_reopening || !send_data_loss(call.responder))
+    send_rejection(call.responder, make_not_leader_rejection());
 }
 
 void PartitionReplica::forward_append(AppendCall call, const Address& leader_address) {

@@ -55,7 +55,8 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
   if (!writer_) {
     const StoryWriterOptions options{.waits_for_tick = true,
                                      .should_stop = needs_resend,
-                                     .accept_story = [this](StoryId story) { return accept_story(story); }};
+                                     .accept_story = [this](StoryId story) { return accept_story(story); },
+                                     .waits_for_reopening = true};
     writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(), options);
   }
   PendingChunk& pending = chunks_.emplace_back(PendingChunk{std::move(chunk)});

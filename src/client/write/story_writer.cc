@@ -320,6 +320,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   AppendRequest create_request(const ShardDescriptor& shard) override {
     AppendRequest request{
         .partition = shard.partition, .shard = shard.id, .writer = writer_id_, .sequence = ++request_count_};
+    request.waits_for_reopening = options_.waits_for_reopening;
     request.required_ids_from = options_.required_ids_from;
     request.required_intact_from = options_.required_intact_from;
     request.required_retention = options_.required_retention;

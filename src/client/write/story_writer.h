@@ -28,6 +28,7 @@ struct StoryWriterOptions {
   // Runs for each resolution of the path, before an event is sent to that story. If it returns false, the writer stops
   // as for `should_stop`. It must not use the writer.
   std::function<bool(StoryId)> accept_story;
+  bool waits_for_reopening = false;  // See AppendRequest.
 };
 
 // Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs.

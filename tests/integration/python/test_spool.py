@@ -497,3 +497,28 @@ def test_flush_removes_only_the_unrenamed_headers_of_ended_writers(spool, flush_
 
 def test_flush_of_a_missing_directory_fails(spool, flush_spool):
     assert str(spool) in flush_spool(expected_status=1).record["message"]
+
+
+def test_events_stay_in_the_spool_until_their_partition_is_reopened(start_cluster, spool):
+    cluster = start_cluster()
+    with storylog.connect(cluster.endpoint) as client:
+        writer = client.story("lab/job").writer(spool_directory=spool)
+        writer.append("before").result(60)
+        keepers = [node["name"] for node in cluster.list_nodes("keeper")]
+        for name in keepers:
+            cluster.kill_node(name)
+        writer.append("spooled", kind="outage")
+    for name in keepers[:2]:
+        cluster.wipe_node(name)
+    cluster.run_local_command("start", expected_status=None)
+    run_command = functools.partial(cluster.run_client_command, expected_status=None)
+    wait_until(lambda: run_command("append", "lab/job", "direct").records[-1].get("error") == "DATA_LOSS")
+
+    assert run_command("spool", "flush", "--directory", spool, "--timeout=5s").exit_status != 0
+    assert list(spool.glob("*.refused*")) == []
+    for partition in (1, 2, 3):
+        wait_until(lambda partition=partition: run_command("partition", "reopen", partition).exit_status == 0)
+    cluster.run_client_command("spool", "flush", "--directory", spool, "--timeout=2m")
+    with storylog.connect(cluster.endpoint) as client:
+        events = client.story("lab/job").replay(kinds="outage", skip_lost=True, wait=60).events
+    assert [event.payload for event in events] == [b"spooled"]
