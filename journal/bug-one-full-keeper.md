@@ -27,4 +27,13 @@ refused as in 0.3.0, and `status` names it.
 **Test:** `SmallDiskWithoutSpareTest.KeepsItsReplicasAndRefusesOnlyTheHolder`. It replaces the three-keeper case of
 `RoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents`, which required the keeper to leave.
 
-**Untried:** a spare that is down but not yet replaced, or that shares a machine with another home, counts too, so the cycles remain possible there.
+Another tester showed the same cycles with four keepers on three machines, because a spare may share a machine with a home, or be down. The balancer
+now lists in each `PartitionRecord` the homes that an available keeper could replace. The test is `SmallDiskWithColocatedSpareTest`.
+
+A first version listed the other homes, so a record of 0.3.0 or of a recovery let every keeper leave until the balancer's next pass. Its larger messages also
+gave `RetriesLeaderWithLowBandwidthAtGrowingIntervals` a schedule with a freeze of 384 ms, above that test's 300 ms: the slow keeper took its partition
+back in 59 ms, committed nothing, and was replaced in 325 ms. Seeds 2 to 30 had at most 208 ms. That sequence is still possible. The manual
+promises no such bound, and the test is unchanged.
+
+**Open.** That tester also found the replacement less strict, since the old case required the holder's appends to succeed. It is back as
+`KnownIssueRoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents`. The attempt above shows that leaving is worse than the refusal.

@@ -287,8 +287,9 @@ Result<void> Replica::check_readable() const {
 
 bool Replica::is_replaceable() const {
   const PartitionRecord& record = state_.key.get_record();
-  if (is_home(record, state_.get_node_name()) && record.spares.empty()) return false;
-  if (leader_) return leader_->are_members_normal_except(state_.get_node_name());
+  const std::string& name = state_.get_node_name();
+  if (is_home(record, name) && std::ranges::count(record.replaceable_homes, name) == 0) return false;
+  if (leader_) return leader_->are_members_normal_except(name);
   return !state_.is_member() || follower_.has_normal_peers();
 }
 

@@ -82,10 +82,11 @@ struct PartitionRecord {
   Epoch unrepaired_epoch;
   uint64_t salvage_number =
       0;  // Rises with each claim while a loss is accepted, and selects an unused range of indexes.
+  std::vector<std::string> replaceable_homes;  // Another available keeper could become a home in their place.
 
   STORYLOG_FIELDS((1, id), (2, homes), (3, spares), (4, lost_nodes), (5, last_claimed_epoch), (6, epochs),
                   (7, claimant), (8, trim_index), (20, accepted_loss_epoch), (21, unrepaired_epoch),
-                  (22, salvage_number))
+                  (22, salvage_number), (30, replaceable_homes))
 };
 
 // Where to find a partition. A stale route is always safe.

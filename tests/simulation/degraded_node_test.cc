@@ -1,5 +1,6 @@
 // Degrades nodes of a cluster with default keeper settings, and measures the effect on its clients in simulated time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -30,12 +31,13 @@ struct AppendStatistics {
 
 class DegradedNodeTest : public testing::Test {
  protected:
-  explicit DegradedNodeTest(size_t keeper_count = 6)
+  explicit DegradedNodeTest(size_t keeper_count = 6, std::map<std::string, std::string> machine_names = {})
       : scenario_{.keeper_count = keeper_count,
                   .coordinator_count = 2,
                   .merger_count = 2,
                   .has_archive = true,
-                  .node_options = {.data_directory = "/data", .merger = {.archive_after = 2s, .archive_grace = 5s}}} {
+                  .node_options = {.data_directory = "/data", .merger = {.archive_after = 2s, .archive_grace = 5s}},
+                  .machine_names = std::move(machine_names)} {
     simulator_.run_for(10s);
     for (size_t index = 0; index < 2 * keeper_count; ++index)
       writers_.emplace_back(session_, make_path(index), StoryWriterOptions());
@@ -211,6 +213,15 @@ class SmallKeeperDiskTest : public DegradedNodeTest {
                                            .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
     return holder->get_name();
   }
+
+  void expect_refusal_of_holder_only() {
+    const std::string keeper = limit_disk_for_chronicle("holder");
+    expect_appends_within(kMaxFreeze, 20s);
+    EXPECT_EQ(count_new_epochs(), 0);
+    EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr(keeper + " refuses appends to holder")));
+    simulator_.get_network().isolate_machine(keeper == "keeper-0" ? "keeper-1" : "keeper-0");
+    expect_appends_within(1s, 5s);
+  }
 };
 
 struct SmallDiskWithSpareTest : SmallKeeperDiskTest {
@@ -221,6 +232,10 @@ struct SmallDiskWithoutSpareTest : SmallKeeperDiskTest {
   SmallDiskWithoutSpareTest() : SmallKeeperDiskTest(3) {}
 };
 
+struct SmallDiskWithColocatedSpareTest : SmallKeeperDiskTest {
+  SmallDiskWithColocatedSpareTest() : SmallKeeperDiskTest(4, {{"keeper-2", "shared"}, {"keeper-3", "shared"}}) {}
+};
+
 TEST_F(SmallDiskWithSpareTest, RoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents) {
   const std::string keeper = limit_disk_for_chronicle("c");
   expect_appends_within(1s, 500ms);
@@ -229,14 +244,15 @@ TEST_F(SmallDiskWithSpareTest, RoutesAroundDiskThatIsTooSmallForTheUnpublishedEv
   for (const PartitionRecord& partition : list_partitions()) EXPECT_EQ(partition.epochs.back().members.size(), 3);
 }
 
-TEST_F(SmallDiskWithoutSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) {
-  const std::string keeper = limit_disk_for_chronicle("holder");
-  expect_appends_within(kMaxFreeze, 20s);
-  EXPECT_EQ(count_new_epochs(), 0);
-  EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr(keeper + " refuses appends to holder")));
-  simulator_.get_network().isolate_machine(keeper == "keeper-0" ? "keeper-1" : "keeper-0");
-  expect_appends_within(1s, 5s);
+TEST_F(SmallDiskWithoutSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }
+
+TEST_F(SmallDiskWithoutSpareTest, KnownIssueRoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents) {
+  limit_disk_for_chronicle("c");
+  const AppendStatistics statistics = measure_appends(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(statistics.errors.empty() && statistics.max_latency <= 1s), "errors");
 }
+
+TEST_F(SmallDiskWithColocatedSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }
 
 TEST_F(DegradedNodeTest, ContinuesWithoutEtcdUnlessAFullFollowerIsNeeded) {
   const auto is_led_by = [&](size_t index, const std::string& name) {

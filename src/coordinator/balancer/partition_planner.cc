@@ -103,11 +103,13 @@ class PartitionPlanner {
       count_usage(partition, -1);
       change_one_home(partition);
       choose_spares(partition);
+      list_replaceable_homes(partition);
       count_usage(partition, 1);
       list_lost_members(partition);
       check_placement(stored, partition);
       if (update_addresses(partition) || partition.homes != stored.homes || partition.spares != stored.spares ||
-          partition.lost_nodes != stored.lost_nodes || partition.accepted_loss_epoch != stored.accepted_loss_epoch) {
+          partition.replaceable_homes != stored.replaceable_homes || partition.lost_nodes != stored.lost_nodes ||
+          partition.accepted_loss_epoch != stored.accepted_loss_epoch) {
         changes.push_back(std::move(partition));
       }
     }
@@ -178,6 +180,7 @@ class PartitionPlanner {
       count_usage(partition, -1);
       balance_followers(partition);
       choose_spares(partition);
+      list_replaceable_homes(partition);
       count_usage(partition, 1);
     }
     return partitions;
@@ -324,6 +327,19 @@ class PartitionPlanner {
     if (std::exchange(destination.is_catching_up, true) && !partition.epochs.empty()) return false;
     partition.homes[home_index] = destination.get_endpoint();
     return true;
+  }
+
+  void list_replaceable_homes(PartitionRecord& partition) {
+    partition.replaceable_homes.clear();
+    for (size_t index = 0; index < partition.homes.size(); ++index) {
+      const KeeperUsage* home = &get_keeper(partition.homes[index]);
+      const KeeperList peers = list_other_homes(partition, index);
+      const auto can_replace = [&](const KeeperUsage* keeper) {
+        return keeper != home && !shares_machine(*keeper, peers);
+      };
+      if (std::ranges::any_of(available_keepers_, can_replace))
+        partition.replaceable_homes.push_back(partition.homes[index].name);
+    }
   }
 
   // A spare may share a machine with a home, but not with the other spare. So whichever home is left alone, one of them
