@@ -133,6 +133,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 [Remaining limits](remaining-limits.md) says which recorded defects are no bugs, and has the untried leads.
 
 - [accept-loss-aborts](bug-accept-loss-aborts.md): `story accept-loss '*'` stopped at a deleted story
+- [acceptance-covers-later-loss](bug-acceptance-covers-later-loss.md): `accept-loss` covered a later loss, and missed an earlier one
 - [append-file-input-end](bug-append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
 - [archive-replay-downtime](bug-archive-replay-downtime.md): `archive replay` counted downtime as retention
 - [archive-replay-verdicts](bug-archive-replay-verdicts.md): Wrong verdicts of `archive replay`
@@ -141,14 +142,20 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [asyncio-stream-duplicates](bug-asyncio-stream-duplicates.md): Tasks that shared an asyncio stream each got every event
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
+- [check-accepts-other-host](bug-check-accepts-other-host.md): `server --check` accepted a certificate for another host
 - [child-thread-exit](bug-child-thread-exit.md): A forked child lost the events of a thread that connected late
+- [chronicle-deletion-stops](bug-chronicle-deletion-stops.md): `chronicle delete` did not continue after a timeout
+- [chronicle-omits-unknown-range](bug-chronicle-omits-unknown-range.md): A chronicle's replay was complete in a range that its story reported as lost
 - [claim-two-results](bug-claim-two-results.md): Two owners and two results when a claim's events expire
 - [client-input-edges](bug-client-input-edges.md): Matrices, unparsable MCP requests, generations and spool leftovers
+- [close-after-interrupt](bug-close-after-interrupt.md): After Ctrl-C, `close` in a `finally` block waited for the writer's timeout
 - [cold-start-by-a-minority](bug-cold-start-by-a-minority.md): A minority with wrong clocks set the cluster time after 45 s
 - [concurrent-node-removals](bug-concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
 - [conditional-claims](bug-conditional-claims.md): Conditional claims: expired leases, evicted owners and unreadable ranges
 - [coordinator-cut-link](bug-coordinator-cut-link.md): One coordinator that could not reach the mergers made reads and id lookups fail
 - [corrupt-gzip-stream](bug-corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
+- [cut-coordinator-hides-mergers](bug-cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
+- [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
 - [endless-lost-range](bug-endless-lost-range.md): After a restore, a connected client saw a lost range without an end
@@ -157,6 +164,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [exit-without-writer](bug-exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
 - [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
+- [first-second-escapes-quota](bug-first-second-escapes-quota.md): Events from the second of a story's creation escaped the byte quota
+- [follow-across-restore](bug-follow-across-restore.md): A follow took a story that a restore had lost for a deleted one
 - [follow-omissions](bug-follow-omissions.md): A follow did not report what it had omitted
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
 - [fork-during-thread-start](bug-fork-during-thread-start.md): A child forked while a client started a thread could abort
@@ -167,17 +176,22 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
 - [late-administrative-requests](bug-late-administrative-requests.md): A late attempt of an administrative call undid a later one
+- [later-event-before-deletion](bug-later-event-before-deletion.md): A later event before the deletion kept a deleted story in the WAL
 - [leader-near-its-limit](bug-leader-near-its-limit.md): A leader near its limit did not exclude a full follower
 - [log-end-evidence](bug-log-end-evidence.md): A shortened log could go unnoticed after a power loss
 - [logging-handler-relative-paths](bug-logging-handler-relative-paths.md): A forked `LoggingHandler` resolved relative paths again
 - [long-window-after-loss](bug-long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
+- [long-window-prevents-cleanup](bug-long-window-prevents-cleanup.md): A steadily written story with a long window prevented two cleanups
 - [long-window-retains-log](bug-long-window-retains-log.md): A long window kept other stories' events in the WAL
 - [lookups-wait-for-a-rebuild](bug-lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index (open)
+- [lost-claim-continues-from-cache](bug-lost-claim-continues-from-cache.md): The owner of a lost claim evicted the new owner
 - [lost-manifest](bug-lost-manifest.md): A lost manifest blocked its story for good
 - [lost-redirect](bug-lost-redirect.md): A rewritten file without its redirect was missing from listings
+- [lost-story-claim-listed-free](bug-lost-story-claim-listed-free.md): The claim of a lost story was listed as free and complete
 - [mcp-unparsed-request](bug-mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [merger-cut-link](bug-merger-cut-link.md): One cut link stopped merging, and then appends, while `status` was healthy
 - [new-ids-wait-for-an-upload](bug-new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events (open)
+- [new-story-false-loss](bug-new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
 - [newest-object-lost](bug-newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
 - [node-removal-stops](bug-node-removal-stops.md): A `node remove` that timed out did not continue
 - [one-bad-certificate](bug-one-bad-certificate.md): One endpoint's bad certificate failed some connects
@@ -188,13 +202,19 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [quota-gaps](bug-quota-gaps.md): Three ways around a quota
 - [reads-without-etcd](bug-reads-without-etcd.md): Without etcd and one merger, archived stories were unreadable
 - [recovered-log-end](bug-recovered-log-end.md): Recovery left a new epoch out of the progress file
+- [recovery-admits-outdated-directory](bug-recovery-admits-outdated-directory.md): A recovery admitted a directory that had missed an earlier one
 - [recovery-forgets-lost-claims](bug-recovery-forgets-lost-claims.md): A claim had two winners after a recovery without the merged files
+- [recovery-frees-claims](bug-recovery-frees-claims.md): A recovery freed the claims of a split story
+- [recreated-story-gap](bug-recreated-story-gap.md): A chronicle read returned a deleted story, and skipped its successor
 - [recreated-story-not-found](bug-recreated-story-not-found.md): A recreated story was `NOT_FOUND` while no coordinator answered
 - [rehearsal-on-backup](bug-rehearsal-on-backup.md): A rehearsal on the backup itself spoiled all later backups
+- [reopen-without-loss](bug-reopen-without-loss.md): `partition reopen` without a loss gave up a later one
+- [repeated-recovery-keeps-tokens](bug-repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`
 - [repeated-registrations](bug-repeated-registrations.md): Repeated ids stalled the keepers of a split story
 - [resend-unknown-outcome](bug-resend-unknown-outcome.md): `resend` forgot that an event might be stored
 - [restart-with-clocks-behind](bug-restart-with-clocks-behind.md): A restart with clocks behind repeated the time in which etcd was down
 - [restore-beside-original](bug-restore-beside-original.md): A restored cluster acted on its original's nodes
+- [restore-keeps-client-caches](bug-restore-keeps-client-caches.md): A connected client omitted a story that a restore had brought back
 - [restore-repeats-epochs](bug-restore-repeats-epochs.md): Connected clients could not append after a restore
 - [restore-resumes-too-early](bug-restore-resumes-too-early.md): A restore could resume in ranges that were read as complete
 - [restore-retention](bug-restore-retention.md): A restore expired ranges by the wall clock and by an unconfirmed retention
@@ -206,6 +226,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [selection-across-a-loss](bug-selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
 - [simulation-cpu-limit](bug-simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
+- [slow-backup-repeats-ids](bug-slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [spool-backlog-not-synced](bug-spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-descriptors](bug-spool-descriptors.md): Finished spooling writers exhausted the job's file descriptors
 - [spool-false-data-loss](bug-spool-false-data-loss.md): After a power loss, `spool flush` reported `DATA_LOSS` for stored events
@@ -213,14 +234,18 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [spool-header-damage](bug-spool-header-damage.md): A damaged spool header blocked all events of its log
 - [spool-lost-end](bug-spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
 - [spool-recreated-story](bug-spool-recreated-story.md): A spool's events could fill a recreated story
+- [spool-refuses-before-reopen](bug-spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
 - [stale-retention-horizon](bug-stale-retention-horizon.md): A cached retention kept appends from being retried
 - [streamed-append-status](bug-streamed-append-status.md): The status of a streamed append claimed more than was stored
 - [stuck-handoff-status](bug-stuck-handoff-status.md): `status` missed a shard with a stuck handoff
+- [superseded-torn-metadata](bug-superseded-torn-metadata.md): A torn, superseded metadata object blocked a restore
 - [thread-limit-abort](bug-thread-limit-abort.md): At the thread limit, the client aborted its job
 - [tier-replay-ignored-wait](bug-tier-replay-ignored-wait.md): A replay of one tier with a future end ignored `wait` and `timeout`
 - [tls-fork](bug-tls-fork.md): With TLS, a forked child could hang in `connect`
+- [unknown-range-future-events](bug-unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
 - [unreadable-metadata-object](bug-unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
 - [unreadable-wal-after-fsync](bug-unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
+- [unreported-recovery-precautions](bug-unreported-recovery-precautions.md): A recovery revoked all tokens without the operator being told
 - [unreported-single-copy](bug-unreported-single-copy.md): `status` was healthy while a published file had one copy
 - [upload-memory](bug-upload-memory.md): HTTP read a body before it verified the token
 - [verify-after-restore](bug-verify-after-restore.md): Every backup failed its verification after a restore
