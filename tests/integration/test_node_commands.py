@@ -59,3 +59,14 @@ def test_merged_events_survive_removal_of_mergers(start_cluster):
     )
     cluster.kill_node("merger-2")
     assert cluster.replay_events("lab/story", "--tier", "merged") == events
+
+
+def test_drained_coordinator_is_not_removed_once_it_is_the_last_one(start_cluster):
+    cluster = start_cluster(coordinators=2)
+    cluster.run_client_command("node", "drain", "coordinator-0", "--timeout=60s")
+    cluster.kill_node("coordinator-1")
+    arguments = ["node", "remove", "coordinator-1", "--lost"]
+    wait_until(lambda: cluster.run_client_command(*arguments, expected_status=None).exit_status == 0)
+    refusal = cluster.run_client_command("node", "remove", "coordinator-0", "--timeout=60s", expected_status=None)
+    assert "would leave 0 live and active coordinators" in refusal.record.get("message", "")
+    assert "coordinator-0" in list_nodes(cluster)

@@ -28,6 +28,11 @@ Result<void> validate_drain(const ClusterView& view, const NodeRecord& node) {
                     remaining_count, get_role_name(node.role), required_count);
 }
 
+// A drained coordinator still serves, so it is needed again if the active ones have failed since.
+Result<void> validate_removal(const ClusterView& view, const NodeRecord& node) {
+  return node.role == NodeRole::kCoordinator ? validate_drain(view, node) : Result<void>();
+}
+
 Result<NodeState> choose_node_state(const ClusterView& view, const NodeView& node, NodeChange change) {
   const NodeStatus& status = node.status;
   switch (change) {
@@ -43,6 +48,8 @@ Result<NodeState> choose_node_state(const ClusterView& view, const NodeView& nod
     case NodeChange::kRemove:
       if (status.state == NodeState::kActive) {
         if (auto valid = validate_drain(view, status.node); !valid) return valid.error();
+      } else if (change == NodeChange::kRemove) {
+        if (auto valid = validate_removal(view, status.node); !valid) return valid.error();
       }
       return change == NodeChange::kRemove && view.is_drained(node) ? NodeState::kRemoved : NodeState::kDraining;
   }
@@ -140,7 +147,7 @@ NodeAdminService::NodeAdminService(CoordinatorContext& context) : context_(conte
 void NodeAdminService::finish_removals() {
   const ClusterView& view = context_.cluster.get_view();
   for (const auto& [name, node] : view.nodes) {
-    if (!view.is_drained(node)) continue;
+    if (!view.is_drained(node) || !validate_removal(view, node.status.node)) continue;
     const std::string key = make_node_state_key(name);
     const NodeStateRecord* cached = context_.cluster.get_node_states().find_record(key);
     if (cached == nullptr || !cached->is_removal_pending || std::exchange(is_removing_, true)) continue;
