@@ -224,6 +224,10 @@ void PartitionReplica::handle_request(ListUnpublishedShardsRequest request,
     handle_request<ListUnpublishedShardsRequest>(request, std::move(responder));
 }
 
+void PartitionReplica::handle_request(CreateShardRequest request, Responder<ControlReply> responder) {
+  if (!try_forward_request(request, responder)) handle_request<CreateShardRequest>(request, std::move(responder));
+}
+
 void PartitionReplica::handle_request(TrimStoriesRequest request, Responder<ControlReply> responder) {
   if (!try_forward_request(request, responder)) handle_request<TrimStoriesRequest>(request, std::move(responder));
 }

@@ -38,8 +38,9 @@ struct CreateShardRequest {
   // rejected with kUnavailable, so that it cannot revive a removed shard.
   Timestamp deadline = Timestamp::max();
   Duration min_retention = Duration::max();  // The story's retention, if it has one.
+  bool allows_forwarding = false;            // Set by Session::call_leader.
 
-  STORYLOG_FIELDS((1, story), (2, shard), (3, deadline), (4, min_retention))
+  STORYLOG_FIELDS((1, story), (2, shard), (3, deadline), (4, min_retention), (5, allows_forwarding))
 };
 
 enum class ShardState : uint8_t {

@@ -178,6 +178,20 @@ TEST_F(CutLink, ClientsReadFromMergersThatNoCoordinatorReaches) {
   expect_all_events();
 }
 
+TEST_F(CutLink, StoriesAreCreatedRightAfterTheCoordinatorLosesItsLinkToALeader) {
+  start_cluster();
+  simulator_.run_for(10s);
+  cut_links(list_names(NodeRole::kCoordinator).front(), {get_leader()});
+  constexpr int kStoryCount = 20;
+  int created_count = 0;
+  for (int index = 0; index < kStoryCount; ++index) {
+    session_->resolve_story({.path = fmt::format("project/new-{}", index), .creates_if_missing = true}, 3s,
+                            [&](const Result<StoryLayout>& layout) { created_count += layout ? 1 : 0; });
+  }
+  simulator_.run_for(4s);
+  EXPECT_EQ(created_count, kStoryCount);
+}
+
 TEST_F(CutLink, StatusNamesAPartitionThatNoMergerCanList) {
   start_cluster();
   for (const std::string& merger : list_names(NodeRole::kMerger)) cut_links(merger, list_names(NodeRole::kKeeper));
