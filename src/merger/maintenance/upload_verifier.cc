@@ -148,7 +148,7 @@ void UploadVerifier::start_checks() {
   std::vector<std::pair<MonotonicTime, SegmentFileId>> candidates;
   const bool has_other_machine = has_merger_on_other_machine();
   for (const auto& [file, copy] : tiers_.local_files.get_upload_copies()) {
-    if (has_other_machine) tiers_.local_files.find_upload_copy(file)->may_be_published = true;
+    tiers_.local_files.find_upload_copy(file)->may_be_published |= has_other_machine;
     if (!tiers_.archive.get_status())
       suspend_grace_period(*tiers_.local_files.find_upload_copy(file), previous_time, now);
     if (running_checks_.size() == kMaxRunningCheckCount || running_checks_.contains(file)) continue;
