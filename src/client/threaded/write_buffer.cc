@@ -162,8 +162,14 @@ StoryWriter& WriteBuffer::get_writer() {
     if (options_.is_ordered && is_retryable(error.code)) return unindexed_failures_.push_back(std::move(failure));
     log_failure(std::move(failure));
   };
-  const StoryWriterOptions options{
-      .is_ordered = options_.is_ordered, .waits_for_tick = waits_for_tick_, .on_failure = on_failure};
+  // An event with an unanswered attempt can fail before the deadline that it shares with the later events.
+  const auto should_stop = [is_ordered = options_.is_ordered](ErrorCode code) {
+    return is_ordered && code == ErrorCode::kOutcomeUnknown;
+  };
+  const StoryWriterOptions options{.is_ordered = options_.is_ordered,
+                                   .waits_for_tick = waits_for_tick_,
+                                   .on_failure = on_failure,
+                                   .should_stop = should_stop};
   writer_ = &loop_->get_or_create_object<StoryWriter>(id_, story_path_, options);
   return *writer_;
 }
@@ -269,6 +275,7 @@ void WriteBuffer::finish_append(Submission& submission, BufferedAppend& append, 
 // Logs the events that timed out, and fails all that the StoryWriter has not received.
 void WriteBuffer::fail_remaining_events() {
   const Error error = std::exchange(timeout_error_, std::nullopt).value();
+  get_writer().resume_appends();
   std::vector<std::pair<const ResultReceiver*, AppendError>> results;
   {
     const std::lock_guard lock(mutex_);

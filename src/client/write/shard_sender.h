@@ -48,6 +48,8 @@ class ShardSender {
   // From the next send_batches call on, no added event waits for a tick, here or on the keeper.
   void flush_events();
   void send_batches();
+  // Fails the batches that have timed out at `now`.
+  void expire_batches(MonotonicTime now);
 
   // Stops sending, as if the shard had ended and were its own successor.
   void stop_sending();
@@ -87,7 +89,6 @@ class ShardSender {
   AppendBatch remove_batch(BatchIterator batch);
   void check_progress();
   void check_layout(MonotonicTime now);
-  void expire_batches(MonotonicTime now);
   // Names the last reason for which an attempt failed.
   Error make_timeout_error() const;
 

@@ -8,6 +8,7 @@
 #include "client/write/run_sequencer.h"
 #include "client/write/shard_map.h"
 #include "client/write/shard_sender.h"
+#include "core/logging.h"
 #include "core/names.h"
 #include "schema/tick.h"
 
@@ -100,10 +101,18 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   void cancel_appends() {
     is_cancelled_ = true;
-    fail_unresolved_events(MonotonicTime::max(), make_cancellation_error());
+    fail_unresolved_events(MonotonicTime::max(), cancellation_error_);
     for (auto& [shard, sender] : std::exchange(senders_, {})) {
-      for (AppendBatch& batch : sender.take_batches()) handle_failure(std::move(batch), make_cancellation_error());
+      sender.expire_batches(runtime_.get_monotonic_time());
+      for (AppendBatch& batch : sender.take_batches()) handle_failure(std::move(batch), cancellation_error_);
     }
+  }
+
+  void resume_appends() {
+    STORYLOG_CHECK(pending_bytes_ == 0, "pending_bytes={}", pending_bytes_);
+    if (!std::exchange(is_stopped_, false)) return;
+    is_cancelled_ = false;
+    cancellation_error_ = make_cancellation_error();
   }
 
  private:
@@ -144,10 +153,10 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   void dispatch_event(HeldEvent& event) {
-    if (is_cancelled_) return fail_event(event, make_cancellation_error());
     if (event.delivery.has_expired(runtime_.get_monotonic_time())) {
       return fail_event(event, {ErrorCode::kUnavailable, "the append timed out while it waited to be sent"});
     }
+    if (is_cancelled_) return fail_event(event, cancellation_error_);
     // A new story with the same path knows no ids of the deleted one.
     if (std::exchange(event.delivery.story, story_id_) != story_id_ && event.delivery.unanswered_attempt_count > 0) {
       return fail_event(event, make_deletion_error());
@@ -421,7 +430,10 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   // `event` is used only if `result` is an error.
   void finish_append(PendingAppend& append, const EventView& event, AppendResult&& result) {
     if (!result && append.reports_failure) options_.on_failure(event, result.error());
-    if (!result && options_.should_stop && options_.should_stop(result.error().code)) is_stopped_ = true;
+    if (!result && !is_cancelled_ && options_.should_stop && options_.should_stop(result.error().code)) {
+      is_stopped_ = true;
+      cancellation_error_.message = "the append was cancelled, because another event of its writer failed";
+    }
     if (append.run) sequencer_.finish_event(*append.run);
     finished_appends_.push_back({std::move(append.callback), std::move(result), append.size_bytes});
     schedule_step();
@@ -455,6 +467,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   bool is_step_scheduled_ = false;
   bool is_stopped_ = false;
   bool is_cancelled_ = false;
+  Error cancellation_error_ = make_cancellation_error();
   CallbackScope scope_;
 };
 
@@ -483,6 +496,8 @@ TickTime StoryWriter::get_next_tick_time(Duration timeout) const {
 void StoryWriter::flush_events() { implementation_->flush_events(); }
 
 void StoryWriter::cancel_appends() { implementation_->cancel_appends(); }
+
+void StoryWriter::resume_appends() { implementation_->resume_appends(); }
 
 size_t StoryWriter::get_pending_bytes() const { return implementation_->get_pending_bytes(); }
 

@@ -23,7 +23,7 @@ struct StoryWriterOptions {
   Timestamp max_deadline = Timestamp::max();      // No event is stored after this cluster time.
   std::optional<Timestamp> required_intact_from;  // See AppendRequest.
   // If it returns true for an event's error, the writer sends nothing more and cancels its appends. No later event can
-  // then overtake that one before another writer sends it again.
+  // then overtake that one before it is appended again, to another writer or after resume_appends.
   std::function<bool(ErrorCode)> should_stop;
   // Runs for each resolution of the path, before an event is sent to that story. If it returns false, the writer stops
   // as for `should_stop`. It must not use the writer.
@@ -54,6 +54,8 @@ class StoryWriter {
 
   // Fails all pending appends without waiting for replies. No event may be appended afterwards.
   void cancel_appends();
+  // Lets a writer that `should_stop` has stopped send events again. Requires that no append is pending.
+  void resume_appends();
 
   // Returns the size of the events whose callbacks have not run.
   size_t get_pending_bytes() const;

@@ -2,11 +2,35 @@
 
 import signal
 import socket
+import subprocess
+import sys
 import time
 
 import pytest
 
 import storylog
+from support.waiting import wait_until
+
+# Only event 0 has an unanswered attempt, because the keepers are killed before the others are appended.
+INTERRUPTED_WRITER = """
+import contextlib, sys, storylog
+story = storylog.connect(sys.argv[1]).story("lab/run")
+writer = story.writer(timeout=300)
+writer.append("opens the connection").result()
+for steps in (range(1), range(1, 4)):
+    input("waiting\\n")
+    for step in steps:
+        writer.append(step, kind="step", operation_id=f"step-{step}")
+    with contextlib.suppress(storylog.StorylogError):
+        story.append("times out after the writer has attempted its events", timeout=0.3)
+input("waiting\\n")
+try:
+    writer.flush()
+except storylog.OutcomeUnknownError as error:
+    print(*(event.operation_id for event in error.failed_events))
+    writer.resend(error.failed_events)
+    writer.flush()
+"""
 
 
 @pytest.mark.parametrize("stops_cluster", [False, True])
@@ -37,6 +61,34 @@ def test_resent_events_keep_their_order(cluster, signal_keepers, stops_cluster):
         retry_call(writer.flush)
         assert resent_count > 0
         assert [event.json() for event in story.replay(wait=60, timeout=60).events] == list(range(800))
+
+
+def test_later_events_fail_with_one_whose_id_horizon_has_expired(cluster):
+    keepers = [keeper["name"] for keeper in cluster.list_nodes("keeper")]
+    command = [sys.executable, "-c", INTERRUPTED_WRITER, cluster.endpoint]
+    with storylog.connect(cluster.endpoint) as client:
+        client.admin().create_story("lab/run", retention=1)
+        story = client.story("lab/run")
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                for inject_fault in (lambda name: cluster.signal_node(name, signal.SIGSTOP), cluster.kill_node):
+                    assert process.stdout.readline() == "waiting\n"
+                    for keeper in keepers:
+                        inject_fault(keeper)
+                    print(file=process.stdin, flush=True)
+                assert process.stdout.readline() == "waiting\n"
+                process.send_signal(signal.SIGSTOP)
+                cluster.run_local_command("start")
+                original = story.append("", operation_id="probe", timeout=60)
+                # The leader knows of the expiry once it stores the id again.
+                wait_until(lambda: story.append("", operation_id="probe", timeout=60).timestamp > original.timestamp)
+                client.admin().set_retention("lab/run", 3600)
+                process.send_signal(signal.SIGCONT)
+                failed_ids = process.communicate("\n", timeout=120)[0].split()
+            finally:
+                process.kill()
+        assert [event.json() for event in story.replay(kinds="step", wait=60, timeout=60).events] == list(range(4))
+        assert failed_ids == [f"step-{step}" for step in range(4)]
 
 
 def test_a_wait_names_its_events(cluster, signal_keepers, capfd):

@@ -82,6 +82,28 @@ std::optional<Rejection> reject_as_overloaded(const AppendRequest& /*request*/) 
   return Rejection{RejectionReason::kOverloaded, "the queue is full", 20ms};
 }
 
+TEST_F(StoryWriterTest, StoppedWriterKeepsRunOrderAcrossShardsAfterResuming) {
+  const auto should_stop = [](ErrorCode code) { return code == ErrorCode::kOutcomeUnknown; };
+  writer.emplace(session, "chronicle/story", StoryWriterOptions{.should_stop = should_stop});
+  reshard_story(4);
+  drops_request = [](const AppendRequest& request) { return request.sequence == 1; };
+  reject_request = [this](const AppendRequest&) {
+    return requests.size() == 1 ? std::optional(Rejection{RejectionReason::kInvalidIdHorizon}) : std::nullopt;
+  };
+  append_numbered_events(20);
+  wait_for_results();
+  ASSERT_TRUE(events.empty());
+  EXPECT_EQ(results.front()->error().code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(results.back()->error().code, ErrorCode::kUnavailable);
+  EXPECT_THAT(results.back()->error().message, HasSubstr("another event of its writer failed"));
+
+  writer->resume_appends();
+  results.clear();
+  append_numbered_events(20);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+}
+
 TEST_F(StoryWriterTest, ResendsDeferredEventsBeforeLaterOnes) {
   open_story();
   defers_event = [](const EventView& event) { return std::stoul(std::string(event.payload)) > 5; };
