@@ -17,6 +17,25 @@ struct ClaimExpiryTest : ClaimTest {
     return update_claim(first, ClaimAction::kRenew)->expires_at.value() - lease;
   }
 
+  // Stores a take, many renewals, and another after `pause`, without the checkpoint that release 0.4.0 would add.
+  // Returns the end of the lease.
+  Timestamp hold_claim_as_release_030(Duration lease, Duration pause) {
+    client::ClaimStep step{.claim_id = claim_id, .owner = "first", .lease = lease};
+    const auto append_step = [&] {
+      step.timestamp = append_event({.payload = client::encode_step(step, "0"),
+                                     .kind = "claim",
+                                     .operation_id = client::format_step_id(claim_id, step.number)});
+      step.number = step.compute_next_number();
+    };
+    append_step();
+    step.take_timestamp = step.timestamp;
+    step.action = ClaimAction::kRenew;
+    while (client::compute_max_anchor_time(step.number) > step.timestamp) append_step();
+    simulator.run_for(pause);
+    append_step();
+    return step.timestamp + lease;
+  }
+
   // Appends through the session `first`, and runs `inject_fault` during the call.
   AppendResult append_with_new_writer(std::string_view operation_id, const std::function<void()>& inject_fault) {
     std::optional<AppendResult> result;
@@ -140,6 +159,17 @@ TEST_F(ClaimExpiryTest, CheckpointDoesNotMakeItsOwnCallStale) {
   EXPECT_TRUE(take_claim(second, "second", {.unchanged_since = append_event({}) + 1ns})->won);
 }
 
+TEST_F(ClaimExpiryTest, CheckpointDoesNotMakeAnotherClaimStale) {
+  call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1s}});
+  const Timestamp start = append_event({}) + 1ns;
+  simulator.run_for(2s);
+  const Claim claim = *take_claim(first, "first", {.unchanged_since = start});
+  ASSERT_TRUE(claim.won);
+  claim_id = "other";
+  EXPECT_TRUE(take_claim(first, "first", {.unchanged_since = claim.timestamp})->stale);
+  EXPECT_TRUE(take_claim(first, "first", {.unchanged_since = claim.timestamp + 1ns})->won);
+}
+
 TEST_F(ClaimExpiryTest, RefusesALeaseThatOutlastsTheRetention) {
   ASSERT_TRUE(take_claim(first, "first", {.lease = 10s})->won);
   const auto expect_refusal = [](const ClaimResult& result) {
@@ -186,6 +216,33 @@ TEST_F(ClaimExpiryTest, ContinuesALongClaimOfRelease030) {
   simulator.run_for(kRetention - 2s);
   ASSERT_TRUE(update_claim(start_session(), ClaimAction::kFinish, {.payload = "1"}));
   EXPECT_EQ(get_status().result, "1");
+}
+
+// The next two tests show that the upgrade checklist's step is necessary and sufficient.
+// See journal/bug-upgraded-claim-two-owners.md.
+TEST_F(ClaimExpiryTest, LeaseOfRelease030EndsEarlyUnlessExpiryIsSuspended) {
+  const Timestamp expires_at = hold_claim_as_release_030(kRetention - 1s, kRetention - 3s);
+  simulator.run_for(kRetention / 2);
+  const Claim claim = *take_claim(start_session(), "second");
+  EXPECT_TRUE(claim.won);
+  EXPECT_LT(claim.timestamp, expires_at);
+}
+
+TEST_F(ClaimExpiryTest, LeaseOfRelease030HoldsIfExpiryIsSuspendedForOneLease) {
+  const auto expect_held_until = [this](Timestamp end) {
+    for (; append_event({}) < end - 500ms; simulator.run_for(500ms))
+      ASSERT_EQ(take_claim(start_session(), "second")->owner, "first");
+  };
+  wait_for_expiry(append_event({}));
+  const Timestamp expires_at = hold_claim_as_release_030(kRetention - 1s, kRetention - 3s);
+  set_retention(0s);
+  expect_held_until(expires_at);
+  const ClaimResult renewed = update_claim(first, ClaimAction::kRenew);
+  ASSERT_TRUE(renewed) << renewed.error().message;
+  simulator.run_for(500ms);
+  set_retention(kRetention);
+  expect_held_until(renewed->expires_at.value());
+  EXPECT_TRUE(update_claim(start_session(), ClaimAction::kFinish));
 }
 
 TEST_F(ClaimExpiryTest, NewClientRetriesItsFirstAppendAfterALostReply) {

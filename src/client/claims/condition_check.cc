@@ -9,7 +9,6 @@ namespace storylog::client {
 ConditionCheck::ConditionCheck(Session& session, const std::string& story_path, const ClaimStep& take, Duration timeout,
                                Callback<Outcome> callback)
     : session_(session),
-      claim_id_(take.claim_id),
       step_id_(format_step_id(take.claim_id, take.number)),
       take_timestamp_(take.timestamp),
       unchanged_since_(take.unchanged_since.value()),
@@ -36,9 +35,9 @@ void ConditionCheck::read_next_batch() {
 bool ConditionCheck::violates_condition(const Event& event) const {
   if (event.timestamp < unchanged_since_) return false;
   if (event.timestamp == take_timestamp_ && event.operation_id >= step_id_) return false;
-  // The call itself may have needed a checkpoint before its take.
+  // A checkpoint changes no claim, and no call returns its timestamp.
   const std::optional<ClaimStep> step = decode_step(event);
-  return !step || !step->is_checkpoint || step->claim_id != claim_id_;
+  return !step || !step->is_checkpoint;
 }
 
 std::optional<Result<ConditionCheck::Outcome>> ConditionCheck::evaluate_batch(const Result<EventBatch>& batch) const {

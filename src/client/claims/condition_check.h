@@ -28,7 +28,6 @@ class ConditionCheck {
   std::optional<Result<Outcome>> evaluate_batch(const Result<EventBatch>& batch) const;
 
   Session& session_;
-  const std::string claim_id_;
   const std::string step_id_;
   const Timestamp take_timestamp_;
   const Timestamp unchanged_since_;

@@ -66,7 +66,7 @@ class LeaseChecker {
     if (!take.unchanged_since || *take.unchanged_since >= end) return false;
     return std::any_of(events_.lower_bound({*take.unchanged_since}), events_.lower_bound({end}),
                        [&](const StoredEvent& event) {
-                         return event.story == take.story && !is_own_checkpoint(event) &&
+                         return event.story == take.story && !event.content.checkpointed_claim &&
                                 (take.kinds.empty() || std::ranges::count(take.kinds, event.content.kind) > 0);
                        });
   }
