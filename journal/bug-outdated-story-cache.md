@@ -34,8 +34,3 @@ expired. In the first two, it must return the event, because reads continue with
 expires early. Omitting the event would be the bug above. Failing would stop every read and claim of every story in each such
 outage, since any story may have been given a retention. The exposure ends when the mergers record the expiry.
 `KnownIssueClientWithoutCoordinatorReadsExpiredEvent` shows it.
-
-## Untried
-
-`set-retention` stores the old retention's cutoff as of the start of its transaction. Events that pass the cutoff before the
-commit can be reported as expired, and are then retained. Nothing is deleted and no id is freed on such a report.

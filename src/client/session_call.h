@@ -6,6 +6,7 @@
 
 #include "rpc/rpc_client.h"
 #include "runtime/retried_call.h"
+#include "schema/admin_messages.h"
 #include "schema/coordinator_messages.h"
 #include "schema/rejection.h"
 #include "schema/route_messages.h"
@@ -28,7 +29,8 @@ constexpr Duration get_coordinator_hedge_delay() {
       std::is_same_v<Request, GetRouteRequest> || std::is_same_v<Request, ListMergersRequest>) {
     return 20ms;  // These are usually answered from memory.
   }
-  if (std::is_same_v<Request, GetStoryStatusesRequest> || std::is_same_v<Request, ListStoryRecordsRequest>) {
+  if (std::is_same_v<Request, GetStoryStatusesRequest> || std::is_same_v<Request, ListStoryRecordsRequest> ||
+      std::is_same_v<Request, DescribeStoryRequest>) {
     return 100ms;  // These wait for etcd.
   }
   return RetryPolicy::kNever;

@@ -108,7 +108,7 @@ class Verifier {
 
  private:
   static bool is_retained(const ArchivedStory& story, const Extent& extent, bool has_object) {
-    return story.record.state != StoryState::kDeleted && extent.end > get_retained_start(story, has_object);
+    return story.record.state < StoryState::kDeleting && extent.end > get_retained_start(story, has_object);
   }
 
   static Timestamp get_retained_start(const ArchivedStory& story, bool has_object) {

@@ -169,6 +169,7 @@ class MetadataRebuild {
         STORYLOG_LOG(kWarning, "removing retention={} of story={:?}: a lost metadata object may have changed it",
                      *record.retention, record.story.path);
         record.retention.reset();
+        record.pending_retention.reset();
       }
       image_.put_record(make_story_key(record.story.path), record);
     }

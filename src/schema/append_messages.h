@@ -110,8 +110,10 @@ struct AppendRequest {
   // If set, a new event is refused with kExpired unless the story has kept every id from this time on. The epoch
   // stands for the story's creation, and any other time before that is refused too. See also FenceClaimsRequest.
   std::optional<Timestamp> required_ids_from;
-  // A new event is refused with kInvalidArgument if the story may have had a shorter retention.
+  // A new event is refused with kInvalidArgument if the story may have had a shorter retention, unless it has not been
+  // shortened since `checked_change_count`.
   Duration required_retention{};
+  std::optional<uint64_t> checked_change_count;  // Of a StoryLayout that has the required retention.
   // With `required_ids_from`, a new event is also refused with kExpired if the story may have lost ids above this time.
   // That error has one lost range, whose end is the lowest value that would pass.
   std::optional<Timestamp> required_intact_from;
@@ -124,7 +126,8 @@ struct AppendRequest {
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
                   (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
                   (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from), (41, required_retention),
-                  (42, required_intact_from), (50, claim_refusal), (60, waits_for_reopening))
+                  (42, required_intact_from), (45, checked_change_count), (50, claim_refusal),
+                  (60, waits_for_reopening))
 };
 
 }  // namespace storylog

@@ -194,8 +194,9 @@ struct LowerMinRetentionRequest {
   PartitionId partition;
   ShardId shard;
   Duration min_retention{};
+  uint64_t change_count = 0;  // Of the StoryRecord after that change.
 
-  STORYLOG_FIELDS((1, partition), (2, shard), (3, min_retention))
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, min_retention), (4, change_count))
 };
 
 // From the reply on, an open shard refuses each append whose `required_ids_from` is below `expired_through`.

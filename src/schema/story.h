@@ -105,9 +105,10 @@ struct StoryLayout {
   std::vector<TimeRange> unknown_ranges;  // See list_unknown_ranges.
   std::vector<TimeRange> cluster_unknown_ranges;
   std::optional<Duration> retention;  // Absent if events never expire.
+  uint64_t change_count = 0;          // Of the StoryRecord.
 
   STORYLOG_FIELDS((1, story), (2, shards), (3, routes), (4, expired_through), (5, mergers), (20, unknown_ranges),
-                  (21, cluster_unknown_ranges), (30, retention))
+                  (21, cluster_unknown_ranges), (30, retention), (31, change_count))
 };
 
 // A story passes through these states in order.
@@ -147,10 +148,12 @@ struct StoryRecord {
   uint64_t change_count = 0;              // See GetChangeCountRequest. The next story of the path inherits it.
   // Nothing more expires, because a recovery may have restored an outdated retention.
   bool is_retention_suspended = false;
+  // A longer retention that is about to replace `retention`, or Duration::max() for none. See StoryDriver.
+  std::optional<Duration> pending_retention;
 
   STORYLOG_FIELDS((1, story), (2, state), (3, shards), (4, retention), (5, expired_through), (6, deleted_at),
                   (7, handoffs), (8, target_shard_count), (9, min_shard_count), (10, is_shard_count_pinned),
-                  (15, change_count), (20, unknown_ranges), (21, is_retention_suspended))
+                  (15, change_count), (20, unknown_ranges), (21, is_retention_suspended), (30, pending_retention))
 };
 
 // Returns the ranges in which a lost story with the path of `record` may have had events. If `record` was created

@@ -186,6 +186,47 @@ TEST_F(ClaimExpiryTest, RefusesALeaseThatOutlastsTheRetention) {
   EXPECT_TRUE(update_claim(first, ClaimAction::kFinish));
 }
 
+TEST_F(ClaimExpiryTest, LayoutFromBeforeAShorterRetentionAdmitsNoLease) {
+  append_event({});
+  for (const uint32_t shard_count : {1, 3, 1}) {
+    set_retention(1h);
+    ASSERT_TRUE(
+        run_operation(
+            first, {kStory, {fmt::format("other-{}", sessions.size()), "first"}, ClaimAction::kTake, {.lease = 10min}})
+            ->won);
+    set_retention(3s);
+    call_coordinator(ReshardStoryRequest{kStory, shard_count});
+    simulator.get_network().cut_link("agent-0", "coordinator-0");
+    const ClaimResult result = take_claim(first, "first", {.lease = 10min});
+    ASSERT_FALSE(result) << "shard_count=" << shard_count;
+    EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+    simulator.get_network().heal_all();
+    EXPECT_EQ(get_status().state, ClaimState::kFree);
+  }
+}
+
+TEST_F(ClaimExpiryTest, LayoutFromAfterALongerRetentionAdmitsALeaseWithoutCoordinators) {
+  append_event({});
+  set_retention(3s);
+  set_retention(1h);
+  ASSERT_TRUE(take_claim(first, "first", {.lease = 10min})->won);
+  simulator.get_network().isolate_machine("coordinator-0");
+  EXPECT_TRUE(update_claim(first, ClaimAction::kRenew));
+}
+
+TEST_F(ClaimExpiryTest, ShorterRetentionThatWasNeverStoredRefusesNoLease) {
+  append_event({});
+  const StoryLayout layout = call_coordinator(DescribeStoryRequest{kStory}).layout;
+  const ShardDescriptor& shard = layout.shards.at(0);
+  bool is_lowered = false;
+  second.call_leader(shard.partition, LowerMinRetentionRequest{shard.partition, shard.id, 3s, layout.change_count + 1},
+                     10s, [&](const Result<ControlReply>& reply) { is_lowered = reply && !reply->rejection; });
+  ASSERT_TRUE(simulator.run_until([&] { return is_lowered; }));
+  const ClaimResult result = take_claim(first, "first", {.lease = 10s});
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_TRUE(result->won);
+}
+
 TEST_F(ClaimExpiryTest, EventThatReusesTheIdOfAnExpiredFirstStepDoesNotAffectTheClaim) {
   call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 5s}});
   for (const Duration lead : {0s, 4s}) {

@@ -115,10 +115,12 @@ class SimulatedMetadata::Client final : public GuardedStore {
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
     count_transaction(transaction);
-    send_request([this, transaction = std::move(transaction), callback = std::move(callback)](bool has_arrived) {
+    Request request = [this, transaction = std::move(transaction), callback = std::move(callback)](bool has_arrived) {
       if (has_arrived && is_guard_violated()) return report_violation(callback);
       send_reply(callback, execute_transaction(transaction, has_arrived));
-    });
+    };
+    if (store_.faults_.transaction_delay == 0s) return send_request(std::move(request));
+    scheduler_.schedule_task(store_.faults_.transaction_delay, [this, request] { send_request(request); });
   }
 
   std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,

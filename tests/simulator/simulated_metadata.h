@@ -15,6 +15,7 @@ struct MetadataFaults {
   DurationRange latency = {200us, 2ms};  // One way.
   bool is_stalled = false;               // Requests wait, and fail after `request_timeout`. Watches wait.
   Duration request_timeout = 2s;
+  Duration transaction_delay{};  // Before a transaction is sent. Reads overtake it.
   double error_probability = 0;  // That a request fails without being executed.
   // That a committed transaction reports an error or nullopt.
   double lost_reply_probability = 0;

@@ -18,6 +18,8 @@ constexpr Duration kMaxLease = std::chrono::days(100 * 365);
 constexpr size_t kMaxClaimPayloadBytes = 128 * kKiB;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kLayoutTimeout = 500ms;
+// Stands for a record that was read from the metadata store during this call.
+constexpr uint64_t kCurrentChangeCount = UINT64_MAX;
 
 // Returns the latest stamp that keeps the claim's lifetime within kMaxAnchorLag of the step's.
 std::optional<Timestamp> compute_max_stamp(const ClaimStep& step) {
@@ -35,6 +37,10 @@ std::optional<Timestamp> find_take_time(const client::ClaimView& view) {
 // A shorter retention could end the claim during its lease.
 Duration compute_required_retention(const ClaimStep& step) {
   return step.lease ? step.lease_delay + *step.lease + client::kRetentionMargin : 0ns;
+}
+
+bool has_required_retention(const StoryLayout& layout, const ClaimStep& step) {
+  return layout.retention.value_or(Duration::max()) >= compute_required_retention(step);
 }
 
 }  // namespace
@@ -302,7 +308,8 @@ void ClaimOperation::send_step(const ClaimStep& step) {
       session_, request_.story_path,
       StoryWriterOptions{.timeout = request_.options.timeout,
                          .required_ids_from = view_.newest ? view_.compute_anchor_time() : view_time_,
-                         .required_retention = has_checked_retention_ ? 0ns : compute_required_retention(step),
+                         .required_retention = compute_required_retention(step),
+                         .checked_change_count = checked_change_count_,
                          .max_deadline = compute_max_stamp(step).value_or(Timestamp::max()),
                          .required_intact_from = intact_from});
 
@@ -327,7 +334,8 @@ void ClaimOperation::handle_append_error(const ClaimStep& step, const AppendErro
   if (error.timestamp) return start_search(step.number, view_.newest ? find_take_time(view_) : error.timestamp);
   for (const LostRange& range : error.lost_ranges) lost_through_ = std::max(lost_through_, range.end);
   if (error.code == ErrorCode::kExpired) return search_ ? retry_search() : start_search(0, std::nullopt);
-  if (!is_cancelled_ && error.code == ErrorCode::kInvalidArgument && step.lease && !has_checked_retention_)
+  if (!is_cancelled_ && error.code == ErrorCode::kInvalidArgument && step.lease &&
+      checked_change_count_ != kCurrentChangeCount)
     return check_retention(step);
   const bool may_be_late = error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded;
   if (!is_cancelled_ && may_be_late && compute_max_stamp(step) && session_.get_time_until(deadline_) > 0ns)
@@ -343,21 +351,40 @@ void ClaimOperation::handle_append_error(const ClaimStep& step, const AppendErro
   fail_claim(std::move(renamed));
 }
 
-// A keeper knows only the shortest retention that the story has had.
+// A keeper knows only the shortest retention that the story has had, and which change has last shortened it. So the
+// layout may be the cached one: the keeper refuses the step again if it is older than that change.
 void ClaimOperation::check_retention(const ClaimStep& step) {
-  const auto on_layout = [this, step](const StoryLayout& layout) {
-    const Duration required_retention = compute_required_retention(step);
-    if (layout.retention && *layout.retention < required_retention) {
-      return fail_claim(make_error(ErrorCode::kInvalidArgument,
-                                   "lease={} needs a retention of at least {}, but story {} has retention={}",
-                                   step.lease.value(), required_retention, request_.story_path, *layout.retention));
-    }
-    has_checked_retention_ = true;
-    append_step(step);
+  if (checked_change_count_) return check_stored_retention(step);
+  const auto on_fetched = [this, step](const Result<StoryLayout>& fetched) {
+    if (fetched) return append_if_retained(step, *fetched, fetched->change_count);
+    resolve_story([this, step](const StoryLayout& cached) {
+      if (!has_required_retention(cached, step)) return check_stored_retention(step);
+      append_if_retained(step, cached, cached.change_count);
+    });
   };
-  // If no coordinator answers, the cached layout decides.
   session_.fetch_story_layout({.path = request_.story_path}, std::min(kLayoutTimeout, request_.options.timeout / 2),
-                              scope_.bind([this, on_layout](const Result<StoryLayout>&) { resolve_story(on_layout); }));
+                              scope_.bind(on_fetched));
+}
+
+// Only the metadata store overrides a keeper, which may know of a change that was never stored.
+void ClaimOperation::check_stored_retention(const ClaimStep& step) {
+  const auto on_reply = [this, step](const Result<DescribeStoryReply>& reply) {
+    if (reply) return append_if_retained(step, reply->layout, kCurrentChangeCount);
+    fail_claim(make_error(reply.error().code, "cannot check lease={} against the retention of story {}: {}",
+                          step.lease.value(), request_.story_path, reply.error().message));
+  };
+  session_.call_coordinator(DescribeStoryRequest{request_.story_path},
+                            std::max<Duration>(session_.get_time_until(deadline_), 1ms), scope_.bind(on_reply));
+}
+
+void ClaimOperation::append_if_retained(const ClaimStep& step, const StoryLayout& layout, uint64_t change_count) {
+  if (!has_required_retention(layout, step)) {
+    return fail_claim(make_error(
+        ErrorCode::kInvalidArgument, "lease={} needs a retention of at least {}, but story {} has retention={}",
+        step.lease.value(), compute_required_retention(step), request_.story_path, layout.retention.value()));
+  }
+  checked_change_count_ = change_count;
+  append_step(step);
 }
 
 void ClaimOperation::handle_stored_step(ClaimStep step) {

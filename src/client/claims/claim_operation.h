@@ -53,6 +53,8 @@ class ClaimOperation {
   void send_step(const client::ClaimStep& step);
   void handle_append_error(const client::ClaimStep& step, const AppendError& error);
   void check_retention(const client::ClaimStep& step);
+  void check_stored_retention(const client::ClaimStep& step);
+  void append_if_retained(const client::ClaimStep& step, const StoryLayout& layout, uint64_t change_count);
   void handle_stored_step(client::ClaimStep step);
   void record_condition(bool is_stale);
   void report_stored_step();
@@ -64,9 +66,9 @@ class ClaimOperation {
   ClaimCallback callback_;
   Phase phase_ = Phase::kReading;
   bool is_cancelled_ = false;
-  bool is_stale_ = false;                // The call's condition has failed.
-  bool is_recording_condition_ = false;  // The take is stored and evaluated, and a checkpoint follows it.
-  bool has_checked_retention_ = false;
+  bool is_stale_ = false;                         // The call's condition has failed.
+  bool is_recording_condition_ = false;           // The take is stored and evaluated, and a checkpoint follows it.
+  std::optional<uint64_t> checked_change_count_;  // See AppendRequest.
   Timestamp lost_through_;  // The end of the last loss that a keeper reported before the latest search.
   MonotonicTime deadline_;
   client::ClaimView view_;

@@ -333,6 +333,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     request.required_ids_from = options_.required_ids_from;
     request.required_intact_from = options_.required_intact_from;
     request.required_retention = options_.required_retention;
+    request.checked_change_count = options_.checked_change_count;
     if (shard.routes_by_writer && !shard.hash_range.contains(0))
       request.id_owner = shard_map_->find_shard(0).get_reference();
     return request;

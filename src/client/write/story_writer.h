@@ -20,6 +20,7 @@ struct StoryWriterOptions {
   std::function<void(const EventView&, const AppendError&)> on_failure;
   std::optional<Timestamp> required_ids_from;     // See AppendRequest.
   Duration required_retention{};                  // See AppendRequest.
+  std::optional<uint64_t> checked_change_count;   // See AppendRequest.
   Timestamp max_deadline = Timestamp::max();      // No event is stored after this cluster time.
   std::optional<Timestamp> required_intact_from;  // See AppendRequest.
   // If it returns true for an event's error, the writer sends nothing more and cancels its appends. No later event can

@@ -42,7 +42,9 @@ void CacheConfirmer::start_confirmations() {
 Timestamp CacheConfirmer::get_expired_through(const StoryRecord& record) const {
   // `record` may be a copy from before the confirmation.
   const StoryRecord* cached = stories_.find_story(record.story.id);
-  if (cached == nullptr || !cached->retention || !confirmation_) return record.expired_through;
+  if (cached == nullptr) return record.expired_through;
+  if (!cached->retention || cached->pending_retention || !confirmation_)
+    return std::max(record.expired_through, cached->expired_through);
   const Duration age = std::max<Duration>(node_.clock.get_confirmed_time() - confirmation_->cluster_time, 0s);
   return std::max(record.expired_through, storylog::get_expired_through(*cached, node_.clock, age));
 }

@@ -19,7 +19,8 @@ namespace storylog {
 // retention that was committed before the confirmation began. It comes from the metadata store or, if that does not
 // answer, from another coordinator, which also supplies the missing records.
 //
-// Retention is applied only up to the last confirmation, because it may have been extended since.
+// Retention is applied only up to the last confirmation, because it may have been extended since, and not at all while
+// an extension is pending.
 class CacheConfirmer {
  public:
   // For an answer that depends on a retention. It is about the difference between two nodes' clocks.

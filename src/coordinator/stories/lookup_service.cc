@@ -36,13 +36,23 @@ Error make_overload_error() {
 
 bool has_retention(const StoryRecord* record) { return record != nullptr && record->retention; }
 
-// Each overload returns whether the caller uses an `expired_through` that advances with time.
-bool reports_expiry(const StoryCache& stories, const ResolveStoryRequest& request) {
-  return !request.creates_if_missing && has_retention(stories.find_story(request.path));
+// Each overload returns the cached record whose `expired_through` the reply shows to a reader, or null.
+const StoryRecord* find_read_story(const StoryCache& stories, const ResolveStoryRequest& request) {
+  return request.creates_if_missing ? nullptr : stories.find_story(request.path);
 }
 
-bool reports_expiry(const StoryCache& stories, const GetStoryRequest& request) {
-  return has_retention(stories.find_story(request.story));
+const StoryRecord* find_read_story(const StoryCache& stories, const GetStoryRequest& request) {
+  return stories.find_story(request.story);
+}
+
+const StoryRecord* find_read_story(const StoryCache& /*stories*/, const GetStoryStatusesRequest& /*request*/) {
+  return nullptr;
+}
+
+// Each overload returns whether the caller uses an `expired_through` that advances with time.
+template <typename Request>
+bool reports_expiry(const StoryCache& stories, const Request& request) {
+  return has_retention(find_read_story(stories, request));
 }
 
 bool reports_expiry(const StoryCache& stories, const GetStoryStatusesRequest& request) {
@@ -55,12 +65,25 @@ bool reports_expiry(const StoryCache& stories, const GetStoryStatusesRequest& re
 template <typename Request>
 void LookupService::register_confirmed_handler(
     void (LookupService::*handler)(const Request&, const Responder<typename Request::Reply>&)) {
-  context_.node.server.register_handler<Request>(
-      [this, handler](const Request& request, const Responder<typename Request::Reply>& responder) {
-        context_.confirmer.wait_for_confirmation(
-            reports_expiry(context_.stories, request) ? CacheConfirmer::kMaxExpiryAge : CacheConfirmer::kMaxAge,
-            [=, this] { (this->*handler)(request, responder); });
-      });
+  context_.node.server.register_handler<Request>([this, handler](const Request& request,
+                                                                 const Responder<typename Request::Reply>& responder) {
+    context_.confirmer.wait_for_confirmation(
+        reports_expiry(context_.stories, request) ? CacheConfirmer::kMaxExpiryAge : CacheConfirmer::kMaxAge, [=, this] {
+          wait_for_pending_retention(find_read_story(context_.stories, request),
+                                     [=, this] { (this->*handler)(request, responder); });
+        });
+  });
+}
+
+// Until it is applied, the stored cutoff may be below one that was reported during the first write.
+void LookupService::wait_for_pending_retention(const StoryRecord* record, const Task& on_done) {
+  // Lookups continue while the metadata store is down.
+  if (record == nullptr || !record->pending_retention || !context_.confirmer.is_confirmed(CacheConfirmer::kMaxAge))
+    return on_done();
+  const auto read_story = [this, path = record->story.path](Callback<StoryRecord> callback) {
+    driver_.read_story(path, StoryDriver::Wait::kUntilCreated, std::move(callback));
+  };
+  retention_changes_.join_request(record->story.id, read_story, [on_done](const Result<StoryRecord>&) { on_done(); });
 }
 
 LookupService::LookupService(CoordinatorContext& context, StoryDriver& driver) : context_(context), driver_(driver) {
@@ -179,7 +202,9 @@ void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCa
   const auto report_record = [=, this](Result<StoryRecord> record) {
     if (!record) return callback(record.error());
     if (!bypasses_cache) record->expired_through = context_.confirmer.get_expired_through(*record);
-    const bool is_deleted = record->story.id != story || record->state == StoryState::kDeleted;
+    // The tombstone may wait for a supplied timestamp. Handoffs finish first, because a merger ends the story's shards.
+    const bool is_deleted =
+        record->story.id != story || (record->state >= StoryState::kDeleting && record->handoffs.empty());
     callback(is_deleted ? std::nullopt : std::optional(*record));
   };
   const auto read_story = [=, this](const std::string& path) {
@@ -198,7 +223,7 @@ void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCa
   };
   const StoryRecord* cached = context_.stories.find_story(story);
   if (cached != nullptr && cached->state != StoryState::kCreating) {
-    return bypasses_cache ? read_story(cached->story.path) : post_result(context_.node.runtime, report_record, *cached);
+    return bypasses_cache ? read_story(cached->story.path) : report_record(*cached);
   }
   if (pending_path_read_count_ >= kMaxPathReadCount)
     return post_result(context_.node.runtime, callback, make_overload_error());
@@ -217,7 +242,7 @@ void LookupService::get_story(const GetStoryRequest& request, const Responder<Ge
   find_story(request.story, false, [=, this](const Result<std::optional<StoryRecord>>& record) {
     if (!record) return responder.send_error(record.error());
     GetStoryReply reply{.status = make_story_status(request.story, *record)};
-    if (*record) reply.layout = make_story_layout(context_, **record);
+    if (*record && (*record)->state < StoryState::kDeleting) reply.layout = make_story_layout(context_, **record);
     responder.send_reply(reply);
   });
 }

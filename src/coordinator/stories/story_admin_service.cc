@@ -195,21 +195,27 @@ void StoryAdminService::set_retention(const SetRetentionRequest& request, const 
       return store_retention(request, record->story.id, responder);
     if (ChangeGuard(request.change_count).is_outdated(record->change_count))
       return responder.send_error(ChangeGuard::make_outdated_error());
-    call_open_shards(context_.session, record->shards, LowerMinRetentionRequest{.min_retention = request.retention},
-                     [=, this](const Result<void>& result) {
-                       result ? store_retention(request, record->story.id, responder)
-                              : responder.send_error(result.error());
-                     });
+    const LowerMinRetentionRequest shard_request{.min_retention = request.retention,
+                                                 .change_count = record->change_count + 1};
+    call_open_shards(context_.session, record->shards, shard_request, [=, this](const Result<void>& result) {
+      result ? store_retention(request, record->story.id, responder) : responder.send_error(result.error());
+    });
   });
 }
 
 void StoryAdminService::store_retention(const SetRetentionRequest& request, StoryId story,
                                         const Responder<StorySummary>& responder) {
-  const auto change_retention = [this, retention = request.retention](StoryRecord& record) {
-    if (record.retention.value_or(0s) == retention && !record.is_retention_suspended) return false;
-    record.expired_through = get_expired_through(record, context_.node.clock);
-    record.is_retention_suspended = false;
-    record.retention = retention == 0s ? std::nullopt : std::optional(retention);
+  const Duration retention = request.retention == 0s ? Duration::max() : request.retention;
+  const auto change_retention = [this, retention](StoryRecord& record) {
+    const Duration current = record.retention.value_or(Duration::max());
+    if (record.pending_retention.value_or(current) == retention && !record.is_retention_suspended) return false;
+    if (retention > current && !record.is_retention_suspended) {
+      record.expired_through = get_expired_through(record, context_.node.clock);
+      record.pending_retention = retention;  // The driver applies it before it yields the record.
+    } else {
+      replace_retention(record, retention, context_.node.clock);
+      record.is_retention_suspended = false;
+    }
     return true;
   };
   const ChangeGuard guard(request.change_count);

@@ -34,6 +34,7 @@ void check_transition(const StoryRecord& previous, const StoryRecord& next) {
 bool needs_barrier(const StoryRecord& previous, const StoryRecord& next) {
   const bool advances_deletion = next.state != previous.state && next.state >= StoryState::kDeleting;
   return next.story.id != previous.story.id || advances_deletion || next.retention != previous.retention ||
+         next.pending_retention != previous.pending_retention ||
          next.is_retention_suspended != previous.is_retention_suspended;
 }
 
@@ -118,7 +119,7 @@ std::vector<StoryUsage> StoryCache::list_largest_stories(size_t max_count) const
 
 void StoryCache::add_to_indexes(const StoryRecord& record) {
   records_by_id_[record.story.id] = &record;
-  if (!is_settled(record)) unsettled_stories_.insert(record.story.id);
+  if (!is_settled(record) || record.pending_retention) unsettled_stories_.insert(record.story.id);
   if (is_active(record) && record.shards.size() > 1) split_stories_.insert(record.story.id);
   if (!is_listed(record)) return;
   const std::string chronicle(get_chronicle_name(record.story.path));

@@ -30,6 +30,7 @@ class StoryCache {
   // Finds only the newest story of each path.
   const StoryRecord* find_story(StoryId story) const;
 
+  // Includes the stories that have a `pending_retention`.
   const std::set<StoryId>& get_unsettled_stories() const { return unsettled_stories_; }
   // Returns the active stories that have more than one shard.
   const std::set<StoryId>& get_split_stories() const { return split_stories_; }

@@ -160,9 +160,22 @@ void StoryDriver::update_and_wait(const std::string& path, RecordMutation<StoryR
                            waiter = std::move(waiter)](const Result<const StoryRecord*>& record) {
     if (!record) return waiter.callback(record.error());
     if (*record == nullptr) return waiter.callback(make_missing_story_error(path, nullptr));
+    if ((*record)->pending_retention) return apply_pending_retention(**record, waiter);
     waiter.is_satisfied(**record) ? waiter.callback(**record) : add_waiter(path, read_time, waiter);
   };
   context_.stories.update_story(scope_, path, std::move(mutation), on_updated);
+}
+
+void StoryDriver::apply_pending_retention(const StoryRecord& observed, const Waiter& waiter) {
+  const auto mutation = [this, change_count = observed.change_count](std::optional<StoryRecord>& record, Transaction&) {
+    if (!record || !record->pending_retention || record->change_count != change_count) return false;
+    replace_retention(*record, *record->pending_retention, context_.node.clock);
+    return true;
+  };
+  // After this delay, this node's clock has passed every other coordinator's time at the commit of `observed`.
+  context_.session.schedule_task(
+      context_.node.clock.get_max_offset(),
+      scope_.bind([=, this, path = observed.story.path] { update_and_wait(path, mutation, waiter); }));
 }
 
 void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waiter waiter) {

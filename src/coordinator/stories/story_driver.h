@@ -15,6 +15,10 @@ namespace storylog {
 
 // Changes story records, and runs at most one StoryOperation per story to carry the changes out. The number of
 // pending calls is bounded; further ones fail with kOverloaded. One chronicle's creations get only a share of them.
+//
+// A retention is extended in two writes, because coordinators report ever later cutoffs until a write commits. The
+// first sets `pending_retention`, which stops that. The second stores a cutoff from after that commit, and so no lower
+// than any reported one. Every call here makes the second write, if it is due, before it yields a record.
 class StoryDriver {
  public:
   enum class Wait : uint8_t {
@@ -60,6 +64,7 @@ class StoryDriver {
   // Explains why no partition can take a new story.
   Error make_creation_error(const std::string& path);
   void update_and_wait(const std::string& path, RecordMutation<StoryRecord> mutation, Waiter waiter);
+  void apply_pending_retention(const StoryRecord& observed, const Waiter& waiter);
   void add_waiter(const std::string& path, Timestamp read_time, Waiter waiter);
   void notify_waiters(const std::string& path, const Result<void>& progress);
 

@@ -23,6 +23,12 @@ Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock, Du
   });
 }
 
+void replace_retention(StoryRecord& record, Duration retention, ClusterClock& clock) {
+  record.expired_through = get_expired_through(record, clock);
+  record.retention = retention == Duration::max() ? std::nullopt : std::optional(retention);
+  record.pending_retention.reset();
+}
+
 StorySummary summarize_story(const StoryRecord& record) {
   return {.path = record.story.path,
           .state = get_state_name(record),

@@ -26,6 +26,9 @@ bool is_settled(const StoryRecord& record);
 // below it until the record stores it.
 Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock, Duration record_age = {});
 
+// Stores the current retention's cutoff, and then sets `retention`, where Duration::max() stands for none.
+void replace_retention(StoryRecord& record, Duration retention, ClusterClock& clock);
+
 StorySummary summarize_story(const StoryRecord& record);
 
 // Returns the kNotFound error for a story that was deleted, or that never existed if `record` is null.

@@ -110,8 +110,9 @@ Result<void> CheckedAppend::validate_id_horizon(const StoredShard& shard, Timest
 
 Result<void> CheckedAppend::check_required_ids(const StoredShard& shard) const {
   if (!call_.request.required_ids_from) return {};
+  const bool has_current_layout = call_.request.checked_change_count >= shard.record.retention_change_count;
   if (const Duration retention = shard.record.min_retention.value_or(kMinRetention);
-      retention < call_.request.required_retention) {
+      retention < call_.request.required_retention && !has_current_layout) {
     return make_error(ErrorCode::kInvalidArgument, "the story's retention may be {}, but required_retention is {}",
                       retention, call_.request.required_retention);
   }

@@ -413,6 +413,7 @@ Result<ControlReply> ShardCommands::execute_request(const LowerMinRetentionReque
   if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
   ShardRecord record = *proposer_.find_shard(request.shard);
   record.min_retention = std::min(record.min_retention.value_or(kMinRetention), request.min_retention);
+  record.retention_change_count = std::max(record.retention_change_count, request.change_count);
   proposer_.update_shard(std::move(record));
   return ControlReply();
 }

@@ -59,6 +59,7 @@ ShardInheritance ShardRecord::get_inheritance() const {
           accepted_loss_through,
           ids_expired_through,
           min_retention,
+          retention_change_count,
           highest_bound,
           story.is_window_narrow,
           lost_events_pending_at,
@@ -69,6 +70,7 @@ ShardInheritance ShardRecord::get_inheritance() const {
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   min_retention = is_open() ? std::min(min_retention, inheritance.min_retention) : inheritance.min_retention;
+  retention_change_count = std::max(retention_change_count, inheritance.retention_change_count);
   state = ShardState::kOpen;
   story.is_window_narrow &= inheritance.is_window_narrow;
   floor = std::max(floor, inheritance.floor);

@@ -155,6 +155,69 @@ TEST_F(OutdatedCacheTest, ClientKeepsExpiryThatItHasSeen) {
   }
 }
 
+// Starts directly after the first write of an extension, which took 800 ms. The event has expired during it.
+class RetentionExtensionTest : public OutdatedCacheTest, public testing::WithParamInterface<Duration> {
+ protected:
+  void SetUp() override {
+    OutdatedCacheTest::SetUp();
+    create_story_with_event(3s);
+    simulator_.run_for(1700ms);
+    ASSERT_THAT(append_event(kStory, "second"), Succeeds());
+    const uint64_t change_count = read_story_record(kStory).change_count;
+    get_faults().transaction_delay = 800ms;
+    send_request(0, SetRetentionRequest{kStory, GetParam()});
+    simulator_.run_for(500ms);
+    use_coordinator(1);
+    expect_operation_ids(kStory, {"second"});
+    ASSERT_TRUE(simulator_.run_until([&] { return read_story_record(kStory).change_count > change_count; }));
+  }
+
+  MetadataFaults& get_faults() { return simulator_.get_metadata().get_faults(); }
+  bool is_extended() { return read_story_record(kStory).retention.value_or(0s) == GetParam(); }
+};
+
+TEST_P(RetentionExtensionTest, ExpiredEventStaysExpired) {
+  for (size_t index = 0; index < 12; ++index) {
+    use_coordinator(index % 3);
+    expect_operation_ids(kStory, {"second"});
+    simulator_.run_for(100ms);
+  }
+  EXPECT_TRUE(is_extended());
+  simulator_.run_for(10s);
+  expect_operation_ids(kStory, {"second"});
+}
+
+TEST_P(RetentionExtensionTest, LookupFinishesItAfterItsCoordinatorHasStopped) {
+  get_faults().transaction_delay = 0s;
+  stop_node(coordinator_names_[0]);
+  use_coordinator(2);
+  expect_operation_ids(kStory, {"second"});
+  EXPECT_TRUE(is_extended());
+}
+
+TEST_P(RetentionExtensionTest, FinishesWithoutRequestsAfterItsCoordinatorHasStopped) {
+  get_faults().transaction_delay = 0s;
+  stop_node(coordinator_names_[0]);
+  EXPECT_TRUE(wait_until([&] { return is_extended(); }, 10s));
+}
+
+TEST_P(RetentionExtensionTest, ReadsAndAppendsContinueWithoutMetadataStore) {
+  simulator_.run_for(100ms);
+  get_faults().is_stalled = true;
+  use_coordinator(2);
+  for (const char* operation_id : {"third", "fourth"}) {
+    ASSERT_THAT(append_event(kStory, operation_id), Succeeds());
+    const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
+    ASSERT_THAT(operation_ids, Succeeds());
+    EXPECT_THAT(*operation_ids, testing::IsSupersetOf({"second", operation_id}));
+    simulator_.run_for(5s);
+  }
+  get_faults() = {};
+  EXPECT_TRUE(wait_until([&] { return is_extended(); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Retentions, RetentionExtensionTest, testing::Values(Duration(1h), Duration(0s)));
+
 // See journal/bug-outdated-story-cache.md.
 TEST_F(OutdatedCacheTest, KnownIssueClientWithoutCoordinatorReadsExpiredEvent) {
   use_coordinator(0);

@@ -1,3 +1,4 @@
+#include "client/write/story_writer.h"
 #include "coordinator/stories/story_record.h"
 #include "unit/coordinator/cluster_fixture.h"
 
@@ -153,6 +154,31 @@ TEST_F(StoryLifecycleTest, OnlyExplicitCreationReusesDeletedName) {
   EXPECT_THAT(replay_operation_ids("lab", {.start = timestamp}), FailsWith(ErrorCode::kExpired));
   EXPECT_TRUE(call_coordinator(GetStoryRequest{old_story})->status.is_deleted);
   EXPECT_FALSE(call_coordinator(GetStoryRequest{read_story_record("lab/sweep").story.id})->status.is_deleted);
+}
+
+TEST_F(StoryLifecycleTest, DeletionAppliesBeforeASuppliedTimestampInTheFuture) {
+  start_cluster(3);
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep", {.acceptance_window = 1h}}), Succeeds());
+  const Timestamp timestamp = *append_event("lab/sweep", "deleted");
+  ASSERT_THAT(append_event("lab/other", "retained"), Succeeds());
+  StoryWriter writer(*session_, "lab/sweep", {});
+  bool is_stored = false;
+  writer.append_event({.timestamp = timestamp + 2min},
+                      [&](const AppendResult& result) { is_stored = result.has_value(); });
+  ASSERT_TRUE(wait_until([&] { return is_stored; }));
+  ASSERT_THAT(delete_story("lab/sweep"), Succeeds());
+
+  expect_operation_ids("lab", {"retained"});
+  EXPECT_THAT(replay_operation_ids("lab", {.start = timestamp}), FailsWith(ErrorCode::kExpired));
+  const StoryRecord record = read_story_record("lab/sweep");
+  ASSERT_EQ(record.state, StoryState::kDeleting);
+  EXPECT_TRUE(call_coordinator(GetStoryStatusesRequest{{record.story.id}, true})->statuses.at(0).is_deleted);
+
+  simulator_.run_for(90s);
+  stop_node("coordinator-0", 1s);  // The next one finds shards whose events were discarded.
+  ASSERT_TRUE(wait_until([&] { return read_story_record("lab/sweep").state == StoryState::kDeleted; }, 1min));
+  EXPECT_GT(read_story_record("lab/sweep").deleted_at, timestamp + 2min);
+  EXPECT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep"}), Succeeds());
 }
 
 TEST_F(StoryLifecycleTest, UnknownStoryIdIsNotReportedAsDeleted) {
