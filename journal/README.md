@@ -132,6 +132,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 [Remaining limits](remaining-limits.md) says which recorded defects are no bugs, and has the untried leads.
 
+- [accept-jump-on-last-machine](bug-accept-jump-on-last-machine.md): The documents advised `clock accept-jump` for a single remaining machine
 - [accept-loss-aborts](bug-accept-loss-aborts.md): `story accept-loss '*'` stopped at a deleted story
 - [acceptance-covers-later-loss](bug-acceptance-covers-later-loss.md): `accept-loss` covered a later loss, and missed an earlier one
 - [append-file-input-end](bug-append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
@@ -143,6 +144,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
 - [check-accepts-other-host](bug-check-accepts-other-host.md): `server --check` accepted a certificate for another host
+- [checkpoint-makes-claim-stale](bug-checkpoint-makes-claim-stale.md): One claim's checkpoint made another claim stale
 - [child-thread-exit](bug-child-thread-exit.md): A forked child lost the events of a thread that connected late
 - [chronicle-deletion-stops](bug-chronicle-deletion-stops.md): `chronicle delete` did not continue after a timeout
 - [chronicle-omits-unknown-range](bug-chronicle-omits-unknown-range.md): A chronicle's replay was complete in a range that its story reported as lost
@@ -154,8 +156,10 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [conditional-claims](bug-conditional-claims.md): Conditional claims: expired leases, evicted owners and unreadable ranges
 - [coordinator-cut-link](bug-coordinator-cut-link.md): One coordinator that could not reach the mergers made reads and id lookups fail
 - [corrupt-gzip-stream](bug-corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
+- [creation-stalls-on-cut-link](bug-creation-stalls-on-cut-link.md): One cut link between a coordinator and a leader stalled the creation of stories
 - [cut-coordinator-hides-mergers](bug-cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
 - [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
+- [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
 - [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
 - [endless-lost-range](bug-endless-lost-range.md): After a restore, a connected client saw a lost range without an end
@@ -163,6 +167,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [exit-in-signal-handler](bug-exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
 - [exit-without-writer](bug-exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
 - [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
+- [expiry-undone-by-set-retention](bug-expiry-undone-by-set-retention.md): A longer retention revived expired events, and a finished claim was won again
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
 - [first-second-escapes-quota](bug-first-second-escapes-quota.md): Events from the second of a story's creation escaped the byte quota
 - [follow-across-restore](bug-follow-across-restore.md): A follow took a story that a restore had lost for a deleted one
@@ -175,9 +180,11 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
+- [last-coordinator-removed](bug-last-coordinator-removed.md): `node remove` removed the last coordinator
 - [late-administrative-requests](bug-late-administrative-requests.md): A late attempt of an administrative call undid a later one
 - [later-event-before-deletion](bug-later-event-before-deletion.md): A later event before the deletion kept a deleted story in the WAL
 - [leader-near-its-limit](bug-leader-near-its-limit.md): A leader near its limit did not exclude a full follower
+- [lease-from-outdated-layout](bug-lease-from-outdated-layout.md): An outdated layout admitted a lease that outlasted the retention
 - [log-end-evidence](bug-log-end-evidence.md): A shortened log could go unnoticed after a power loss
 - [logging-handler-relative-paths](bug-logging-handler-relative-paths.md): A forked `LoggingHandler` resolved relative paths again
 - [long-window-after-loss](bug-long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
@@ -211,6 +218,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [reopen-without-loss](bug-reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [repeated-recovery-keeps-tokens](bug-repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`
 - [repeated-registrations](bug-repeated-registrations.md): Repeated ids stalled the keepers of a split story
+- [resend-reorders-with-retention](bug-resend-reorders-with-retention.md): `resend` reordered an ordered writer's events in a story with a retention
 - [resend-unknown-outcome](bug-resend-unknown-outcome.md): `resend` forgot that an event might be stored
 - [restart-with-clocks-behind](bug-restart-with-clocks-behind.md): A restart with clocks behind repeated the time in which etcd was down
 - [restore-beside-original](bug-restore-beside-original.md): A restored cluster acted on its original's nodes
@@ -247,6 +255,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [unreadable-wal-after-fsync](bug-unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
 - [unreported-recovery-precautions](bug-unreported-recovery-precautions.md): A recovery revoked all tokens without the operator being told
 - [unreported-single-copy](bug-unreported-single-copy.md): `status` was healthy while a published file had one copy
+- [upgraded-claim-two-owners](bug-upgraded-claim-two-owners.md): A lease of 0.3.0 had a second owner after the upgrade
 - [upload-memory](bug-upload-memory.md): HTTP read a body before it verified the token
 - [verify-after-restore](bug-verify-after-restore.md): Every backup failed its verification after a restore
 - [verify-ignores-metadata](bug-verify-ignores-metadata.md): `archive verify` passed a backup with lost metadata

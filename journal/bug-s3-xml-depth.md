@@ -7,7 +7,7 @@
 **Cause.** The parser recurses per element. The check before it lowered its depth at each `</` and `/>`, also in comments, CDATA, text
 and attribute values.
 
-**Fix.** The check never lowers its count. It allows 5,000 tags that may have children, which are all but those without an attribute
-that the next tag closes. A page of 1,000 objects has about 2,000.
+**Fix.** The check never lowers its count. It allows 3,100 tags that may have children, which are all but those without an attribute
+that the next tag closes. A page of 1,000 objects has about 2,000. A limit of 5,000 overflowed the stack under AddressSanitizer.
 
 **Tests.** `S3Responses.DeepNestingIsRefusedWhereverItsEndTagsAreFalse`, and `AcceptsAFullPageAndTheDeepestPermittedNesting`.

@@ -17,7 +17,7 @@ using boost::property_tree::ptree_error;
 // values can hold false end tags, so this bounds the depth by counting the tags that may start an element with
 // children.
 bool exceeds_nesting_limit(std::string_view body) {
-  constexpr size_t kMaxParentCount = 5000;  // A page has at most 1,000 objects, each with a few such elements.
+  constexpr size_t kMaxParentCount = 3100;  // A page has at most 1,000 objects, each with up to three of them.
   size_t parent_count = 0;
   for (size_t start = body.find('<'); start != std::string_view::npos;) {
     const size_t end = body.find('>', start);

@@ -192,7 +192,7 @@ TEST(S3Responses, AcceptsAFullPageAndTheDeepestPermittedNesting) {
   EXPECT_EQ(s3::parse_listing_page(body + "</ListBucketResult>").value().objects.size(), 1000);
   body = "<Error><Code>Deep</Code>";
   for (const std::string_view tag : {"<a>", "</a>"}) {
-    for (int index = 0; index < 5000; ++index) body += tag;
+    for (int index = 0; index < 3100; ++index) body += tag;
   }
   EXPECT_EQ(s3::parse_error_code(body + "</Error>"), "Deep");
 }
