@@ -57,11 +57,10 @@ void CreationDelegator::handle_reply(Creator& creator, uint64_t request_number, 
   if (!pending) return;
   const auto& [request, callback] = pending.mapped();
   if (reply) return callback({});
-  if (reply.error().code == ErrorCode::kQuotaExceeded || reply.error().code == ErrorCode::kOverloaded)
-    return callback(reply.error());
+  if (is_refusal(reply.error())) return callback(reply.error());
   // A creator that finishes other stories is busy. Its own timeouts bound the repetitions.
   const bool is_busy = now - send_time >= kDelegationTimeout && creator.reply_time > send_time;
-  is_busy ? send_request(request, callback) : callback({});
+  is_busy ? send_request(request, callback) : callback(reply.error());
 }
 
 void CreationDelegator::schedule_probe(const Address& address) {
@@ -96,8 +95,10 @@ void CreationDelegator::delegate_creation(const DelegateCreationRequest& request
     const auto entry = queues_.find(name);
     if (entry != queues_.end() && entry->second.get_requests().empty()) queues_.erase(entry);
   };
+  // Only first appends share a request, because the result of an explicit creation depends on its arguments.
+  const std::string key = request.settings ? fmt::format("{} {}", request.path, ++last_request_number_) : request.path;
   queue.join_request(
-      request.path, std::bind_front(&CreationDelegator::send_request, this, request),
+      key, std::bind_front(&CreationDelegator::send_request, this, request),
       [this, &queue, erase_empty_queue, on_finished = std::move(on_finished)](const Result<void>& result) {
         if (queue.get_requests().empty()) context_.node.runtime.post_task(scope_.bind(erase_empty_queue));
         on_finished(result);

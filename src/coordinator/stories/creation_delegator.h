@@ -17,16 +17,19 @@ namespace storylog {
 // A bounded number of a chronicle's requests are in flight, and the others wait here. So a burst does not overload the
 // creator, and the next creator repeats little work if the first one was only slow.
 //
-// This only saves work. Coordinators need not agree on the creator, and any of them may create any story.
+// Any coordinator may create any story. Only StoryCountLimiter needs the coordinators to agree on the creator.
 class CreationDelegator {
  public:
   explicit CreationDelegator(CoordinatorContext& context) : context_(context) {}
 
   // Returns whether the creator of the story is another coordinator.
   bool should_delegate(std::string_view path) { return find_creator(path).name != context_.node.self.name; }
-  // Runs `on_finished` once the creator's record is in the story cache, or the creator has failed or timed out.
-  // Its only errors are kQuotaExceeded and kOverloaded.
+  // Runs `on_finished` once the creator's record is in the story cache, or with the error of the delegation.
   void delegate_creation(const DelegateCreationRequest& request, Callback<void> on_finished);
+  // After any other error of a delegation, the caller creates the story itself.
+  static bool is_refusal(const Error& error) {
+    return error.code == ErrorCode::kQuotaExceeded || error.code == ErrorCode::kOverloaded;
+  }
 
  private:
   struct Delegation {

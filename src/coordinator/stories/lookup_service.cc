@@ -178,7 +178,7 @@ void LookupService::create_delegated_story(const DelegateCreationRequest& reques
     responder.send_reply({stored.record.value(), stored.revision});
   };
   const StoryRecord* cached = context_.stories.find_story(request.path);
-  if (cached != nullptr && cached->state != StoryState::kCreating) return send_cached_record();
+  if (!request.settings && cached != nullptr && cached->state != StoryState::kCreating) return send_cached_record();
   driver_.create_story_locally(request, [=](const Result<StoryRecord>& record) {
     record ? send_cached_record() : responder.send_error(record.error());
   });

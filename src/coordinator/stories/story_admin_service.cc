@@ -123,8 +123,9 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
 
 void StoryAdminService::create_story(const CreateStoryRequest& request, const Responder<StorySummary>& responder) {
   if (auto valid = validate_settings(request.settings); !valid) return responder.send_error(valid.error());
-  const ChangeGuard guard(request.change_count);
-  driver_.create_story(request.path, request.settings, false, guard, [=, this](const Result<StoryRecord>& record) {
+  const DelegateCreationRequest creation{
+      .path = request.path, .settings = request.settings, .change_count = request.change_count};
+  driver_.delegate_or_create_story(creation, [=, this](const Result<StoryRecord>& record) {
     const Result<StorySummary> summary = record ? summarize_created_story(*record, request.settings) : record.error();
     if (summary && request.settings.acceptance_window && record->story.is_window_narrow)
       return driver_.widen_window(*record, make_summary_sender(responder));

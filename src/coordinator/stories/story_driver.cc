@@ -104,17 +104,29 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
 
 void StoryDriver::create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback) {
   const auto create = [this, request](Callback<StoryRecord> on_created) {
-    create_story(request.path, std::nullopt, request.supplies_timestamps, ChangeGuard(std::nullopt),
+    create_story(request.path, request.settings, request.supplies_timestamps, ChangeGuard(request.change_count),
                  std::move(on_created));
   };
+  if (request.settings) return create(std::move(callback));
   creations_.join_request(request.path, create, std::move(callback));
+}
+
+bool StoryDriver::may_exceed_story_count(const std::string& path) {
+  const StoryRecord* record = context_.stories.find_story(path);
+  if (record != nullptr && record->state < StoryState::kDeleting) return false;
+  const std::string chronicle(get_chronicle_name(path));
+  const uint64_t max_pending_count = kMaxPendingCallCount * context_.cluster.get_coordinators().size();
+  return context_.stories.get_story_count(chronicle) + max_pending_count > context_.get_quota(chronicle).story_count;
 }
 
 void StoryDriver::delegate_or_create_story(const DelegateCreationRequest& request,
                                            const Callback<StoryRecord>& callback) {
-  if (!delegator_.should_delegate(request.path)) return create_story_locally(request, callback);
-  delegator_.delegate_creation(request, [=, this](const Result<void>& admission) {
-    if (!admission) return callback(admission.error());
+  if (!delegator_.should_delegate(request.path) || (request.settings && !may_exceed_story_count(request.path)))
+    return create_story_locally(request, callback);
+  delegator_.delegate_creation(request, [=, this](const Result<void>& delegation) {
+    if (!delegation && CreationDelegator::is_refusal(delegation.error())) return callback(delegation.error());
+    // Without the creator's reply, the cached record may be older than the request.
+    if (!delegation && request.settings) return create_story_locally(request, callback);
     const StoryRecord* record = context_.stories.find_story(request.path);
     record != nullptr&& is_active(*record) ? callback(*record) : create_story_locally(request, callback);
   });
@@ -181,7 +193,7 @@ void StoryDriver::apply_pending_retention(const StoryRecord& observed, const Wai
 void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waiter waiter) {
   if (std::exchange(waiter.may_delegate, false) && context_.stories.find_story(path)->state == StoryState::kCreating &&
       !operations_.contains(path) && delegator_.should_delegate(path)) {
-    return delegator_.delegate_creation({path}, [=, this](const Result<void>& /*admission*/) {
+    return delegator_.delegate_creation({path}, [=, this](const Result<void>& /*delegation*/) {
       const StoryRecord* record = context_.stories.find_story(path);
       if (record == nullptr) return waiter.callback(make_missing_story_error(path, nullptr));
       waiter.is_satisfied(*record) ? waiter.callback(*record) : add_waiter(path, read_time, waiter);

@@ -31,14 +31,11 @@ class StoryDriver {
 
   explicit StoryDriver(CoordinatorContext& context) : context_(context) {}
 
-  // Yields the story with `path`, which it first creates if there is none. Given `settings`, it also replaces a
-  // deleted story, unless `guard` is outdated.
-  void create_story(const std::string& path, const std::optional<StorySettings>& settings, bool supplies_timestamps,
-                    const ChangeGuard& guard, Callback<StoryRecord> callback);
-
-  // Creates a story for its first append. Concurrent calls share one creation.
+  // Yields the story with `request.path`, which it first creates if there is none. Given `request.settings`, it also
+  // replaces a deleted story, unless `request.change_count` is outdated. Concurrent first appends share one creation.
   void create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback);
-  // The same, unless the creator of the story's chronicle does so in time.
+  // The same, unless the creator of the story's chronicle does so in time. A request with `settings` is delegated only
+  // if the quota `story_count` requires it.
   void delegate_or_create_story(const DelegateCreationRequest& request, const Callback<StoryRecord>& callback);
 
   // Applies `change` to the current record, and yields the record once `wait` is satisfied, or kNotFound.
@@ -60,6 +57,11 @@ class StoryDriver {
     std::vector<Waiter> waiters;
   };
 
+  void create_story(const std::string& path, const std::optional<StorySettings>& settings, bool supplies_timestamps,
+                    const ChangeGuard& guard, Callback<StoryRecord> callback);
+  // Returns whether the creation of `path` could exceed the quota `story_count` together with the pending creations of
+  // all coordinators.
+  bool may_exceed_story_count(const std::string& path);
   StoryRecord make_story_record(const std::string& path, const StorySettings& settings);
   // Explains why no partition can take a new story.
   Error make_creation_error(const std::string& path);
