@@ -51,6 +51,7 @@ class SimulatedNetwork::Interface final : public Network {
 void SimulatedNetwork::heal_all() {
   cut_links_.clear();
   isolated_machines_.clear();
+  blocked_servers_.clear();
 }
 
 bool SimulatedNetwork::is_reachable(const std::string& source, const std::string& target) const {

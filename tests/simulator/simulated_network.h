@@ -45,6 +45,8 @@ class SimulatedNetwork {
   // Blocks both directions between `machine` and all others, including the metadata store.
   void isolate_machine(const std::string& machine) { isolated_machines_.insert(machine); }
   void reconnect_machine(const std::string& machine) { isolated_machines_.erase(machine); }
+  // Drops the packets to the listening ports of `machine`. The connections that it opens to other machines still work.
+  void block_incoming_connections(const std::string& machine) { blocked_servers_.insert(machine); }
   void heal_all();
   bool is_reachable(const std::string& source, const std::string& target) const;
 
@@ -91,6 +93,7 @@ class SimulatedNetwork {
   std::map<std::string, Link> links_;
   std::set<std::pair<std::string, std::string>> cut_links_;
   std::set<std::string> isolated_machines_;
+  std::set<std::string> blocked_servers_;
   std::set<std::string> unpowered_machines_;
   std::map<Address, Binding> bindings_;
   std::vector<std::weak_ptr<SimulatedStream>> streams_;

@@ -64,10 +64,15 @@ void SimulatedStream::close_sockets(const SimulatedLoop& loop, bool notify_peer)
   }
 }
 
+bool SimulatedStream::is_reachable(const Socket& target) {
+  if (&target == &server_ && network_.blocked_servers_.contains(target.machine)) return false;
+  return network_.is_reachable(get_peer(target).machine, target.machine);
+}
+
 // The kernel completes the handshake, even for a paused process.
 void SimulatedStream::find_listener() {
   if (client_.is_closed || !client_.loop->is_alive || is_reset_) return;
-  if (!network_.is_reachable(client_.machine, server_.machine)) {
+  if (!is_reachable(server_)) {
     return scheduler_.schedule_task(scheduler_.get_random().draw_duration(kRetransmissionDelay),
                                     [self = shared_from_this()] { self->find_listener(); });
   }
@@ -128,7 +133,7 @@ void SimulatedStream::schedule_delivery(Socket& target, Duration min_delay, cons
 void SimulatedStream::deliver_packet(Socket& target) {
   target.is_delivery_scheduled = false;
   if (!has_deliverable_packet(target)) return;
-  if (scheduler_.get_time() < stall_end_time_ || !network_.is_reachable(get_peer(target).machine, target.machine)) {
+  if (scheduler_.get_time() < stall_end_time_ || !is_reachable(target)) {
     return schedule_delivery(target, scheduler_.get_random().draw_duration(kRetransmissionDelay));
   }
   if (!target.is_closed && target.loop->is_paused) return schedule_delivery(target, {}, target.loop);

@@ -48,6 +48,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   };
 
   Socket& get_peer(const Socket& socket) { return &socket == &client_ ? server_ : client_; }
+  bool is_reachable(const Socket& target);
   void find_listener();
   void write_bytes(Socket& source, std::string bytes);
   void close_socket(Socket& socket, bool notify_peer);

@@ -1,5 +1,6 @@
 // One node that is live but cannot reach some others stops neither merging, nor reads, nor id lookups.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "metadata/keys.h"
 #include "metadata/records.h"
@@ -126,6 +127,19 @@ TEST_F(CutLink, ALeaderThatReachesNoMergerIsTrimmedAndFindsDuplicates) {
     EXPECT_LT(session_->estimate_cluster_time() - start_time, round == 0 ? 6s : 1s);
     simulator_.run_for(1s);
   }
+}
+
+TEST_F(CutLink, KnownIssueALeaderWithoutIncomingConnectionsIsReplaced) {
+  start_cluster();
+  ASSERT_TRUE(append_id("before"));
+  const std::string leader = get_leader();
+  simulator_.get_network().block_incoming_connections(leader);
+  simulator_.run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_leader(), leader), "get_leader");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(append_id("blocked")), "append_id");
+
+  simulator_.get_network().isolate_machine(leader);
+  EXPECT_TRUE(append_id("isolated"));
 }
 
 TEST_F(CutLink, ACoordinatorThatReachesNoMergerStillListsThemAsLive) {
