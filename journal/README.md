@@ -184,6 +184,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [late-administrative-requests](bug-late-administrative-requests.md): A late attempt of an administrative call undid a later one
 - [later-event-before-deletion](bug-later-event-before-deletion.md): A later event before the deletion kept a deleted story in the WAL
 - [leader-near-its-limit](bug-leader-near-its-limit.md): A leader near its limit did not exclude a full follower
+- [leader-without-incoming-connections](bug-leader-without-incoming-connections.md): A leader whose port drops all incoming packets is never replaced (open)
 - [lease-from-outdated-layout](bug-lease-from-outdated-layout.md): An outdated layout admitted a lease that outlasted the retention
 - [log-end-evidence](bug-log-end-evidence.md): A shortened log could go unnoticed after a power loss
 - [logging-handler-relative-paths](bug-logging-handler-relative-paths.md): A forked `LoggingHandler` resolved relative paths again
@@ -244,6 +245,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [spool-recreated-story](bug-spool-recreated-story.md): A spool's events could fill a recreated story
 - [spool-refuses-before-reopen](bug-spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
 - [stale-retention-horizon](bug-stale-retention-horizon.md): A cached retention kept appends from being retried
+- [story-count-quota-exceeded](bug-story-count-quota-exceeded.md): Concurrent `story create` calls exceeded the story quota
 - [streamed-append-status](bug-streamed-append-status.md): The status of a streamed append claimed more than was stored
 - [stuck-handoff-status](bug-stuck-handoff-status.md): `status` missed a shard with a stuck handoff
 - [superseded-torn-metadata](bug-superseded-torn-metadata.md): A torn, superseded metadata object blocked a restore
