@@ -1,4 +1,4 @@
-// Claims whose steps are lost with the keepers' logs.
+// Claims whose steps are lost with the keepers' logs or the mergers' files.
 #include "client/read/shared_read_state.h"
 #include "simulation/claim_fixture.h"
 #include "simulation/harness/cluster_operator.h"
@@ -28,6 +28,15 @@ struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
     simulator.run_for(2s);
   }
 
+  void lose_merged_files() {
+    for (const char* name : {"merger-0", "merger-1"}) {
+      cluster.get_host(name).machine.cut_power();
+      cluster.get_host(name).machine.get_disk().wipe();
+    }
+    simulator.run_for(10s);
+    call_coordinator(AcceptStoryLossRequest{kStory});
+  }
+
   // Otherwise the next call would have an unanswered attempt, and end with kOutcomeUnknown if it is refused.
   void reconnect_owner() {
     for (int index = 0; index < 8; ++index)
@@ -44,6 +53,28 @@ TEST_P(ClaimLossTest, OwnerWithLostRenewalsDoesNotEvictTheNewOwner) {
   reconnect_owner();
   EXPECT_EQ(update_claim(first, ClaimAction::kFinish).error().code, ErrorCode::kLeaseLost);
   EXPECT_EQ(get_status().owner, "second");
+}
+
+TEST_P(ClaimLossTest, OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner) {
+  renew_claim(2, 0ms);
+  simulator.run_for(5s);  // The keepers trim the renewals.
+  lose_merged_files();
+  const ClaimResult take = take_claim(second, "second");
+  ASSERT_TRUE(take) << take.error().message;
+  ASSERT_TRUE(take->won);
+  ASSERT_EQ(take->generation, 1);
+  const ClaimResult finish = update_claim(first, ClaimAction::kFinish);
+  ASSERT_FALSE(finish);
+  EXPECT_EQ(finish.error().code, ErrorCode::kLeaseLost);
+  EXPECT_EQ(get_status().owner, "second");
+}
+
+TEST_P(ClaimLossTest, OwnerContinuesAfterAnAcceptanceWithoutALoss) {
+  for (const ClaimAction action : {ClaimAction::kRenew, ClaimAction::kFinish}) {
+    call_coordinator(AcceptStoryLossRequest{kStory});
+    const ClaimResult update = update_claim(first, action);
+    EXPECT_TRUE(update) << update.error().message;
+  }
 }
 
 TEST_P(ClaimLossTest, OwnerFinishesAfterALoss) {

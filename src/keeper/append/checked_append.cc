@@ -116,7 +116,7 @@ Result<void> CheckedAppend::check_required_ids(const StoredShard& shard) const {
     return make_error(ErrorCode::kInvalidArgument, "the story's retention may be {}, but required_retention is {}",
                       retention, call_.request.required_retention);
   }
-  if (const Timestamp lost_through = id_check_.get_lost_through(shard);
+  if (const Timestamp lost_through = id_check_.get_intact_from(shard);
       lost_through > call_.request.required_intact_from.value_or(Timestamp::max())) {
     Error error =
         make_error(ErrorCode::kExpired, "operation ids of the events before {} may have been lost", lost_through);

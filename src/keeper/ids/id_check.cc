@@ -178,6 +178,7 @@ void IdCheck::finish_registration(const RegisterIdsReply& reply, uint32_t first_
   owner_expired_through_ = std::max(owner_expired_through_, reply.expired_through);
   owner_lost_through_ = reply.lost_through;
   owner_unaccepted_lost_through_ = reply.unaccepted_lost_through;
+  owner_loss_accepted_at_ = reply.loss_accepted_at;
 }
 
 bool IdCheck::may_store_ids(const StoredShard& shard, Timestamp max_timestamp) const {

@@ -428,6 +428,23 @@ TEST_F(RegistrationTest, RefusesAClaimThatIsRegisteredForAShardWithAnUnpublished
   EXPECT_THAT(list_outcomes(*append_claim(kLocal)), ElementsAre(Pair(kStored, _)));
 }
 
+TEST_F(RegistrationTest, AcceptanceAtTheOwnerRefusesAnEarlierRequiredIntactFromInEveryShard) {
+  const Timestamp step_time = simulator_.get_time();
+  simulator_.run_for(1s);
+  ASSERT_THAT(call_leader(kFirstPartition, AcceptShardLossRequest{kFirstPartition, kOwner.id}), IsAccepted());
+  simulator_.run_for(1s);
+  const auto append_step = [&](const ShardDescriptor& shard, Timestamp intact_from) {
+    AppendRequest request = make_request(shard);
+    request.required_ids_from = Timestamp();
+    request.required_intact_from = intact_from;
+    return wait_for_reply(send_append(request, make_events(fmt::format("{}", shard.id), 1)));
+  };
+  for (const ShardDescriptor& shard : {kOwner, kLocal, kRemote}) {
+    EXPECT_THAT(append_step(shard, step_time), IsError(ErrorCode::kExpired));
+    EXPECT_THAT(list_outcomes(*append_step(shard, simulator_.get_time())), ElementsAre(Pair(kStored, _)));
+  }
+}
+
 TEST_F(RegistrationTest, RestoredOwnerWaitsForEveryBoundThatItMayHaveGranted) {
   const Timestamp now = simulator_.get_time();
   const ShardRecord record = restore_shard(nullptr, {story_, kOwner}, now);

@@ -1,0 +1,21 @@
+# A claim in an abandoned segment was finished twice
+
+**Found by** an independent tester of the fixes to losses.
+
+**Symptom.** Both mergers lost their disks, and `accept-loss` gave up the segment with a held claim. A new owner won and finished
+it. The former owner, still connected, finished it too, and readers then saw the former owner's result as complete.
+
+**Cause.** A keeper refuses [an update from the cache](bug-lost-claim-continues-from-cache.md) only if it knows of a later loss. It
+learns of abandoned segments from a watermark, which a shard without unpublished events ignores.
+
+**Fix.** For that check, an acceptance counts as a loss up to its time, which each shard already stores. The id owner reports its
+time with each registration. The end of the abandoned range would not suffice, because the former owner may have renewed after it.
+
+**Cost.** One field in `RegisterIdsReply`. The first update of a claim after `accept-loss` takes a search and a second append, even if
+nothing was lost.
+
+**Tests.** `ClaimLossTest.OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner` and
+`RegistrationTest.AcceptanceAtTheOwnerRefusesAnEarlierRequiredIntactFromInEveryShard`.
+
+**Untried.** The command abandons the segments before it calls the shards. By the code, the wrong answer is still possible if both owners
+act between those steps, for example after the command has failed and before it is repeated.
