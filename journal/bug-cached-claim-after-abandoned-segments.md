@@ -17,5 +17,6 @@ nothing was lost.
 **Tests.** `ClaimLossTest.OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner` and
 `RegistrationTest.AcceptanceAtTheOwnerRefusesAnEarlierRequiredIntactFromInEveryShard`.
 
-**Untried.** The command abandons the segments before it calls the shards. By the code, the wrong answer is still possible if both owners
-act between those steps, for example after the command has failed and before it is repeated.
+**Open.** The command abandons the segments before it calls the shards. If both owners act between those steps, for example after the
+command has failed and before it is repeated, the former owner still succeeds until a watermark reports the loss:
+`ClaimLossTest.KnownIssueFormerOwnerFinishesAfterAnInterruptedAcceptance`. An untried fix is to report the loss in each id lookup's reply.

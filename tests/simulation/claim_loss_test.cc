@@ -1,5 +1,8 @@
 // Claims whose steps are lost with the keepers' logs or the mergers' files.
+#include <gtest/gtest-spi.h>
+
 #include "client/read/shared_read_state.h"
+#include "schema/merger_messages.h"
 #include "simulation/claim_fixture.h"
 #include "simulation/harness/cluster_operator.h"
 
@@ -29,12 +32,12 @@ struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
   }
 
   void lose_merged_files() {
+    simulator.run_for(5s);  // The keepers trim all steps.
     for (const char* name : {"merger-0", "merger-1"}) {
       cluster.get_host(name).machine.cut_power();
       cluster.get_host(name).machine.get_disk().wipe();
     }
     simulator.run_for(10s);
-    call_coordinator(AcceptStoryLossRequest{kStory});
   }
 
   // Otherwise the next call would have an unanswered attempt, and end with kOutcomeUnknown if it is refused.
@@ -57,8 +60,8 @@ TEST_P(ClaimLossTest, OwnerWithLostRenewalsDoesNotEvictTheNewOwner) {
 
 TEST_P(ClaimLossTest, OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner) {
   renew_claim(2, 0ms);
-  simulator.run_for(5s);  // The keepers trim the renewals.
   lose_merged_files();
+  call_coordinator(AcceptStoryLossRequest{kStory});
   const ClaimResult take = take_claim(second, "second");
   ASSERT_TRUE(take) << take.error().message;
   ASSERT_TRUE(take->won);
@@ -67,6 +70,20 @@ TEST_P(ClaimLossTest, OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner) {
   ASSERT_FALSE(finish);
   EXPECT_EQ(finish.error().code, ErrorCode::kLeaseLost);
   EXPECT_EQ(get_status().owner, "second");
+}
+
+// See journal/bug-cached-claim-after-abandoned-segments.md.
+TEST_P(ClaimLossTest, KnownIssueFormerOwnerFinishesAfterAnInterruptedAcceptance) {
+  renew_claim(2, 0ms);
+  lose_merged_files();
+  // The coordinator sends this request first, and may fail before it calls the shards.
+  const StoryLayout layout = call_coordinator(ResolveStoryRequest{kStory}).layout;
+  second.get_rpc_client().call(layout.mergers.at(0).address, AbandonLostSegmentsRequest{layout.story.id}, 5s,
+                               [](const Result<EmptyReply>& reply) { EXPECT_TRUE(reply); });
+  simulator.run_for(5s);
+  const ClaimResult take = take_claim(second, "second");
+  const bool has_two_owners = take && take->won && update_claim(first, ClaimAction::kFinish);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_two_owners), "has_two_owners");
 }
 
 TEST_P(ClaimLossTest, OwnerContinuesAfterAnAcceptanceWithoutALoss) {
