@@ -49,9 +49,8 @@ void MetadataImage::put_catalog_record(StoryId story, const CatalogVersion& prev
 
 std::vector<StoryRecord> MetadataImage::list_newer_stories(const StoredFiles& files) {
   constexpr Duration kRegistryAcceptanceWindow = std::chrono::milliseconds(1);  // Its events get keeper stamps.
-  std::vector<TimeRange> unknown_ranges =
-      find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
-  std::erase_if(unknown_ranges, [](const TimeRange& range) { return range.end == Timestamp::max(); });
+  UnknownTimeRecord unknown_time = find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{});
+  std::erase_if(unknown_time.ranges, [](const TimeRange& range) { return range.end == Timestamp::max(); });
   std::map<std::string, StoryRecord> records;
   for (const auto& [id, story] : files.stories) {
     std::optional<StoryRecord> record =
@@ -60,9 +59,12 @@ std::vector<StoryRecord> MetadataImage::list_newer_stories(const StoredFiles& fi
     if (is_known && !(record && record->story.id == id && record->state == StoryState::kCreating)) continue;
     if (!is_known && record && record->story.created_at > story.created_at) continue;
     // An earlier story with the path was deleted in the meantime.
-    if (!is_known)
-      record =
-          StoryRecord{.expired_through = record ? story.created_at : Timestamp(), .unknown_ranges = unknown_ranges};
+    if (!is_known) {
+      record = StoryRecord{.expired_through = record ? story.created_at : Timestamp(),
+                           .unknown_ranges = unknown_time.ranges,
+                           .earlier_unaccepted_range_count =
+                               unknown_time.count_earlier_unaccepted_ranges(get_chronicle_name(story.path))};
+    }
     record->story = story;
     record->state = StoryState::kActive;
     records.insert_or_assign(story.path, std::move(*record));

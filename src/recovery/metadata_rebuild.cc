@@ -31,6 +31,14 @@ bool has_reported(const RecoveryInput& input, std::string_view node_name) {
   return report != input.reports.end() && report->first.starts_with(prefix);
 }
 
+// Returns an empty record if `mirror` has no valid one.
+ClusterRecord decode_cluster_record(const MirrorObject& mirror) {
+  const auto entry = mirror.values.find(kClusterKey);
+  if (entry == mirror.values.end()) return {};
+  const Result<ClusterRecord> record = deserialize_versioned<ClusterRecord>(entry->second);
+  return record ? *record : ClusterRecord{};
+}
+
 class MetadataRebuild {
  public:
   explicit MetadataRebuild(RecoveryInput input) : input_(std::move(input)), image_(std::move(input_.mirror->values)) {}
@@ -125,12 +133,10 @@ class MetadataRebuild {
   }
 
   void add_unknown_range() {
-    std::vector<TimeRange> ranges =
-        image_.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
-    if (ranges.empty() || ranges.back().end != Timestamp::max())
-      ranges.push_back({image_.get_known_through(), Timestamp::max()});
-    STORYLOG_LOG(kWarning, "changes of stories and tokens after {} may be lost", ranges.back().start);
-    image_.put_record(kUnknownTimeKey, UnknownTimeRecord{ranges});
+    UnknownTimeRecord record = image_.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{});
+    record.add_range(image_.get_known_through());
+    STORYLOG_LOG(kWarning, "changes of stories and tokens after {} may be lost", record.ranges.back().start);
+    image_.put_record(kUnknownTimeKey, record);
   }
 
   // Such a story may have been opened since. Finishing its creation again would report its lost events as absent.
@@ -331,7 +337,20 @@ class MetadataRebuild {
 }  // namespace
 
 void RecoveryInput::offer_mirror(std::optional<MirrorObject> offered) {
-  if (offered && (!mirror || mirror->position < offered->position)) mirror = std::move(offered);
+  if (!offered) return;
+  // A restore knows only the backup's recoveries, so the cluster that it replaced may have had a higher position.
+  if (archive_restore && std::ranges::count(decode_cluster_record(*offered).recoveries, archive_restore) == 0) return;
+  if (!mirror || mirror->position < offered->position) mirror = std::move(offered);
+}
+
+void RecoveryInput::offer_archive_mirror(std::optional<MirrorObject> offered) {
+  if (!offered) return;
+  const RecoveryId restore = decode_cluster_record(*offered).last_restore;
+  if (std::exchange(archive_restore, restore) != restore) {
+    reports.clear();
+    mirror.reset();
+  }
+  offer_mirror(std::move(offered));
 }
 
 std::vector<std::string> RecoveryInput::list_missing_nodes() const {

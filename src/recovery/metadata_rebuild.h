@@ -17,8 +17,12 @@ struct RecoveryInput {
   LostNodes lost_nodes;
   StoredFiles files;  // Those of the archive.
   Timestamp wall_time;
+  RecoveryId archive_restore;  // The `last_restore` of the archive's mirror.
 
+  // Ignores a mirror that has missed `archive_restore`.
   void offer_mirror(std::optional<MirrorObject> offered);
+  // Also sets `archive_restore`. A change of it discards `reports`, so that their mirrors are offered again.
+  void offer_archive_mirror(std::optional<MirrorObject> offered);
   // Returns the nodes that `mirror` has registered, and that have neither reported nor been declared lost.
   std::vector<std::string> list_missing_nodes() const;
 };

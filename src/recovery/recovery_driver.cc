@@ -204,7 +204,7 @@ void RecoveryDriver::read_archive_mirror() {
     has_archive_mirror_ = mirror.has_value();
     archive_error_ = mirror ? "" : mirror.error().message;
     unread_position_.reset();
-    if (mirror) input_.offer_mirror(std::move(*mirror));
+    if (mirror) input_.offer_archive_mirror(std::move(*mirror));
     if (mirror || mirror.error().code != ErrorCode::kUnavailable) return read_input();
     workers_->compute_result([archive = archive_] { return find_last_mirror_position(*archive); },
                              scope_.bind(on_listed));

@@ -150,19 +150,29 @@ struct StoryRecord {
   bool is_retention_suspended = false;
   // A longer retention that is about to replace `retention`, or Duration::max() for none. See StoryDriver.
   std::optional<Duration> pending_retention;
+  // How many `unknown_ranges` directly before the last one had an unaccepted loss at the creation.
+  uint64_t earlier_unaccepted_range_count = 0;
 
   STORYLOG_FIELDS((1, story), (2, state), (3, shards), (4, retention), (5, expired_through), (6, deleted_at),
                   (7, handoffs), (8, target_shard_count), (9, min_shard_count), (10, is_shard_count_pinned),
-                  (15, change_count), (20, unknown_ranges), (21, is_retention_suspended), (30, pending_retention))
+                  (15, change_count), (20, unknown_ranges), (21, is_retention_suspended), (30, pending_retention),
+                  (45, earlier_unaccepted_range_count))
 };
+
+// Returns whether the story was created before the loss in `record.unknown_ranges[range_index]` was accepted.
+inline bool is_created_before_acceptance(const StoryRecord& record, size_t range_index) {
+  return record.story.may_repeat_claims &&
+         record.unknown_ranges.size() - 1 - range_index <= record.earlier_unaccepted_range_count;
+}
 
 // Returns the ranges in which a lost story with the path of `record` may have had events. If `record` was created
 // before the loss was accepted, the lost story is taken to have had the same acceptance window, so with a long one, its
 // supplied timestamps may follow the recovery and this story's creation.
 inline std::vector<TimeRange> list_unknown_ranges(const StoryRecord& record) {
   std::vector<TimeRange> ranges = record.unknown_ranges;
-  const Duration window = record.story.may_repeat_claims ? record.story.acceptance_window : Duration();
-  for (TimeRange& range : ranges) {
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const Duration window = is_created_before_acceptance(record, index) ? record.story.acceptance_window : Duration();
+    TimeRange& range = ranges[index];
     range = {std::max(range.start, record.expired_through),
              window > kMaxClosedLossLead ? range.end + window : std::min(range.end, record.story.created_at)};
   }

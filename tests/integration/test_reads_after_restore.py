@@ -1,17 +1,20 @@
 """Reads of stories that a restore has lost, or that are created after it, and follows that span it."""
 
+import json
 import os
 import time
 
 import pytest
 
 import storylog
+from support.etcd import EtcdOperator
 from support.recovery import (
     SETTINGS,
     append_events,
     copy_objects,
     replay_archive,
     restore_archive,
+    wait_until_archived,
     wait_until_chronicle_archived,
 )
 from support.waiting import wait_until
@@ -40,6 +43,20 @@ def append_history(cluster, path):
     for _ in range(8):
         cluster.append_events(path, [{"payload": os.urandom(1000).hex()} for _ in range(2000)])
     wait_until_chronicle_archived(cluster, "c", time.time_ns())
+
+
+def wait_until_mirror_covers(cluster, client, timestamp):
+    """Waits until a restore's unknown range, which starts 3 s before the saved time, would start after `timestamp`."""
+    etcd = EtcdOperator(cluster)
+
+    def get_save_count():
+        return json.loads(etcd.run_etcdctl("get", "/storylog/clock", "--write-out=json"))["kvs"][0]["version"]
+
+    assert client.story("c/old").replay(timestamp, timestamp + 4_000_000_000, wait=120).complete
+    save_count = get_save_count()
+    wait_until(lambda: get_save_count() >= save_count + 2)  # The first save may have been in flight.
+    client.admin().create_story("c/marker")
+    wait_until(lambda: "verdict" in replay_archive(cluster.directory / "archive", "c/marker").records[-1])
 
 
 def read_through_payload(stream, payload):
@@ -72,6 +89,22 @@ def test_chronicle_reports_the_unknown_range_of_a_story_before_its_creation(clus
     assert client.story("c/old").replay(timestamp, timestamp + 1).complete
     arguments = [cluster.directory / "archive", "c", f"--start={timestamp}", f"--end={timestamp + 1}"]
     wait_until(lambda: replay_archive(*arguments).records[-1].get("error") == "DATA_LOSS")
+
+
+@pytest.mark.parametrize("accepted_path", ["*", "c", "other"])
+def test_story_after_a_second_restore_extends_only_unaccepted_ranges(cluster, client, tmp_path, accepted_path):
+    restore_archive(cluster, create_backup(cluster, client, tmp_path / "first"))
+    client.admin().accept_story_loss(accepted_path)
+    timestamp = client.story("c/old").append("intact").timestamp
+    wait_until_mirror_covers(cluster, client, timestamp)
+    wait_until_archived(client, "c/old", append_events(client, "c/old", 1))
+    restore_archive(cluster)
+    assert client.chronicle("c").replay(timestamp, timestamp + 1, wait=120).complete
+    client.admin().create_story("c/new", acceptance_window="1h")
+    result = client.chronicle("c").replay(timestamp, timestamp + 1, wait=120, skip_lost=True)
+    assert [event.payload for event in result.events] == [b"intact"]
+    assert result.complete == (accepted_path != "other")
+    assert client.story("c/new").replay(wait=0, skip_lost=True).lost_ranges
 
 
 def test_follow_reports_a_lost_story_as_data_loss(cluster, client, tmp_path):

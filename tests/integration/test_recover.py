@@ -16,6 +16,7 @@ from support.recovery import (
     copy_objects,
     kill_all_nodes,
     replay_events,
+    restore_archive,
     wait_until_archived,
     wait_until_chronicle_archived,
 )
@@ -205,6 +206,39 @@ def test_later_recovery_does_not_admit_a_directory_that_missed_an_earlier_one(st
                 process.kill()
         events += append_events(client, "c/s")
         assert replay_events(client, "c/s") == events
+
+
+def test_recovery_ignores_the_mirror_of_a_directory_that_missed_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS, coordinators=2)
+    coordinator_directory = cluster.get_node("coordinator-0")["data_directory"]
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/s")[-1][0] + 1)
+    kill_all_nodes(cluster)
+    copy_objects(cluster.directory / "archive", tmp_path / "backup")
+    for _ in range(2):  # The mirror gets generation 2, and the restore generation 1.
+        cluster.wipe_node("etcd-0")
+        cluster.run_local_command("recover")
+        cluster.start_nodes()
+        kill_all_nodes(cluster)
+    shutil.copytree(coordinator_directory, tmp_path / "outdated")
+
+    restore_archive(cluster, tmp_path / "backup")
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        events = append_events(client, "c/restored")
+    wait_until(lambda: any(not path.suffix for path in cluster.directory.glob("archive/metadata/00000001-*")))
+    kill_all_nodes(cluster)
+    for name in ("etcd-0", "coordinator-0"):
+        cluster.wipe_node(name)
+    shutil.move(tmp_path / "outdated", coordinator_directory)
+    cluster.run_local_command("recover", expected_status=None)
+    cluster.run_local_command("start", expected_status=1)
+    assert "recovered without data directory" in cluster.read_log("coordinator-0")
+
+    kill_all_nodes(cluster)
+    cluster.wipe_node("coordinator-0")
+    cluster.start_nodes()
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        assert replay_events(client, "c/restored") == events
 
 
 def test_mergers_stop_once_another_etcd_has_taken_over_their_archive(start_cluster, tmp_path):

@@ -66,8 +66,8 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
   }
   ++pending_count;
   const auto reservation = std::make_shared<Result<void>>();
-  const auto mutation = [=, this](bool may_repeat_claims, std::optional<StoryRecord>& record,
-                                  Transaction& transaction) {
+  const auto mutation = [=, this](const std::optional<UnknownTimeRecord>& unknown_time,
+                                  std::optional<StoryRecord>& record, Transaction& transaction) {
     *reservation = {};
     const bool is_path_free = !record || (settings && record->state == StoryState::kDeleted);
     if (!is_path_free || context_.cluster.get_load_model().count_partitions_with_table_space() == 0) return false;
@@ -81,7 +81,10 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
     record->change_count = change_count + 1;
     record->unknown_ranges = context_.node.unknown_ranges;
     if (supplies_timestamps) record->story.is_window_narrow = false;
-    record->story.may_repeat_claims = may_repeat_claims;
+    if (unknown_time) {
+      record->story.may_repeat_claims = !unknown_time->allows_claims(chronicle);
+      record->earlier_unaccepted_range_count = unknown_time->count_earlier_unaccepted_ranges(chronicle);
+    }
     transaction.writes.push_back({make_story_path_key(record->story.id), serialize_versioned(StoryPathRecord{path})});
     return true;
   };
@@ -94,9 +97,7 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
   };
   const auto create_record = [=, this](const Result<StoredRecord<UnknownTimeRecord>>& unknown_time) {
     if (!unknown_time) return on_created(unknown_time.error());
-    const bool may_repeat_claims =
-        unknown_time->record && !unknown_time->record->allows_claims(get_chronicle_name(path));
-    update_and_wait(path, std::bind_front(mutation, may_repeat_claims), {Wait::kUntilCreated, on_created});
+    update_and_wait(path, std::bind_front(mutation, unknown_time->record), {Wait::kUntilCreated, on_created});
   };
   if (context_.node.unknown_ranges.empty()) return create_record(StoredRecord<UnknownTimeRecord>{});
   read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey, scope_.bind(create_record));
