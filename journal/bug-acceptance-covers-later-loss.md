@@ -19,4 +19,4 @@ range that has begun. The merger takes the time from the read that finds the ran
 **Tests:** `LossAcceptanceTest`, `LongWindowTest.AcceptedLossStaysAcceptedAfterAReshard` and
 `test_acceptance_does_not_apply_to_a_later_loss_of_earlier_claims`.
 
-**Untried:** by the code, a request that is delayed, for example by a paused coordinator, accepts the losses up to its arrival.
+A delayed request had [the same effect](bug-delayed-acceptance.md).

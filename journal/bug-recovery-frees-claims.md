@@ -13,5 +13,4 @@ without a recovery.
 
 **Test:** `LossAcceptanceTest.RecoveryWithoutMergedFilesFreesNoClaimAtAnIntactIdOwner`.
 
-**Untried:** a recovery also makes a lost extent of a gap between surviving segments that no mirrored extent fills, as with an outdated mirror. An intact, idle
-shard that has trimmed that range may miss the loss in the same way.
+A gap between surviving segments had [the same effect](bug-recovery-gap-frees-claims.md).

@@ -2,11 +2,13 @@
 
 #include "client/read/range_reader.h"
 #include "schema/admin_messages.h"
+#include "schema/clock_messages.h"
 
 namespace storylog {
 namespace {
 
 constexpr Duration kReopenPollInterval = 100ms;
+constexpr Duration kAcceptRetryDelay = 100ms;
 
 class LostRangeLister {
  public:
@@ -71,6 +73,30 @@ void list_lost_ranges(Session& session, const std::string& path, Duration timeou
 void reopen_partition(Session& session, PartitionId partition, Duration timeout,
                       Callback<std::vector<uint64_t>> callback) {
   wait_until_reopened(session, {partition}, session.get_runtime().get_monotonic_time() + timeout, std::move(callback));
+}
+
+void accept_story_loss(Session& session, const std::string& path, Duration timeout, Callback<void> callback) {
+  const MonotonicTime deadline = session.get_runtime().get_monotonic_time() + timeout;
+  // Only a caller that still waits gets a later time, so a request that outlives the call accepts no later loss.
+  const auto retry_with_later_time = [&session, path, deadline, callback](const std::string& cause) {
+    if (session.get_time_until(deadline) < 2 * kAcceptRetryDelay)
+      return callback(Error{ErrorCode::kUnavailable, cause});
+    session.schedule_task(kAcceptRetryDelay, [&session, path, deadline, callback] {
+      accept_story_loss(session, path, session.get_time_until(deadline), callback);
+    });
+  };
+  const auto on_reply = [=](const Result<EmptyReply>& reply) {
+    if (reply) return callback({});
+    if (reply.error().code != ErrorCode::kOperationIdConflict) return callback(reply.error());
+    retry_with_later_time(reply.error().message);
+  };
+  const auto on_time = [=, &session, callback = std::move(callback)](const Result<GetTimeReply>& clock) {
+    if (!clock) return callback(clock.error());
+    if (!clock->is_synchronized)
+      return retry_with_later_time(fmt::format("node {:?} has no cluster time yet", clock->node_name));
+    session.call_coordinator(AcceptStoryLossRequest{path, clock->time}, session.get_time_until(deadline), on_reply);
+  };
+  session.call_coordinator(GetTimeRequest{}, timeout, on_time);
 }
 
 }  // namespace storylog

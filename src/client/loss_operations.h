@@ -13,4 +13,7 @@ void list_lost_ranges(Session& session, const std::string& path, Duration timeou
 void reopen_partition(Session& session, PartitionId partition, Duration timeout,
                       Callback<std::vector<uint64_t>> callback);
 
+// See Admin::accept_story_loss.
+void accept_story_loss(Session& session, const std::string& path, Duration timeout, Callback<void> callback);
+
 }  // namespace storylog

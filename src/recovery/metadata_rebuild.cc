@@ -114,9 +114,11 @@ class MetadataRebuild {
 
   // Then the mirror has every change for which anybody waited, unless those disks were rolled back.
   bool has_every_coordinator_mirror() {
-    return std::ranges::all_of(image_.list_records<NodeRecord>(kNodePrefix), [this](const NodeRecord& node) {
+    std::vector<NodeRecord> coordinators = image_.list_records<NodeRecord>(kNodePrefix);
+    std::erase_if(coordinators, [](const NodeRecord& node) { return node.role != NodeRole::kCoordinator; });
+    return !coordinators.empty() && std::ranges::all_of(coordinators, [this](const NodeRecord& node) {
       const auto report = input_.reports.find(make_report_key(node.name, node.disk));
-      return node.role != NodeRole::kCoordinator || (report != input_.reports.end() && report->second.mirror);
+      return report != input_.reports.end() && report->second.mirror;
     });
   }
 

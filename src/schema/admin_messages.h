@@ -185,8 +185,11 @@ struct AcceptStoryLossRequest {
   using Reply = EmptyReply;
 
   std::string path;  // A story, a chronicle or kAllStories. The last two include stories that are created later.
+  // The cluster time before the request was sent; by default, at its arrival. A later loss of a log is not accepted,
+  // and may cause kOperationIdConflict.
+  std::optional<Timestamp> requested_at;
 
-  STORYLOG_FIELDS((1, path))
+  STORYLOG_FIELDS((1, path), (2, requested_at))
 };
 
 }  // namespace storylog

@@ -182,8 +182,10 @@ struct AcceptShardLossRequest {
 
   PartitionId partition;
   ShardId shard;
+  // No later loss is accepted. A shard that knows one replies kOperationIdConflict, and changes nothing.
+  std::optional<Timestamp> max_loss_time;
 
-  STORYLOG_FIELDS((1, partition), (2, shard))
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, max_loss_time))
 };
 
 // Tells an open shard that its story is about to get this retention.

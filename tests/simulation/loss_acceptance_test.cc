@@ -1,9 +1,12 @@
 // An operator's acceptance applies to the losses before it, and to no later one.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/claims/claim_operation.h"
+#include "client/loss_operations.h"
 #include "metadata/keys.h"
 #include "schema/admin_messages.h"
+#include "schema/clock_messages.h"
 #include "simulation/harness/cluster_operator.h"
 #include "simulation/harness/metadata_loss.h"
 
@@ -15,7 +18,13 @@ constexpr int kClaimCount = 12;
 
 class LossAcceptanceTest : public testing::Test {
  protected:
-  LossAcceptanceTest() { simulator_.run_for(10s); }
+  explicit LossAcceptanceTest(Scenario scenario = {.keeper_count = 9,
+                                                   .coordinator_count = 1,
+                                                   .merger_count = 2,
+                                                   .node_options = {.data_directory = "/data"}})
+      : scenario_(std::move(scenario)) {
+    simulator_.run_for(10s);
+  }
 
   template <typename Request>
   Result<typename Request::Reply> call_coordinator(const Request& request) {
@@ -73,8 +82,7 @@ class LossAcceptanceTest : public testing::Test {
   }
 
   Simulator simulator_;
-  const Scenario scenario_{
-      .keeper_count = 9, .coordinator_count = 1, .merger_count = 2, .node_options = {.data_directory = "/data"}};
+  const Scenario scenario_;
   WorkloadState workload_;
   SimulatedCluster cluster_{simulator_, scenario_, workload_};
   ClusterOperator operator_{simulator_, cluster_};
@@ -164,6 +172,152 @@ TEST_F(LossAcceptanceTest, ReopeningWithoutALossDoesNotApplyToALaterLoss) {
   simulator_.run_for(15s);
   EXPECT_THAT(call_coordinator(GetClusterStatusRequest{})->problems,
               testing::Contains(testing::HasSubstr(fmt::format("`storylog partition reopen {}`", partition))));
+}
+
+class DelayedAcceptanceTest : public LossAcceptanceTest {
+ protected:
+  // Runs the command, and returns a copy of its request, as a paused coordinator or the network may hold one.
+  AcceptStoryLossRequest run_accept_command() {
+    std::optional<Result<void>> result;
+    accept_story_loss(session_, kStory, 20s, [&](Result<void> accepted) { result = std::move(accepted); });
+    simulator_.run_until([&] { return result.has_value(); });
+    EXPECT_TRUE(result.value());
+    return {kStory, call_coordinator(GetTimeRequest{})->time};
+  }
+};
+
+TEST_F(DelayedAcceptanceTest, DoesNotApplyToALaterLossOfALog) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 30s}}));
+  const AcceptStoryLossRequest delayed_request = run_accept_command();
+  ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+  wipe_nodes(list_members(list_shards().front().partition));
+  ASSERT_TRUE(operator_.reopen_partitions(2min));
+
+  const Result<EmptyReply> reply = call_coordinator(delayed_request);
+  EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kOperationIdConflict);
+  EXPECT_EQ(count_won_claims("run", "second"), 0);
+
+  run_accept_command();
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
+}
+
+TEST_F(DelayedAcceptanceTest, DoesNotApplyToALaterLossOfAFormerShard) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 30s}}));
+  const AcceptStoryLossRequest delayed_request = run_accept_command();
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  const std::vector<ShardDescriptor> sources = list_shards();
+  ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
+  const PartitionId open_partition = list_shards().front().partition;
+  ASSERT_NO_FATAL_FAILURE(lose_log(sources[sources[0].partition == open_partition ? 1 : 0].partition, open_partition));
+
+  std::ignore = call_coordinator(delayed_request);  // The open shard may not know the loss yet.
+  for (int round = 0; round < 4; ++round, simulator_.run_for(15s))
+    EXPECT_EQ(count_won_claims("run", "second"), 0) << round;
+  EXPECT_EQ(count_won_claims("refused", "second"), 0);
+
+  run_accept_command();
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
+}
+
+TEST_F(DelayedAcceptanceTest, CommandDirectlyAfterTheReopeningAppliesToEveryShard) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1s}}));
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  const std::vector<ShardDescriptor> shards = list_shards();
+  ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
+  run_accept_command();
+  for (int round = 0; round < 2; ++round, simulator_.run_for(10s))
+    EXPECT_EQ(count_won_claims(std::to_string(round), "owner"), kClaimCount) << round;
+}
+
+TEST_F(DelayedAcceptanceTest, KnownIssueAppliesToALaterLossOfMergedFiles) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+  const AcceptStoryLossRequest delayed_request = run_accept_command();
+  ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+  simulator_.run_for(30s);  // The keepers trim the claims.
+  wipe_nodes({"merger-0", "merger-1"});
+  simulator_.run_for(10s);
+
+  std::ignore = call_coordinator(delayed_request);
+  const int won_count = count_won_claims("run", "second");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(won_count, 0), "won_count");
+}
+
+// Loses etcd, the coordinators' disks and both copies of merged files that the archive's mirror does not name yet.
+class OutdatedCatalogTest : public LossAcceptanceTest {
+ protected:
+  OutdatedCatalogTest() : LossAcceptanceTest(make_scenario()) {}
+
+  static Scenario make_scenario() {
+    Scenario scenario{.keeper_count = 9,
+                      .coordinator_count = 2,
+                      .merger_count = 2,
+                      .has_archive = true,
+                      .node_options = {.data_directory = "/data"}};
+    scenario.node_options.merger.archive_after = 1h;
+    return scenario;
+  }
+
+  void recover_without_claims(bool loses_second_log) {
+    ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+    ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+    simulator_.run_for(1min);
+    const auto old_objects = simulator_.get_object_store().get_objects();
+    ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+    simulator_.run_for(10s);  // The keepers trim the claims.
+    const DiskImage lost_files = cluster_.get_host("merger-0").machine.get_disk().take_snapshot();
+    ASSERT_EQ(count_won_claims("later", "first"), kClaimCount);
+    simulator_.run_for(10s);
+
+    std::set<std::string> names = {"coordinator-0", "coordinator-1"};
+    if (loses_second_log) names.merge(list_members(list_shards().back().partition));
+    loss_.destroy_metadata(10ms, true);
+    for (Host& host : cluster_.get_hosts()) {
+      host.machine.cut_power();
+      if (host.role != NodeRole::kMerger) continue;
+      DiskImage image = host.machine.get_disk().take_snapshot();
+      std::erase_if(image.files, [&](const auto& file) {
+        if (!file.first.ends_with(".segments")) return file.first != "/data/identity";
+        return lost_files.files.contains(file.first);
+      });
+      host.machine.get_disk().restore_snapshot(image);
+    }
+    simulator_.get_object_store().get_objects() = old_objects;
+    wipe_nodes(names);
+    ASSERT_TRUE(simulator_.run_until([&] { return !loss_.is_recovering(); }));
+    ASSERT_TRUE(operator_.reopen_partitions(2min));
+    simulator_.run_for(30s);
+  }
+
+  void expect_no_second_winner() {
+    for (int index = 0; index < kClaimCount; ++index) {
+      const ClaimResult result = run_claim(fmt::format("run-{}", index), "second");
+      EXPECT_FALSE(result && result->won) << index;
+    }
+  }
+
+  MetadataLoss loss_{simulator_, cluster_};
+};
+
+TEST_F(OutdatedCatalogTest, GapFreesNoClaimAtAnIntactIdOwner) {
+  ASSERT_NO_FATAL_FAILURE(recover_without_claims(/*loses_second_log=*/true));
+  expect_no_second_winner();
+
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
+  EXPECT_EQ(count_won_claims("later", "second"), 0);
+  const Result<void> repaired = operator_.wait_for_repair(2min);
+  EXPECT_TRUE(repaired) << repaired.error().message;
+}
+
+// The catalog ends at the gap, below the keepers' trim point.
+TEST_F(OutdatedCatalogTest, KnownIssueGapCannotBeAcceptedIfEveryLogIsIntact) {
+  ASSERT_NO_FATAL_FAILURE(recover_without_claims(/*loses_second_log=*/false));
+  expect_no_second_winner();
+
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  const ClaimResult new_claim = run_claim("new", "second");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(new_claim), "new_claim");
 }
 
 }  // namespace

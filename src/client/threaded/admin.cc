@@ -134,8 +134,7 @@ Result<std::vector<uint64_t>> Admin::reopen_partition(uint64_t partition) const 
 }
 
 Result<void> Admin::accept_story_loss(std::string path) const {
-  const Result<EmptyReply> reply = call_coordinator(*thread_, AcceptStoryLossRequest{std::move(path)}, timeout_);
-  return reply ? Result<void>() : reply.error();
+  return run_operation(*thread_, storylog::accept_story_loss, std::move(path), timeout_);
 }
 
 Result<CreatedToken> Admin::create_token(std::string name, std::vector<Grant> grants) const {

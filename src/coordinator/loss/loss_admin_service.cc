@@ -88,8 +88,11 @@ LossAdminService::LossAdminService(CoordinatorContext& context, StoryDriver& dri
   server.register_handler<AcceptStoryLossRequest>(
       [this](const AcceptStoryLossRequest& request, const Responder<EmptyReply>& responder) {
         // A shard accepts the losses up to its clock, which may lag by the offset. A loss's time leads by it.
-        context_.session.schedule_task(2 * context_.node.clock.get_max_offset(),
-                                       scope_.bind([=, this] { accept_story_loss(request, responder); }));
+        const Duration delay = 2 * context_.node.clock.get_max_offset();
+        const Timestamp now = context_.node.clock.get_time();
+        const Timestamp max_loss_time = std::clamp(request.requested_at.value_or(now), Timestamp(), now) + delay;
+        context_.session.schedule_task(
+            delay, scope_.bind([=, this] { accept_story_loss(request, max_loss_time, responder); }));
       });
 }
 
@@ -128,25 +131,27 @@ void LossAdminService::reopen_partition(const ReopenPartitionRequest& request,
                                  });
 }
 
-void LossAdminService::accept_story_loss(const AcceptStoryLossRequest& request,
+void LossAdminService::accept_story_loss(const AcceptStoryLossRequest& request, Timestamp max_loss_time,
                                          const Responder<EmptyReply>& responder) {
   const auto send_reply = [responder](const Result<void>& result) {
     result ? responder.send_reply({}) : responder.send_error(result.error());
   };
-  if (request.path == AcceptStoryLossRequest::kAllStories) return accept_every_loss(std::nullopt, send_reply);
+  if (request.path == AcceptStoryLossRequest::kAllStories)
+    return accept_every_loss(std::nullopt, max_loss_time, send_reply);
   if (get_chronicle_name(request.path) == request.path) {
     if (auto valid = validate_name("chronicle", request.path); !valid) return responder.send_error(valid.error());
-    return accept_every_loss(request.path, send_reply);
+    return accept_every_loss(request.path, max_loss_time, send_reply);
   }
   if (auto valid = validate_story_path(request.path); !valid) return responder.send_error(valid.error());
-  accept_loss(request.path, send_reply);
+  accept_loss(request.path, max_loss_time, send_reply);
 }
 
-void LossAdminService::accept_every_loss(const std::optional<std::string>& chronicle, const Callback<void>& callback) {
+void LossAdminService::accept_every_loss(const std::optional<std::string>& chronicle, Timestamp max_loss_time,
+                                         const Callback<void>& callback) {
   // After a restore, an unknown chronicle may be one that the backup lacks.
   if (chronicle && context_.node.unknown_ranges.empty() && context_.stories.find_story(*chronicle + '/') == nullptr)
     return callback(make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", *chronicle));
-  const auto accept_stories = [this, callback](const Result<std::vector<StoryRecord>>& records) {
+  const auto accept_stories = [=, this](const Result<std::vector<StoryRecord>>& records) {
     if (!records) return callback(records.error());
     std::vector<std::string> paths;
     for (const StoryRecord& record : *records) {
@@ -155,8 +160,8 @@ void LossAdminService::accept_every_loss(const std::optional<std::string>& chron
     }
     run_operations(
         context_.node.runtime, paths.size(), kConcurrentStoryCount,
-        [this, paths](size_t index, const Callback<void>& on_done) {
-          accept_loss(paths[index], [on_done](const Result<void>& result) {
+        [this, paths, max_loss_time](size_t index, const Callback<void>& on_done) {
+          accept_loss(paths[index], max_loss_time, [on_done](const Result<void>& result) {
             const bool was_deleted = !result && result.error().code == ErrorCode::kNotFound;
             on_done(was_deleted ? Result<void>() : result);
           });
@@ -177,12 +182,13 @@ void LossAdminService::accept_every_loss(const std::optional<std::string>& chron
                                    });
 }
 
-void LossAdminService::accept_loss(const std::string& path, const Callback<void>& callback) {
+void LossAdminService::accept_loss(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback) {
   // A lost segment of the chronicle's registry holds back the story's creation and deletion.
   abandon_segments(fmt::format("{}/", get_chronicle_name(path)), [=, this](const Result<void>& registry_result) {
     if (!registry_result) return callback(registry_result);
-    abandon_segments(
-        path, [=, this](const Result<void>& result) { result ? allow_claims(path, callback) : callback(result); });
+    abandon_segments(path, [=, this](const Result<void>& result) {
+      result ? allow_claims(path, max_loss_time, callback) : callback(result);
+    });
   });
 }
 
@@ -196,14 +202,15 @@ void LossAdminService::abandon_segments(const std::string& path, const Callback<
       [callback](const Result<EmptyReply>& reply) { callback(reply ? Result<void>() : reply.error()); });
 }
 
-void LossAdminService::allow_claims(const std::string& path, const Callback<void>& callback) {
+void LossAdminService::allow_claims(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback) {
   const auto resume_retention = [](StoryRecord& record) { return std::exchange(record.is_retention_suspended, false); };
   driver_.change_story(path, resume_retention, StoryDriver::Wait::kUntilSettled,
-                       [this, callback](const Result<StoryRecord>& record) {
+                       [=, this](const Result<StoryRecord>& record) {
                          if (!record) return callback(record.error());
                          if (!is_active(*record))
                            return callback(make_missing_story_error(record->story.path, &*record));
-                         call_open_shards(context_.session, record->shards, AcceptShardLossRequest(), callback);
+                         call_open_shards(context_.session, record->shards,
+                                          AcceptShardLossRequest{.max_loss_time = max_loss_time}, callback);
                        });
 }
 

@@ -375,7 +375,13 @@ Result<ControlReply> ShardCommands::execute_request(const AcceptShardLossRequest
   if (current_record == nullptr || !current_record->is_open())
     return ControlReply{make_not_open_rejection(request.shard)};
   ShardRecord record = *current_record;
-  record.loss_accepted_at = std::max({record.loss_accepted_at, record.last_loss_at, partition_.log.advance_clock()});
+  const Timestamp max_loss_time = request.max_loss_time.value_or(Timestamp::max());
+  if (record.last_loss_at > max_loss_time) {
+    return make_error(ErrorCode::kOperationIdConflict, "story {} has a loss at {}, after the request to accept losses",
+                      record.story.path, record.last_loss_at);
+  }
+  record.loss_accepted_at =
+      std::max({record.loss_accepted_at, record.last_loss_at, std::min(partition_.log.advance_clock(), max_loss_time)});
   // A lost range of another shard may reach this one only with a later watermark. See restore_shard for its end.
   record.accepted_loss_through =
       std::max(record.lost_through, record.get_window_end(record.loss_accepted_at) + kMaxBoundLead + 1ns);

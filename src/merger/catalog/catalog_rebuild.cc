@@ -103,6 +103,18 @@ std::map<Timestamp, Path> find_cheapest_paths(const CatalogRecord& record, const
   return paths;
 }
 
+// Returns an extent in a merged file that does not exist, on a disk that no merger has.
+Extent make_missing_extent(StoryId story, Timestamp start, Timestamp end) {
+  const uint64_t unused_id = (story.value ^ static_cast<uint64_t>(end.time_since_epoch().count())) | 1U;
+  return {.start = start,
+          .end = end,
+          .empty_through = start,
+          .file = SegmentFileId{unused_id},
+          .bytes = {.size_bytes = 1},
+          .index_size_bytes = 1,
+          .holders = {DiskId{unused_id}}};
+}
+
 void expire_missing_prefix(CatalogRecord& record, const StoredFiles& files, Timestamp retention_cutoff) {
   for (const Extent& extent : record.extents) {
     if (extent.end > retention_cutoff || get_copy_count(files, extent) > 0) break;
@@ -135,9 +147,10 @@ CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const 
     point = extent != nullptr ? paths.find(std::max(extent->start, record.expired_through)) : std::prev(point);
     // A missing archive object stays in the catalog, because it may be uploaded again. A missing merged file stays too
     // if any shard has its log: that shard knows of no loss, so only its failing id lookups make it refuse claims.
-    const bool is_gap =
-        extent == nullptr || (logs == LogState::kLost && !extent->is_archived() && is_missing(files, *extent));
-    extents.push_back(is_gap ? make_lost_extent(point->first, end) : *extent);
+    // A gap counts as such a file.
+    const Extent chosen = extent != nullptr ? *extent : make_missing_extent(story, point->first, end);
+    const bool is_lost = logs == LogState::kLost && !chosen.is_archived() && is_missing(files, chosen);
+    extents.push_back(is_lost ? make_lost_extent(point->first, end) : chosen);
     if (extent == nullptr && empty_range.contains(point->first))
       extents.back() = {.start = point->first, .end = end, .empty_through = end};
   }

@@ -17,7 +17,7 @@ enum class LogState {
 //
 // Every segment holds a complete range, whether or not it was published, so any sequence of them without overlaps is a
 // correct catalog. The result is the sequence that leaves the least time uncovered, then has the fewest single copies,
-// then differs least from `record`. An uncovered range becomes a lost extent or keeps its missing file, and
+// then differs least from `record`. An uncovered range names a missing file or, only with kLost, becomes a lost extent.
 // `merged_through` never decreases.
 //
 // A missing prefix that ends at or before `retention_cutoff` was deleted by retention, and is marked as expired.

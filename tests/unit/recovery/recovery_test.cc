@@ -4,8 +4,10 @@
 #include "clock/saved_time.h"
 #include "metadata/keys.h"
 #include "metadata/mirror/mirror_objects.h"
+#include "metadata/unknown_time.h"
 #include "schema/admin_messages.h"
 #include "schema/clock_messages.h"
+#include "schema/token_messages.h"
 #include "simulation/harness/metadata_loss.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -377,6 +379,18 @@ TEST_F(RecoveryTest, WaitsForAMissingNodeUntilItIsDeclaredLost) {
   wait_until_recovered();
   expect_full_service();
   EXPECT_EQ(get_record<NodeStateRecord>(make_node_state_key("keeper-0")).state, NodeState::kLost);
+}
+
+// Two coordinators that cannot reach each other may each declare the other lost.
+TEST(MetadataRebuildTest, BackupWithoutARegisteredCoordinatorMayBeOutdated) {
+  const TokenRecord token{.description = {.id = "id"}};
+  const Result<RecoveryOutput> output = rebuild_metadata(
+      {.cluster = {.pending_recovery = RecoveryId{1}},
+       .mirror = MirrorObject{.values = {{make_token_key(token.description.id), serialize_versioned(token)}}}},
+      nullptr);
+  ASSERT_TRUE(output);
+  EXPECT_EQ(output->cluster.precautions.value_or(RecoveryPrecautions{}).revoked_token_count, 1);
+  EXPECT_TRUE(output->values.contains(kUnknownTimeKey));
 }
 
 TEST_F(RecoveryTest, SurvivesFurtherLossesAtAnyPointOfARecovery) {
