@@ -4,6 +4,7 @@
 
 #include "client/claims/claim_operation.h"
 #include "client/loss_operations.h"
+#include "client/read/range_reader.h"
 #include "metadata/keys.h"
 #include "schema/admin_messages.h"
 #include "schema/clock_messages.h"
@@ -230,6 +231,18 @@ TEST_F(DelayedAcceptanceTest, CommandDirectlyAfterTheReopeningAppliesToEveryShar
     EXPECT_EQ(count_won_claims(std::to_string(round), "owner"), kClaimCount) << round;
 }
 
+TEST_F(DelayedAcceptanceTest, RunningCommandAppliesToARestorationThatItAwaits) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+  wipe_nodes(list_members(list_shards().front().partition));
+  std::optional<Result<void>> result;
+  accept_story_loss(session_, kStory, 3min, [&](Result<void> accepted) { result = std::move(accepted); });
+  simulator_.run_for(5s);
+  ASSERT_TRUE(operator_.reopen_partitions(2min));
+  ASSERT_TRUE(simulator_.run_until([&] { return result.has_value(); }));
+  EXPECT_TRUE(result.value());
+  EXPECT_EQ(count_won_claims("new", "owner"), kClaimCount);
+}
+
 TEST_F(DelayedAcceptanceTest, KnownIssueAppliesToALaterLossOfMergedFiles) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
   const AcceptStoryLossRequest delayed_request = run_accept_command();
@@ -296,12 +309,28 @@ class OutdatedCatalogTest : public LossAcceptanceTest {
     }
   }
 
+  void expect_lost_range_and_later_claims() {
+    RangeReader reader(session_, std::vector<std::string>{kStory}, ReplayOptions{.skip_lost = true});
+    size_t event_count = 0;
+    std::optional<Result<EventBatch>> batch;
+    while (!batch || !(*batch)->verdict) {
+      batch.reset();
+      reader.read_batch([&](Result<EventBatch> result) { batch = std::move(result); });
+      ASSERT_TRUE(simulator_.run_until([&] { return batch.has_value(); }));
+      ASSERT_TRUE(*batch) << batch->error().message;
+      event_count += (*batch)->events.size();
+    }
+    EXPECT_FALSE((*batch)->verdict->lost_ranges.empty());
+    EXPECT_EQ(event_count, kClaimCount);
+  }
+
   MetadataLoss loss_{simulator_, cluster_};
 };
 
 TEST_F(OutdatedCatalogTest, GapFreesNoClaimAtAnIntactIdOwner) {
   ASSERT_NO_FATAL_FAILURE(recover_without_claims(/*loses_second_log=*/true));
   expect_no_second_winner();
+  expect_lost_range_and_later_claims();
 
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
   EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
