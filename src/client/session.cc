@@ -110,7 +110,10 @@ const StoryLayout& Session::cache_layout(const std::string& path, StoryLayout la
   return cached = std::move(layout);
 }
 
-void Session::invalidate_story(const std::string& path) { layouts_.erase(path); }
+void Session::invalidate_story(const std::string& path, StoryId story) {
+  const auto cached = layouts_.find(path);
+  if (cached != layouts_.end() && (!story || cached->second.story.id == story)) layouts_.erase(cached);
+}
 
 void Session::handle_restore() {
   ++restore_count_;

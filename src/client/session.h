@@ -58,7 +58,8 @@ class Session {
   void fetch_story_layout(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback);
   // Returns the cached copy, whose `expired_through` does not decrease if a coordinator with an older cache answers.
   const StoryLayout& cache_layout(const std::string& path, StoryLayout layout);
-  void invalidate_story(const std::string& path);
+  // If `story` is set, the layout of another story with this path remains.
+  void invalidate_story(const std::string& path, StoryId story = {});
   // Discards every cache of stories, chronicles and claims, because a restore may have undone what they hold.
   void handle_restore();
   uint64_t get_restore_count() const { return restore_count_; }

@@ -106,9 +106,11 @@ struct StoryLayout {
   std::vector<TimeRange> cluster_unknown_ranges;
   std::optional<Duration> retention;  // Absent if events never expire.
   uint64_t change_count = 0;          // Of the StoryRecord.
+  // `retention` and `expired_through` come from a cache that could not be confirmed, and may be of any age.
+  bool may_be_outdated = false;
 
   STORYLOG_FIELDS((1, story), (2, shards), (3, routes), (4, expired_through), (5, mergers), (20, unknown_ranges),
-                  (21, cluster_unknown_ranges), (30, retention), (31, change_count))
+                  (21, cluster_unknown_ranges), (30, retention), (31, change_count), (35, may_be_outdated))
 };
 
 // A story passes through these states in order.

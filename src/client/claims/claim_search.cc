@@ -205,12 +205,12 @@ void ClaimSearch::handle_verdict(const Verdict& verdict) {
 void ClaimSearch::handle_read_error(const Error& error) {
   if (error.code == ErrorCode::kNotFound) return end_ ? restart_search() : check_missing_story();
   if (error.code != ErrorCode::kExpired) return finish_search(error);
-  // The read has dropped the cached layout. Only a deleted story fails to resolve with kExpired.
-  session_.resolve_story({.path = request_.story_path}, request_.timeout,
-                         scope_.bind([this](const Result<StoryLayout>& layout) {
-                           const bool is_deleted = !layout && layout.error().code == ErrorCode::kExpired;
-                           is_deleted ? finish_search(layout.error()) : restart_search();
-                         }));
+  // Only a deleted story fails to resolve with kExpired.
+  session_.fetch_story_layout({.path = request_.story_path}, request_.timeout,
+                              scope_.bind([this](const Result<StoryLayout>& layout) {
+                                const bool is_deleted = !layout && layout.error().code == ErrorCode::kExpired;
+                                is_deleted ? finish_search(layout.error()) : restart_search();
+                              }));
 }
 
 void ClaimSearch::check_missing_story() {

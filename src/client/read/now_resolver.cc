@@ -114,6 +114,7 @@ void NowResolver::handle_failure(ShardQuery query, const Error& error) {
 
 // The path may name a newer story by now. The scan would not notice, since its range can end before the deletion.
 void NowResolver::report_deletion(const StoryDescriptor& story) {
+  session_.invalidate_story(story.path, story.id);
   finish_resolution(make_error(ErrorCode::kExpired, "{} was deleted", story.path));
 }
 

@@ -1,11 +1,9 @@
 #include "client/read/range_reader.h"
 
-#include "client/read/layout_refresh.h"
 #include "client/read/read_planner.h"
 #include "client/read/selecting_scan.h"
 #include "core/coverage.h"
 #include "core/logging.h"
-#include "core/names.h"
 
 namespace storylog {
 namespace {
@@ -80,6 +78,7 @@ class RangeReader::Implementation {
   void plan_read() {
     planner_ = std::make_unique<ReadPlanner>(session_, specification_, [this](Result<ReadPlan> plan) {
       planner_.reset();
+      specification_.requires_fresh_layouts = false;
       if (!plan) return handle_error(plan.error());
       restore_count_ = session_.get_restore_count();
       is_story_replay_ = specification_.wait && plan->registries.empty();
@@ -133,17 +132,12 @@ class RangeReader::Implementation {
 
   void handle_error(const Error& error) {
     scan_.reset();
-    if (error.code == ErrorCode::kExpired) {
-      // A cached layout may belong to a deleted story whose path now names another one. A registry is never deleted,
-      // and later reads need its layout while no coordinator answers.
-      for (const std::string& source : specification_.sources) {
-        const std::string path = get_source_path(source);
-        if (!is_registry_path(path) || !is_coordinator_suspect(session_)) session_.invalidate_story(path);
-      }
-      if (std::exchange(can_restart_, false)) {
-        STORYLOG_COVER("read.restarted_with_fresh_layouts");
-        return plan_read();
-      }
+    if (error.code == ErrorCode::kExpired && std::exchange(can_restart_, false)) {
+      // A cached layout may belong to a deleted story whose path now names another one. The other layouts stay
+      // cached, because later calls need them while no coordinator answers.
+      STORYLOG_COVER("read.restarted_with_fresh_layouts");
+      specification_.requires_fresh_layouts = true;
+      return plan_read();
     }
     const bool is_replay = specification_.wait && !specification_.pinned_story;
     if (is_replay && !error.lost_ranges.empty() && !specification_.parameters.skips_lost)

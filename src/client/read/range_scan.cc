@@ -3,13 +3,17 @@
 #include <algorithm>
 
 #include "client/read/event_interleaving.h"
+#include "core/names.h"
 
 namespace storylog {
 
 RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
     : context_(session, std::move(plan.parameters), std::move(on_update)) {
   context_.set_source_count(plan.stories.size() + plan.registries.size());
-  for (const std::string& path : plan.deleted_paths) context_.get_tracker().add_skipped_story(path);
+  for (const std::string& path : plan.deleted_paths) {
+    context_.get_tracker().add_skipped_story(path);
+    watch_path({.path = path});
+  }
   for (const auto* layouts : {&plan.stories, &plan.registries}) {
     for (const StoryLayout& layout : *layouts) {
       for (const TimeRange& range : layout.unknown_ranges)
@@ -24,10 +28,19 @@ RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
   }
 }
 
+void RangeScan::watch_path(const StoryDescriptor& deleted_story) {
+  const std::string registry_path = std::string(get_chronicle_name(deleted_story.path)) + '/';
+  const auto on_story = [this](StoryLayout layout) {
+    context_.add_recreated_source();
+    add_story(std::move(layout), StoryRole::kRecreated);
+  };
+  watchers_.try_emplace(registry_path, context_, registry_path, on_story).first->second.watch_path(deleted_story);
+}
+
 void RangeScan::add_story(StoryLayout layout, StoryRole role) {
   StoryPosition start = get_story_position(context_.get_parameters().start, layout.story.path);
   // The registry lists an earlier story with the same path separately.
-  if (role == StoryRole::kChronicleMember) {
+  if (role != StoryRole::kNamed) {
     start = std::max(start, {layout.story.created_at, {}});
     const Timestamp retained_from = std::max(layout.story.created_at, layout.expired_through);
     for (const TimeRange& range : layout.unknown_ranges)
@@ -52,12 +65,17 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   for (const auto& registry : registries_) {
     if (!error) registry->advance_registry();
   }
+  for (const StoryDescriptor& story : context_.take_deleted_sources()) watch_path(story);
+  for (auto& [path, watcher] : watchers_) {
+    if (!error) watcher.advance_registry();
+  }
   if (error) return takes_batch ? std::optional<Result<EventBatch>>(*error) : std::nullopt;
 
   std::optional<Result<EventBatch>> batch = takes_batch ? take_batch() : std::nullopt;
   mark_waiting_stories();
   evict_latest_buffers();
   for (const auto& registry : registries_) registry->request_pages();
+  for (auto& [path, watcher] : watchers_) watcher.request_pages();
   for (const StoryIndex index : context_.take_due_stories()) update_story(index);
   while (const std::optional<StoryIndex> index = context_.take_resumable_story()) update_story(*index);
   context_.update_demand();

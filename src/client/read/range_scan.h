@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/read/recreation_watcher.h"
 #include "client/read/registry_reader.h"
 #include "client/read/reused_id_lookup.h"
 #include "storylog/read.h"
@@ -34,6 +35,7 @@ class RangeScan {
 
  private:
   void add_story(StoryLayout layout, StoryRole role);
+  void watch_path(const StoryDescriptor& deleted_story);
   std::optional<Result<EventBatch>> take_batch();
   void raise_min_timestamp(const EventBatch& batch);
   void mark_waiting_stories();
@@ -44,6 +46,7 @@ class RangeScan {
   ReusedIdDetector reused_ids_{context_.get_parameters().end};
   ReusedIdLookup id_lookup_{context_};
   std::vector<std::unique_ptr<RegistryReader>> registries_;
+  std::map<std::string, RecreationWatcher> watchers_;  // By registry path.
   std::map<StoryIndex, StoryReader> stories_;
   StoryIndex story_count_ = 0;
   bool has_passed_wait_deadline_ = false;

@@ -105,8 +105,15 @@ void ReadContext::report_expired_story(const std::string& story_path, Timestamp 
   if (!parameters_.skips_expired && !is_default_start) fail_read(make_expiry_error(story_path, cause));
 }
 
-bool ReadContext::remove_deleted_source() {
-  return parameters_.skips_expired && (--source_count_ > 0 || parameters_.end <= session_.estimate_cluster_time());
+bool ReadContext::remove_deleted_source(const StoryDescriptor& story, Timestamp deletion_time) {
+  session_.invalidate_story(story.path, story.id);
+  if (!parameters_.skips_expired) return false;
+  if (--source_count_ == 0 && parameters_.end > session_.estimate_cluster_time()) return false;
+  if (deletion_time < parameters_.end) {
+    deleted_sources_.push_back(story);
+    schedule_update();
+  }
+  return true;
 }
 
 Duration ReadContext::get_remaining_wait(Duration acceptance_window) const {

@@ -119,8 +119,12 @@ class ReadContext {
   void report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause);
   // Counts the named stories and the chronicles, which tell the read how far its range has closed.
   void set_source_count(size_t source_count) { source_count_ = source_count; }
-  // Returns whether the read continues without one more of its named stories.
-  bool remove_deleted_source();
+  void add_recreated_source() { ++source_count_; }
+  // Returns whether the read continues without the named `story`. `deletion_time` is a lower bound.
+  bool remove_deleted_source(const StoryDescriptor& story, Timestamp deletion_time);
+  // Returns the removed stories whose paths may name new stories within the range. The next update must watch those
+  // paths before it consumes any event.
+  std::vector<StoryDescriptor> take_deleted_sources() { return std::exchange(deleted_sources_, {}); }
   // If the read overlaps `range`, lists that if the read allows it, and otherwise ends the read with kDataLoss.
   void report_lost_range(const std::string& story_path, const TimeRange& range);
 
@@ -151,6 +155,7 @@ class ReadContext {
   boost::intrusive::list<DemandListener, boost::intrusive::constant_time_size<false>> demand_listeners_;
   std::vector<StoryIndex> due_stories_;
   std::vector<StoryIndex> discarded_stories_;
+  std::vector<StoryDescriptor> deleted_sources_;
   std::set<StoryId> unconfirmed_stories_;
   std::shared_ptr<DefaultStart> default_start_;
   size_t source_count_ = 0;

@@ -118,8 +118,12 @@ void ReadPlanner::resolve_next_path() {
 }
 
 void ReadPlanner::resolve_path(const std::string& path) {
-  session_.resolve_story({.path = path, .expected_story = specification_.pinned_story}, plan_.parameters.timeout,
-                         scope_.bind(std::bind_front(&ReadPlanner::handle_layout, this, path)));
+  const ResolveStoryRequest request{.path = path, .expected_story = specification_.pinned_story};
+  const auto on_layout = scope_.bind(std::bind_front(&ReadPlanner::handle_layout, this, path));
+  // A registry is never deleted, so its cached layout suffices while no coordinator answers.
+  if (specification_.requires_fresh_layouts && !(is_registry_path(path) && is_coordinator_suspect(session_)))
+    return session_.fetch_story_layout(request, plan_.parameters.timeout, on_layout);
+  session_.resolve_story(request, plan_.parameters.timeout, on_layout);
 }
 
 void ReadPlanner::handle_lost_source(const std::string& path) {
@@ -137,7 +141,10 @@ void ReadPlanner::handle_lost_source(const std::string& path) {
 }
 
 void ReadPlanner::handle_layout(const std::string& path, Result<StoryLayout> layout) {
+  if (!layout && (layout.error().code == ErrorCode::kExpired || layout.error().code == ErrorCode::kNotFound))
+    session_.invalidate_story(path, specification_.pinned_story);
   if (layout) {
+    layout->may_be_outdated = true;  // Until handle_refresh replaces it.
     if (specification_.pinned_story) {
       layout->expired_through = {};
       plan_.parameters.ignores_retention = true;
@@ -199,7 +206,10 @@ void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& repl
     return finish_planning(reply.error());
   if (reply) {
     StoryLayout& layout = get_layout(index);
-    if (!reply->layout) return finish_planning(make_error(ErrorCode::kExpired, "{} was deleted", layout.story.path));
+    if (!reply->layout) {
+      session_.invalidate_story(layout.story.path, layout.story.id);
+      return finish_planning(make_error(ErrorCode::kExpired, "{} was deleted", layout.story.path));
+    }
     layout = session_.cache_layout(reply->layout->story.path, *reply->layout);
   }
   refresh_layouts();

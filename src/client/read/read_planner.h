@@ -20,7 +20,8 @@ struct ReadSpecification {
   std::optional<Duration> wait;  // Absent in a follow.
   ReadParameters parameters;     // The planner sets the range, the wait deadline and the selection.
   Result<EventSelection> selection = EventSelection();
-  bool is_after_restore = false;  // The sources existed before a restore, so a missing one is lost.
+  bool is_after_restore = false;        // The sources existed before a restore, so a missing one is lost.
+  bool requires_fresh_layouts = false;  // The read waits for a coordinator instead of using cached layouts.
 };
 
 // Validates a specification, and resolves its names and time bounds.

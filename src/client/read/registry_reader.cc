@@ -10,11 +10,17 @@
 namespace storylog {
 
 RegistryReader::RegistryReader(ReadContext& context, StoryLayout registry_layout,
-                               std::function<void(StoryLayout)> on_story)
+                               std::function<void(StoryLayout)> on_story, StoryFilter filter)
     : context_(context),
       registry_layout_(std::move(registry_layout)),
       on_story_(std::move(on_story)),
+      filter_(std::move(filter)),
       cache_(context.get_session().get_read_state().chronicles.get_chronicle(registry_layout_.story.id)) {
+  rewind_registry();
+}
+
+void RegistryReader::rewind_registry() {
+  uncached_entries_.clear();
   for (const CachedChronicle::Entry& entry : cache_->entries) {
     if (entry.timestamp < context_.get_parameters().end) apply_entry(entry);
   }
@@ -53,6 +59,8 @@ void RegistryReader::apply_record(const StoryRecord& record, Timestamp lost_thro
   const ReadParameters& parameters = context_.get_parameters();
   const Timestamp start = parameters.start.timestamp;
   const StoryDescriptor& story = record.story;
+  const Timestamp max_creation_time = record.state == StoryState::kCreating ? Timestamp::max() : story.created_at;
+  if (filter_ && !filter_(story.path, story.id, max_creation_time)) return;
   // Earlier stories with this path have no record. They were deleted at or before its expired_through.
   if (start < record.expired_through && start < parameters.end) {
     context_.report_expired_story(story.path, story.created_at,
@@ -96,6 +104,7 @@ void RegistryReader::apply_entries() {
 }
 
 void RegistryReader::apply_entry(const CachedChronicle::Entry& entry) {
+  if (filter_ && !filter_(entry.content.path, entry.content.story, entry.timestamp)) return;
   if (!entry.content.is_deletion) {
     add_pending_story(entry.content.story, entry.content.path, entry.timestamp);
   } else if (entry.timestamp <= context_.get_parameters().start.timestamp) {
@@ -180,6 +189,7 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   if (reply->layout) {
     // The coordinator may not have recorded the registration yet.
     if (!unregistered_stories_.contains(story)) reply->layout->story.created_at = pending.mapped().get_floor();
+    reply->layout->may_be_outdated |= context_.is_story_unconfirmed(story);
     context_.record_opened_story(reply->layout->story);
     return on_story_(std::move(*reply->layout));
   }

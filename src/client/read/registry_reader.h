@@ -18,11 +18,18 @@ namespace storylog {
 // The session caches the final entries and the layouts, so a later read of a recent range needs only the keepers.
 class RegistryReader {
  public:
-  RegistryReader(ReadContext& context, StoryLayout registry_layout, std::function<void(StoryLayout)> on_story);
+  // Takes a story's path, its id, and a time at or after its creation.
+  using StoryFilter = std::function<bool(const std::string&, StoryId, Timestamp)>;
+
+  // An empty `filter` accepts every story.
+  RegistryReader(ReadContext& context, StoryLayout registry_layout, std::function<void(StoryLayout)> on_story,
+                 StoryFilter filter = {});
   RegistryReader(const RegistryReader&) = delete;
   RegistryReader& operator=(const RegistryReader&) = delete;
   ~RegistryReader();
 
+  // Applies all entries again, without repeating a story. Call it when the filter accepts more stories.
+  void rewind_registry();
   // Consumes the fetched registry entries and requests their stories' layouts.
   void advance_registry();
   // Must follow advance_registry.
@@ -49,6 +56,7 @@ class RegistryReader {
   std::set<StoryId> unregistered_stories_;  // Their floors are only lower bounds of their creation times.
   std::set<StoryId> deleted_stories_;       // Pending stories with a tombstone, which overrides an outdated layout.
   std::function<void(StoryLayout)> on_story_;
+  StoryFilter filter_;
   std::map<StoryId, VerdictTracker::Source> pending_stories_;  // The floor of each is its creation time.
   std::deque<StoryId> unrequested_stories_;
   std::set<StoryId> requested_stories_;

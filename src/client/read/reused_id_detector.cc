@@ -31,11 +31,12 @@ void ReusedIdDetector::add_story(const StoryLayout& layout, Timestamp cluster_ti
   Story story;
   if (end_ - cluster_time > kClockMargin - window)
     story.open_from = compute_min_new_timestamp(layout.story, cluster_time);
-  if (layout.retention) {
-    const Duration min_lifetime = std::max(*layout.retention, window + kMinRetention / 2);  // See get_expired_through.
+  const std::optional<Duration> retention = layout.may_be_outdated ? kMinRetention : layout.retention;
+  if (retention) {
+    const Duration min_lifetime = std::max(*retention, window + kMinRetention / 2);  // See get_expired_through.
     story.min_distance = min_lifetime - kClockMargin - window;
   }
-  if (!layout.retention && !story.open_from) return;
+  if (!retention && !story.open_from) return;
   story.layout = std::make_shared<const StoryLayout>(layout);
   stories_.try_emplace(layout.story.path, std::move(story));
 }

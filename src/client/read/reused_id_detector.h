@@ -58,7 +58,7 @@ class ReusedIdDetector {
   bool record_id(Story& story, const Event& event);
 
   const Timestamp end_;
-  std::map<std::string, Story, std::less<>> stories_;  // Those that have a retention or are open.
+  std::map<std::string, Story, std::less<>> stories_;  // Those that may have a retention or are open.
   boost::unordered_flat_set<uint64_t> id_hashes_;
 };
 

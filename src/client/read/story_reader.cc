@@ -130,8 +130,8 @@ void StoryReader::handle_shard_end(const ShardEnd& shard_end) {
   // Updates the session's cache, so that later reads start at the successors.
   if (visited_shards_.size() > known_shard_count) fetch_layout([](const Result<StoryLayout>&) {});
   if (!shard_end.successors.empty()) return;
-  if (role_ == StoryRole::kChronicleMember) return discard_if_unconfirmed(shard_end.handoff_time);
-  report_deletion();
+  discard_if_unconfirmed(shard_end.handoff_time);
+  if (role_ != StoryRole::kChronicleMember) report_deletion(shard_end.handoff_time);
 }
 
 void StoryReader::discard_if_unconfirmed(Timestamp deletion_time) {
@@ -239,11 +239,11 @@ void StoryReader::replace_layout(StoryLayout layout) {
   open_sources();
 }
 
-bool StoryReader::report_deletion() {
+bool StoryReader::report_deletion(Timestamp deletion_time) {
   STORYLOG_COVER("read.story_deleted");
   if (is_skipped_as_deleted_) return true;
-  is_skipped_as_deleted_ = role_ == StoryRole::kNamed
-                               ? context_.remove_deleted_source()
+  is_skipped_as_deleted_ = role_ == StoryRole::kNamed || role_ == StoryRole::kRecreated
+                               ? context_.remove_deleted_source(story_.layout.story, deletion_time)
                                : role_ == StoryRole::kChronicleMember && context_.get_parameters().skips_expired;
   context_.get_tracker().add_skipped_story(get_path());
   if (!is_skipped_as_deleted_) context_.fail_read(make_error(ErrorCode::kExpired, "{} was deleted", get_path()));

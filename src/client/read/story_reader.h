@@ -12,6 +12,7 @@ namespace storylog {
 // Why a read includes a story.
 enum class StoryRole {
   kNamed,            // Its deletion ends the read with kExpired, unless the read can skip it.
+  kRecreated,        // It reuses the path of a deleted named story, and its deletion has the same effect.
   kRegistry,         // Its deletion ends the read. It is read without the filter, from any tier.
   kChronicleMember,  // Its deletion is an error only if it removed events that the read still needs.
 };
@@ -64,8 +65,8 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   void replace_layout(StoryLayout layout);
   // Treats a chronicle's story as deleted before the read if no coordinator has shown otherwise.
   void discard_if_unconfirmed(Timestamp deletion_time);
-  // Returns whether the read continues.
-  bool report_deletion();
+  // Returns whether the read continues. `deletion_time` is a lower bound.
+  bool report_deletion(Timestamp deletion_time = {});
   TierSource::Observer& get_tier_observer() { return *this; }
   const std::string& get_path() const { return story_.layout.story.path; }
 

@@ -242,7 +242,10 @@ void LookupService::get_story(const GetStoryRequest& request, const Responder<Ge
   find_story(request.story, false, [=, this](const Result<std::optional<StoryRecord>>& record) {
     if (!record) return responder.send_error(record.error());
     GetStoryReply reply{.status = make_story_status(request.story, *record)};
-    if (*record && (*record)->state < StoryState::kDeleting) reply.layout = make_story_layout(context_, **record);
+    if (*record && (*record)->state < StoryState::kDeleting) {
+      reply.layout = make_story_layout(context_, **record);
+      reply.layout->may_be_outdated = !context_.confirmer.is_confirmed(CacheConfirmer::kMaxAge);
+    }
     responder.send_reply(reply);
   });
 }

@@ -84,6 +84,25 @@ TEST_F(OutdatedCacheTest, ShortenedRetentionApplies) {
   expect_operation_ids(kStory, {});
 }
 
+TEST_F(OutdatedCacheTest, ReplayHasNoIdTwiceAfterAMissedRetentionChange) {
+  create_story_with_event(0s);
+  for (simulation::Host& host : cluster_->get_hosts()) {
+    if (host.role == NodeRole::kKeeper) cut_link(host.get_name(), coordinator_names_[0]);
+  }
+  cut_off_first_coordinator(true);
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 5s}), Succeeds());
+  ASSERT_TRUE(wait_until([&] {
+    const Result<Timestamp> timestamp = append_event(kStory, "first");
+    return timestamp && session_->estimate_cluster_time() - *timestamp < 5s;
+  }));
+  use_coordinator(0);
+  for (const char* source : {kStory, "lab"}) {
+    const Result<std::vector<std::string>> operation_ids = replay_operation_ids(source);
+    ASSERT_FALSE(operation_ids) << testing::PrintToString(*operation_ids);
+    EXPECT_EQ(operation_ids.error().code, ErrorCode::kExpired);
+  }
+}
+
 TEST_F(OutdatedCacheTest, ClientsPreferCoordinatorWithConfirmedCache) {
   create_story_with_event(0s);
   cut_off_first_coordinator(true);

@@ -19,10 +19,10 @@ class SkippedStory : public TierCluster {
     Result<Verdict> verdict = Verdict();
   };
 
-  void append_event(const std::string& path, const std::string& payload) {
+  void append_event(const std::string& path, const std::string& payload, const std::string& operation_id = "id") {
     StoryWriter writer(*session_, path, {});
     ASSERT_TRUE(wait_for_result<void>([&](auto callback) {
-      writer.append_event({.payload = payload, .operation_id = "id"}, [callback](const AppendResult& result) {
+      writer.append_event({.payload = payload, .operation_id = operation_id}, [callback](const AppendResult& result) {
         callback(result ? Result<void>() : Error{result.error().code, result.error().message});
       });
     }));
@@ -35,6 +35,25 @@ class SkippedStory : public TierCluster {
     ASSERT_TRUE(wait_for_result<EmptyReply>([&](auto callback) {
       session_->call_coordinator(DeleteStoryRequest{path, story}, 10s, callback);
     }));
+  }
+
+  void recreate_story(const std::string& path, const std::string& payload) {
+    ASSERT_TRUE(wait_for_result<CreateStoryRequest::Reply>(
+        [&](auto callback) { session_->call_coordinator(CreateStoryRequest{path}, 10s, callback); }));
+    session_->invalidate_story(path);
+    append_event(path, payload, payload);
+  }
+
+  // Returns the payloads that `follow` yields until its complete_through passes the current time, or its error.
+  std::vector<std::string> follow_until_now(RangeReader& follow) {
+    const Timestamp end = session_->estimate_cluster_time() + 100ms;
+    std::vector<std::string> payloads;
+    while (true) {
+      const Result<EventBatch> batch = read_batch(follow);
+      if (!batch) return {batch.error().message};
+      for (const Event& event : batch->events) payloads.emplace_back(event.payload);
+      if (batch->complete_through > end) return payloads;
+    }
   }
 
   Result<EventBatch> read_batch(RangeReader& reader) {
@@ -106,6 +125,98 @@ TEST_F(SkippedStory, SkipExpiredContinuesAfterADeletionWhileAnotherStoryRemains)
   delete_story(kStoryPath);
   EXPECT_EQ(read_remainder(story_reader).verdict.error().code, ErrorCode::kExpired);
   expect_skipped(read_remainder(list_reader), kStoryPath);
+}
+
+TEST_F(SkippedStory, AFollowOfAListReturnsEachStoryThatIsCreatedAgain) {
+  const std::string third_path = "project/third";
+  start_cluster();
+  append_event(kStoryPath, "first");
+  append_event(kOtherPath, "other");
+  append_event(third_path, "third");
+  RangeReader follow(*session_, {kStoryPath, kOtherPath, third_path}, FollowOptions{.skip_expired = true});
+  ASSERT_THAT(follow_until_now(follow), ElementsAre("first", "other", "third"));
+  for (const std::string& path : std::vector<std::string>{kStoryPath, kStoryPath, kOtherPath, third_path}) {
+    delete_story(path);
+    append_event("project/unlisted", "unlisted", path);
+    ASSERT_THAT(follow_until_now(follow), ElementsAre());
+    recreate_story(path, "new");
+    ASSERT_THAT(follow_until_now(follow), ElementsAre("new"));
+  }
+}
+
+TEST_F(SkippedStory, AFollowOfAListReturnsAStoryThatWasDeletedAtItsStart) {
+  start_cluster();
+  append_event(kStoryPath, "deleted");
+  append_event("elsewhere/story", "other");
+  delete_story(kStoryPath);
+  RangeReader follow(*session_, std::vector<std::string>{kStoryPath, "elsewhere/story"},
+                     FollowOptions{.skip_expired = true});
+  ASSERT_THAT(follow_until_now(follow), ElementsAre("other"));
+  recreate_story(kStoryPath, "new");
+  append_event("elsewhere/story", "last", "last");
+  EXPECT_THAT(follow_until_now(follow), ElementsAre("new", "last"));
+}
+
+TEST_F(SkippedStory, AnOpenReplayOfAListReturnsAStoryThatIsCreatedAgain) {
+  start_cluster();
+  append_event(kStoryPath, "deleted");
+  append_event(kOtherPath, "other");
+  RangeReader reader(*session_, std::vector<std::string>{kStoryPath, kOtherPath},
+                     ReplayOptions{.end = Now{4s}, .skip_expired = true});
+  ASSERT_TRUE(read_batch(reader));
+  delete_story(kStoryPath);
+  recreate_story(kStoryPath, "new");
+  const Outcome outcome = read_remainder(reader);
+  expect_skipped(outcome, kStoryPath);
+  EXPECT_THAT(outcome.payloads, testing::Contains("new"));
+}
+
+TEST_F(SkippedStory, AnExpiredReplayWithoutACoordinatorKeepsTheCachedLayouts) {
+  options_.merge_after = 1min;
+  start_cluster({.retention = 5s});
+  append_event(kOtherPath, "other");
+  simulator_.run_for(7s);
+  append_event(kStoryPath, "retained");
+  ASSERT_THAT(run_replay({kStoryPath, kOtherPath}).payloads, ElementsAre("other", "retained"));
+  simulator_.get_network().cut_link("client", "coordinator-0");
+  ASSERT_FALSE(run_replay({kStoryPath, kOtherPath}, {.start = Timestamp(), .timeout = 1s}).verdict);
+  EXPECT_THAT(run_replay({kStoryPath, kOtherPath}).payloads, ElementsAre("other", "retained"));
+}
+
+TEST_F(SkippedStory, AReplayWithoutACoordinatorDiscardsOnlyTheLayoutOfADeletedStory) {
+  options_.merge_after = 1min;
+  start_cluster();
+  append_event(kStoryPath, "deleted");
+  append_event(kOtherPath, "other");
+  simulator_.run_for(1s);
+  const Timestamp end = session_->estimate_cluster_time();
+  delete_story(kStoryPath);
+  simulator_.get_network().cut_link("client", "coordinator-0");
+  ASSERT_FALSE(run_replay({kStoryPath, kOtherPath}, {.timeout = 1s}).verdict);
+  EXPECT_THAT(run_replay({kOtherPath}).payloads, ElementsAre("other"));
+  EXPECT_FALSE(run_replay({kStoryPath}, {.end = end, .timeout = 1s}).verdict);
+}
+
+TEST_F(SkippedStory, AReplayWithAnOutdatedLayoutDoesNotReturnAnIdTwice) {
+  options_.merge_after = 1min;
+  start_cluster();
+  append_event(kStoryPath, "first");
+  simulator_.run_for(3s);
+  ASSERT_THAT(run_replay({"project"}).payloads, ElementsAre("first"));
+  ASSERT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+    session_->call_coordinator(SetRetentionRequest{kStoryPath, 2s}, 10s, callback);
+  }));
+  append_event(kStoryPath, "second");
+  simulator_.get_network().cut_link("client", "coordinator-0");
+  for (const std::string source : {"project", kStoryPath}) {
+    session_->invalidate_story(kStoryPath);
+    session_->cache_layout(kStoryPath, layout_);
+    const Outcome outcome = run_replay({source}, {.timeout = 2s});
+    EXPECT_LT(outcome.payloads.size(), 2) << source;
+    EXPECT_FALSE(outcome.verdict) << source;
+  }
+  simulator_.get_network().heal_all();
+  EXPECT_TRUE(run_replay({kStoryPath}).verdict);
 }
 
 TEST_F(SkippedStory, AChronicleReplayWithoutACoordinatorOmitsAStoryThatWasDeletedAfterItsEnd) {

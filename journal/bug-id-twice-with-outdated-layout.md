@@ -1,0 +1,20 @@
+# A replay with an outdated layout had an operation id twice
+
+**Found by** an independent tester of the core.
+
+**Symptom.** A story got a retention after a client had cached its layout, and an expired id was used again. While no coordinator answered,
+that client's replay was complete and had both events. So did a replay through a coordinator that was cut off from etcd and its peers.
+
+**Cause.** A replay of a closed range checked for reused ids only if the layout had a retention, however old the layout was.
+
+**Fix.** `StoryLayout::may_be_outdated` marks a layout that the read could not refresh, or whose coordinator has not confirmed its cache for
+1.5 s. The check then assumes the shortest retention. A replay that finds a reused id before its first batch waits for a coordinator and
+starts again, or is `UNAVAILABLE` at its timeout. Otherwise it is `EXPIRED`.
+
+**Cost.** One new field. During an outage of the coordinators or of etcd, every replay remembers up to 400,000 ids. Without coordinators, a
+longer one also looks up the ids of each further batch.
+
+**Tests.** `SkippedStory.AReplayWithAnOutdatedLayoutDoesNotReturnAnIdTwice` and
+`OutdatedCacheTest.ReplayHasNoIdTwiceAfterAMissedRetentionChange`, each for a story and a chronicle. Both fail without the fix.
+
+**Untried.** A change of the retention, a reuse and a replay, all within 1.5 s after the reader's coordinator was cut off.
