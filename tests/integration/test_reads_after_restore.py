@@ -107,6 +107,36 @@ def test_story_after_a_second_restore_extends_only_unaccepted_ranges(cluster, cl
     assert client.story("c/new").replay(wait=0, skip_lost=True).lost_ranges
 
 
+def test_follow_distinguishes_a_lost_story_from_its_deleted_predecessor(cluster, client, tmp_path):
+    admin = client.admin()
+    for path in ("c/old", "c/new", "c/deleted"):
+        client.story(path).append(path)
+    options = {"skip_lost": True, "skip_expired": True, "timeout": 120}
+    deleted_stream = client.stories(["c/old", "c/deleted"]).follow(**options)
+    read_through_payload(deleted_stream, b"c/deleted")
+    for path in ("c/new", "c/deleted"):
+        admin.delete_story(path)
+    backup = create_backup(cluster, client, tmp_path / "backup")
+    admin.create_story("c/new")
+    start = client.story("c/new").append("lost").timestamp
+    failing_stream = client.story("c/new").follow(start, timeout=120)
+    skipping_streams = [client.stories(paths).follow(start, **options) for paths in (["c/new"], ["c/old", "c/new"])]
+    for stream in [failing_stream, *skipping_streams]:
+        read_through_payload(stream, b"lost")
+    restore_archive(cluster, backup)
+
+    with pytest.raises(storylog.DataLossError):
+        next(failing_stream)
+    admin.create_story("c/new")
+    client.story("c/new").append("restored")
+    for stream in skipping_streams:
+        read_through_payload(stream, b"restored")
+        assert "c/new" in {lost_range.story for lost_range in stream.lost_ranges}
+    client.story("c/old").append("last")
+    read_through_payload(deleted_stream, b"last")
+    assert "c/deleted" not in {lost_range.story for lost_range in deleted_stream.lost_ranges}
+
+
 def test_follow_reports_a_lost_story_as_data_loss(cluster, client, tmp_path):
     backup = create_backup(cluster, client, tmp_path / "backup")
     for path in ("c/new", "c/missing"):

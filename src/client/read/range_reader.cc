@@ -34,6 +34,7 @@ ReadSpecification specify_replay(std::vector<std::string> sources, ReplayOptions
 ReadSpecification specify_follow(std::vector<std::string> sources, FollowOptions options) {
   ReadSpecification specification = specify_read(std::move(sources), options);
   specification.cursor = std::move(options.cursor);
+  specification.parameters.followed_stories = std::make_shared<std::map<std::string, StoryId>>();
   return specification;
 }
 

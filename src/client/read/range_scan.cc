@@ -54,6 +54,9 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
   context_.record_story_start(layout.story.path, start.timestamp);
   if (!context_.is_follow() && !context_.get_parameters().ignores_retention)
     reused_ids_.add_story(layout, context_.get_session().estimate_cluster_time());
+  if (const auto& followed = context_.get_parameters().followed_stories;
+      followed && role != StoryRole::kChronicleMember)
+    (*followed)[layout.story.path] = layout.story.id;
   ++story_count_;
   stories_.try_emplace(story_count_, context_, std::move(layout), role, story_count_, start);
 }

@@ -52,6 +52,8 @@ struct ReadParameters {
   TimeSet unselected_times;               // Mergers apply `selection` only between its ranges, to each gap separately.
   std::function<void(Timestamp)> loss_time_observer;  // See RangeReader::set_loss_time_observer. May be empty.
   std::shared_ptr<DefaultStart> follow_start;         // Shared by the scans of a follow before and after a restore.
+  // The last story that a follow has opened for each named path. Shared like `follow_start`, and null in a replay.
+  std::shared_ptr<std::map<std::string, StoryId>> followed_stories;
 
   uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
 };

@@ -119,11 +119,23 @@ void ReadPlanner::resolve_next_path() {
 
 void ReadPlanner::resolve_path(const std::string& path) {
   const ResolveStoryRequest request{.path = path, .expected_story = specification_.pinned_story};
-  const auto on_layout = scope_.bind(std::bind_front(&ReadPlanner::handle_layout, this, path));
+  const auto on_layout = scope_.bind(std::bind_front(&ReadPlanner::check_deleted_source, this, path));
   // A registry is never deleted, so its cached layout suffices while no coordinator answers.
   if (specification_.requires_fresh_layouts && !(is_registry_path(path) && is_coordinator_suspect(session_)))
     return session_.fetch_story_layout(request, plan_.parameters.timeout, on_layout);
   session_.resolve_story(request, plan_.parameters.timeout, on_layout);
+}
+
+void ReadPlanner::check_deleted_source(const std::string& path, Result<StoryLayout> layout) {
+  const auto& followed = plan_.parameters.followed_stories;
+  const bool is_deleted = !layout && layout.error().code == ErrorCode::kExpired;
+  if (!is_deleted || !specification_.is_after_restore || !followed || !followed->contains(path))
+    return handle_layout(path, std::move(layout));
+  // The id of a deleted story stays known, so only a lost one is kNotFound.
+  session_.call_coordinator(GetStoryRequest{followed->at(path)}, plan_.parameters.timeout,
+                            scope_.bind([this, path, error = layout.error()](const Result<GetStoryReply>& reply) {
+                              handle_layout(path, reply ? error : reply.error());
+                            }));
 }
 
 void ReadPlanner::handle_lost_source(const std::string& path) {

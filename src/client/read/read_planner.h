@@ -37,6 +37,8 @@ class ReadPlanner {
   void resolve_path(const std::string& path);
   // With skips_lost, waits for up to the read's timeout until `path` is in use again.
   void handle_lost_source(const std::string& path);
+  // Treats `path` as lost if a restore has replaced its followed story by the tombstone of an earlier one.
+  void check_deleted_source(const std::string& path, Result<StoryLayout> layout);
   void handle_layout(const std::string& path, Result<StoryLayout> layout);
   // Plans a read whose stories are all deleted. It has nothing to wait for, so its range must have ended.
   void plan_empty_read();
