@@ -63,5 +63,28 @@ TEST_P(PartitionLossTest, StoriesRecoverFromALossAtAnyStageOfAHandoff) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PartitionLossTest, testing::Range(1, 25));
 
+// The coordinator waits for the lost keepers, which only a running coordinator can remove.
+TEST(KeeperLossTest, StoppedClusterRecoversWithNewKeepersAfterTheClockJumpIsAccepted) {
+  Simulator simulator;
+  Simulation simulation(simulator, {.keeper_count = 3,
+                                    .coordinator_count = 1,
+                                    .client_count = 1,
+                                    .node_options = {.data_directory = "/data"},
+                                    .stories = {"alpha/one"},
+                                    .max_append_interval = 100ms,
+                                    .max_read_interval = 1s,
+                                    .max_payload_bytes = 20});
+  SimulatedCluster& cluster = simulation.get_cluster();
+  simulator.run_for(5s);
+  Host& coordinator = cluster.get_host("coordinator-0");
+  coordinator.machine.cut_power();
+  coordinator.restart_time = simulator.get_time() + 20s;
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"})
+    simulation.get_operator().replace_node(cluster.get_host(name), NodeChange::kRemoveLost);
+  simulator.run_for(2min);
+  EXPECT_THAT(simulation.get_operator().fetch_problems(), testing::ElementsAre(testing::HasSubstr("it is starting")));
+  EXPECT_THAT(simulation.make_report(simulation.recover_from_loss()).violations, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace storylog::simulation

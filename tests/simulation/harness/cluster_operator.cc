@@ -5,6 +5,7 @@
 #include "core/logging.h"
 #include "merger/files/archive_marker.h"
 #include "metadata/keys.h"
+#include "schema/clock_messages.h"
 
 namespace storylog::simulation {
 namespace {
@@ -160,6 +161,28 @@ void ClusterOperator::restore_archive_marker() {
   if (const std::optional<KeyValue> entry = simulator_.get_metadata().get_key(kArchiveKey))
     simulator_.get_object_store().get_objects().try_emplace(
         deserialize_versioned<ArchiveRecord>(entry->value)->marker_key);
+}
+
+bool ClusterOperator::has_keeper_machine_majority() const {
+  std::set<std::string> registered_machines;
+  std::set<std::string> surviving_machines;
+  for (const Host& host : cluster_.get_hosts()) {
+    if (host.role != NodeRole::kKeeper || !simulator_.get_metadata().get_key(make_node_key(host.get_name()))) continue;
+    registered_machines.insert(host.machine_name);
+    if (host.restart_time != Timestamp::max()) surviving_machines.insert(host.machine_name);
+  }
+  return registered_machines.empty() || 2 * surviving_machines.size() > registered_machines.size();
+}
+
+void ClusterOperator::accept_cold_start() {
+  if (has_keeper_machine_majority()) return;
+  RpcClient& client = session_.get_rpc_client();
+  for (const Address& address : cluster_.get_coordinators()) {
+    client.call(address, GetTimeRequest{}, kRequestTimeout, [&client, address](const Result<GetTimeReply>& reply) {
+      if (!reply || reply->is_synchronized) return;
+      client.call(address, AcceptClockJumpRequest{}, kRequestTimeout, [](const Result<AcceptClockJumpReply>&) {});
+    });
+  }
 }
 
 void ClusterOperator::accept_story_loss(const std::string& story) {
