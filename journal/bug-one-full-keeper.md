@@ -31,9 +31,7 @@ Another tester showed the same cycles with four keepers on three machines, becau
 now lists in each `PartitionRecord` the homes that an available keeper could replace. The test is `SmallDiskWithColocatedSpareTest`.
 
 A first version listed the other homes, so a record of 0.3.0 or of a recovery let every keeper leave until the balancer's next pass. Its larger messages also
-gave `RetriesLeaderWithLowBandwidthAtGrowingIntervals` a schedule with a freeze of 384 ms, above that test's 300 ms: the slow keeper took its partition
-back in 59 ms, committed nothing, and was replaced in 325 ms. Seeds 2 to 30 had at most 208 ms. That sequence is still possible. The manual
-promises no such bound, and the test is unchanged.
+gave `RetriesLeaderWithLowBandwidthAtGrowingIntervals` a schedule with a freeze of 384 ms, whose [cause remains](bug-retried-slow-leader-freeze.md).
 
 **Open.** That tester also found the replacement less strict, since the old case required the holder's appends to succeed. It is back as
 `KnownIssueRoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents`. The attempt above shows that leaving is worse than the refusal.

@@ -31,8 +31,8 @@ struct AppendStatistics {
 
 class DegradedNodeTest : public testing::Test {
  protected:
-  explicit DegradedNodeTest(size_t keeper_count = 6, std::map<std::string, std::string> machine_names = {})
-      : scenario_{.keeper_count = keeper_count,
+  explicit DegradedNodeTest(size_t keeper_count = 6, std::map<std::string, std::string> machine_names = {}, uint64_t seed = 1)
+      : simulator_(seed), scenario_{.keeper_count = keeper_count,
                   .coordinator_count = 2,
                   .merger_count = 2,
                   .has_archive = true,
@@ -101,6 +101,13 @@ class DegradedNodeTest : public testing::Test {
     return partitions;
   }
 
+  void limit_bandwidth() {
+  payload_.resize(1000);
+  for (char& byte : payload_) byte = static_cast<char>(simulator_.get_random().draw_integer(0, 255));
+  // That suffices for a follower's acknowledgements.
+  simulator_.get_network().set_link_faults("keeper-0", {.sent_bytes_per_second = 120'000});
+  }
+
   bool is_leader(const std::string& name) {
     return std::ranges::any_of(list_partitions(), [&](const PartitionRecord& partition) {
       return partition.epochs.back().members.front().node.name == name;
@@ -117,7 +124,7 @@ class DegradedNodeTest : public testing::Test {
     return cluster_.get_host(name).machine.get_disk().get_faults();
   }
 
-  Simulator simulator_{1};
+  Simulator simulator_;
   Scenario scenario_;
   WorkloadState workload_;
   SimulatedCluster cluster_{simulator_, scenario_, workload_};
@@ -169,10 +176,7 @@ TEST_P(DegradedKeeperTest, RoutesAroundLinkWithHighDelay) {
 }
 
 TEST_P(DegradedKeeperTest, RetriesLeaderWithLowBandwidthAtGrowingIntervals) {
-  payload_.resize(1000);
-  for (char& byte : payload_) byte = static_cast<char>(simulator_.get_random().draw_integer(0, 255));
-  // That suffices for a follower's acknowledgements.
-  simulator_.get_network().set_link_faults("keeper-0", {.sent_bytes_per_second = 120'000});
+  limit_bandwidth();
   int leading_second_count = 0;
   for (int second = 0; second < 60; ++second) {
     expect_appends_within(3s, 1s);
@@ -180,6 +184,24 @@ TEST_P(DegradedKeeperTest, RetriesLeaderWithLowBandwidthAtGrowingIntervals) {
   }
   EXPECT_LE(leading_second_count, 8);  // Two seconds each, after 0, 5, 10 and 20 s without a partition.
   EXPECT_LE(get_longest_freeze() / 1ms, kMaxFreeze / 1ms);
+}
+
+struct LowBandwidthRun : DegradedNodeTest {
+  explicit LowBandwidthRun(uint64_t seed) : DegradedNodeTest(3, {}, seed) {}
+  void TestBody() override {}
+
+  Duration measure_longest_freeze() {
+    limit_bandwidth();
+    simulator_.run_for(60s);
+    return get_longest_freeze();
+  }
+};
+
+// In about one schedule of 40, the retried leader commits nothing, so the freezes of two changes of leader add up.
+TEST(LowBandwidthLeader, KnownIssueNoScheduleExceedsTheFreezeLimit) {
+  Duration freeze{};
+  for (uint64_t seed = 1; seed <= 400 && freeze <= kMaxFreeze; ++seed) freeze = LowBandwidthRun(seed).measure_longest_freeze();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(freeze, kMaxFreeze), "kMaxFreeze");
 }
 
 TEST_P(DegradedKeeperTest, RoutesAroundExhaustedMemory) {
@@ -209,9 +231,12 @@ class SmallKeeperDiskTest : public DegradedNodeTest {
     const auto holder = std::ranges::max_element(cluster_.get_hosts(), {}, [](const Host& host) {
       return host.role == NodeRole::kKeeper ? host.machine.get_disk().get_used_bytes() : 0;
     });
-    get_disk_faults(holder->get_name()) = {.capacity_bytes = 64 * kMiB,
-                                           .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
+    limit_disk(holder->get_name());
     return holder->get_name();
+  }
+
+  void limit_disk(const std::string& keeper) {
+    get_disk_faults(keeper) = {.capacity_bytes = 64 * kMiB, .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
   }
 
   void expect_refusal_of_holder_only() {
@@ -250,6 +275,21 @@ TEST_F(SmallDiskWithoutSpareTest, KnownIssueRoutesAroundDiskThatIsTooSmallForThe
   limit_disk_for_chronicle("c");
   const AppendStatistics statistics = measure_appends(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(statistics.errors.empty() && statistics.max_latency <= 1s), "errors");
+}
+
+struct TwoSmallDisksTest : SmallKeeperDiskTest, testing::WithParamInterface<int> {
+  TwoSmallDisksTest() : SmallKeeperDiskTest(4) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(SecondsApart, TwoSmallDisksTest, testing::Values(0, 3));
+
+TEST_P(TwoSmallDisksTest, KnownIssueSecondKeeperKeepsItsReplicas) {
+  const std::string second_keeper = limit_disk_for_chronicle("holder") == "keeper-0" ? "keeper-1" : "keeper-0";
+  simulator_.run_for(GetParam() * 1s);
+  limit_disk(second_keeper);
+  expect_appends_within(1s, 2s);
+  const std::vector<std::string> problems = operator_.fetch_problems();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, testing::Not(Contains(HasSubstr(second_keeper + " is excluded")))), "is excluded");
 }
 
 TEST_F(SmallDiskWithColocatedSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }

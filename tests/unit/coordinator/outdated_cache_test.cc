@@ -238,6 +238,26 @@ TEST_P(RetentionExtensionTest, ReadsAndAppendsContinueWithoutMetadataStore) {
 INSTANTIATE_TEST_SUITE_P(Retentions, RetentionExtensionTest, testing::Values(Duration(1h), Duration(0s)));
 
 // See journal/bug-outdated-story-cache.md.
+TEST_F(OutdatedCacheTest, KnownIssueCoordinatorsAgreeOnTheExpiryAtTheStartOfAnOutage) {
+  create_story_with_event(1s);
+  std::vector<Session*> sessions;
+  const auto resolve_expiry = [&](size_t index) {
+    session_ = sessions.at(index);
+    return call_coordinator(ResolveStoryRequest{kStory})->layout.expired_through;
+  };
+  for (const size_t index : {0, 1}) {
+    use_coordinator(index);
+    sessions.push_back(session_);
+    resolve_expiry(index);
+  }
+  simulator_.run_for(1s);
+  resolve_expiry(0);
+  const Timestamp first_expiry = resolve_expiry(1);
+  for (const std::string& name : coordinator_names_) cut_link(name, SimulatedMetadata::kMachineName);
+  const Timestamp later_expiry = resolve_expiry(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(later_expiry, first_expiry), "later_expiry");
+}
+
 TEST_F(OutdatedCacheTest, KnownIssueClientWithoutCoordinatorReadsExpiredEvent) {
   use_coordinator(0);
   create_story_with_event(5s);
