@@ -143,6 +143,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [asyncio-stream-duplicates](bug-asyncio-stream-duplicates.md): Tasks that shared an asyncio stream each got every event
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
+- [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
 - [check-accepts-other-host](bug-check-accepts-other-host.md): `server --check` accepted a certificate for another host
 - [checkpoint-makes-claim-stale](bug-checkpoint-makes-claim-stale.md): One claim's checkpoint made another claim stale
 - [child-thread-exit](bug-child-thread-exit.md): A forked child lost the events of a thread that connected late
@@ -155,10 +156,12 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [concurrent-node-removals](bug-concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
 - [conditional-claims](bug-conditional-claims.md): Conditional claims: expired leases, evicted owners and unreadable ranges
 - [coordinator-cut-link](bug-coordinator-cut-link.md): One coordinator that could not reach the mergers made reads and id lookups fail
+- [coordinators-disagree-on-expiry](bug-coordinators-disagree-on-expiry.md): Coordinators disagreed on an expiry at the start of an outage of etcd
 - [corrupt-gzip-stream](bug-corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
 - [creation-stalls-on-cut-link](bug-creation-stalls-on-cut-link.md): One cut link between a coordinator and a leader stalled the creation of stories
 - [cut-coordinator-hides-mergers](bug-cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
 - [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
+- [delayed-acceptance](bug-delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
 - [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
 - [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
@@ -167,6 +170,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [exit-in-signal-handler](bug-exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
 - [exit-without-writer](bug-exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
 - [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
+- [expired-read-discards-layouts](bug-expired-read-discards-layouts.md): Without coordinators, one expired read ended a client's use of its stories
 - [expiry-undone-by-set-retention](bug-expiry-undone-by-set-retention.md): A longer retention revived expired events, and a finished claim was won again
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
 - [first-second-escapes-quota](bug-first-second-escapes-quota.md): Events from the second of a story's creation escaped the byte quota
@@ -178,6 +182,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [handoff-across-cut-link](bug-handoff-across-cut-link.md): One cut link between two leaders blocked a handoff
 - [hidden-rejection-cause](bug-hidden-rejection-cause.md): A keeper without a replica hid the cause of a failed call
 - [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
+- [id-twice-with-outdated-layout](bug-id-twice-with-outdated-layout.md): A replay with an outdated layout had an operation id twice
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
 - [last-coordinator-removed](bug-last-coordinator-removed.md): `node remove` removed the last coordinator
@@ -186,6 +191,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [leader-near-its-limit](bug-leader-near-its-limit.md): A leader near its limit did not exclude a full follower
 - [leader-without-incoming-connections](bug-leader-without-incoming-connections.md): A leader whose port drops all incoming packets is never replaced (open)
 - [lease-from-outdated-layout](bug-lease-from-outdated-layout.md): An outdated layout admitted a lease that outlasted the retention
+- [list-read-misses-recreated-story](bug-list-read-misses-recreated-story.md): A follow of a list never returned the events of a re-created story
 - [log-end-evidence](bug-log-end-evidence.md): A shortened log could go unnoticed after a power loss
 - [logging-handler-relative-paths](bug-logging-handler-relative-paths.md): A forked `LoggingHandler` resolved relative paths again
 - [long-window-after-loss](bug-long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
@@ -204,6 +210,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [node-removal-stops](bug-node-removal-stops.md): A `node remove` that timed out did not continue
 - [one-bad-certificate](bug-one-bad-certificate.md): One endpoint's bad certificate failed some connects
 - [one-full-keeper](bug-one-full-keeper.md): One keeper's disk stopped appends that the others could take
+- [outdated-mirror-wins-recovery](bug-outdated-mirror-wins-recovery.md): A directory that had missed a restore made a recovery refuse all current ones
 - [outdated-story-cache](bug-outdated-story-cache.md): A coordinator without etcd applied outdated retentions
 - [payload-conversions](bug-payload-conversions.md): Python payloads lost values or units
 - [plan-overload](bug-plan-overload.md): Retries kept a slow merger overloaded with plans
@@ -213,6 +220,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [recovery-admits-outdated-directory](bug-recovery-admits-outdated-directory.md): A recovery admitted a directory that had missed an earlier one
 - [recovery-forgets-lost-claims](bug-recovery-forgets-lost-claims.md): A claim had two winners after a recovery without the merged files
 - [recovery-frees-claims](bug-recovery-frees-claims.md): A recovery freed the claims of a split story
+- [recovery-gap-frees-claims](bug-recovery-gap-frees-claims.md): A gap in a recovered catalog freed claims
+- [recovery-without-coordinator](bug-recovery-without-coordinator.md): A mirror without a registered coordinator counted as current
 - [recreated-story-gap](bug-recreated-story-gap.md): A chronicle read returned a deleted story, and skipped its successor
 - [recreated-story-not-found](bug-recreated-story-not-found.md): A recreated story was `NOT_FOUND` while no coordinator answered
 - [rehearsal-on-backup](bug-rehearsal-on-backup.md): A rehearsal on the backup itself spoiled all later backups
@@ -229,8 +238,10 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [restore-retention](bug-restore-retention.md): A restore expired ranges by the wall clock and by an unconfirmed retention
 - [restore-revives-tokens](bug-restore-revives-tokens.md): A restore revived revoked tokens
 - [restored-story-short-replay](bug-restored-story-short-replay.md): After a restore, a complete replay became a shorter complete one
+- [retried-slow-leader-freeze](bug-retried-slow-leader-freeze.md): The retry of a slow leader can freeze its stories for two changes of leader
 - [revocation-announcement](bug-revocation-announcement.md): A node without etcd kept a revoked token
 - [s3-xml-depth](bug-s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
+- [second-restore-false-loss](bug-second-restore-false-loss.md): After a second restore, a new story turned an accepted range into a larger loss
 - [segment-index-sizes](bug-segment-index-sizes.md): A segment index dictated the size of allocations
 - [selection-across-a-loss](bug-selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
@@ -252,6 +263,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [thread-limit-abort](bug-thread-limit-abort.md): At the thread limit, the client aborted its job
 - [tier-replay-ignored-wait](bug-tier-replay-ignored-wait.md): A replay of one tier with a future end ignored `wait` and `timeout`
 - [tls-fork](bug-tls-fork.md): With TLS, a forked child could hang in `connect`
+- [two-nearly-full-keepers](bug-two-nearly-full-keepers.md): Two nearly full keepers both leave
 - [unknown-range-future-events](bug-unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
 - [unreadable-metadata-object](bug-unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
 - [unreadable-wal-after-fsync](bug-unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync

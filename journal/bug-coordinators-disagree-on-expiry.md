@@ -10,4 +10,6 @@ the pause, and not after 2.5 s.
 **Open.** The coordinators would have to agree on each cutoff before they use it, and a read would then need all of them or a write to etcd. Expiring by the
 clock alone, as 0.3.0 does, hides retained events and frees claims, which is worse.
 
+**Untried.** A peer waits for etcd before it shares its confirmation. Answering after 30 ms would narrow the difference to about 10 ms.
+
 **Test.** `OutdatedCacheTest.KnownIssueCoordinatorsAgreeOnTheExpiryAtTheStartOfAnOutage`.

@@ -48,6 +48,7 @@ The files of the bugs have more.
 - **Restore.** An older backup, if the lost cluster's time was far ahead of the new clocks. An upgrade during an unfinished recovery of 0.3.0. An archive with
   several buckets. Stale metadata in backups while the archiving merger is cut off from etcd. After a restore, a connected reader of a story that the backup
   lacks got `UNAVAILABLE` instead of `NOT_FOUND`, and a follow `EXPIRED` instead of `DATA_LOSS`.
+  Once, `archive replay` of a restored chronicle stayed incomplete for 60 s, at the start of an idle story's lost range.
 - **Keepers.** A crash while a WAL file is rewritten. A stale quota file without coordinators.
   With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.
 - **Clients.** The C++ client under sanitizers. `std::exit` in a handler that interrupts a read or the wait for a result. A supplied

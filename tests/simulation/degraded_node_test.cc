@@ -31,8 +31,10 @@ struct AppendStatistics {
 
 class DegradedNodeTest : public testing::Test {
  protected:
-  explicit DegradedNodeTest(size_t keeper_count = 6, std::map<std::string, std::string> machine_names = {}, uint64_t seed = 1)
-      : simulator_(seed), scenario_{.keeper_count = keeper_count,
+  explicit DegradedNodeTest(size_t keeper_count = 6, std::map<std::string, std::string> machine_names = {},
+                            uint64_t seed = 1)
+      : simulator_(seed),
+        scenario_{.keeper_count = keeper_count,
                   .coordinator_count = 2,
                   .merger_count = 2,
                   .has_archive = true,
@@ -102,10 +104,10 @@ class DegradedNodeTest : public testing::Test {
   }
 
   void limit_bandwidth() {
-  payload_.resize(1000);
-  for (char& byte : payload_) byte = static_cast<char>(simulator_.get_random().draw_integer(0, 255));
-  // That suffices for a follower's acknowledgements.
-  simulator_.get_network().set_link_faults("keeper-0", {.sent_bytes_per_second = 120'000});
+    payload_.resize(1000);
+    for (char& byte : payload_) byte = static_cast<char>(simulator_.get_random().draw_integer(0, 255));
+    // That suffices for a follower's acknowledgements.
+    simulator_.get_network().set_link_faults("keeper-0", {.sent_bytes_per_second = 120'000});
   }
 
   bool is_leader(const std::string& name) {
@@ -200,7 +202,8 @@ struct LowBandwidthRun : DegradedNodeTest {
 // In about one schedule of 40, the retried leader commits nothing, so the freezes of two changes of leader add up.
 TEST(LowBandwidthLeader, KnownIssueNoScheduleExceedsTheFreezeLimit) {
   Duration freeze{};
-  for (uint64_t seed = 1; seed <= 400 && freeze <= kMaxFreeze; ++seed) freeze = LowBandwidthRun(seed).measure_longest_freeze();
+  for (uint64_t seed = 1; seed <= 400 && freeze <= kMaxFreeze; ++seed)
+    freeze = LowBandwidthRun(seed).measure_longest_freeze();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(freeze, kMaxFreeze), "kMaxFreeze");
 }
 
@@ -236,7 +239,8 @@ class SmallKeeperDiskTest : public DegradedNodeTest {
   }
 
   void limit_disk(const std::string& keeper) {
-    get_disk_faults(keeper) = {.capacity_bytes = 64 * kMiB, .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
+    get_disk_faults(keeper) = {.capacity_bytes = 64 * kMiB,
+                               .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
   }
 
   void expect_refusal_of_holder_only() {
@@ -289,7 +293,8 @@ TEST_P(TwoSmallDisksTest, KnownIssueSecondKeeperKeepsItsReplicas) {
   limit_disk(second_keeper);
   expect_appends_within(1s, 2s);
   const std::vector<std::string> problems = operator_.fetch_problems();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, testing::Not(Contains(HasSubstr(second_keeper + " is excluded")))), "is excluded");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, testing::Not(Contains(HasSubstr(second_keeper + " is excluded")))),
+                          "is excluded");
 }
 
 TEST_F(SmallDiskWithColocatedSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }
