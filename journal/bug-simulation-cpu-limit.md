@@ -13,3 +13,6 @@ The other seed that never finished was not recorded, so it cannot be examined. T
 **Seed 400003141 on 4872b25** is no hang either. With `SIGXCPU` ignored, it ends after about 404 simulated seconds and passes every check.
 That took 175 s of CPU time on a loaded machine, against the limit of 120 s. After its faults, it damages six disks in turn while the workload
 continues, and four of the waits for a repair take 49 to 100 simulated seconds each.
+
+**Seed 600002291 on bf1bd3e** also passes with `SIGXCPU` ignored, in 235 s of CPU time on a loaded machine. Its workload runs for 314 simulated
+seconds, because the status reports no problem only 119 and 115 s after its two fault phases.
