@@ -12,6 +12,6 @@ reused one. Applying the retention at the last segment's time was rejected: it d
 
 **Cost.** A restore and `archive replay` read about twice the events of that interval, in stories that have a retention or are newer than the metadata.
 
-**Untried.** A retention that is first set or shortened between the two copies, and then expires an event whose id is reused before the second.
+**Open.** A retention that is [first set or shortened](bug-retention-change-in-slow-backup.md) between the two copies, and then expires an event whose id is reused before the second.
 
 **Test.** `test_segments_that_are_newer_than_the_metadata_repeat_no_operation_id`.

@@ -22,8 +22,10 @@ struct RecoveryPrecautions {
   uint64_t revoked_token_count = 0;
   uint64_t removed_retention_count = 0;
   uint64_t suspended_retention_count = 0;
+  uint64_t kept_token_count = 0;  // Valid only because of --keep-tokens.
 
-  STORYLOG_FIELDS((1, revoked_token_count), (2, removed_retention_count), (3, suspended_retention_count))
+  STORYLOG_FIELDS((1, revoked_token_count), (2, removed_retention_count), (3, suspended_retention_count),
+                  (4, kept_token_count))
 };
 
 // The value of kClusterKey. A node uses only an etcd whose record equals the one in its data directory, so a recovery

@@ -66,9 +66,10 @@ class MetadataRebuild {
     apply_deletions();
     for (const StoryRecord& story : image_.list_records<StoryRecord>(kStoryPrefix)) rebuild_catalog(story, logs);
     if (may_be_outdated) {
-      stop_retentions();
       if (auto applied = archive != nullptr ? apply_proven_expiries(*archive) : Result<void>(); !applied)
         return applied.error();
+      stop_retentions();  // May remove the retentions, which apply_proven_expiries needs.
+      precautions_.kept_token_count = count_valid_tokens();
       cluster.precautions = precautions_;
     }
     if (!lost_partitions_.empty()) advance_saved_time();
@@ -165,6 +166,11 @@ class MetadataRebuild {
     }
   }
 
+  uint64_t count_valid_tokens() {
+    return std::ranges::count_if(image_.list_records<TokenRecord>(kTokenPrefix),
+                                 [](const TokenRecord& token) { return !token.description.revoked_at; });
+  }
+
   // A lost change may have extended any retention, and expiry is irreversible.
   void stop_retentions() {
     const Timestamp saved_time = image_.get_saved_time().time;
@@ -186,6 +192,7 @@ class MetadataRebuild {
   Result<void> apply_proven_expiries(ObjectStore& archive) {
     const Timestamp known_through = image_.get_known_through();
     for (StoryRecord& record : image_.list_records<StoryRecord>(kStoryPrefix)) {
+      record.expired_through = image_.compute_expired_through(record, image_.get_saved_time().time);
       const Result<Timestamp> expiry = find_proven_expiry(archive, input_.files, record, known_through);
       if (!expiry) return expiry.error();
       if (std::exchange(record.expired_through, *expiry) != *expiry)

@@ -35,9 +35,7 @@ class RecoveryCommand {
                                          "rebuild it, first stop every node and empty etcd",
                                          record.id));
       }
-      if (!record.pending_recovery)
-        return finish_command(RecoveryOutcome{.was_finished_before = true,
-                                              .precautions = record.precautions.value_or(RecoveryPrecautions{})});
+      if (!record.pending_recovery) return report_finished_recovery(record, /*was_finished_before=*/true);
       if (auto started = request_.on_started ? request_.on_started() : Result<void>(); !started) {
         return finish_command(started.error());
       }
@@ -52,8 +50,7 @@ class RecoveryCommand {
       if (!stored->record)
         return finish_command(Error{ErrorCode::kUnavailable, "etcd was emptied during the recovery"});
       if (!stored->record->pending_recovery)
-        return finish_command(
-            RecoveryOutcome{.precautions = stored->record->precautions.value_or(RecoveryPrecautions{})});
+        return report_finished_recovery(*stored->record, /*was_finished_before=*/false);
       if (stored->record->id && !driver_) {
         Result<std::unique_ptr<ObjectStore>> archive =
             cluster_ ? create_archive_store(archive_options_, runtime_, cluster_) : nullptr;
@@ -82,6 +79,17 @@ class RecoveryCommand {
       }
       timer_->start(kPollInterval, [this] { poll_cluster(); });
     }));
+  }
+
+  void report_finished_recovery(const ClusterRecord& record, bool was_finished_before) {
+    const RecoveryPrecautions precautions = record.precautions.value_or(RecoveryPrecautions{});
+    if (precautions.kept_token_count > 0 && !request_.lost_nodes.keeps_tokens) {
+      return finish_command(make_error(ErrorCode::kInvalidArgument,
+                                       "the recovery has already finished with --keep-tokens, and kept {} tokens; "
+                                       "revoke them with `storylog token revoke`, or repeat the command with the flag",
+                                       precautions.kept_token_count));
+    }
+    finish_command(RecoveryOutcome{.was_finished_before = was_finished_before, .precautions = precautions});
   }
 
   void retry_step(void (RecoveryCommand::*step)(), const Error& error) {

@@ -60,6 +60,53 @@ def test_segments_that_are_newer_than_the_metadata_repeat_no_operation_id(start_
             assert [event.timestamp for event in result.events] == times
 
 
+LOST_RETENTION_MARK = pytest.mark.xfail(reason="the backup lacks the change of retention", raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    ("recorded_retention", "has_metadata_gap"),
+    [
+        pytest.param(15, True, id="metadata_gap"),
+        pytest.param(None, False, id="first_retention", marks=LOST_RETENTION_MARK),
+        pytest.param(3600, False, id="shortened_retention", marks=LOST_RETENTION_MARK),
+    ],
+)
+def test_restore_with_outdated_metadata_repeats_no_operation_id(
+    start_cluster, tmp_path, recorded_retention, has_metadata_gap
+):
+    cluster = start_cluster(settings=SETTINGS | {"tiers.archive_grace": "2s", "tiers.collect_interval": "1h"})
+    archive, backup = cluster.directory / "archive", tmp_path / "backup"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        client.admin().create_story("c/s", retention=recorded_retention)
+        # Its expiry shows that the archived metadata is current as of a time after the creation of c/s.
+        client.admin().create_story("marker/s", retention=5)
+        wait_until(lambda: replay_archive(archive, "marker/s", "--start=0").record.get("error") == "EXPIRED")
+        copy_objects(archive / "metadata", backup / "metadata")
+        cluster.run_client_command("story", "set-retention", "c/s", "15s")
+
+        def append_reused_id():
+            return client.story("c/s").append("payload", operation_id="id", timeout=60).timestamp
+
+        first_time = append_reused_id()
+        wait_until_chronicle_archived(cluster, "c", first_time + 1)
+        copy_objects(archive / "segments", backup / "segments")
+        wait_until(lambda: append_reused_id() != first_time)
+        second_time = append_reused_id()
+        wait_until_chronicle_archived(cluster, "c", second_time + 1)
+    kill_all_nodes(cluster)
+    shutil.copytree(archive, backup, ignore=shutil.ignore_patterns("metadata"), dirs_exist_ok=True)
+    if has_metadata_gap:
+        newest_object = max((archive / "metadata").glob("*-" + "[0-9a-f]" * 16))
+        (backup / "metadata" / newest_object.name).write_bytes(b"damaged")
+
+    restore_archive(cluster, backup)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        if has_metadata_gap:
+            assert client.admin().describe_story("c/s").summary.retention is None
+        result = client.story("c/s").replay(skip_lost=True, wait=60)
+        assert [event.timestamp for event in result.events] == [second_time]
+
+
 def is_recovery_sealed(secure_cluster):
     context = ssl.create_default_context(cafile=secure_cluster.ca_file)
     context.load_cert_chain(secure_cluster.certificate_file, secure_cluster.key_file)
@@ -101,3 +148,9 @@ def test_repeated_recovery_decides_whether_tokens_are_kept(start_cluster, keeps_
     cluster.run_local_command("recover", *["--keep-tokens"] * keeps_tokens)
     cluster.start_nodes()
     secure_cluster.run_command(token, "append", "c/s", "payload", expected_status=0 if keeps_tokens else 1)
+
+    # A call without the flag cannot revoke the tokens after the recovery, so it must not report success.
+    result = cluster.run_local_command("recover", expected_status=None)
+    assert (result.exit_status != 0) == keeps_tokens
+    assert (b"already finished with --keep-tokens" in result.stdout + result.stderr) == keeps_tokens
+    cluster.run_local_command("recover", "--keep-tokens")

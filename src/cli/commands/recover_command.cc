@@ -66,7 +66,7 @@ ExitStatus run_recover_command(const RecoverArguments& arguments, Output& output
   json::object result = {{"finished", !outcome->progress},
                          {"missing_nodes", json::array(missing_nodes.begin(), missing_nodes.end())}};
   if (outcome->progress && !outcome->progress->obstacle.empty()) result["obstacle"] = outcome->progress->obstacle;
-  const auto& [revoked_count, removed_count, suspended_count] = outcome->precautions;
+  const auto& [revoked_count, removed_count, suspended_count, kept_count] = outcome->precautions;
   if (revoked_count > 0) result["revoked_token_count"] = revoked_count;
   if (removed_count > 0) result["removed_retention_count"] = removed_count;
   if (suspended_count > 0) result["suspended_retention_count"] = suspended_count;
