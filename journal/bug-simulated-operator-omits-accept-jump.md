@@ -1,8 +1,8 @@
 # The simulated operator never ran `clock accept-jump`
 
-**Found by** a long simulation: seeds 620000165 and 600001807 on bf1bd3e.
+**Found by** a long simulation: seeds 620000165, 600001807 and 620003906 on bf1bd3e.
 
-**Symptom.** "A client cannot append to every story after the loss". Both seeds lose all keepers, and restart the coordinators over 10 s
+**Symptom.** "A client cannot append to every story after the loss". The seeds lose all keepers, and restart the coordinators over 10 s
 after the saved cluster time, before the lost keepers are removed.
 
 **Cause.** The harness, not the system. Such a coordinator [waits](bug-cold-start-by-a-minority.md) for `clock accept-jump`, as its log
@@ -13,5 +13,5 @@ machines are lost permanently. Any other wait for the time still fails a seed. N
 
 **Cost.** None outside the tests.
 
-**Test.** `KeeperLossTest.StoppedClusterRecoversWithNewKeepersAfterTheClockJumpIsAccepted`. With the fix applied to bf1bd3e, both seeds log
+**Test.** `KeeperLossTest.StoppedClusterRecoversWithNewKeepersAfterTheClockJumpIsAccepted`. With the fix applied to bf1bd3e, all three seeds log
 the same lines as before until the start is accepted, and then pass every check.
