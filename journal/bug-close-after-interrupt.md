@@ -12,4 +12,7 @@
 
 **Test.** `test_interrupt_bounds_a_close_in_a_finally_block`.
 
+**Open.** A tester of this fix showed that a writer's `close`, which is a flush without a timeout of its own, still waits, and so does a client's `close` after
+a handler has called `sys.exit`. Shortening either wait gives up buffered events, so neither was changed. `test_interrupt_bounds_every_close` is expected to fail.
+
 **Untried.** The same in a runnable background task, whose cancellation [has no context](bug-interrupt-of-runnable-task.md).

@@ -25,7 +25,15 @@ Every defect that the journal and the manual of 0.3.0 recorded was checked again
 
 ## The keepers' growing memory
 
-LEAK
+Two local clusters of 26ae391 took 4,000 events/s into 10 stories with a retention of one minute. The table has each keeper's `RssAnon`.
+
+| Ids | Minute 30 | Minute 88 |
+|---|---|---|
+| Generated | 69 MiB | 71 MiB |
+| UUIDs | 77-93 MiB | 93-109 MiB |
+
+So the growth, about 1.2 bytes per event, comes with caller-chosen ids. That fits the keepers' id filters, which the code limits to a fifth of
+`keeper.memory_bytes`. No run was long enough to reach that limit, so a small leak is not ruled out.
 
 ## Checks that had been loosened
 

@@ -185,6 +185,30 @@ def test_interrupt_bounds_a_close_in_a_finally_block(cluster, signal_keepers, st
     assert process.stdout.read() == "1\n"
 
 
+@pytest.mark.xfail(reason="only the client's close sees the current exception", raises=subprocess.TimeoutExpired)
+@pytest.mark.parametrize(("handler", "handle"), [("raise", "writer"), ("sys.exit(130)", "client")])
+def test_interrupt_bounds_every_close(cluster, signal_keepers, start_script, handler, handle):
+    source = f"""
+        import storylog
+
+        client = storylog.connect()
+        writer = client.story("lab/run").writer()
+        input("connected\\n")
+        writer.append("")
+        try:
+            raise KeyboardInterrupt
+        except KeyboardInterrupt:
+            {handler}
+        finally:
+            {handle}.close()
+    """
+    process = start_script(source, cluster)
+    assert process.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    print(file=process.stdin, flush=True)
+    process.wait(5)
+
+
 RUNNABLE_TASK_PROGRAM = """
 import asyncio, storylog
 
