@@ -83,12 +83,13 @@ struct CatalogRecord {
   std::vector<Extent> extents;  // Contiguous. They cover [expired_through, merged_through).
 
   bool is_deleted() const { return expired_through == Timestamp::max(); }
-  Timestamp lost_through;     // The end of the last lost extent.
-  uint8_t id_slice_bits = 0;  // IdSlice::bit_count of the slices that are kept current. Never decreases.
-  Timestamp last_loss_at;     // Over all extents that were ever published.
+  Timestamp lost_through;          // The end of the last lost extent.
+  uint8_t id_slice_bits = 0;       // IdSlice::bit_count of the slices that are kept current. Never decreases.
+  Timestamp last_loss_at;          // Over all extents that were ever published.
+  uint64_t abandonment_count = 0;  // Of the edits that have given up published extents.
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (10, lost_through), (11, id_slice_bits),
-                  (12, last_loss_at))
+                  (12, last_loss_at), (13, abandonment_count))
 };
 
 struct CatalogChunkReference {
@@ -110,9 +111,10 @@ struct CatalogHead {
   uint8_t id_slice_bits = 0;
   EventTotals totals;  // Of [expired_through, merged_through).
   Timestamp last_loss_at;
+  uint64_t abandonment_count = 0;
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (4, chunks), (10, lost_through),
-                  (11, id_slice_bits), (12, last_loss_at), (20, totals))
+                  (11, id_slice_bits), (12, last_loss_at), (13, abandonment_count), (20, totals))
 };
 
 // Decodes one field of a CatalogHead.

@@ -63,8 +63,10 @@ struct IdSearchResult {
   std::vector<IdRecord> records;  // Of the ids that were found or may be lost. The last of an id counts.
   Timestamp expired_through;      // Events below it may have been ignored.
   uint8_t slice_bits = 0;
+  // For a ReadIdsRequest: `records` may lack the events that a catalog record with this count marks as lost.
+  uint64_t abandonment_count = 0;
 
-  STORYLOG_FIELDS((1, status), (2, records), (3, expired_through), (4, slice_bits))
+  STORYLOG_FIELDS((1, status), (2, records), (3, expired_through), (4, slice_bits), (5, abandonment_count))
 };
 
 struct FindIdsReply {

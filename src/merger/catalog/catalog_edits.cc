@@ -133,6 +133,7 @@ bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> ex
     *stored = make_lost_extent(extent.start, extent.end);
     record.lost_through = std::max(record.lost_through, extent.end);
   }
+  if (edit_start) ++record.abandonment_count;
   return edit_start.has_value();
 }
 

@@ -60,6 +60,7 @@ void IdIndex::apply_record(StoryId story, const CatalogRecord& record) {
   IdSliceState& state = story_states_[story];
   state.expired_through = std::max(state.expired_through, record.expired_through);
   state.lost_through = std::max(state.lost_through.value_or(Timestamp()), record.lost_through);
+  state.abandonment_count = std::max(state.abandonment_count, record.abandonment_count);
   state.story_slice_bits = std::max(state.story_slice_bits, record.id_slice_bits);
   for (const IdSlice slice : list_slices(story)) remove_obsolete_files(slice);
 }

@@ -18,6 +18,7 @@ struct IdSliceState {
   Timestamp expired_through;
   std::optional<Timestamp> lost_through;  // Absent until it has seen one.
   uint8_t story_slice_bits = 0;
+  uint64_t abandonment_count = 0;
 
   // Returns the time below which the files have every unexpired, indexed id.
   Timestamp get_indexed_through() const;

@@ -69,21 +69,34 @@ void IdService::attempt_read(const IdSearch& search, Freshness freshness, Monoto
   const auto read_events = [this, deadline, callback](std::vector<Lookup> lookups) {
     Lookup& lookup = lookups.front();
     const IdSearchStatus status = lookup.result.status;
-    if (status == IdSearchStatus::kComplete || status == IdSearchStatus::kOtherSlices) return callback(lookup.result);
+    const StoryId story = lookup.search.slice.story;
+    if (status == IdSearchStatus::kComplete || status == IdSearchStatus::kOtherSlices)
+      return finish_read(story, std::move(lookup.result), callback);
     if (status == IdSearchStatus::kNotIndexed || lookup.candidates.empty())
       return callback(Error{ErrorCode::kUnavailable, "an id file must be rebuilt"});
-    scanner_.find_ids(lookup.search.slice.story, {std::move(lookup.candidates), lookup.search.range.end, deadline},
-                      [result = lookup.result, callback](const Result<std::vector<IdRecord>>& records) mutable {
-                        if (!records) return callback(records.error());
-                        if (!records->empty()) STORYLOG_COVER("ids.found_in_events");
-                        result.status = IdSearchStatus::kComplete;
-                        result.records.insert(result.records.begin(), records->begin(), records->end());
-                        callback(std::move(result));
-                      });
+    scanner_.find_ids(
+        story, {std::move(lookup.candidates), lookup.search.range.end, deadline},
+        [this, story, result = lookup.result, callback](const Result<std::vector<IdRecord>>& records) mutable {
+          if (!records) return callback(records.error());
+          if (!records->empty()) STORYLOG_COVER("ids.found_in_events");
+          result.status = IdSearchStatus::kComplete;
+          result.records.insert(result.records.begin(), records->begin(), records->end());
+          finish_read(story, std::move(result), callback);
+        });
   };
   prepare_index(search.slice, search.indexed_range.end, freshness, [=, this](const Result<void>& prepared) {
     prepared ? run_lookups({search}, read_events) : callback(prepared.error());
   });
+}
+
+// The indexer and the scanner use the catalog's cached record, which may have been replaced during the search.
+void IdService::finish_read(StoryId story, IdSearchResult result, const Callback<IdSearchResult>& callback) {
+  auto on_record = [=, this, result = std::move(result)](const Result<CatalogRecordPointer>& record) mutable {
+    if (!record) return callback(record.error());
+    result.abandonment_count = std::max(index_.get_state({story}).abandonment_count, (*record)->abandonment_count);
+    callback(std::move(result));
+  };
+  tiers_.catalog.read_record(story, Freshness::kCached, std::move(on_record));
 }
 
 void IdService::prepare_index(IdSlice slice, Timestamp end, Freshness freshness, const Callback<void>& callback) {

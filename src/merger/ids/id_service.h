@@ -25,6 +25,7 @@ class IdService {
   void read_ids(const ReadIdsRequest& request, const Responder<IdSearchResult>& responder);
   void attempt_read(const IdSearch& search, Freshness freshness, MonotonicTime deadline,
                     const Callback<IdSearchResult>& callback);
+  void finish_read(StoryId story, IdSearchResult result, const Callback<IdSearchResult>& callback);
   void send_filter_part(const GetIdFilterRequest& request, const Responder<GetIdFilterReply>& responder);
   // Applies the story's catalog record, and then indexes the slice through `end` unless the story has more slices.
   void prepare_index(IdSlice slice, Timestamp end, Freshness freshness, const Callback<void>& callback);

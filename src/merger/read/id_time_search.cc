@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "merger/read/record_refresher.h"
 #include "metadata/id_holders.h"
 #include "runtime/concurrent_loop.h"
 
@@ -52,10 +53,20 @@ struct IdTimeSearch {
   IdTimes times;
 };
 
+// The refresh also lets a retry succeed without etcd.
+void reject_stale_record(Tiers& tiers, StoryId story, const Callback<void>& callback) {
+  refresh_catalog_record(tiers, story, [story, callback](const Result<CatalogRecordPointer>& /*record*/) {
+    callback(
+        make_error(ErrorCode::kUnavailable, "the cached catalog record of story {} predates an accepted loss", story));
+  });
+}
+
 }  // namespace
 
-void find_id_times(Tiers& tiers, const ReadTierRequest& request, uint8_t id_slice_bits, Timestamp end,
+void find_id_times(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& catalog_record, Timestamp end,
                    const Callback<IdTimes>& callback) {
+  const uint8_t id_slice_bits = catalog_record.id_slice_bits;
+  const uint64_t abandonment_count = catalog_record.abandonment_count;
   const auto search = std::make_shared<IdTimeSearch>();
   const TimeRange range{request.position.timestamp, end};
   for (uint8_t index = 0; index >> id_slice_bits == 0; ++index)
@@ -71,9 +82,9 @@ void find_id_times(Tiers& tiers, const ReadTierRequest& request, uint8_t id_slic
     if (const auto id = parse_generated_id(operation_id); id && id->time - kMaxIdLead < end)
       search->times.emplace(operation_id, TimeRange{id->time - kMaxIdLead, id->time + kMaxIdLag});
   }
-  const auto search_slice = [&tiers, search, range](size_t index, const Callback<void>& on_done) {
+  const auto search_slice = [&tiers, search, range, abandonment_count](size_t index, const Callback<void>& on_done) {
     if (search->slices[index].ids.empty()) return on_done({});
-    search->calls.emplace_back(tiers, search->slices[index], [=](const Result<IdSearchResult>& result) {
+    search->calls.emplace_back(tiers, search->slices[index], [=, &tiers](const Result<IdSearchResult>& result) {
       if (!result && result.error().code != ErrorCode::kDataLoss) return on_done(result.error());
       if (!result) {
         // The index cannot be built past a lost segment, so the events must be scanned.
@@ -84,6 +95,8 @@ void find_id_times(Tiers& tiers, const ReadTierRequest& request, uint8_t id_slic
       // The holder's catalog record may be newer than the caller's.
       if (result->expired_through > range.start)
         return on_done(make_error(ErrorCode::kExpired, "events before {} have expired", result->expired_through));
+      if (result->abandonment_count > abandonment_count)
+        return reject_stale_record(tiers, search->slices[index].slice.story, on_done);
       for (const IdRecord& record : result->records)
         search->times.emplace(search->operation_ids[record.fingerprint],
                               TimeRange{record.timestamp, record.timestamp + 1ns});

@@ -13,7 +13,8 @@ namespace storylog {
 using IdTimes = std::multimap<std::string, TimeRange, std::less<>>;
 
 // Asks the holders of the story's id index for the request's ids, from its position up to the published `end`.
-void find_id_times(Tiers& tiers, const ReadTierRequest& request, uint8_t id_slice_bits, Timestamp end,
+// Yields kUnavailable if a holder knows of abandoned extents that `catalog_record` does not mark as lost.
+void find_id_times(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& catalog_record, Timestamp end,
                    const Callback<IdTimes>& callback);
 
 }  // namespace storylog

@@ -90,7 +90,7 @@ void ScanPlanner::find_targets(const AttemptPointer& attempt, const ExtentSurvey
   targets.times = survey.reported_times;
 
   if (request.selection.mode == SelectionMode::kOperationIds) {
-    return find_id_times(tiers_, request, attempt->plan.record->id_slice_bits, survey.end,
+    return find_id_times(tiers_, request, *attempt->plan.record, survey.end,
                          [attempt, &targets](Result<IdTimes> times) {
                            if (!times) return attempt->callback(times.error());
                            for (const auto& [operation_id, range] : *times)

@@ -80,6 +80,76 @@ class IdIndexTest : public TierCluster {
   std::map<std::string, Timestamp> timestamps_;
 };
 
+// The segment with the id "lost-0" is destroyed, and each merger has cached a catalog record that still lists it.
+class AbandonedIdTest : public IdIndexTest {
+ protected:
+  void SetUp() override {
+    scenario_.has_archive = false;
+    start_cluster();
+    append_ids("lost");
+    append_events();
+    wait_until_merged();
+    for (Host* merger : list_mergers()) damage_files(*merger, [](std::string& bytes) { bytes.clear(); });
+    simulator_.run_for(10s);
+    for (Host* merger : list_mergers()) ASSERT_FALSE(read_lost_id(*merger, false));
+  }
+
+  void abandon_segment() {
+    ASSERT_TRUE(call_merger(*list_mergers().back(), AbandonLostSegmentsRequest{layout_.story.id}));
+  }
+
+  template <typename Request>
+  Result<typename Request::Reply> call_merger(Host& merger, const Request& request) {
+    return wait_for_result<typename Request::Reply>(
+        [&](auto callback) { session_->get_rpc_client().call(merger.get_name() + ":7400", request, 1min, callback); });
+  }
+
+  Result<ReadTierReply> read_lost_id(Host& merger, bool includes_lost_ranges) {
+    const Timestamp timestamp = timestamps_.at("lost-0");
+    return call_merger(
+        merger, ReadTierRequest{.story = layout_.story.id,
+                                .position = {timestamp},
+                                .end = timestamp + 1ns,
+                                .max_bytes = kMiB,
+                                .includes_lost_ranges = includes_lost_ranges,
+                                .selection = {.mode = SelectionMode::kOperationIds, .operation_ids = {"lost-0"}}});
+  }
+};
+
+TEST_F(AbandonedIdTest, ReadByIdIsDataLossAtEveryMerger) {
+  abandon_segment();
+  for (Host* merger : list_mergers()) {
+    const Result<ReadTierReply> reply = read_lost_id(*merger, false);
+    ASSERT_FALSE(reply) << merger->get_name();
+    EXPECT_EQ(reply.error().code, ErrorCode::kDataLoss);
+  }
+}
+
+TEST_F(AbandonedIdTest, ReadByIdListsTheLostRangeAtEveryMerger) {
+  abandon_segment();
+  for (Host* merger : list_mergers()) {
+    const Result<ReadTierReply> reply = read_lost_id(*merger, true);
+    ASSERT_TRUE(reply) << reply.error().message;
+    EXPECT_EQ(reply->lost_ranges.size(), 1) << merger->get_name();
+  }
+}
+
+TEST_F(AbandonedIdTest, RetriedReadByIdListsTheLostRangeWithoutEtcd) {
+  for (Host* merger : list_mergers()) {
+    if (merger != list_mergers().back())
+      simulator_.get_network().cut_link(merger->get_name(), SimulatedMetadata::kMachineName);
+  }
+  abandon_segment();
+  for (Host* merger : list_mergers()) {
+    Result<ReadTierReply> reply = read_lost_id(*merger, true);
+    const Timestamp deadline = simulator_.get_time() + 30s;
+    while (!reply && is_retryable(reply.error().code) && simulator_.get_time() < deadline)
+      reply = read_lost_id(*merger, true);
+    ASSERT_TRUE(reply) << reply.error().message;
+    EXPECT_EQ(reply->lost_ranges.size(), 1) << merger->get_name();
+  }
+}
+
 TEST_F(IdIndexTest, AnswersRetriesAndConflictsWithoutTheArchiveAndOneHolder) {
   start_cluster();
   archive_ids("old");
