@@ -13,5 +13,6 @@ handoff, and `archive verify` no longer requires its objects.
 
 **Cost.** A read of the chronicle with an explicit start before the tombstone is `EXPIRED` unless it sets `skip_expired`. That was already so
 once the tombstone existed. It now also holds while the tombstone waits, for at most an acceptance window.
+That is an [open bug](bug-deleting-story-fails-later-reads.md).
 
 **Test.** `StoryLifecycleTest.DeletionAppliesBeforeASuppliedTimestampInTheFuture` in tests/unit/coordinator/story_lifecycle_test.cc.

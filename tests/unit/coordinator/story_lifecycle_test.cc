@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/write/story_writer.h"
 #include "coordinator/stories/story_record.h"
 #include "unit/coordinator/cluster_fixture.h"
@@ -179,6 +181,27 @@ TEST_F(StoryLifecycleTest, DeletionAppliesBeforeASuppliedTimestampInTheFuture) {
   ASSERT_TRUE(wait_until([&] { return read_story_record("lab/sweep").state == StoryState::kDeleted; }, 1min));
   EXPECT_GT(read_story_record("lab/sweep").deleted_at, timestamp + 2min);
   EXPECT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep"}), Succeeds());
+}
+
+// See journal/bug-deleting-story-fails-later-reads.md.
+TEST_F(StoryLifecycleTest, KnownIssueChronicleIsReadableAfterADeletionWhoseTombstoneWaits) {
+  start_cluster(3);
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep", {.acceptance_window = 1h}}), Succeeds());
+  const Timestamp supplied_timestamp = *append_event("lab/sweep", "deleted") + 2min;
+  StoryWriter writer(*session_, "lab/sweep", {});
+  bool is_stored = false;
+  writer.append_event({.timestamp = supplied_timestamp},
+                      [&](const AppendResult& result) { is_stored = result.has_value(); });
+  ASSERT_TRUE(wait_until([&] { return is_stored; }));
+  ASSERT_THAT(delete_story("lab/sweep"), Succeeds());
+  simulator_.run_for(3s);
+  const Result<Timestamp> start = append_event("lab/other", "later");
+  ASSERT_THAT(start, Succeeds());
+  ASSERT_EQ(read_story_record("lab/sweep").state, StoryState::kDeleting);
+
+  expect_operation_ids("lab", {"later"}, {.start = *start, .skip_expired = true});
+  const Result<std::vector<std::string>> operation_ids = replay_operation_ids("lab", {.start = *start});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(operation_ids, Succeeds()), "story lab/sweep was deleted");
 }
 
 TEST_F(StoryLifecycleTest, UnknownStoryIdIsNotReportedAsDeleted) {
