@@ -162,6 +162,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [cut-coordinator-hides-mergers](bug-cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
 - [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [delayed-acceptance](bug-delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
+- [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Open: deleting a story with a future timestamp fails its chronicle's later reads
 - [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
 - [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
@@ -172,15 +173,18 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
 - [expired-read-discards-layouts](bug-expired-read-discards-layouts.md): Without coordinators, one expired read ended a client's use of its stories
 - [expiry-undone-by-set-retention](bug-expiry-undone-by-set-retention.md): A longer retention revived expired events, and a finished claim was won again
+- [finished-recovery-keeps-tokens](bug-finished-recovery-keeps-tokens.md): `recover` without `--keep-tokens` succeeded although the tokens had been kept
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
 - [first-second-escapes-quota](bug-first-second-escapes-quota.md): Events from the second of a story's creation escaped the byte quota
 - [follow-across-restore](bug-follow-across-restore.md): A follow took a story that a restore had lost for a deleted one
 - [follow-omissions](bug-follow-omissions.md): A follow did not report what it had omitted
+- [follow-takes-loss-for-deletion](bug-follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
 - [fork-during-thread-start](bug-fork-during-thread-start.md): A child forked while a client started a thread could abort
 - [full-disks-unnamed](bug-full-disks-unnamed.md): Errors did not name the full disks
 - [handoff-across-cut-link](bug-handoff-across-cut-link.md): One cut link between two leaders blocked a handoff
 - [hidden-rejection-cause](bug-hidden-rejection-cause.md): A keeper without a replica hid the cause of a failed call
+- [id-read-after-accepted-loss](bug-id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
 - [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-outdated-layout](bug-id-twice-with-outdated-layout.md): A replay with an outdated layout had an operation id twice
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
@@ -204,6 +208,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [lost-story-claim-listed-free](bug-lost-story-claim-listed-free.md): The claim of a lost story was listed as free and complete
 - [mcp-unparsed-request](bug-mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [merger-cut-link](bug-merger-cut-link.md): One cut link stopped merging, and then appends, while `status` was healthy
+- [metadata-gap-repeats-ids](bug-metadata-gap-repeats-ids.md): A restore with a gap in the metadata had an operation id twice
 - [new-ids-wait-for-an-upload](bug-new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events (open)
 - [new-story-false-loss](bug-new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
 - [newest-object-lost](bug-newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
@@ -238,6 +243,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [restore-retention](bug-restore-retention.md): A restore expired ranges by the wall clock and by an unconfirmed retention
 - [restore-revives-tokens](bug-restore-revives-tokens.md): A restore revived revoked tokens
 - [restored-story-short-replay](bug-restored-story-short-replay.md): After a restore, a complete replay became a shorter complete one
+- [retention-change-in-slow-backup](bug-retention-change-in-slow-backup.md): A retention that is set or shortened during a backup can leave an operation id twice
 - [retried-slow-leader-freeze](bug-retried-slow-leader-freeze.md): The retry of a slow leader can freeze its stories for two changes of leader
 - [revocation-announcement](bug-revocation-announcement.md): A node without etcd kept a revoked token
 - [s3-xml-depth](bug-s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
@@ -245,6 +251,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [segment-index-sizes](bug-segment-index-sizes.md): A segment index dictated the size of allocations
 - [selection-across-a-loss](bug-selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
+- [simulated-operator-omits-accept-jump](bug-simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulation-cpu-limit](bug-simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
 - [slow-backup-repeats-ids](bug-slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [spool-backlog-not-synced](bug-spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
