@@ -17,4 +17,5 @@ The writer resumes once all of them have failed.
 `StoryWriterTest.StoppedWriterKeepsRunOrderAcrossShardsAfterResuming`.
 
 **Untried.** The other early causes of `OUTCOME_UNKNOWN`, such as a story that is deleted during an unanswered attempt, take the same
-path. If an unanswered attempt stored an event that has since expired, its id is free, and `resend` stores it again.
+path. If an unanswered attempt stored an event that has since expired, its id is free, and `resend` stores it again,
+[possibly after later ones](bug-resend-repeats-expired-event.md).

@@ -1,5 +1,6 @@
 """Writers without a spool during an outage."""
 
+import contextlib
 import signal
 import socket
 import subprocess
@@ -89,6 +90,40 @@ def test_later_events_fail_with_one_whose_id_horizon_has_expired(cluster):
                 process.kill()
         assert [event.json() for event in story.replay(kinds="step", wait=60, timeout=60).events] == list(range(4))
         assert failed_ids == [f"step-{step}" for step in range(4)]
+
+
+EXPIRED_ID_MARK = pytest.mark.xfail(reason="an id expires with its event", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("expires_first_event", [False, pytest.param(True, marks=EXPIRED_ID_MARK)])
+def test_resend_stores_no_event_again_after_a_later_one(cluster, signal_keepers, expires_first_event):
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        client.admin().create_story("lab/run", retention=3600)
+        story = client.story("lab/run")
+        story.append("opens the connection")
+        writer = story.writer(timeout=5)
+        signal_keepers(signal.SIGSTOP)
+        for step in range(2):
+            writer.append(step, kind="step", operation_id=f"step-{step}")
+        with pytest.raises(storylog.OutcomeUnknownError) as failure:
+            writer.flush()
+        signal_keepers(signal.SIGCONT)
+
+        # The direct appends leave the story as if the unanswered attempts had stored both events.
+        story.append(0, kind="step", operation_id="step-0")
+        if expires_first_event:
+            original = story.append("", operation_id="probe")
+            client.admin().set_retention("lab/run", 1)
+            wait_until(lambda: story.append("", operation_id="probe").timestamp > original.timestamp)
+            client.admin().set_retention("lab/run", 3600)
+        story.append(1, kind="step", operation_id="step-1")
+
+        writer = story.writer(timeout=60)
+        writer.resend(failure.value.failed_events)
+        with contextlib.suppress(storylog.OutcomeUnknownError):  # A valid result for the expired event.
+            writer.flush()
+        steps = [event.json() for event in story.replay(kinds="step", wait=60, timeout=60).events]
+        assert steps == ([1] if expires_first_event else [0, 1])
 
 
 def test_a_wait_names_its_events(cluster, signal_keepers, capfd):
