@@ -234,6 +234,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [repeated-recovery-keeps-tokens](bug-repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`
 - [repeated-registrations](bug-repeated-registrations.md): Repeated ids stalled the keepers of a split story
 - [resend-reorders-with-retention](bug-resend-reorders-with-retention.md): `resend` reordered an ordered writer's events in a story with a retention
+- [resend-repeats-expired-event](bug-resend-repeats-expired-event.md): `resend` stores an expired event again, after later ones (open)
 - [resend-unknown-outcome](bug-resend-unknown-outcome.md): `resend` forgot that an event might be stored
 - [restart-with-clocks-behind](bug-restart-with-clocks-behind.md): A restart with clocks behind repeated the time in which etcd was down
 - [restore-beside-original](bug-restore-beside-original.md): A restored cluster acted on its original's nodes
