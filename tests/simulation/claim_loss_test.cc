@@ -86,6 +86,20 @@ TEST_P(ClaimLossTest, KnownIssueFormerOwnerFinishesAfterAnInterruptedAcceptance)
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_two_owners), "has_two_owners");
 }
 
+// See journal/bug-lost-take-with-surviving-steps.md.
+TEST_P(ClaimLossTest, KnownIssueClaimWithLostTakeAndSurvivingRenewalIsWonAgain) {
+  lose_merged_files();
+  ASSERT_TRUE(update_claim(first, ClaimAction::kRenew, {.lease = 10min}));
+  call_coordinator(AcceptStoryLossRequest{kStory});
+  simulator.run_for(5s);
+  const ClaimStatus status = get_status();
+  ASSERT_EQ(status.state, ClaimState::kHeld);
+  ASSERT_TRUE(status.complete);
+  const ClaimResult take = take_claim(second, "second");
+  ASSERT_TRUE(take) << take.error().message;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(take->won), "take->won");
+}
+
 TEST_P(ClaimLossTest, OwnerContinuesAfterAnAcceptanceWithoutALoss) {
   for (const ClaimAction action : {ClaimAction::kRenew, ClaimAction::kFinish}) {
     call_coordinator(AcceptStoryLossRequest{kStory});
