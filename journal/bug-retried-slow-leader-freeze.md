@@ -9,4 +9,5 @@ candidates, and the fence.
 **Open.** Shortening that needs a lower timeout for a retried leader, which would cause needless failovers of one that has recovered. It was not attempted.
 The manual's "a few hundred milliseconds" holds.
 
-**Test.** `LowBandwidthLeader.KnownIssueNoScheduleExceedsTheFreezeLimit`.
+**Test.** `LowBandwidthLeader.KnownIssueNoScheduleExceedsTheFreezeLimit` searches for such a schedule. It starts at seed 200, because
+211 is the first of 19 among 1,000.

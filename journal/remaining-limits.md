@@ -57,6 +57,7 @@ The files of the bugs have more.
   several buckets. Stale metadata in backups while the archiving merger is cut off from etcd. After a restore, a connected reader of a story that the backup
   lacks got `UNAVAILABLE` instead of `NOT_FOUND`, and a follow `EXPIRED` instead of `DATA_LOSS`.
   Once, `archive replay` of a restored chronicle stayed incomplete for 60 s, at the start of an idle story's lost range.
+  After 0.3.0 had reopened or restored a story with a window of an hour, its claims still timed out after the upgrade, probably for the rest of that hour.
 - **Keepers.** A crash while a WAL file is rewritten. A stale quota file without coordinators.
   With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.
 - **Clients.** The C++ client under sanitizers. `std::exit` in a handler that interrupts a read or the wait for a result. A supplied

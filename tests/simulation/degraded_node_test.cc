@@ -199,10 +199,10 @@ struct LowBandwidthRun : DegradedNodeTest {
   }
 };
 
-// In about one schedule of 40, the retried leader commits nothing, so the freezes of two changes of leader add up.
+// In about one schedule of 50, the retried leader commits nothing, so the freezes of two changes of leader add up.
 TEST(LowBandwidthLeader, KnownIssueNoScheduleExceedsTheFreezeLimit) {
   Duration freeze{};
-  for (uint64_t seed = 1; seed <= 400 && freeze <= kMaxFreeze; ++seed)
+  for (uint64_t seed = 200; seed < 600 && freeze <= kMaxFreeze; ++seed)
     freeze = LowBandwidthRun(seed).measure_longest_freeze();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(freeze, kMaxFreeze), "kMaxFreeze");
 }
