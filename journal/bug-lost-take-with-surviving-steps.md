@@ -9,8 +9,14 @@ then listed as held or finished, and complete, but a new client won generation 1
 `accept-loss`, that id is free again. Only a step that follows a remembered one has
 [`required_intact_from`](bug-lost-claim-continues-from-cache.md).
 
-**Open.** A first take could send `required_intact_from` too, so that it searches after a loss. But a keeper
-[counts every acceptance as a loss](bug-cached-claim-after-abandoned-segments.md). After `accept-loss '*'`, each new claim would then
-need a search and a second append forever, also in stories that lost nothing.
+**Open.** In one attempt, a first take sent `required_intact_from` too, and a keeper that knew of a lost range refused it, so that the
+client searched. The second caller then lost in the test below, but seven other simulation tests failed: a refusal after an unanswered
+attempt is `OUTCOME_UNKNOWN`. So in a story that ever had a loss, a new claim no longer survived a broken connection.
+
+That attempt did not [count an acceptance as a loss](bug-cached-claim-after-abandoned-segments.md), so it also depended on a watermark that
+reports the loss. Counting it would add a search and a second append to every new claim after `accept-loss '*'`, also in intact stories.
+
+**Untried.** Pass the end of the abandoned range to the shards with the acceptance, and let a refused take search for its own nonce
+to resolve an unanswered attempt.
 
 **Test.** `ClaimLossTest.KnownIssueClaimWithLostTakeAndSurvivingRenewalIsWonAgain`.
