@@ -3,6 +3,7 @@
 import json
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -135,6 +136,33 @@ def test_follow_distinguishes_a_lost_story_from_its_deleted_predecessor(cluster,
     client.story("c/old").append("last")
     read_through_payload(deleted_stream, b"last")
     assert "c/deleted" not in {lost_range.story for lost_range in deleted_stream.lost_ranges}
+
+
+def test_follow_continues_after_a_restore_loses_a_skipped_story(cluster, client, tmp_path, request):
+    admin = client.admin()
+    client.story("c/scratch").append("first")
+    admin.delete_story("c/scratch")
+    backup = create_backup(cluster, client, tmp_path / "backup")
+    admin.create_story("c/scratch")
+    start = client.story("c/scratch").append("second").timestamp
+    options = {"skip_lost": True, "skip_expired": True, "timeout": 120}
+    with (
+        ThreadPoolExecutor() as executor,
+        client.stories(["c/old", "c/scratch"]).follow(start, **options) as stream,
+        client.stories(["c/old"]).follow(start, **options) as control_stream,
+    ):
+        read_through_payload(stream, b"second")
+        pending_read = executor.submit(read_through_payload, stream, b"last")
+        admin.delete_story("c/scratch")
+        wait_until(lambda: stream.skipped_stories)
+        restore_archive(cluster, backup)
+        client.story("c/old").append("last")
+        read_through_payload(control_stream, b"last")
+
+        reason = "the follow takes the skipped story for lost"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+        wait_until(pending_read.done, timeout_seconds=10)
+        pending_read.result()
 
 
 def test_follow_reports_a_lost_story_as_data_loss(cluster, client, tmp_path):

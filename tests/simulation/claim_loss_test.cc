@@ -100,6 +100,17 @@ TEST_P(ClaimLossTest, KnownIssueClaimWithLostTakeAndSurvivingRenewalIsWonAgain) 
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(take->won), "take->won");
 }
 
+TEST_P(ClaimLossTest, KnownIssueOwnerRenewsWithoutMergersAfterAnAcceptanceWithoutALoss) {
+  renew_claim(2, 0ms);
+  simulator.run_for(5s);  // The keepers trim all steps.
+  call_coordinator(AcceptStoryLossRequest{kStory});
+  for (const char* name : {"merger-0", "merger-1"}) simulator.get_network().isolate_machine(name);
+  const ClaimResult renewal = update_claim(first, ClaimAction::kRenew);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(renewal), "renewal");
+  ASSERT_FALSE(renewal);
+  EXPECT_EQ(renewal.error().code, ErrorCode::kUnavailable) << renewal.error().message;
+}
+
 TEST_P(ClaimLossTest, OwnerContinuesAfterAnAcceptanceWithoutALoss) {
   for (const ClaimAction action : {ClaimAction::kRenew, ClaimAction::kFinish}) {
     call_coordinator(AcceptStoryLossRequest{kStory});

@@ -1,5 +1,6 @@
 #include "client/read/reused_id_detector.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/units.h"
@@ -46,6 +47,26 @@ TEST_F(ReusedIdDetectorTest, RequestsALookupAmongTheEventsBeyondItsLimit) {
   EXPECT_EQ(candidates[0].events.at(0).operation_id, operation_id);
   EXPECT_EQ(candidates[0].unremembered_range.start, kEnd - 2h + 400'000us);
   EXPECT_TRUE(candidates[0].unremembered_range.contains(kEnd - 2h + (kOldEventCount - 1) * 1us));
+}
+
+TEST_F(ReusedIdDetectorTest, KnownIssueOutdatedLayoutWithoutRetentionNeedsNoLookups) {
+  const auto count_lookups = [](bool may_be_outdated) {
+    StoryLayout layout;
+    layout.story.path = "lab/story";
+    layout.may_be_outdated = may_be_outdated;
+    ReusedIdDetector detector(kEnd);
+    detector.add_story(layout, kEnd + 1h);
+    size_t lookup_count = 0;
+    for (int index = 0; index < kOldEventCount; ++index) {
+      const std::string operation_id = std::to_string(index);
+      const Event event{.timestamp = kEnd - 2h + index * 1ms, .story = "lab/story", .operation_id = operation_id};
+      lookup_count += detector.check_events({&event, 1})->size();
+    }
+    return lookup_count;
+  };
+  ASSERT_EQ(count_lookups(false), 0);
+  const size_t lookup_count = count_lookups(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lookup_count, 0), "lookup_count");
 }
 
 }  // namespace

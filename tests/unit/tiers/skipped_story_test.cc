@@ -1,5 +1,6 @@
 // Reads of several stories, of which some have expired or are deleted.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/read/range_reader.h"
 #include "schema/admin_messages.h"
@@ -142,6 +143,25 @@ TEST_F(SkippedStory, AFollowOfAListReturnsEachStoryThatIsCreatedAgain) {
     recreate_story(path, "new");
     ASSERT_THAT(follow_until_now(follow), ElementsAre("new"));
   }
+}
+
+TEST_F(SkippedStory, KnownIssueAPausedFollowOfAListContinuesIfOneStoryExistsAtAllTimes) {
+  start_cluster();
+  append_event(kStoryPath, "first");
+  append_event(kOtherPath, "other");
+  SimulatedProcess& process = simulator_.start_process("follower");
+  Session& session = process.emplace<Session>(process, cluster_->get_coordinators());
+  RangeReader follow(session, std::vector<std::string>{kStoryPath, kOtherPath}, FollowOptions{.skip_expired = true});
+  ASSERT_THAT(follow_until_now(follow), ElementsAre("first", "other"));
+  process.pause();
+  delete_story(kStoryPath);
+  recreate_story(kStoryPath, "new");
+  simulator_.run_for(1s);
+  delete_story(kOtherPath);
+  simulator_.run_for(1s);
+  process.resume();
+  const std::vector<std::string> payloads = follow_until_now(follow);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(payloads, ElementsAre("new")), "was deleted");
 }
 
 TEST_F(SkippedStory, AFollowOfAListReturnsAStoryThatWasDeletedAtItsStart) {
