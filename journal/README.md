@@ -177,6 +177,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
 - [first-second-escapes-quota](bug-first-second-escapes-quota.md): Events from the second of a story's creation escaped the byte quota
 - [follow-across-restore](bug-follow-across-restore.md): A follow took a story that a restore had lost for a deleted one
+- [follow-expires-with-live-story](bug-follow-expires-with-live-story.md): A paused follow of a list ends although one of its stories always existed
 - [follow-omissions](bug-follow-omissions.md): A follow did not report what it had omitted
 - [follow-takes-loss-for-deletion](bug-follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
@@ -198,6 +199,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [list-read-misses-recreated-story](bug-list-read-misses-recreated-story.md): A follow of a list never returned the events of a re-created story
 - [log-end-evidence](bug-log-end-evidence.md): A shortened log could go unnoticed after a power loss
 - [logging-handler-relative-paths](bug-logging-handler-relative-paths.md): A forked `LoggingHandler` resolved relative paths again
+- [long-replay-without-coordinators](bug-long-replay-without-coordinators.md): Without coordinators, a long replay is about 10 times slower
 - [long-window-after-loss](bug-long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
 - [long-window-prevents-cleanup](bug-long-window-prevents-cleanup.md): A steadily written story with a long window prevented two cleanups
 - [long-window-retains-log](bug-long-window-retains-log.md): A long window kept other stories' events in the WAL
@@ -206,6 +208,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [lost-manifest](bug-lost-manifest.md): A lost manifest blocked its story for good
 - [lost-redirect](bug-lost-redirect.md): A rewritten file without its redirect was missing from listings
 - [lost-story-claim-listed-free](bug-lost-story-claim-listed-free.md): The claim of a lost story was listed as free and complete
+- [lost-take-with-surviving-steps](bug-lost-take-with-surviving-steps.md): A claim whose take was lost is won again although later steps survive
 - [mcp-unparsed-request](bug-mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [merger-cut-link](bug-merger-cut-link.md): One cut link stopped merging, and then appends, while `status` was healthy
 - [metadata-gap-repeats-ids](bug-metadata-gap-repeats-ids.md): A restore with a gap in the metadata had an operation id twice
@@ -226,10 +229,12 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [recovery-forgets-lost-claims](bug-recovery-forgets-lost-claims.md): A claim had two winners after a recovery without the merged files
 - [recovery-frees-claims](bug-recovery-frees-claims.md): A recovery freed the claims of a split story
 - [recovery-gap-frees-claims](bug-recovery-gap-frees-claims.md): A gap in a recovered catalog freed claims
+- [recovery-publishes-abandoned-upload](bug-recovery-publishes-abandoned-upload.md): A recovery replaced intact archive objects with an upload that had one copy
 - [recovery-without-coordinator](bug-recovery-without-coordinator.md): A mirror without a registered coordinator counted as current
 - [recreated-story-gap](bug-recreated-story-gap.md): A chronicle read returned a deleted story, and skipped its successor
 - [recreated-story-not-found](bug-recreated-story-not-found.md): A recreated story was `NOT_FOUND` while no coordinator answered
 - [rehearsal-on-backup](bug-rehearsal-on-backup.md): A rehearsal on the backup itself spoiled all later backups
+- [renewal-needs-merger-after-accept-loss](bug-renewal-needs-merger-after-accept-loss.md): After `accept-loss`, owners cannot renew while the mergers are down
 - [reopen-without-loss](bug-reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [repeated-recovery-keeps-tokens](bug-repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`
 - [repeated-registrations](bug-repeated-registrations.md): Repeated ids stalled the keepers of a split story
@@ -254,6 +259,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
 - [simulated-operator-omits-accept-jump](bug-simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulation-cpu-limit](bug-simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
+- [skipped-story-stops-follow-after-restore](bug-skipped-story-stops-follow-after-restore.md): A story that a follow has skipped as deleted stops it after a restore
 - [slow-backup-repeats-ids](bug-slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [spool-backlog-not-synced](bug-spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-descriptors](bug-spool-descriptors.md): Finished spooling writers exhausted the job's file descriptors

@@ -16,3 +16,5 @@ continues, and four of the waits for a repair take 49 to 100 simulated seconds e
 
 **Seed 600002291 on bf1bd3e** also passes with `SIGXCPU` ignored, in 235 s of CPU time on a loaded machine. Its workload runs for 314 simulated
 seconds, because the status reports no problem only 119 and 115 s after its two fault phases.
+
+Seed 640001242 on acd1d89 exceeded the limit on a saturated machine, and passes in 95 s of CPU time on a less busy one.

@@ -49,6 +49,16 @@ bool may_extend_record(const StoredFiles& files, const Extent& extent, LogState 
   return is_any_log_lost(logs) || !lacks_copy_on_present_disk(files, extent);
 }
 
+// An extent that continues beyond the record also extends it. The keepers have those events, so only a missing file
+// justifies that without enough copies.
+bool may_replace_published(const CatalogRecord& record, const StoredFiles& files, const Extent& extent, LogState logs) {
+  if (extent.start >= record.merged_through) return false;
+  if (logs != LogState::kUntrimmed || extent.end <= record.merged_through) return true;
+  return std::ranges::any_of(record.extents, [&](const Extent& published) {
+    return published.end > extent.start && is_missing(files, published);
+  });
+}
+
 Cost add_extent_cost(Cost cost, const StoredFiles& files, const Candidate& candidate, Duration length) {
   const Extent& extent = *candidate.extent;
   // A published loss stays, because the ids of its events may have been stored again since.
@@ -71,7 +81,8 @@ std::multimap<Timestamp, Candidate> list_candidates(StoryId story, const Catalog
   const auto stored = files.segments.find(story);
   if (stored == files.segments.end()) return candidates;
   for (const Extent& extent : stored->second) {
-    if (extent.start < record.merged_through || may_extend_record(files, extent, logs)) add_candidate(extent, false);
+    if (may_replace_published(record, files, extent, logs) || may_extend_record(files, extent, logs))
+      add_candidate(extent, false);
   }
   return candidates;
 }

@@ -56,6 +56,12 @@ TEST_F(CatalogRebuildTest, LeavesARangeToTheKeepersIfItsObjectHasOneUploadCopy) 
   EXPECT_EQ(rebuild_record({}, LogState::kUntrimmed).extents, std::vector{with_two_upload_copies});
 }
 
+TEST_F(CatalogRebuildTest, KeepsIntactExtentsInPreferenceToALongerSegmentWithOneCopy) {
+  const std::vector known = {store_segment(make_extent(0, 10, 1)), store_segment(make_extent(10, 20, 2))};
+  store_segment(make_extent(10, 30, 3));
+  EXPECT_EQ(rebuild_record(known, LogState::kUntrimmed).extents, known);
+}
+
 TEST_F(CatalogRebuildTest, AvoidsAnUnpublishedSegmentThatNothingContinues) {
   store_segment(make_extent(0, 15, 1));
   const std::vector expected = {store_segment(make_extent(0, 10, 2)), store_segment(make_extent(10, 20, 3))};
