@@ -9,6 +9,7 @@ import pytest
 
 from support.cli import run_storylog
 from support.http_client import HttpClient
+from support.recovery import wait_until_chronicle_archived
 from support.waiting import wait_until
 
 STORY = "lab/campaign"
@@ -172,10 +173,11 @@ def test_status_and_metrics_report_failing_writes(start_cluster):
 def test_verify_names_missing_and_damaged_objects_without_a_cluster(start_cluster):
     cluster = start_cluster(settings=SHORT_GRACE)
     archive = cluster.directory / "archive"
-    archive_event(cluster, "first")
+    # A creation's entry in the registry is archived independently, possibly after the story's first event.
+    wait_until_chronicle_archived(cluster, "lab", archive_event(cluster, "first")[0])
     timestamp, (path,) = archive_event(cluster, "second")
     archive_event(cluster, "third")
-    archive_event(cluster, "first", story="lab/deleted")
+    wait_until_chronicle_archived(cluster, "lab", archive_event(cluster, "first", story="lab/deleted")[0])
     _, (deleted_path,) = archive_event(cluster, "second", story="lab/deleted")
     cluster.run_client_command("story", "delete", "lab/deleted")
     archive_event(cluster, "fourth")
