@@ -9,6 +9,8 @@ catalog record and ended beyond it. The recovery required several copies only of
 
 **Fix.** While the keepers have everything beyond the record, such a segment needs those copies too, unless it replaces a missing file.
 
-**Cost.** None.
+**Open.** An independent tester of the fix found a regression. The recovery cannot see that both copies of a published file are corrupt, so it now passes over an
+intact longer object, and the range is `DATA_LOSS` (9 of 9 runs). It has no test yet. The fix stays, because this needs damage on two machines.
+In 1 of 35 real recoveries, the catalog also still named the abandoned upload, against 3 of 3 before. That run kept no logs, and its cause is unknown.
 
 **Test.** `CatalogRebuildTest.KeepsIntactExtentsInPreferenceToALongerSegmentWithOneCopy`. With only this fix, the seed reaches the same recovery, which no longer selects the upload.
