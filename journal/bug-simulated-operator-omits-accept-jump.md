@@ -9,7 +9,7 @@ after the saved cluster time, before the lost keepers are removed.
 and the operator's documents say. The simulated operator ran only the commands that the status prints.
 
 **Fix.** It now also runs that command, but only on a coordinator without the cluster time, and only if half or more of the registered keepers'
-machines are lost permanently. Any other wait for the time still fails a seed. No check or timeout changed.
+machines, and of the keepers and mergers, are lost permanently. A reviewer asked for the second condition. Any other wait for the time still fails a seed. No check or timeout changed.
 
 **Cost.** None outside the tests.
 

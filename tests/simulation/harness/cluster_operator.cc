@@ -163,19 +163,27 @@ void ClusterOperator::restore_archive_marker() {
         deserialize_versioned<ArchiveRecord>(entry->value)->marker_key);
 }
 
-bool ClusterOperator::has_keeper_machine_majority() const {
+bool ClusterOperator::has_cold_start_majority() const {
   std::set<std::string> registered_machines;
   std::set<std::string> surviving_machines;
+  int registered_count = 0;
+  int surviving_count = 0;
   for (const Host& host : cluster_.get_hosts()) {
-    if (host.role != NodeRole::kKeeper || !simulator_.get_metadata().get_key(make_node_key(host.get_name()))) continue;
+    if (host.role == NodeRole::kCoordinator || !simulator_.get_metadata().get_key(make_node_key(host.get_name())))
+      continue;
+    const bool survives = host.restart_time != Timestamp::max();
+    ++registered_count;
+    surviving_count += survives ? 1 : 0;
+    if (host.role != NodeRole::kKeeper) continue;
     registered_machines.insert(host.machine_name);
-    if (host.restart_time != Timestamp::max()) surviving_machines.insert(host.machine_name);
+    if (survives) surviving_machines.insert(host.machine_name);
   }
-  return registered_machines.empty() || 2 * surviving_machines.size() > registered_machines.size();
+  return 2 * surviving_count > registered_count || registered_machines.empty() ||
+         2 * surviving_machines.size() > registered_machines.size();
 }
 
 void ClusterOperator::accept_cold_start() {
-  if (has_keeper_machine_majority()) return;
+  if (has_cold_start_majority()) return;
   RpcClient& client = session_.get_rpc_client();
   for (const Address& address : cluster_.get_coordinators()) {
     client.call(address, GetTimeRequest{}, kRequestTimeout, [&client, address](const Result<GetTimeReply>& reply) {
@@ -197,9 +205,10 @@ bool ClusterOperator::is_reopening_advised() {
 
 Result<void> ClusterOperator::reopen_partitions(Duration timeout) {
   for (const Timestamp deadline = simulator_.get_time() + timeout;; simulator_.run_for(10 * kStatusInterval)) {
+    accept_cold_start();
     std::vector<std::string> problems = fetch_problems();
     std::erase_if(problems, [](const std::string& problem) {
-      return !problem.starts_with("partition ") && !problem.starts_with("request to coordinator");
+      return !problem.starts_with("partition ") && !problem.starts_with("request to a coordinator");
     });
     if (problems.empty()) return {};
     if (simulator_.get_time() > deadline) return make_error(ErrorCode::kUnavailable, "{}", fmt::join(problems, "; "));

@@ -30,9 +30,6 @@ class ClusterOperator {
   void accept_story_loss(const std::string& story);
   // Without its marker, an archive counts as unmounted.
   void restore_archive_marker();
-  // Runs `clock accept-jump` on each coordinator that waits for the cluster time, but only if at least half of the
-  // registered keepers' machines cannot return. In any other case, the cluster must start without it.
-  void accept_cold_start();
   // Runs each `partition reopen` that the status names, until it reports no problem with a partition.
   Result<void> reopen_partitions(Duration timeout);
   bool is_reopening_advised();
@@ -50,7 +47,10 @@ class ClusterOperator {
  private:
   void remove_node(Host& host, NodeChange change);
   void cancel_other_drains(const Host& removed_host);
-  bool has_keeper_machine_majority() const;
+  bool has_cold_start_majority() const;
+  // Runs `clock accept-jump` on each coordinator that waits for the cluster time, but only if at least half of the
+  // keepers' machines, and of the keepers and mergers, cannot return. Otherwise the cluster must start without it.
+  void accept_cold_start();
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;

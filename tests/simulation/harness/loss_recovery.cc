@@ -72,7 +72,6 @@ Result<void> Simulation::recover_from_loss(int max_round_count) {
     const Duration publication_delay = has_delayed_upload ? scenario_.node_options.merger.archive_grace : 0s;
     if (simulator_.get_time() > reopening_time + kRecoveryTimeout + publication_delay)
       return Error{ErrorCode::kUnavailable, "a client cannot append to every story after the loss"};
-    operator_.accept_cold_start();
     if (Result<void> reopened = operator_.reopen_partitions(kRecoveryTimeout); !reopened) return reopened;
     // Until then, no claim may be won twice.
     if (simulator_.get_time() < reopening_time + kRecoveryTimeout / 2) continue;
