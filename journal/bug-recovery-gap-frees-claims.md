@@ -13,8 +13,10 @@ id owner knew of no loss, and its lookups found nothing.
 
 **Test:** `OutdatedCatalogTest.GapFreesNoClaimAtAnIntactIdOwner`.
 
-**Open.** If every log is intact, or no later segment survives, the catalog ends below the keepers' trim point. Claims then time out, also after
-`accept-loss`; none is won twice. A fix needs the trim points, which the nodes' reports lack. See
-`OutdatedCatalogTest.KnownIssueGapCannotBeAcceptedIfEveryLogIsIntact`.
+**A second symptom.** If every log was intact, or no later segment survived, the catalog ended below the keepers' trim point. Reads and claims then timed out, also after `accept-loss`.
 
-**Untried:** real processes, and reads and merges of a story in the open case.
+**Its fix.** Each keeper reports the trim points in the newest 256 MiB of its WAL, whose snapshots repeat those of all shards. The record extends at least to the highest one, so the
+gap becomes a missing file as above, and the segments after it are kept. A trim point is always a published time, so a range that the keepers still serve is never given up. With a
+current mirror, the record reaches that time already, whatever the story's shards, window or retention. The test is `OutdatedCatalogTest.GapCanBeAcceptedIfEveryLogIsIntact`.
+
+**Untried:** a WAL whose newest 256 MiB have no record of the story's shards. Its catalog still ends at the gap.

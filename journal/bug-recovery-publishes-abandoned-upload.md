@@ -7,10 +7,25 @@
 **Cause.** An upload had lost the race for publication, and its object was deleted, but a stalled merger still had its copy. That segment began inside the
 catalog record and ended beyond it. The recovery required several copies only of segments that *begin* at or after the record's end, and it prefers the longest record.
 
-**Fix.** While the keepers have everything beyond the record, such a segment needs those copies too, unless it replaces a missing file.
+**A first fix** required those copies of such a segment too, unless it replaced a missing file. An independent tester found two faults in it:
 
-**Open.** An independent tester of the fix found a regression. The recovery cannot see that both copies of a published file are corrupt, so it now passes over an
-intact longer object, and the range is `DATA_LOSS` (9 of 9 runs). It has no test yet. The fix stays, because this needs damage on two machines.
-In 1 of 35 real recoveries, the catalog also still named the abandoned upload, against 3 of 3 before. That run kept no logs, and its cause is unknown.
+- The recovery could not see that both copies of a published file were corrupt, so it passed over an intact longer object (9 of 9 runs).
+- In 1 of 35 runs, it still selected the upload. The logs of a repetition show why: the script wiped a coordinator before that had reported. Without any one coordinator's
+  disk, the recovery assumed that the keepers might have trimmed beyond the mirror, and selected the longest record (3 of 3 runs).
 
-**Test.** `CatalogRebuildTest.KeepsIntactExtentsInPreferenceToALongerSegmentWithOneCopy`. With only this fix, the seed reaches the same recovery, which no longer selects the upload.
+A file that was missing only because it had been compacted admitted the upload as well.
+
+**Fix.** One order ranks all sequences of segments: by the time that is lost, then in damaged files, then in a lone upload copy, then in any single copy, then in an object that lacks an
+upload copy. The record must reach the mirror's end and the keepers' trim points, and goes further only where that adds no such time. The longest record is selected only if a
+log is lost or the mirror may be outdated, which takes the disks of two machines. Mergers verify their merged files for their reports. An object that replaces a damaged file, and lacks an upload
+copy, is first read back after `tiers.archive_grace`.
+
+**Cost.** Each merger reads up to about 256 MiB more before it reports. With a damaged file, a recovery can wait for the grace period.
+
+**Other cases.** Only a recovery runs this code, so plain use and outages of etcd or the coordinators are unchanged. With one machine lost, the keepers serve and merge again what the record
+omits. A split story uses the highest trim point of its shards. Windows do not matter, and a retention still expires a missing prefix.
+
+**Test.** `AbandonedUploadTest`, and three tests of `CatalogRebuildTest`, from `KeepsIntactExtentsInPreferenceToALongerSegmentWithOneCopy` on. The tester's script, with a case for the
+coordinator's disk, passes in 28 of 28 recoveries.
+
+**Untried.** Damage in a merger's older files, or inside a published archive object. The recovery does not read those, so it keeps them in preference to an unpublished segment with fewer copies.

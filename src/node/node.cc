@@ -134,7 +134,7 @@ Result<void> Node::take_part_in_recovery(const StoredRecord<ClusterRecord>& stor
   if (result) result = open_archive();
   if (!result) return result;
   report_sender_.emplace(
-      runtime_, metadata_, make_pending_condition(stored), options_.data_directory,
+      runtime_, metadata_, stored, options_.data_directory,
       NodeReport{identity_.name, identity_.disk, identity_.recoveries, options_.merger.archive_grace});
   if (options_.role == NodeRole::kMerger) recovery_driver_.emplace(runtime_, metadata_, archive_, stored);
   return {};

@@ -4,6 +4,7 @@
 
 #include "clock/saved_time.h"
 #include "core/logging.h"
+#include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_rebuild.h"
 #include "metadata/keys.h"
 #include "metadata/machine.h"
@@ -46,8 +47,8 @@ class MetadataRebuild {
   Result<RecoveryOutput> rebuild_keys(ObjectStore* archive) {
     ClusterRecord cluster = make_cluster_record();
     cluster.outdated_disks = clear_outdated_reports();
-    const LogState logs = has_every_coordinator_mirror() ? LogState::kUntrimmed : LogState::kMaybeTrimmed;
-    const bool may_be_outdated = logs == LogState::kMaybeTrimmed && may_lack_both_copies();
+    const bool may_be_outdated = !has_every_coordinator_mirror() && may_lack_both_copies();
+    const LogState logs = may_be_outdated ? LogState::kMaybeTrimmed : LogState::kUntrimmed;
     if (may_be_outdated) {
       add_unknown_range();
       discard_unfinished_creations();
@@ -58,10 +59,7 @@ class MetadataRebuild {
     remove_lost_nodes();
     if (surviving_nodes_.empty()) cluster.last_restore = cluster.get_last_recovery();
     rebuild_partitions(Epoch{cluster.recoveries.size() * kEpochsPerGeneration});
-    for (auto& [key, report] : input_.reports) {
-      input_.files.merger_disks.insert(report.disk);
-      for (const SegmentFileTable& table : std::exchange(report.files, {})) input_.files.add_file(table);
-    }
+    for (auto& [key, report] : input_.reports) add_reported_files(report);
     add_newer_stories();
     apply_deletions();
     for (const StoryRecord& story : image_.list_records<StoryRecord>(kStoryPrefix)) rebuild_catalog(story, logs);
@@ -288,6 +286,39 @@ class MetadataRebuild {
     image_.put_record(kSavedTimeKey, saved);
   }
 
+  void add_reported_files(NodeReport& report) {
+    StoredFiles& files = input_.files;
+    files.merger_disks.insert(report.disk);
+    for (const SegmentFileTable& table : std::exchange(report.files, {})) {
+      if (!files.copy_counts.contains(table.file)) files.unarchived_files.insert(table.file);
+      files.add_file(table);
+    }
+    for (const SegmentFileId file : report.damaged_files) ++files.damaged_copy_counts[file];
+  }
+
+  // The result's `merged_through` is at least each keeper's trim point, even if the mirror lacks those publications.
+  CatalogRecord apply_trim_points(StoryId story, CatalogRecord record) const {
+    for (const auto& [key, report] : input_.reports) {
+      if (const auto trim_point = report.trim_points.find(story); trim_point != report.trim_points.end())
+        record.merged_through = std::max(record.merged_through, trim_point->second);
+    }
+    return record;
+  }
+
+  // Returns whether publishing `extent` would discard other copies of its events in favor of an unverified object.
+  bool needs_confirmation(const Extent& extent, const CatalogRecord& previous, LogState logs) const {
+    if (!extent.is_archived() || !input_.files.copy_counts.contains(extent.file) ||
+        input_.files.copy_counts.at(extent.file) >= kSafeObjectCopyCount)
+      return false;
+    if (logs == LogState::kMaybeTrimmed && extent.end > previous.merged_through) return true;
+    for (const Extent& replaced :
+         find_extents_from(previous.extents, std::max(extent.start, previous.expired_through))) {
+      if (replaced.start >= extent.end) break;
+      if (input_.files.is_every_copy_damaged(replaced.file)) return true;
+    }
+    return false;
+  }
+
   // Only an outdated mirror can lack a story that has segments.
   void add_newer_stories() {
     for (StoryRecord& record : image_.list_newer_stories(input_.files)) {
@@ -316,12 +347,10 @@ class MetadataRebuild {
     // The host's clock only decides which error a range gets whose files are already gone.
     const Timestamp retention_cutoff = image_.compute_collectable_through(story, input_.wall_time);
     const CatalogVersion previous = image_.get_catalog_version(story.story.id);
-    CatalogRecord record =
-        rebuild_catalog_record(story.story.id, *previous.record, input_.files, logs, retention_cutoff);
+    CatalogRecord record = rebuild_catalog_record(story.story.id, apply_trim_points(story.story.id, *previous.record),
+                                                  input_.files, logs, retention_cutoff);
     for (const Extent& extent : record.extents) {
-      if (logs == LogState::kMaybeTrimmed && extent.end > previous.record->merged_through && extent.file &&
-          extent.is_archived() && input_.files.copy_counts.at(extent.file) < kSafeObjectCopyCount)
-        unconfirmed_files_.insert(extent.file);
+      if (needs_confirmation(extent, *previous.record, logs)) unconfirmed_files_.insert(extent.file);
     }
     // Readers start where the story's record says that it has expired.
     if (!record.is_deleted() && record.expired_through > std::max(story.expired_through, story.story.created_at)) {

@@ -1,6 +1,7 @@
 // The metadata keys through which the participants of a recovery communicate. They exist only while it is unfinished.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,10 +41,12 @@ struct NodeReport {
   std::optional<MirrorObject> mirror;
   std::vector<PartitionRecord> epochs;
   std::vector<SegmentFileTable> files;
-  Timestamp cluster_time;  // See TimeRecorder.
+  Timestamp cluster_time;                    // See TimeRecorder.
+  std::vector<SegmentFileId> damaged_files;  // Those of `files` that are known to fail a checksum.
+  std::map<StoryId, Timestamp> trim_points;  // See read_logged_trim_points.
 
   STORYLOG_FIELDS((1, name), (2, disk), (3, recoveries), (4, mirror), (5, epochs), (6, files), (7, archive_grace),
-                  (8, cluster_time))
+                  (8, cluster_time), (9, damaged_files), (10, trim_points))
 };
 
 // Written before the parts of a report, and again after them.

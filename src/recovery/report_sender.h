@@ -10,10 +10,10 @@ namespace storylog {
 // Reads a node's data directory, and stores its report in the metadata store. It repeats every step that fails.
 class ReportSender {
  public:
-  // `report` has the name, disk and recoveries. `pending` is from make_pending_condition. The caller
+  // `report` has the name, disk and recoveries. `cluster` has a pending recovery. The caller
   // must have locked `data_directory`, and must have made its participation durable there.
-  ReportSender(Runtime& runtime, MetadataStore& store, Transaction::Condition pending, std::string data_directory,
-               NodeReport report);
+  ReportSender(Runtime& runtime, MetadataStore& store, const StoredRecord<ClusterRecord>& cluster,
+               std::string data_directory, NodeReport report);
 
  private:
   void collect_report();
@@ -25,6 +25,7 @@ class ReportSender {
   FileSystem& file_system_;
   MetadataStore& store_;
   const Transaction::Condition pending_;
+  const ClusterId cluster_;
   const std::string data_directory_;
   const NodeReport identity_;
   const std::string key_;

@@ -339,14 +339,16 @@ TEST_F(OutdatedCatalogTest, GapFreesNoClaimAtAnIntactIdOwner) {
   EXPECT_TRUE(repaired) << repaired.error().message;
 }
 
-// The catalog ends at the gap, below the keepers' trim point.
-TEST_F(OutdatedCatalogTest, KnownIssueGapCannotBeAcceptedIfEveryLogIsIntact) {
+TEST_F(OutdatedCatalogTest, GapCanBeAcceptedIfEveryLogIsIntact) {
   ASSERT_NO_FATAL_FAILURE(recover_without_claims(/*loses_second_log=*/false));
   expect_no_second_winner();
+  expect_lost_range_and_later_claims();
 
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
-  const ClaimResult new_claim = run_claim("new", "second");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(new_claim), "new_claim");
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
+  EXPECT_EQ(count_won_claims("later", "second"), 0);
+  const Result<void> repaired = operator_.wait_for_repair(2min);
+  EXPECT_TRUE(repaired) << repaired.error().message;
 }
 
 }  // namespace

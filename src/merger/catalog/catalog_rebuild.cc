@@ -7,9 +7,19 @@
 namespace storylog {
 namespace {
 
-struct Cost {
+// How much time of a sequence of extents is in each unsafe state, from the worst state to the least bad one.
+struct Risk {
   Duration lost{};
+  Duration damaged{};      // Every copy fails a checksum, although some blocks may be readable.
+  Duration upload_only{};  // One upload copy remains of an object that the archive lacks.
   Duration single_copy{};
+  Duration unconfirmed{};  // A new archive object lacks an upload copy.
+
+  auto operator<=>(const Risk&) const = default;
+};
+
+struct Cost {
+  Risk risk;
   size_t change_count = 0;
 
   auto operator<=>(const Cost&) const = default;
@@ -49,24 +59,33 @@ bool may_extend_record(const StoredFiles& files, const Extent& extent, LogState 
   return is_any_log_lost(logs) || !lacks_copy_on_present_disk(files, extent);
 }
 
-// An extent that continues beyond the record also extends it. The keepers have those events, so only a missing file
-// justifies that without enough copies.
-bool may_replace_published(const CatalogRecord& record, const StoredFiles& files, const Extent& extent, LogState logs) {
-  if (extent.start >= record.merged_through) return false;
-  if (logs != LogState::kUntrimmed || extent.end <= record.merged_through) return true;
-  return std::ranges::any_of(record.extents, [&](const Extent& published) {
-    return published.end > extent.start && is_missing(files, published);
-  });
+// Keepers trim whatever the result covers, so it takes over a range that they still have only without any added risk.
+bool may_move_end(const Risk& current, const Risk& later, LogState logs) {
+  if (logs == LogState::kUntrimmed) return later <= current;
+  return is_any_log_lost(logs) || later.lost <= current.lost;
 }
 
 Cost add_extent_cost(Cost cost, const StoredFiles& files, const Candidate& candidate, Duration length) {
   const Extent& extent = *candidate.extent;
   // A published loss stays, because the ids of its events may have been stored again since.
-  if (is_missing(files, extent) || (extent.is_lost && !candidate.is_published)) cost.lost += length;
+  if (is_missing(files, extent) || (extent.is_lost && !candidate.is_published)) cost.risk.lost += length;
+  if (files.is_every_copy_damaged(extent.file)) cost.risk.damaged += length;
   // A new archive object without an upload copy may never have been published, and the archive may still lose it.
-  const bool needs_second_copy = !extent.is_archived() || !candidate.is_published;
-  if (needs_second_copy && get_copy_count(files, extent) < 2) cost.single_copy += length;
+  const bool is_new_object = extent.is_archived() && !candidate.is_published;
+  const size_t copy_count = get_copy_count(files, extent);
+  if (is_new_object && copy_count < 2 && files.unarchived_files.contains(extent.file)) cost.risk.upload_only += length;
+  if ((is_new_object || !extent.is_archived()) && copy_count < 2) cost.risk.single_copy += length;
+  if (is_new_object && copy_count < kSafeObjectCopyCount) cost.risk.unconfirmed += length;
   if (!candidate.is_published) ++cost.change_count;
+  return cost;
+}
+
+// A gap costs at least as much as any extent.
+Cost add_gap_cost(Cost cost, Duration length) {
+  Risk& risk = cost.risk;
+  for (Duration* duration : {&risk.lost, &risk.damaged, &risk.upload_only, &risk.single_copy, &risk.unconfirmed})
+    *duration += length;
+  ++cost.change_count;
   return cost;
 }
 
@@ -81,8 +100,7 @@ std::multimap<Timestamp, Candidate> list_candidates(StoryId story, const Catalog
   const auto stored = files.segments.find(story);
   if (stored == files.segments.end()) return candidates;
   for (const Extent& extent : stored->second) {
-    if (may_replace_published(record, files, extent, logs) || may_extend_record(files, extent, logs))
-      add_candidate(extent, false);
+    if (extent.start < record.merged_through || may_extend_record(files, extent, logs)) add_candidate(extent, false);
   }
   return candidates;
 }
@@ -109,7 +127,7 @@ std::map<Timestamp, Path> find_cheapest_paths(const CatalogRecord& record, const
                  {add_extent_cost(cost, files, candidate->second, extent->end - point->first), extent});
     }
     const Duration length = empty_range.contains(point->first) ? Duration() : next->first - point->first;
-    offer_path(next->second, {Cost{cost.lost + length, cost.single_copy + length, cost.change_count + 1}});
+    offer_path(next->second, {add_gap_cost(cost, length)});
   }
   return paths;
 }
@@ -147,7 +165,7 @@ CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const 
       find_cheapest_paths(record, files, empty_range, list_candidates(story, record, files, logs));
   auto point = paths.lower_bound(record.merged_through);
   for (auto later = point; later != paths.end(); ++later) {
-    if (is_any_log_lost(logs) || later->second.cost->lost <= point->second.cost->lost) point = later;
+    if (may_move_end(point->second.cost->risk, later->second.cost->risk, logs)) point = later;
   }
   record.merged_through = point->first;
 

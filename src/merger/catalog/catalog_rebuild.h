@@ -6,7 +6,7 @@ namespace storylog {
 
 // What the keepers hold of a story, relative to the known state of its catalog record.
 enum class LogState {
-  kUntrimmed,     // Everything from `merged_through` on. The result extends only over segments with two copies.
+  kUntrimmed,     // Everything from `merged_through` on. The result extends only where that adds no risk.
   kMaybeTrimmed,  // The record may be older than their trim point, so the result extends to the first gap.
   kPartlyLost,    // Like kLost, but another shard has its log, so missing merged files stay in the result.
   kLost,          // The result extends to the last segment, or to the end of the empty tail.
@@ -16,9 +16,9 @@ enum class LogState {
 // I/O.
 //
 // Every segment holds a complete range, whether or not it was published, so any sequence of them without overlaps is a
-// correct catalog. The result is the sequence that leaves the least time uncovered, then has the fewest single copies,
-// then differs least from `record`. An uncovered range names a missing file or, only with kLost, becomes a lost extent.
-// `merged_through` never decreases.
+// correct catalog. The result is the sequence that leaves the least time uncovered, then in damaged files, then in
+// single copies, and then differs least from `record`, whose `merged_through` may exceed its extents. An uncovered
+// range names a missing file or, only with kLost, becomes a lost extent. `merged_through` never decreases.
 //
 // A missing prefix that ends at or before `retention_cutoff` was deleted by retention, and is marked as expired.
 CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const StoredFiles& files, LogState logs,

@@ -39,6 +39,11 @@ void StoredFiles::add_file(const SegmentFileTable& table) {
     stories.try_emplace(story.id, story).first->second.is_window_narrow &= story.is_window_narrow;
 }
 
+bool StoredFiles::is_every_copy_damaged(SegmentFileId file) const {
+  const auto count = damaged_copy_counts.find(file);
+  return count != damaged_copy_counts.end() && count->second == copy_counts.at(file);
+}
+
 Result<std::vector<SegmentFileTable>> read_archive_tables(ObjectStore& store, size_t directory_index) {
   const Result<std::vector<ArchiveObject>> listing = list_archive_directory(store, directory_index);
   if (!listing) return listing.error();

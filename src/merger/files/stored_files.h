@@ -21,12 +21,15 @@ struct StoredFiles {
   std::map<StoryId, std::vector<Extent>> segments;
   std::map<StoryId, StoryDescriptor> stories;
   std::map<SegmentFileId, size_t> copy_counts;
-  std::set<SegmentFileId> indexed_files;  // Those whose entries are in `segments`.
-  std::set<DiskId> merger_disks;          // Those whose files were added.
+  std::set<SegmentFileId> indexed_files;                // Those whose entries are in `segments`.
+  std::set<DiskId> merger_disks;                        // Those whose files were added.
+  std::map<SegmentFileId, size_t> damaged_copy_counts;  // Included in `copy_counts`. Not every copy is verified.
+  std::set<SegmentFileId> unarchived_files;             // Those that only mergers' disks have.
   EmptyTails empty_tails;
 
   // Adds one copy of a file.
   void add_file(const SegmentFileTable& table);
+  bool is_every_copy_damaged(SegmentFileId file) const;
 };
 
 // Reads the tables of one of the archive's kArchiveDirectoryCount directories, and changes nothing. A damaged table has

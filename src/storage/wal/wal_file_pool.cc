@@ -33,6 +33,19 @@ Result<void> erase_previous_records(const WalFile& wal_file) {
 
 }  // namespace
 
+Result<std::vector<WalFile>> list_wal_files(FileSystem& file_system, const std::string& directory) {
+  const auto names = file_system.list_directory(directory);
+  if (!names) return names.error();
+  std::vector<WalFile> files;
+  for (const std::string_view name : *names) {
+    uint64_t file_number = 0;
+    const auto [suffix, error] = std::from_chars(name.begin(), name.end(), file_number);
+    if (error != std::errc() || std::string_view(suffix, name.end()) != kFileSuffix) continue;
+    files.push_back({file_number, fmt::format("{}/{}", directory, name)});
+  }
+  return files;
+}
+
 WalFilePool::WalFilePool(Runtime& runtime, std::string directory)
     : runtime_(runtime),
       file_system_(runtime.get_file_system()),
@@ -42,14 +55,11 @@ WalFilePool::WalFilePool(Runtime& runtime, std::string directory)
 Result<std::vector<std::shared_ptr<WalFile>>> WalFilePool::list_existing_files() {
   if (auto created = file_system_.create_directories(directory_); !created) return created.error();
   if (auto synced = file_system_.sync_directory(directory_); !synced) return synced.error();
-  const auto names = file_system_.list_directory(directory_);
-  if (!names) return names.error();
-  for (const std::string_view name : *names) {
-    uint64_t file_number = 0;
-    const auto [suffix, error] = std::from_chars(name.begin(), name.end(), file_number);
-    if (error != std::errc() || std::string_view(suffix, name.end()) != kFileSuffix) continue;
-    last_file_number_ = std::max(last_file_number_, file_number);
-    files_.push_back(std::make_shared<WalFile>(WalFile{file_number, fmt::format("{}/{}", directory_, name)}));
+  const Result<std::vector<WalFile>> files = list_wal_files(file_system_, directory_);
+  if (!files) return files.error();
+  for (const WalFile& file : *files) {
+    last_file_number_ = std::max(last_file_number_, file.number);
+    files_.push_back(std::make_shared<WalFile>(file));
     files_.back()->is_recovered = true;
   }
   return files_;

@@ -20,6 +20,9 @@ struct WalFile {
   uint64_t previous_size_bytes = 0;  // Of the records of its previous use. Only zeros follow them.
 };
 
+// Returns the numbers and paths of the files in `directory`, in order. Blocks.
+Result<std::vector<WalFile>> list_wal_files(FileSystem& file_system, const std::string& directory);
+
 // Names, recycles and deletes the files of a WAL. Overwriting a recycled file changes no file system metadata, so
 // its syncs do not wait for the file system's journal.
 //

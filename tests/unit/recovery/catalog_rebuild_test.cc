@@ -62,6 +62,21 @@ TEST_F(CatalogRebuildTest, KeepsIntactExtentsInPreferenceToALongerSegmentWithOne
   EXPECT_EQ(rebuild_record(known, LogState::kUntrimmed).extents, known);
 }
 
+// The mirror may lack a compaction, because keepers do not wait for one.
+TEST_F(CatalogRebuildTest, ReplacesACompactedFileByItsCopyInPreferenceToALongerUpload) {
+  const Extent compacted = store_segment(make_extent(0, 20, 2, kHolders), 2);
+  store_segment(make_extent(0, 30, 3));
+  EXPECT_EQ(rebuild_record({make_extent(0, 20, 1, kHolders)}, LogState::kUntrimmed).extents, std::vector{compacted});
+}
+
+TEST_F(CatalogRebuildTest, EndsAChainOfReplacementsWithTwoCopies) {
+  const std::vector expected = {store_segment(make_extent(0, 10, 2, kHolders), 2),
+                                store_segment(make_extent(10, 20, 3, kHolders), 2)};
+  store_segment(make_extent(10, 30, 4, kHolders));
+  store_segment(make_extent(30, 40, 5, kHolders), 2);
+  EXPECT_EQ(rebuild_record({make_extent(0, 20, 1, kHolders)}, LogState::kUntrimmed).extents, expected);
+}
+
 TEST_F(CatalogRebuildTest, AvoidsAnUnpublishedSegmentThatNothingContinues) {
   store_segment(make_extent(0, 15, 1));
   const std::vector expected = {store_segment(make_extent(0, 10, 2)), store_segment(make_extent(10, 20, 3))};

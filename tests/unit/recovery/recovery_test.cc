@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "clock/saved_time.h"
+#include "merger/files/archive_objects.h"
 #include "metadata/keys.h"
 #include "metadata/mirror/mirror_objects.h"
 #include "metadata/unknown_time.h"
@@ -9,6 +10,8 @@
 #include "schema/clock_messages.h"
 #include "schema/token_messages.h"
 #include "simulation/harness/metadata_loss.h"
+#include "storage/id_file/id_location.h"
+#include "storage/segment/segment_writer.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {
@@ -239,6 +242,67 @@ TEST_P(OutdatedMirrorTest, FindsTrimmedEventsAlthoughTheCoordinatorsDiskWasRolle
 }
 
 INSTANTIATE_TEST_SUITE_P(MergerCounts, OutdatedMirrorTest, testing::Values(1, 3));
+
+// The story has a published merged file, later events on the keepers, and an unpublished upload with all of them.
+class AbandonedUploadTest : public RecoveryTest {
+ protected:
+  void SetUp() override {
+    options_.merge_after = 30s;
+    options_.archive_after = 1h;
+    start_cluster();
+    append_events();
+    wait_until_merged();
+    const CatalogRecord published = get_catalog_record();
+    append_events();
+    simulator_.run_for(1s);
+    std::vector<EventView> events;
+    for (const EventView event : EventRecords(expected_records_)) events.push_back(event);
+    SegmentFileDraft draft;
+    draft.add_segment(
+        encode_segment(layout_.story.id, published.extents.front().start, end_, events, build_id_section(events)));
+    draft.finish_content();
+    assign_location(draft.table, kUpload, {});
+    upload_content_ = draft.content + encode_file_trailer(draft.table);
+    destroy_metadata();
+    for (Host& host : cluster_->get_hosts()) host.machine.cut_power();
+  }
+
+  void damage_merged_files() {
+    for (Host* merger : list_mergers()) damage_files(*merger, [](std::string& content) { content[0] ^= 1; });
+  }
+
+  static constexpr SegmentFileId kUpload{77};
+  std::string upload_content_;
+};
+
+TEST_F(AbandonedUploadTest, IsNotPublishedIfTheCoordinatorsDiskIsLost) {
+  auto& disk = cluster_->get_host("merger-0").machine.get_disk();
+  DiskImage image = disk.take_snapshot();
+  image.files["/data/uploads/" + format_segment_file_name(kUpload)] = upload_content_;
+  disk.restore_snapshot(image);
+  wipe_hosts(NodeRole::kCoordinator);
+  wait_until_recovered();
+  ASSERT_NE(get_catalog_record().extents.front().file, kUpload);
+  cluster_->get_host("merger-0").machine.cut_power();
+  disk.wipe();
+  expect_full_service();
+}
+
+TEST_F(AbandonedUploadTest, ReplacesAMergedFileWithoutAnIntactCopy) {
+  damage_merged_files();
+  simulator_.get_object_store().get_objects()[make_archive_key(kUpload)] = upload_content_;
+  wait_until_recovered();
+  ASSERT_EQ(get_catalog_record().extents.front().file, kUpload);
+  expect_full_service();
+}
+
+TEST_F(AbandonedUploadTest, ReplacesNoFileIfItIsDamagedItself) {
+  damage_merged_files();
+  upload_content_[0] ^= 1;
+  simulator_.get_object_store().get_objects()[make_archive_key(kUpload)] = upload_content_;
+  wait_until_recovered();
+  EXPECT_NE(get_catalog_record().extents.front().file, kUpload);
+}
 
 TEST_F(RecoveryTest, FindsAnEpochThatStartedWhileNoMirrorWasRunning) {
   start_cluster();
