@@ -6,7 +6,8 @@
 existed, which takes up to 30 s. The verification passes.
 
 **Why it remains.** The archive then holds exactly the objects that it held before the upload. That earlier archive is a valid
-backup and must pass, so no verifier that reads only the archive can fail the later one. These options were compared:
+backup and must pass, so no verifier that reads only the archive can fail the later one. No change of the writer helps: whichever objects an upload writes, losing
+all of them gives the earlier archive again. More objects would only change how many must be lost. These options were compared:
 
 | Option | Problem |
 |---|---|

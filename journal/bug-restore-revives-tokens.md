@@ -14,6 +14,8 @@ was no later revocation can give `--keep-tokens`, which a gap in the metadata ov
 **Test.** `test_token_that_was_revoked_after_the_backup_stays_refused`. The older test of a lost metadata object now gives
 `--keep-tokens`, so that it still tests the gap, and the runbook's test creates a new token for its agent.
 
-**Open.** A story that was deleted after the backup returns. No restore can avoid that: the backup is byte for byte the same
-with and without the deletion, and the only safe assumption, that every story was deleted, restores nothing.
+**Open.** A story that was deleted after the backup returns. No restore can avoid that. Compare two histories that are equal until the copy ends, of which
+only one then deletes the story. After the loss of all disks, a restore reads only the backup, which is byte for byte the same in both, so it has the same result. It must return the story in the history
+without the deletion, and therefore returns it in the other. Tokens differ, because revoking one wrongly loses no data. The deletion cannot write to the backup either: that is the operator's copy, which the cluster
+does not know. Where evidence survives, in a node's mirror or an archived registry segment, the recovery applies the deletion.
 `test_story_that_was_deleted_after_the_backup_stays_deleted` is expected to fail.

@@ -14,8 +14,16 @@ story in the backup. Chronicle reads and `archive replay` report it too.
 new. Its reads there, the default replay included, need `skip_lost`. No format changes.
 
 **Open.** The lost story's window is lost with it. If the path is created again with a shorter one, only after `accept-loss`, or not at all, the time after
-the reported range still reads as complete. Covering it means an unknown range of an hour, the longest window, in every story and
-chronicle after each restore, so that no new event could be read as complete. The backup is the same with and without the lost
-story, so no rule can tell the two cases apart; see [bug-new-story-false-loss.md](bug-new-story-false-loss.md).
+the reported range still reads as complete.
+
+**Why no restore can avoid it.** Take a backup, a restore of it at time *r*, a path that the backup lacks, and a time *t* less than an hour, the longest window, after the loss. Compare two histories:
+
+1. Nothing happened between the backup and the loss.
+2. The path was created with a window of an hour, and acknowledged an event at *t*.
+
+The restored cluster has only the backup, which is the same in both, so it gives both the same answer to a read at *t* > *r*. The second forbids a complete answer. The first requires one, because a
+restore promises a working cluster, whose ranges close within milliseconds. This holds for every unused path, and so for every chronicle. The only safe answer is thus an hour of `DATA_LOSS` in all
+chronicles and new stories after every restore. A narrower form of that was tried, and [broke plain use](bug-new-story-false-loss.md). Nothing that the lost cluster writes can help, because the backup was
+copied earlier. Only a limit on windows that is fixed before the backup would shorten the hour. A restore that starts an hour after the loss has no such range.
 
 **Test.** `test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost`. Its case with the default window is expected to fail.

@@ -83,6 +83,20 @@ TEST_P(LogEndTest, ReportsDataLossIfTheEvidenceIsDamagedToo) {
   EXPECT_TRUE(reports_data_loss());
 }
 
+// See journal/bug-keeper-failure-after-recovery.md.
+TEST_P(LogEndTest, WaitsForTheThirdKeeperAfterARestartBecauseAnotherMayBeRolledBack) {
+  run_until_next_commit();
+  const DiskImage image = get_machine(1).get_disk().take_snapshot();
+  get_machine(2).cut_power();
+  ASSERT_TRUE(simulator_.run_until([&, size = applied_log_.size()] { return applied_log_.size() > size + 3; }));
+  for (const size_t index : {0, 1}) get_machine(index).cut_power();
+  get_machine(1).get_disk().restore_snapshot(image);
+  for (const size_t index : {1, 2}) start_keeper(index);
+  EXPECT_EQ(measure_freeze(5s), 5s);
+  start_keeper(0);
+  EXPECT_LT(measure_freeze(5s), 5s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LogEndTest, testing::Range(1, 25));
 
 using LogRollbackTest = PartitionFixture;
