@@ -64,5 +64,4 @@ The files of the bugs have more.
   timestamp less than 500 ms ahead can delay its reader's next stamp by that much. A masked `numpy.matrix` as a payload raises an unclear error.
   One bad certificate and a paused coordinator together give `UNAUTHENTICATED`. Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
 - **Mergers.** While one merger is cut off from the others, some stories stop merging, and `status` can name reachable mergers as unconfirmed.
-  With one merger cut off from etcd, `accept-loss` timed out in 6 of 9 runs, as it does in 0.3.0.
 - **Never run.** Sliced id indexes under real faults, etcd 3.6, NFS and Amazon S3.

@@ -118,8 +118,9 @@ struct AbandonLostSegmentsRequest {
   using Reply = EmptyReply;
 
   StoryId story;
+  std::vector<std::string> forwarding_mergers;  // The names of those that could not read the catalog.
 
-  STORYLOG_FIELDS((1, story))
+  STORYLOG_FIELDS((1, story), (8, forwarding_mergers))
 };
 
 }  // namespace storylog

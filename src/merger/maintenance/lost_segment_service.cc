@@ -6,6 +6,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/manifest_rebuild.h"
 #include "merger/ids/id_notifier.h"
+#include "metadata/merger_ranking.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/segment_reader.h"
 
@@ -13,6 +14,9 @@ namespace storylog {
 namespace {
 
 constexpr size_t kCheckConcurrency = 16;
+constexpr Duration kForwardDuration = 5s;  // After a failed read of the catalog.
+constexpr Duration kForwardTimeout = 20s;
+constexpr size_t kMaxForwardCount = 3;
 // These bound a request's duration. A segment that cannot be archived is among the oldest of the merged tier.
 constexpr uint64_t kMaxVerifiedBytes = 1024 * kMiB;
 constexpr size_t kMaxManifestSegmentCount = 256;
@@ -45,6 +49,24 @@ LostSegmentService::LostSegmentService(Tiers& tiers, IdSectionReader& ids) : tie
       std::bind_front(&LostSegmentService::abandon_segments, this));
 }
 
+// The coordinator selects among the mergers that it reaches, and does not know whether they reach the metadata store.
+bool LostSegmentService::forward_request(AbandonLostSegmentsRequest request, const Responder<EmptyReply>& responder) {
+  request.forwarding_mergers.push_back(tiers_.self.name);
+  std::vector<NodeStatus> mergers = tiers_.directory.get_mergers();
+  std::erase_if(mergers, [&](const NodeStatus& merger) {
+    const std::string& name = merger.node.name;
+    return std::ranges::count(request.forwarding_mergers, name) > 0 || tiers_.directory.is_unreachable(name);
+  });
+  const std::vector<NodeEndpoint> targets = rank_mergers(request.story, mergers, 1);
+  if (targets.empty() || request.forwarding_mergers.size() > kMaxForwardCount) return false;
+  tiers_.get_rpc_client().call(targets.front().address, request, kForwardTimeout,
+                               [this, responder, name = targets.front().name](const Result<EmptyReply>& reply) {
+                                 if (!reply) tiers_.directory.start_probing(name);
+                                 responder.send_result(reply);
+                               });
+  return true;
+}
+
 void LostSegmentService::check_segment(StoryId story, const Extent& extent, bool verifies_events,
                                        const Callback<void>& callback) {
   const auto read_ids = [=, this] {
@@ -66,14 +88,20 @@ void LostSegmentService::check_segment(StoryId story, const Extent& extent, bool
 
 void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& request,
                                           const Responder<EmptyReply>& responder) {
+  if (tiers_.get_monotonic_time() < forward_until_ && forward_request(request, responder)) return;
   const StoryId story = request.story;
   tiers_.catalog.read_record(story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
-    if (!record) return responder.send_error(record.error());
+    if (!record) {
+      forward_until_ = tiers_.get_monotonic_time() + kForwardDuration;
+      if (!forward_request(request, responder)) responder.send_error(record.error());
+      return;
+    }
     const auto search = std::make_shared<Search>(Search{story, responder, (*record)->expired_through});
     for (const Extent& extent : (*record)->extents) {
       if (extent.level > 0) search->unvisited_extents.push_back({.extent = extent, .is_in_record = true});
       if (extent.level == 0 && extent.file) search->segments.push_back({extent});
     }
+    if (search->unvisited_extents.empty()) return check_segments(search);
     // Manifests may list millions of segments, of which a lost one matters only if an id index stops at it.
     notify_id_holders(tiers_, list_id_slices(story, (*record)->id_slice_bits), {{story, *record}},
                       [this, search](const IndexIdsReply& reply) {
@@ -153,6 +181,11 @@ void LostSegmentService::update_catalog(const SearchPointer& search) {
     CatalogRecord updated = records.contains(story) ? *records.at(story) : CatalogRecord();
     if (!records.contains(story) || mutation(story, updated))
       return search->responder.send_error({ErrorCode::kUnavailable, "the catalog does not name all lost segments yet"});
+    if (updated.abandonment_count == 0) {
+      // A holder that is cut off from the metadata store would delay the reply.
+      notify_id_holders(tiers_, records, [] {});
+      return search->responder.send_reply({});
+    }
     if (!search->lost_extents.empty())
       STORYLOG_LOG(kWarning, "gave up {} segments or manifests of story {}", search->lost_extents.size(), story);
     notify_id_holders(tiers_, records, [search] { search->responder.send_reply({}); });

@@ -17,6 +17,8 @@ class LostSegmentService {
   using SearchPointer = std::shared_ptr<Search>;
 
   void abandon_segments(const AbandonLostSegmentsRequest& request, const Responder<EmptyReply>& responder);
+  // Passes `request` to the story's next merger. Returns false if none remains.
+  bool forward_request(AbandonLostSegmentsRequest request, const Responder<EmptyReply>& responder);
   // Adds a bounded number of the segments inside manifests, from `start` on.
   void add_manifest_segments(const SearchPointer& search, Timestamp start);
   // The callback gets what a lost manifest has listed, as far as that still exists.
@@ -28,6 +30,7 @@ class LostSegmentService {
 
   Tiers& tiers_;
   IdSectionReader& ids_;
+  MonotonicTime forward_until_ = MonotonicTime::min();
   // By the manifest's file and offset. A rebuild can outlast a request, which the coordinator then repeats.
   RequestCoalescer<std::pair<SegmentFileId, uint64_t>, std::vector<Extent>> rebuilds_{1};
 };

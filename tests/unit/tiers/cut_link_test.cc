@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "client/loss_operations.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 #include "schema/admin_messages.h"
@@ -260,6 +261,19 @@ TEST_F(CutLink, StatusNamesAStoryWhoseHandoffIsStuck) {
     simulator_.run_for(3s);
   }
   FAIL() << "no status has named a stuck handoff";
+}
+
+TEST_F(CutLink, LossIsAcceptedWhileAnyMergerIsCutOffFromTheMetadataStore) {
+  start_cluster();
+  for (const std::string& merger : list_names(NodeRole::kMerger)) {
+    cut_links(merger, {SimulatedMetadata::kMachineName});
+    append_events();
+    wait_until_merged();
+    const Result<void> accepted = wait_for_result<void>(
+        [&](auto callback) { accept_story_loss(*session_, kStoryPath, kDefaultTimeout, std::move(callback)); });
+    EXPECT_TRUE(accepted) << merger << ": " << accepted.error().message;
+    simulator_.get_network().heal_all();
+  }
 }
 
 }  // namespace
