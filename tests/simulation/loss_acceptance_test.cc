@@ -74,10 +74,14 @@ class LossAcceptanceTest : public testing::Test {
     simulator_.run_for(5s);
   }
 
-  void lose_log(PartitionId partition, PartitionId intact_partition) {
+  bool can_lose_log(PartitionId partition, PartitionId intact_partition) {
     std::set<std::string> members = list_members(partition);
     members.merge(list_members(intact_partition));
-    ASSERT_GE(members.size(), 5) << "the partitions share more than one keeper";
+    return members.size() >= 5;
+  }
+
+  void lose_log(PartitionId partition, PartitionId intact_partition) {
+    ASSERT_TRUE(can_lose_log(partition, intact_partition)) << "the partitions share more than one keeper";
     wipe_nodes(list_members(partition));
     ASSERT_TRUE(operator_.reopen_partitions(2min));
   }
@@ -113,14 +117,23 @@ TEST_F(LossAcceptanceTest, SecondLossInsideAnAcceptedOpenRangeIsNotAccepted) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 40s}}));
   wipe_nodes(list_members(list_shards().front().partition));
   ASSERT_TRUE(operator_.reopen_partitions(2min));
+  const Timestamp reopened_at = simulator_.get_time();
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
-  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
-  const std::vector<ShardDescriptor> sources = list_shards();
+  // The placement is random, and the two shards may share too many keepers.
+  std::vector<ShardDescriptor> sources;
+  for (int attempt = 0; sources.empty() || !can_lose_log(sources[0].partition, sources[1].partition); ++attempt) {
+    ASSERT_LT(attempt, 20);
+    ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
+    ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+    sources = list_shards();
+  }
   ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
+  ASSERT_LT(simulator_.get_time() - reopened_at, 30s) << "the first lost range must still be open";
 
   const PartitionId open_partition = list_shards().front().partition;
-  ASSERT_NO_FATAL_FAILURE(lose_log(sources[sources[0].partition == open_partition ? 1 : 0].partition, open_partition));
+  const PartitionId lost_partition = sources[can_lose_log(sources[0].partition, open_partition) ? 0 : 1].partition;
+  ASSERT_NO_FATAL_FAILURE(lose_log(lost_partition, open_partition));
   for (int round = 0; round < 6; ++round, simulator_.run_for(20s))
     EXPECT_EQ(count_won_claims("run", "second"), 0) << round;
 
