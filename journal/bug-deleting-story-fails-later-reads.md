@@ -1,25 +1,27 @@
-# Open: deleting a story with a future timestamp fails its chronicle's later reads
+# Deleting a story with a future timestamp failed its chronicle's later reads
 
 **Found by** an independent tester of [the previous fix](bug-deleting-story-readable.md), which caused it.
 
-**Symptom.** A story had an event with a supplied timestamp 30 minutes ahead, and was deleted. A replay and a follow of its chronicle
-were `EXPIRED` although they started after the deletion. So was a follow from a cursor that was issued after it. This affects every start
-below that timestamp, which is at most an acceptance window ahead. Reads with the default start or `skip_expired` succeed.
+**Symptom.** A story had an event with a supplied timestamp 30 minutes ahead, and was deleted. Until that time, a replay or follow of its chronicle
+was `EXPIRED`, although its start or cursor was after the deletion.
 
-**Cause.** A lookup returns no layout once the deletion has started. `RegistryReader` ignores a deleted story only if its tombstone is at
-or before the read's start, and the tombstone must follow every event.
+**Cause.** A read ignores a deleted story only if its tombstone is at or before the read's start, and the tombstone had to follow every event.
 
-**Why it is open.** Both small fixes replace the error by a wrong answer, so neither was implemented:
+**Fix.** The tombstone follows every stamp and closed time, but waits only 500 ms for supplied timestamps. Every read discards a story's events at or
+above its tombstone, so a running follow agrees with a later replay. Only reads that have the registry as a source get that far. The others, like a
+merger's, fail at the shard's end. Cutting the events off in the keepers would have missed those in the shard's predecessors.
 
-- Ignoring the story in reads that start after the deletion began. A follow that is already running still returns the story's future
-  events as final. With events 10 s and 30 minutes ahead, one returned the first about 9 s after the deletion. A replay of that range
-  would be complete without it, and a resumed follow would have a gap.
-- Undoing the previous fix. New reads would return the deleted events for up to an hour.
+| Case | Effect |
+|---|---|
+| Plain use, one node down, a retention | None: the story has no event above its tombstone |
+| A long window, a split story | The path can be created again at once. A running follow omits the future events, also a predecessor's |
+| etcd or the coordinators down | A running read learns the tombstone from the keepers |
+| Story records replace a part of the registry | If they lack the tombstone's time, the story's unread events are `EXPIRED` or skipped |
 
-**Test.** `StoryLifecycleTest.KnownIssueChronicleIsReadableAfterADeletionWhoseTombstoneWaits` in
-tests/unit/coordinator/story_lifecycle_test.cc.
+**Cost.** Such a deletion takes 500 ms longer. A replay with `last` or `latest` that is running then, and whose range has a discarded event, is `EXPIRED`
+or skips the story.
 
-## Untried
+**Tests.** `StoryLifecycleTest.ChronicleIsReadableAfterDeletingAStoryWithAFutureTimestamp`, `SkippedStory.RunningFollowsOmitTheFutureEventsOfADeletedStory` and
+`SkippedStory.ADeletedFutureEventDoesNotShortenTheResultOfLast`.
 
-A deletion could remove the events above each shard's end time before any reader sees them as final. The tombstone would then not wait.
-That changes the keepers' reads, and the invariant in `StoryOperation` that the tombstone follows every event.
+**Untried.** The last row of the table has no test of its own.

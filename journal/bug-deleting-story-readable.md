@@ -12,7 +12,7 @@ state as deleted, but lookups by id did not. Chronicle readers and mergers use t
 handoff, and `archive verify` no longer requires its objects.
 
 **Cost.** A read of the chronicle with an explicit start before the tombstone is `EXPIRED` unless it sets `skip_expired`. That was already so
-once the tombstone existed. It now also holds while the tombstone waits, for at most an acceptance window.
-That is an [open bug](bug-deleting-story-fails-later-reads.md).
+once the tombstone existed. It then also held while the tombstone waited, which was
+[another bug](bug-deleting-story-fails-later-reads.md).
 
 **Test.** `StoryLifecycleTest.DeletionAppliesBeforeASuppliedTimestampInTheFuture` in tests/unit/coordinator/story_lifecycle_test.cc.

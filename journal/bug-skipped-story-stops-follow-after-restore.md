@@ -1,14 +1,17 @@
-# A story that a follow has skipped as deleted stops it after a restore
+# A story that a follow had skipped as deleted stopped it after a restore
 
-**Found by** an independent tester. **Open; no fix was attempted,** for lack of time.
+**Found by** an independent tester.
 
 **Symptom.** A follow of a list with `skip_lost` and `skip_expired` has reported one story's deletion. A backup with an older
 tombstone of that path is restored. The follow returns no new event of its other story until its timeout, and then fails with
 `DATA_LOSS` (2 of 2 runs). With a backup from after the deletion, it continues.
 
-**Cause,** from reading the code. `followed_stories` keeps the story's id after `remove_deleted_source`, so
-`check_deleted_source` takes it for lost. That check came with [the fix for older
-tombstones](bug-follow-takes-loss-for-deletion.md).
+**Cause.** `followed_stories` kept the story's id after its deletion, so `check_deleted_source` took it for lost. That check came with
+[the fix for older tombstones](bug-follow-takes-loss-for-deletion.md). A backup without any record of the path had the same effect.
 
-**Test.** `test_follow_continues_after_a_restore_loses_a_skipped_story` is expected to fail. It waits for 10 s after a follow
-without that story has returned the new event.
+**Fix.** The follow marks a path as skipped if it sees the deletion before any restore. Such a path stays skipped while its chronicle exists.
+A reader that hears of a deletion from a coordinator now resolves the registry, which reveals a restore even if the path is unused.
+
+**Cost.** One more request after a restore for each skipped path without a record. No read changes without a restore.
+
+**Test.** `test_follow_continues_after_a_restore_loses_a_skipped_story`.

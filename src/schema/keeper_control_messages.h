@@ -65,10 +65,11 @@ struct ShardDescription {
   uint64_t size_bytes = 0;
   std::vector<ShardPredecessor> predecessors;  // Those with untrimmed events.
   TimeRange lost_range;                        // Empty unless the shard has an untrimmed one.
+  Timestamp min_stamp;  // If the shard has ended, it is above all stamps of the shard and of its ancestors.
 
   STORYLOG_FIELDS((1, story), (2, shard), (3, state), (4, end), (5, closed_through), (6, trimmed_through),
                   (7, highest_timestamp), (8, oldest_timestamp), (9, event_count), (10, size_bytes), (20, predecessors),
-                  (21, lost_range))
+                  (21, lost_range), (25, min_stamp))
 };
 
 struct DescribeShardReply {

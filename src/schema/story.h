@@ -215,7 +215,7 @@ struct StoryPathRecord {
 };
 
 // The payload of an event in a chronicle's registry story, encoded with serialize_versioned. The timestamp of a
-// creation is the story's `created_at`; that of a deletion is above all of the story's events.
+// creation is the story's `created_at`; no read returns an event at or above that of a deletion as final.
 struct RegistryEntry {
   static constexpr uint8_t kFormatVersion = 1;
 

@@ -138,10 +138,12 @@ def test_follow_distinguishes_a_lost_story_from_its_deleted_predecessor(cluster,
     assert "c/deleted" not in {lost_range.story for lost_range in deleted_stream.lost_ranges}
 
 
-def test_follow_continues_after_a_restore_loses_a_skipped_story(cluster, client, tmp_path, request):
+@pytest.mark.parametrize("has_earlier_tombstone", [True, False])
+def test_follow_continues_after_a_restore_loses_a_skipped_story(cluster, client, tmp_path, has_earlier_tombstone):
     admin = client.admin()
-    client.story("c/scratch").append("first")
-    admin.delete_story("c/scratch")
+    if has_earlier_tombstone:
+        client.story("c/scratch").append("first")
+        admin.delete_story("c/scratch")
     backup = create_backup(cluster, client, tmp_path / "backup")
     admin.create_story("c/scratch")
     start = client.story("c/scratch").append("second").timestamp
@@ -149,7 +151,6 @@ def test_follow_continues_after_a_restore_loses_a_skipped_story(cluster, client,
     with (
         ThreadPoolExecutor() as executor,
         client.stories(["c/old", "c/scratch"]).follow(start, **options) as stream,
-        client.stories(["c/old"]).follow(start, **options) as control_stream,
     ):
         read_through_payload(stream, b"second")
         pending_read = executor.submit(read_through_payload, stream, b"last")
@@ -157,12 +158,39 @@ def test_follow_continues_after_a_restore_loses_a_skipped_story(cluster, client,
         wait_until(lambda: stream.skipped_stories)
         restore_archive(cluster, backup)
         client.story("c/old").append("last")
-        read_through_payload(control_stream, b"last")
-
-        reason = "the follow takes the skipped story for lost"
-        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
-        wait_until(pending_read.done, timeout_seconds=10)
         pending_read.result()
+
+
+def test_connected_client_does_not_find_a_lost_story(cluster, client, tmp_path):
+    backup = create_backup(cluster, client, tmp_path / "backup")
+    timestamp = client.story("c/new").append("lost").timestamp
+    client.story("new/story").append("lost")
+    reads = [
+        lambda source: source.replay(timeout=60),
+        lambda source: source.replay(timestamp, timestamp + 1, timeout=60),
+    ]
+    cases = [(storylog.connect(cluster.endpoint).stories([path]), read) for path in ("c/new", "new") for read in reads]
+    for source, read in cases:
+        read(source)
+    restore_archive(cluster, backup)
+    for source, read in cases:
+        with pytest.raises(storylog.NotFoundError):
+            read(source)
+
+
+@pytest.mark.parametrize("has_earlier_tombstone", [True, False])
+def test_lagging_follow_reports_a_lost_story_whose_path_is_unused(cluster, client, tmp_path, has_earlier_tombstone):
+    if has_earlier_tombstone:
+        client.story("c/new").append("deleted")
+        client.admin().delete_story("c/new")
+    backup = create_backup(cluster, client, tmp_path / "backup")
+    client.admin().create_story("c/new")
+    append_history(cluster, "c/new")
+    with storylog.connect(cluster.endpoint).story("c/new").follow(timeout=120) as stream:
+        next(stream)
+        restore_archive(cluster, backup)
+        with pytest.raises(storylog.DataLossError):
+            read_through_payload(stream, b"missing")
 
 
 def test_follow_reports_a_lost_story_as_data_loss(cluster, client, tmp_path):

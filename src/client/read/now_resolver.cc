@@ -124,6 +124,8 @@ void NowResolver::retry_query(const ShardQuery& query, const Result<StoryLayout>
     // If the layout is older than the shard, its shards lead to it again.
     visited_shards_.clear();
     add_story(*layout);
+  } else if (!layout && layout.error().code == ErrorCode::kNotFound && restore_count_ != session_.get_restore_count()) {
+    return finish_resolution(layout.error());
   } else if (layout || layout.error().code != ErrorCode::kExpired) {
     queued_queries_.push_back(query);
   } else if (named_stories_.contains(query.story.id)) {

@@ -42,6 +42,7 @@ class NowResolver {
   void finish_resolution(Result<Timestamp> result);
 
   Session& session_;
+  const uint64_t restore_count_ = session_.get_restore_count();
   std::vector<StoryLayout> unlisted_registries_;
   Duration timeout_;
   MonotonicTime start_time_;

@@ -76,12 +76,16 @@ class RangeReader::Implementation {
   }
 
  private:
+  bool was_restored() const { return restore_count_ != session_.get_restore_count() && !specification_.pinned_story; }
+
   void plan_read() {
+    restore_count_ = session_.get_restore_count();
     planner_ = std::make_unique<ReadPlanner>(session_, specification_, [this](Result<ReadPlan> plan) {
       planner_.reset();
+      // The planner may have used cached layouts from before the restore.
+      if (was_restored() && (plan || plan.error().code == ErrorCode::kNotFound)) return plan_read();
       specification_.requires_fresh_layouts = false;
       if (!plan) return handle_error(plan.error());
-      restore_count_ = session_.get_restore_count();
       is_story_replay_ = specification_.wait && plan->registries.empty();
       if (!specification_.wait) save_follow_start(plan->parameters);
       scan_ = std::make_unique<SelectingScan>(session_, std::move(*plan), [this] { advance_scan(); });
@@ -109,12 +113,13 @@ class RangeReader::Implementation {
   }
 
   void advance_scan() {
-    const bool was_restored = restore_count_ != session_.get_restore_count() && !specification_.pinned_story;
-    if (was_restored && !is_story_replay_) return discard_scan();
+    if (was_restored() && !is_story_replay_) return discard_scan();
     std::optional<Result<EventBatch>> result = scan_->advance_scan(callback_ != nullptr && !deferred_batch_);
     if (!result) return;
     Result<EventBatch>& batch = *result;
-    if (!batch && was_restored && batch.error().code == ErrorCode::kExpired) return discard_scan();
+    if (!batch && was_restored() &&
+        (batch.error().code == ErrorCode::kExpired || batch.error().code == ErrorCode::kNotFound))
+      return discard_scan();
     if (!batch) return handle_error(batch.error());
     can_restart_ = false;
     has_returned_batch_ = true;

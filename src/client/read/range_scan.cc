@@ -9,10 +9,11 @@ namespace storylog {
 
 RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
     : context_(session, std::move(plan.parameters), std::move(on_update)) {
-  context_.set_source_count(plan.stories.size() + plan.registries.size());
+  context_.set_source_count(plan.stories.size() + plan.registries.size(), plan.deleted_paths.size());
   for (const std::string& path : plan.deleted_paths) {
     context_.get_tracker().add_skipped_story(path);
     watch_path({.path = path});
+    if (const auto& followed = context_.get_parameters().followed_stories) (*followed)[path] = {};
   }
   for (const auto* layouts : {&plan.stories, &plan.registries}) {
     for (const StoryLayout& layout : *layouts) {
@@ -57,14 +58,26 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
   if (const auto& followed = context_.get_parameters().followed_stories;
       followed && role != StoryRole::kChronicleMember)
     (*followed)[layout.story.path] = layout.story.id;
-  ++story_count_;
+  const StoryId story = layout.story.id;
+  story_indexes_[story] = ++story_count_;
   stories_.try_emplace(story_count_, context_, std::move(layout), role, story_count_, start);
+  apply_tombstone(story);
+}
+
+void RangeScan::apply_tombstone(StoryId story) {
+  const Tombstone* tombstone = context_.find_tombstone(story);
+  const auto index = story_indexes_.find(story);
+  if (tombstone != nullptr && index != story_indexes_.end()) stories_.at(index->second).set_tombstone(*tombstone);
+}
+
+void RangeScan::remove_story(StoryIndex index) {
+  if (const auto story = stories_.extract(index)) story_indexes_.erase(story.mapped().get_story_id());
 }
 
 std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   const std::optional<Error>& error = context_.get_error();
   context_.get_allowance().start_update(takes_batch);
-  for (const StoryIndex index : context_.take_discarded_stories()) stories_.erase(index);
+  for (const StoryIndex index : context_.take_discarded_stories()) remove_story(index);
   for (const auto& registry : registries_) {
     if (!error) registry->advance_registry();
   }
@@ -72,6 +85,8 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   for (auto& [path, watcher] : watchers_) {
     if (!error) watcher.advance_registry();
   }
+  for (const StoryId story : context_.take_ended_stories()) apply_tombstone(story);
+  if (!error) context_.check_remaining_sources();
   if (error) return takes_batch ? std::optional<Result<EventBatch>>(*error) : std::nullopt;
 
   std::optional<Result<EventBatch>> batch = takes_batch ? take_batch() : std::nullopt;
@@ -143,7 +158,7 @@ void RangeScan::update_story(StoryIndex index) {
   const auto story = stories_.find(index);
   if (story == stories_.end()) return;
   story->second.request_pages();
-  if (story->second.is_exhausted()) stories_.erase(story);
+  if (story->second.is_exhausted()) remove_story(index);
 }
 
 }  // namespace storylog

@@ -35,6 +35,9 @@ class RangeScan {
 
  private:
   void add_story(StoryLayout layout, StoryRole role);
+  // Has no effect unless the story is open and has a tombstone.
+  void apply_tombstone(StoryId story);
+  void remove_story(StoryIndex index);
   void watch_path(const StoryDescriptor& deleted_story);
   std::optional<Result<EventBatch>> take_batch();
   void raise_min_timestamp(const EventBatch& batch);
@@ -48,6 +51,7 @@ class RangeScan {
   std::vector<std::unique_ptr<RegistryReader>> registries_;
   std::map<std::string, RecreationWatcher> watchers_;  // By registry path.
   std::map<StoryIndex, StoryReader> stories_;
+  std::map<StoryId, StoryIndex> story_indexes_;  // Of `stories_`.
   StoryIndex story_count_ = 0;
   bool has_passed_wait_deadline_ = false;
 };

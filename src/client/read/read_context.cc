@@ -105,10 +105,38 @@ void ReadContext::report_expired_story(const std::string& story_path, Timestamp 
   if (!parameters_.skips_expired && !is_default_start) fail_read(make_expiry_error(story_path, cause));
 }
 
+void ReadContext::record_tombstone(StoryId story, Tombstone tombstone) {
+  if (tombstone.timestamp < parameters_.end && tombstones_.try_emplace(story, tombstone).second)
+    ended_stories_.push_back(story);
+}
+
+const Tombstone* ReadContext::find_tombstone(StoryId story) const {
+  const auto entry = tombstones_.find(story);
+  return entry == tombstones_.end() ? nullptr : &entry->second;
+}
+
+void ReadContext::set_source_count(size_t source_count, size_t deleted_source_count) {
+  source_count_ = source_count;
+  has_several_sources_ = source_count + deleted_source_count > 1;
+}
+
+void ReadContext::check_remaining_sources() {
+  if (source_count_ == 0 && is_follow() && tracker_.get_frontier().timestamp > last_deletion_time_)
+    fail_read(make_error(ErrorCode::kExpired, "{} was deleted", last_deleted_path_));
+}
+
 bool ReadContext::remove_deleted_source(const StoryDescriptor& story, Timestamp deletion_time) {
   session_.invalidate_story(story.path, story.id);
   if (!parameters_.skips_expired) return false;
-  if (--source_count_ == 0 && parameters_.end > session_.estimate_cluster_time()) return false;
+  last_deleted_path_ = story.path;
+  last_deletion_time_ = session_.estimate_cluster_time();
+  // A lagging follow may have yet to find the new story of another path.
+  const bool may_find_source = is_follow() && has_several_sources_;
+  if (--source_count_ == 0 && parameters_.end > last_deletion_time_ && !may_find_source) return false;
+  // After a restore, the story may be lost instead of deleted.
+  if (const auto& followed = parameters_.followed_stories;
+      followed && !was_restored() && followed->at(story.path) == story.id)
+    followed->at(story.path) = {};
   if (deletion_time < parameters_.end) {
     deleted_sources_.push_back(story);
     schedule_update();

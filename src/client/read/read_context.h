@@ -31,6 +31,12 @@ struct DefaultStart {
   std::map<std::string, Timestamp> first_start_times;     // Where the read of that story began.
 };
 
+// The time at which a deleted story ends. Its shards may hold later supplied timestamps, which never become final.
+struct Tombstone {
+  Timestamp timestamp;
+  bool is_exact = true;  // Otherwise `timestamp` is a lower bound.
+};
+
 // What to read, with all time bounds resolved.
 struct ReadParameters {
   ReadPosition start;
@@ -52,7 +58,8 @@ struct ReadParameters {
   TimeSet unselected_times;               // Mergers apply `selection` only between its ranges, to each gap separately.
   std::function<void(Timestamp)> loss_time_observer;  // See RangeReader::set_loss_time_observer. May be empty.
   std::shared_ptr<DefaultStart> follow_start;         // Shared by the scans of a follow before and after a restore.
-  // The last story that a follow has opened for each named path. Shared like `follow_start`, and null in a replay.
+  // The last story that a follow has opened for each named path, or no id if it has skipped that story as deleted.
+  // Shared like `follow_start`, and null in a replay.
   std::shared_ptr<std::map<std::string, StoryId>> followed_stories;
 
   uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
@@ -92,6 +99,8 @@ class ReadContext {
   ReadAllowance& get_allowance() { return allowance_; }
   FollowPacer& get_pacer() { return pacer_; }
   bool is_follow() const { return !parameters_.wait_deadline; }
+  // Returns whether the session has seen a restore since this context was created.
+  bool was_restored() const { return restore_count_ != session_.get_restore_count(); }
 
   void schedule_update();
   void schedule_story_update(StoryIndex story);
@@ -114,16 +123,23 @@ class ReadContext {
   // The next update removes `story` before it consumes any event.
   void discard_story(StoryIndex story);
   std::vector<StoryIndex> take_discarded_stories() { return std::exchange(discarded_stories_, {}); }
+  // Only a story's first tombstone counts. The next update must apply it before it consumes any event.
+  void record_tombstone(StoryId story, Tombstone tombstone);
+  const Tombstone* find_tombstone(StoryId story) const;
+  // Returns the stories whose tombstones were recorded since the previous call.
+  std::vector<StoryId> take_ended_stories() { return std::exchange(ended_stories_, {}); }
   // Call it after report_expired_story. A later scan that starts above `start` then skips nothing of that path.
   void record_story_start(const std::string& story_path, Timestamp start);
   // For a story that lacks the start of its range. Lists it as skipped if the read allows that, and otherwise ends the
   // read with kExpired. `created_at` may be the epoch for a story that is older than the read.
   void report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause);
   // Counts the named stories and the chronicles, which tell the read how far its range has closed.
-  void set_source_count(size_t source_count) { source_count_ = source_count; }
+  void set_source_count(size_t source_count, size_t deleted_source_count);
   void add_recreated_source() { ++source_count_; }
   // Returns whether the read continues without the named `story`. `deletion_time` is a lower bound.
   bool remove_deleted_source(const StoryDescriptor& story, Timestamp deletion_time);
+  // Ends a follow whose stories are all deleted, once the registries show that none was created again in time.
+  void check_remaining_sources();
   // Returns the removed stories whose paths may name new stories within the range. The next update must watch those
   // paths before it consumes any event.
   std::vector<StoryDescriptor> take_deleted_sources() { return std::exchange(deleted_sources_, {}); }
@@ -160,7 +176,13 @@ class ReadContext {
   std::vector<StoryDescriptor> deleted_sources_;
   std::set<StoryId> unconfirmed_stories_;
   std::shared_ptr<DefaultStart> default_start_;
+  std::map<StoryId, Tombstone> tombstones_;
+  std::vector<StoryId> ended_stories_;
+  const uint64_t restore_count_ = session_.get_restore_count();
   size_t source_count_ = 0;
+  bool has_several_sources_ = false;
+  std::string last_deleted_path_;  // Of the last removed source.
+  Timestamp last_deletion_time_;   // When the read removed it.
   bool is_update_scheduled_ = false;
   std::unique_ptr<Timer> deadline_timer_;
   CallbackScope scope_;

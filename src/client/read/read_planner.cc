@@ -128,9 +128,18 @@ void ReadPlanner::resolve_path(const std::string& path) {
 
 void ReadPlanner::check_deleted_source(const std::string& path, Result<StoryLayout> layout) {
   const auto& followed = plan_.parameters.followed_stories;
-  const bool is_deleted = !layout && layout.error().code == ErrorCode::kExpired;
-  if (!is_deleted || !specification_.is_after_restore || !followed || !followed->contains(path))
+  if (layout || !specification_.is_after_restore || !followed || !followed->contains(path))
     return handle_layout(path, std::move(layout));
+  const bool was_skipped = !followed->at(path);
+  if (was_skipped && layout.error().code == ErrorCode::kNotFound) {
+    // The follow can watch the path only if its chronicle exists.
+    return session_.resolve_story(
+        {.path = get_source_path(std::string(get_chronicle_name(path)))}, plan_.parameters.timeout,
+        scope_.bind([this, path](const Result<StoryLayout>& registry) {
+          handle_layout(path, registry ? make_error(ErrorCode::kExpired, "{} was deleted", path) : registry.error());
+        }));
+  }
+  if (was_skipped || layout.error().code != ErrorCode::kExpired) return handle_layout(path, std::move(layout));
   // The id of a deleted story stays known, so only a lost one is kNotFound.
   session_.call_coordinator(GetStoryRequest{followed->at(path)}, plan_.parameters.timeout,
                             scope_.bind([this, path, error = layout.error()](const Result<GetStoryReply>& reply) {

@@ -59,6 +59,13 @@ void RegistryReader::apply_record(const StoryRecord& record, Timestamp lost_thro
   const ReadParameters& parameters = context_.get_parameters();
   const Timestamp start = parameters.start.timestamp;
   const StoryDescriptor& story = record.story;
+  // The replaced range may have the tombstone of a story that the read has opened.
+  const Tombstone min_tombstone{registry_->get_frontier().timestamp, /*is_exact=*/false};
+  if (record.state == StoryState::kDeleted) context_.record_tombstone(story.id, {record.deleted_at});
+  if (record.state == StoryState::kDeleting) context_.record_tombstone(story.id, min_tombstone);
+  if (const auto last = last_stories_.find(story.path);
+      last != last_stories_.end() && last->second.id != story.id && last->second.created_at < record.expired_through)
+    context_.record_tombstone(last->second.id, min_tombstone);
   const Timestamp max_creation_time = record.state == StoryState::kCreating ? Timestamp::max() : story.created_at;
   if (filter_ && !filter_(story.path, story.id, max_creation_time)) return;
   // Earlier stories with this path have no record. They were deleted at or before its expired_through.
@@ -104,6 +111,7 @@ void RegistryReader::apply_entries() {
 }
 
 void RegistryReader::apply_entry(const CachedChronicle::Entry& entry) {
+  if (entry.content.is_deletion) context_.record_tombstone(entry.content.story, {entry.timestamp});
   if (filter_ && !filter_(entry.content.path, entry.content.story, entry.timestamp)) return;
   if (!entry.content.is_deletion) {
     add_pending_story(entry.content.story, entry.content.path, entry.timestamp);
@@ -128,6 +136,7 @@ void RegistryReader::cache_final_entries() {
 
 void RegistryReader::add_pending_story(StoryId story, const std::string& path, Timestamp created_at) {
   if (!known_stories_.insert(story).second) return;
+  last_stories_[path] = {story, created_at};
   pending_stories_
       .try_emplace(story, context_.get_tracker(), path, true, StoryPosition{}, context_.get_parameters().end)
       .first->second.set_floor(created_at);

@@ -36,6 +36,11 @@ class RegistryReader {
   void request_pages() { registry_->request_pages(); }
 
  private:
+  struct Creation {
+    StoryId id;
+    Timestamp created_at;
+  };
+
   void open_registry(Timestamp start);
   void replace_lost_range(Timestamp lost_through);
   void apply_record(const StoryRecord& record, Timestamp lost_through);
@@ -53,8 +58,9 @@ class RegistryReader {
   StoryLayout registry_layout_;
   std::unique_ptr<StoryReader> registry_;
   std::set<StoryId> known_stories_;
-  std::set<StoryId> unregistered_stories_;  // Their floors are only lower bounds of their creation times.
-  std::set<StoryId> deleted_stories_;       // Pending stories with a tombstone, which overrides an outdated layout.
+  std::map<std::string, Creation> last_stories_;  // The last known one of each path.
+  std::set<StoryId> unregistered_stories_;        // Their floors are only lower bounds of their creation times.
+  std::set<StoryId> deleted_stories_;  // Pending stories with a tombstone, which overrides an outdated layout.
   std::function<void(StoryLayout)> on_story_;
   StoryFilter filter_;
   std::map<StoryId, VerdictTracker::Source> pending_stories_;  // The floor of each is its creation time.

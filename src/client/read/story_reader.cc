@@ -4,6 +4,7 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "core/names.h"
 
 namespace storylog {
 namespace {
@@ -99,10 +100,31 @@ void StoryReader::request_pages() {
   std::erase_if(shard_sources_, [&](const auto& source) {
     return is_exhausted(source) && source->get_buffer().get_floor() < context_.get_parameters().end;
   });
+  if (tombstone_source_ && position_.timestamp >= tombstone_source_->get_floor()) end_at_tombstone();
   if (tier_source_) tier_source_->request_page();
   // The trim point keeps rising, and would discard the shards' pages before the follow reaches them.
   if (context_.is_follow() && tier_source_ && !tier_source_->get_buffer().has_fetched_all()) return;
   for (const auto& source : shard_sources_) source->request_page();
+}
+
+void StoryReader::set_tombstone(const Tombstone& tombstone) {
+  tombstone_source_ = std::make_unique<VerdictTracker::Source>(context_.get_tracker(), get_path(), /*is_registry=*/true,
+                                                               StoryPosition{}, context_.get_parameters().end);
+  tombstone_source_->set_floor(tombstone.timestamp);
+  is_tombstone_exact_ = tombstone.is_exact;
+  context_.schedule_story_update(story_.index);
+}
+
+void StoryReader::end_at_tombstone() {
+  tombstone_source_.reset();
+  context_.schedule_update();
+  if (is_exhausted()) return;
+  if (role_ != StoryRole::kChronicleMember) report_deletion();
+  // A keeper may have omitted earlier events in favour of a discarded one.
+  const SelectionMode mode = story_.selection.mode;
+  if (!is_tombstone_exact_ || mode == SelectionMode::kLast || mode == SelectionMode::kLatest)
+    context_.report_expired_story(get_path(), Timestamp::max(), "was deleted");
+  close_sources();
 }
 
 void StoryReader::advance_position() {
@@ -184,10 +206,10 @@ void StoryReader::refresh_layout() {
   if (std::exchange(is_refreshing_layout_, true)) return;
   fetch_layout(scope_.bind([this](Result<StoryLayout> layout) {
     if (layout || layout.error().code != ErrorCode::kExpired) return finish_refresh(std::move(layout));
-    // A story that a restore has lost gets the same error. The layout of the path's new story reveals the restore to
-    // the session, and the read then discards this scan.
+    // A story that a restore has lost gets the same error. The layout of its registry reveals the restore to the
+    // session, and the read then discards this scan.
     context_.get_session().fetch_story_layout(
-        {.path = get_path()}, context_.get_parameters().timeout,
+        {.path = fmt::format("{}/", get_chronicle_name(get_path()))}, context_.get_parameters().timeout,
         scope_.bind([this, error = layout.error()](const Result<StoryLayout>&) { finish_refresh(error); }));
   }));
 }
@@ -199,6 +221,8 @@ void StoryReader::finish_refresh(Result<StoryLayout> layout) {
   } else if (layout.error().code == ErrorCode::kExpired && report_deletion()) {
     expiration_.reset();
     close_sources();
+  } else if (layout.error().code == ErrorCode::kNotFound && context_.was_restored()) {
+    context_.fail_read(layout.error());
   }
   if (expiration_) context_.fail_read(*expiration_);
 }

@@ -27,6 +27,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
  public:
   StoryReader(ReadContext& context, StoryLayout layout, StoryRole role, StoryIndex index, const StoryPosition& start);
 
+  StoryId get_story_id() const { return story_.layout.story.id; }
   // Every unconsumed event below this key is in a buffer. The key is valid until a source changes.
   OrderKey get_frontier() const;
   // Every event below this time was consumed, and is final unless the tracker is frozen below it.
@@ -38,6 +39,9 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   // Removes the exhausted sources and lets the others fetch. Call it after consuming events, which must be a prefix
   // of those below the frontier, and before returning to the event loop.
   void request_pages();
+
+  // Holds the read back at `tombstone` until the story's earlier events are consumed, and then discards the others.
+  void set_tombstone(const Tombstone& tombstone);
 
   // Replaces the failure of the read when the mergers have lost a range. The reader then makes no further progress.
   // `handler` gets a time up to which the story is final, and which is above the start of that range.
@@ -57,6 +61,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   void close_sources();
   void add_shard(const ShardDescriptor& shard, Timestamp handoff_time);
   void advance_position();
+  void end_at_tombstone();
   void fetch_layout(Callback<StoryLayout> callback);
   void refresh_layout();
   void finish_refresh(Result<StoryLayout> layout);
@@ -78,12 +83,14 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   Timestamp trimmed_through_;
   std::unique_ptr<TierSource> tier_source_;
   std::vector<std::unique_ptr<ShardSource>> shard_sources_;
+  std::unique_ptr<VerdictTracker::Source> tombstone_source_;  // Its floor is the tombstone's timestamp.
   std::set<ShardId> visited_shards_;
   // Of the last reopening, and the times of the first and the last one with these values.
   StoryPosition reopened_position_;
   std::vector<ShardDescriptor> reopened_shards_;
   MonotonicTime first_reopening_time_;
   MonotonicTime last_reopening_time_;
+  bool is_tombstone_exact_ = false;
   bool is_refreshing_layout_ = false;
   bool is_skipped_as_deleted_ = false;
   std::optional<Error> expiration_;  // Reported by the tier source, and not yet skipped.

@@ -72,7 +72,7 @@ void ShardBalancer::resume_operations(MonotonicTime now) {
     if (now < resume_time || changing_stories_.size() >= kMaxBackgroundChangeCount) continue;
     STORYLOG_COVER("coordinator.story_operation_resumed");
     resume_times_.erase(story);
-    driver_.read_story(context_.stories.find_story(story)->story.path, StoryDriver::Wait::kUntilEnded,
+    driver_.read_story(context_.stories.find_story(story)->story.path, StoryDriver::Wait::kUntilSettled,
                        track_change(story));
   }
 }

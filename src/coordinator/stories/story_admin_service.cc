@@ -164,7 +164,7 @@ void StoryAdminService::delete_story(const DeleteStoryRequest& request, const Re
   const auto send_reply = [responder](const Result<StoryRecord>& record) {
     record ? responder.send_reply({}) : responder.send_error(record.error());
   };
-  change_active_story(request.path, start_deletion, request.is_detached ? Wait::kUntilCreated : Wait::kUntilEnded,
+  change_active_story(request.path, start_deletion, request.is_detached ? Wait::kUntilCreated : Wait::kUntilSettled,
                       std::bind_front(&StoryAdminService::announce_change, this, send_reply));
 }
 

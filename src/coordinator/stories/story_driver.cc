@@ -201,8 +201,6 @@ void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waite
     });
   }
   RunningOperation& running = operations_[path];
-  if (waiter.wait == Wait::kUntilEnded && running.operation && running.operation->is_tombstone_deferred())
-    return waiter.callback(*context_.stories.find_story(path));
   running.waiters.push_back(std::move(waiter));
   if (running.operation) return;
   running.operation = std::make_shared<StoryOperation>(
@@ -215,9 +213,7 @@ void StoryDriver::notify_waiters(const std::string& path, const Result<void>& pr
       progress ? Result<StoryRecord>(*context_.stories.find_story(path)) : progress.error();
   RunningOperation& running = operations_.at(path);
   for (Waiter& waiter : std::exchange(running.waiters, {})) {
-    const bool has_ended = waiter.wait == Wait::kUntilEnded && running.operation->is_tombstone_deferred();
-    !record || has_ended || waiter.is_satisfied(*record) ? waiter.callback(record)
-                                                         : running.waiters.push_back(std::move(waiter));
+    !record || waiter.is_satisfied(*record) ? waiter.callback(record) : running.waiters.push_back(std::move(waiter));
   }
   if (record && !is_settled(*record)) return;
   // The operation is on the stack, so its destruction is deferred.

@@ -24,7 +24,6 @@ class StoryDriver {
   enum class Wait : uint8_t {
     kUntilCreated,
     kUntilSettled,
-    kUntilEnded,  // Or settled. See StoryOperation::is_tombstone_deferred.
   };
   // Returns false, leaving the record unchanged, if nothing must be written. May run several times.
   using StoryChange = std::function<bool(StoryRecord&)>;

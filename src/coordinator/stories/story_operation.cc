@@ -13,7 +13,8 @@ namespace storylog {
 namespace {
 
 constexpr Duration kStepTimeout = 10s;
-constexpr Duration kMaxTombstoneWait = 5s;
+// The tombstone waits this long for supplied timestamps, so that follows get those of a writer whose clock is ahead.
+constexpr Duration kMaxTombstoneWait = 500ms;
 
 // A keeper removes a shard only long after the shard has ended and its successors have opened.
 bool is_tombstone_expired(const Error& error) { return error.code == ErrorCode::kExpired; }
@@ -89,15 +90,15 @@ void StoryOperation::run_handoffs() {
 
 void StoryOperation::end_shards() {
   const auto on_reply = join_replies(record_.shards.size(), [this] {
-    // A supplied timestamp can be a whole acceptance window ahead, which is longer than a keeper holds an append.
+    // `end_time_` can be further ahead than a keeper holds an append.
     const Duration delay = std::max<Duration>(end_time_ - context_.node.clock.get_time(), 0ms);
     context_.session.schedule_task(delay, scope_.bind([this] { register_tombstone(); }));
-    is_tombstone_deferred_ = delay > kMaxTombstoneWait;
-    if (is_tombstone_deferred_) on_progress_({});
   });
   const auto on_ended = scope_.bind([this, on_reply](const Result<DescribeShardReply>& reply) {
     if (!reply) return on_reply(reply.error());
-    end_time_ = std::max({end_time_, reply->description.closed_through, reply->description.highest_timestamp});
+    const ShardDescription& shard = reply->description;
+    end_time_ = std::max(
+        {end_time_, shard.closed_through, std::min(shard.highest_timestamp, shard.min_stamp + kMaxTombstoneWait)});
     on_reply(ControlReply{reply->rejection});
   });
   for (const ShardDescriptor& shard : record_.shards) {

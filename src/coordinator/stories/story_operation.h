@@ -18,7 +18,8 @@ namespace storylog {
 // - The state and `expired_through` only advance, and until the deletion the shards cover every hash once. So each
 //   operation id has exactly one shard that decides whether it is a duplicate.
 // - The registry has the creation before any shard opens, and the tombstone only after all have ended, above all of
-//   their events. A reader of a chronicle therefore knows every story that may have an event in a closed range.
+//   their stamps and closed times. A reader of a chronicle therefore knows every story that may have an event in a
+//   closed range. A supplied timestamp above the tombstone never becomes final.
 class StoryOperation {
  public:
   // The cached record of `path` must be no older than the store's was at the cluster time `read_time`.
@@ -28,8 +29,6 @@ class StoryOperation {
 
   // Requires that the cached record is not settled.
   void run_next_step();
-  // Returns whether all shards have ended, and the tombstone waits for a supplied timestamp far in the future.
-  bool is_tombstone_deferred() const { return is_tombstone_deferred_; }
 
  private:
   using RecordChange = std::function<bool(StoryRecord&)>;
@@ -54,8 +53,7 @@ class StoryOperation {
   Callback<void> on_progress_;
   StoryRecord record_;  // As of the start of the current step.
   size_t pending_request_count_ = 0;
-  Timestamp end_time_;  // No event or closed range of the ended shards is later.
-  bool is_tombstone_deferred_ = false;
+  Timestamp end_time_;  // No stamp or closed range of the ended shards is later.
   std::unique_ptr<StoryWriter> registry_writer_;
   CallbackScope scope_;
 };

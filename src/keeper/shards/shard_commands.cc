@@ -81,7 +81,8 @@ ShardDescription ShardCommands::describe_shard(const ShardRecord& record) const 
                                .trimmed_through = record.trimmed_through,
                                .highest_timestamp = record.highest_timestamp,
                                .oldest_timestamp = record.highest_timestamp,
-                               .predecessors = record.predecessors};
+                               .predecessors = record.predecessors,
+                               .min_stamp = record.min_stamp};
   const StoredShard* shard = partition_.state.find_shard(record.shard.id);
   if (shard == nullptr) return description;
   const StoryPosition trim_position{record.trimmed_through};

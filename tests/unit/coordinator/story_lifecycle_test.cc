@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/write/story_writer.h"
 #include "coordinator/stories/story_record.h"
 #include "unit/coordinator/cluster_fixture.h"
@@ -173,18 +171,18 @@ TEST_F(StoryLifecycleTest, DeletionAppliesBeforeASuppliedTimestampInTheFuture) {
   expect_operation_ids("lab", {"retained"});
   EXPECT_THAT(replay_operation_ids("lab", {.start = timestamp}), FailsWith(ErrorCode::kExpired));
   const StoryRecord record = read_story_record("lab/sweep");
-  ASSERT_EQ(record.state, StoryState::kDeleting);
+  ASSERT_EQ(record.state, StoryState::kDeleted);
   EXPECT_TRUE(call_coordinator(GetStoryStatusesRequest{{record.story.id}, true})->statuses.at(0).is_deleted);
-
-  simulator_.run_for(90s);
-  stop_node("coordinator-0", 1s);  // The next one finds shards whose events were discarded.
-  ASSERT_TRUE(wait_until([&] { return read_story_record("lab/sweep").state == StoryState::kDeleted; }, 1min));
-  EXPECT_GT(read_story_record("lab/sweep").deleted_at, timestamp + 2min);
-  EXPECT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep"}), Succeeds());
+  EXPECT_GT(record.deleted_at, timestamp);
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep"}), Succeeds());
+  session_->invalidate_story("lab/sweep");
+  ASSERT_THAT(append_event("lab/sweep", "new"), Succeeds());
+  simulator_.run_for(130s);
+  expect_operation_ids("lab", {"retained", "new"});
+  expect_operation_ids("lab/sweep", {"new"});
 }
 
-// See journal/bug-deleting-story-fails-later-reads.md.
-TEST_F(StoryLifecycleTest, KnownIssueChronicleIsReadableAfterADeletionWhoseTombstoneWaits) {
+TEST_F(StoryLifecycleTest, ChronicleIsReadableAfterDeletingAStoryWithAFutureTimestamp) {
   start_cluster(3);
   ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep", {.acceptance_window = 1h}}), Succeeds());
   const Timestamp supplied_timestamp = *append_event("lab/sweep", "deleted") + 2min;
@@ -194,14 +192,12 @@ TEST_F(StoryLifecycleTest, KnownIssueChronicleIsReadableAfterADeletionWhoseTombs
                       [&](const AppendResult& result) { is_stored = result.has_value(); });
   ASSERT_TRUE(wait_until([&] { return is_stored; }));
   ASSERT_THAT(delete_story("lab/sweep"), Succeeds());
-  simulator_.run_for(3s);
   const Result<Timestamp> start = append_event("lab/other", "later");
   ASSERT_THAT(start, Succeeds());
-  ASSERT_EQ(read_story_record("lab/sweep").state, StoryState::kDeleting);
 
   expect_operation_ids("lab", {"later"}, {.start = *start, .skip_expired = true});
-  const Result<std::vector<std::string>> operation_ids = replay_operation_ids("lab", {.start = *start});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(operation_ids, Succeeds()), "story lab/sweep was deleted");
+  expect_operation_ids("lab", {"later"}, {.start = *start});
+  expect_operation_ids("lab", {}, {.start = Now{}});
 }
 
 TEST_F(StoryLifecycleTest, UnknownStoryIdIsNotReportedAsDeleted) {

@@ -1,6 +1,5 @@
 // Reads of several stories, of which some have expired or are deleted.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/read/range_reader.h"
 #include "schema/admin_messages.h"
@@ -20,12 +19,14 @@ class SkippedStory : public TierCluster {
     Result<Verdict> verdict = Verdict();
   };
 
-  void append_event(const std::string& path, const std::string& payload, const std::string& operation_id = "id") {
+  void append_event(const std::string& path, const std::string& payload, const std::string& operation_id = "id",
+                    std::optional<Timestamp> timestamp = {}) {
     StoryWriter writer(*session_, path, {});
     ASSERT_TRUE(wait_for_result<void>([&](auto callback) {
-      writer.append_event({.payload = payload, .operation_id = operation_id}, [callback](const AppendResult& result) {
-        callback(result ? Result<void>() : Error{result.error().code, result.error().message});
-      });
+      writer.append_event({.payload = payload, .operation_id = operation_id, .timestamp = timestamp},
+                          [callback](const AppendResult& result) {
+                            callback(result ? Result<void>() : Error{result.error().code, result.error().message});
+                          });
     }));
   }
 
@@ -43,6 +44,14 @@ class SkippedStory : public TierCluster {
         [&](auto callback) { session_->call_coordinator(CreateStoryRequest{path}, 10s, callback); }));
     session_->invalidate_story(path);
     append_event(path, payload, payload);
+  }
+
+  // Gives kStoryPath a long window, an event with a stamp, and one that is 10 s ahead.
+  void start_cluster_with_future_event() {
+    start_cluster({.acceptance_window = 12s});
+    append_event(kOtherPath, "other");
+    append_event(kStoryPath, "stamped");
+    append_event(kStoryPath, "future", "future", session_->estimate_cluster_time() + 10s);
   }
 
   // Returns the payloads that `follow` yields until its complete_through passes the current time, or its error.
@@ -145,7 +154,7 @@ TEST_F(SkippedStory, AFollowOfAListReturnsEachStoryThatIsCreatedAgain) {
   }
 }
 
-TEST_F(SkippedStory, KnownIssueAPausedFollowOfAListContinuesIfOneStoryExistsAtAllTimes) {
+TEST_F(SkippedStory, APausedFollowOfAListContinuesIfOneStoryExistsAtAllTimes) {
   start_cluster();
   append_event(kStoryPath, "first");
   append_event(kOtherPath, "other");
@@ -160,8 +169,56 @@ TEST_F(SkippedStory, KnownIssueAPausedFollowOfAListContinuesIfOneStoryExistsAtAl
   delete_story(kOtherPath);
   simulator_.run_for(1s);
   process.resume();
-  const std::vector<std::string> payloads = follow_until_now(follow);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(payloads, ElementsAre("new")), "was deleted");
+  EXPECT_THAT(follow_until_now(follow), ElementsAre("new"));
+  delete_story(kStoryPath);
+  EXPECT_THAT(follow_until_now(follow), ElementsAre(testing::HasSubstr("was deleted")));
+}
+
+TEST_F(SkippedStory, AFollowOfAListEndsWhenAllItsStoriesAreDeleted) {
+  start_cluster();
+  append_event(kStoryPath, "first");
+  append_event(kOtherPath, "other");
+  RangeReader follow(*session_, std::vector<std::string>{kStoryPath, kOtherPath}, FollowOptions{.skip_expired = true});
+  ASSERT_THAT(follow_until_now(follow), ElementsAre("first", "other"));
+  delete_story(kStoryPath);
+  delete_story(kOtherPath);
+  EXPECT_THAT(follow_until_now(follow), ElementsAre(testing::HasSubstr("was deleted")));
+}
+
+TEST_F(SkippedStory, RunningFollowsOmitTheFutureEventsOfADeletedStory) {
+  start_cluster_with_future_event();
+  // The future event then lies in a predecessor.
+  ASSERT_TRUE(wait_for_result<ReshardStoryRequest::Reply>([&](auto callback) {
+    session_->call_coordinator(ReshardStoryRequest{kStoryPath, 3}, 10s, callback);
+  }));
+  RangeReader chronicle_follow(*session_, std::vector<std::string>{"project"}, FollowOptions{});
+  RangeReader list_follow(*session_, std::vector<std::string>{kStoryPath, kOtherPath},
+                          FollowOptions{.skip_expired = true});
+  ASSERT_TRUE(read_batch(chronicle_follow) && read_batch(list_follow));
+  simulator_.run_for(500ms);
+  append_event(kStoryPath, "skewed", "skewed", session_->estimate_cluster_time() + 200ms);
+  delete_story(kStoryPath);
+  const Timestamp start = session_->estimate_cluster_time() + 50ms;
+  for (RangeReader* follow : {&chronicle_follow, &list_follow})
+    EXPECT_THAT(follow_until_now(*follow), ElementsAre("other", "stamped", "skewed"));
+  append_event(kOtherPath, "later", "later");
+  simulator_.run_for(15s);
+  for (RangeReader* follow : {&chronicle_follow, &list_follow})
+    EXPECT_THAT(follow_until_now(*follow), ElementsAre("later"));
+  EXPECT_THAT(run_replay({"project"}, {.start = start}).payloads, ElementsAre("later"));
+}
+
+TEST_F(SkippedStory, ADeletedFutureEventDoesNotShortenTheResultOfLast) {
+  start_cluster_with_future_event();
+  RangeReader reader(*session_, std::vector<std::string>{"project"},
+                     ReplayOptions{.start = Timestamp(), .end = Now{15s}, .wait = 1min, .last = 1});
+  std::optional<Result<EventBatch>> batch;
+  reader.read_batch([&](Result<EventBatch> result) { batch = std::move(result); });
+  simulator_.run_for(500ms);
+  delete_story(kStoryPath);
+  ASSERT_TRUE(simulator_.run_until([&] { return batch.has_value(); }, 1min));
+  ASSERT_FALSE(*batch);
+  EXPECT_EQ(batch->error().code, ErrorCode::kExpired);
 }
 
 TEST_F(SkippedStory, AFollowOfAListReturnsAStoryThatWasDeletedAtItsStart) {
