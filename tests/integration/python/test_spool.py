@@ -381,7 +381,6 @@ def test_idle_writers_do_not_exhaust_the_descriptors(start_job, shared_cluster, 
     assert job.wait() == 0, job.stderr.read()
 
 
-@pytest.mark.xfail(reason="each spool with unsent events holds two descriptors", raises=AssertionError)
 def test_finished_writers_do_not_exhaust_the_descriptors_during_an_outage(start_job, unreachable_endpoint):
     body = """
         import resource
@@ -393,6 +392,41 @@ def test_finished_writers_do_not_exhaust_the_descriptors_during_an_outage(start_
     job = start_job(unreachable_endpoint, body)
     error_output = job.communicate()[1]
     assert job.returncode == 0, error_output
+
+
+def test_jobs_with_more_stories_than_descriptors_outlast_an_outage(
+    start_job, unreachable_endpoint, shared_cluster, client, chronicle_name, spool
+):
+    def start_writers(endpoint, values):
+        body = f"""
+            import resource
+            resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+            os.dup2(os.open(os.devnull, os.O_WRONLY), 2)  # The notices would fill the pipe.
+            client = storylog.connect()
+            writers = [client.story(f"{chronicle_name}/{{index}}").writer() for index in range(100)]
+            futures = [writer.append(value) for value in {values} for writer in writers]
+            print("appended", flush=True)
+            input()
+            for future in futures:
+                future.result()
+        """
+        job = start_job(endpoint, body)
+        assert job.stdout.readline() == "appended\n"
+        return job
+
+    for values in ([0, 1], [2, 3]):
+        job = start_writers(unreachable_endpoint, values)
+        if values[0] == 0:
+            report = client.flush_spool(spool)
+            assert (report.running_writer_count, report.stored_count) == (100, 0)
+        job.kill()
+        job.wait()
+    job = start_writers(shared_cluster.endpoint, [4])
+    job.communicate("\n")
+    assert job.returncode == 0
+    assert not list(spool.iterdir())
+    for index in range(100):
+        assert read_values(client.story(f"{chronicle_name}/{index}")) == [0, 1, 2, 3, 4]
 
 
 def test_a_sent_spool_is_closed_with_its_last_writer(story, spool):
