@@ -12,7 +12,15 @@
 
 **Test.** `test_interrupt_bounds_a_close_in_a_finally_block`.
 
-**Open.** A tester of this fix showed that a writer's `close`, which is a flush without a timeout of its own, still waits, and so does a client's `close` after
-a handler has called `sys.exit`. Shortening either wait gives up buffered events, so neither was changed. `test_interrupt_bounds_every_close` is expected to fail.
+## A writer's `close`, and `sys.exit`
+
+A tester of this fix showed that a writer's `close` still waited, as did a client's after the handler had called `sys.exit`.
+
+Every close, and the flush at exit, now looks for the interrupt in the exception's whole context. A writer's `close` then waits 1 s and gives up no event.
+It raises `OutcomeUnknownError`, since a return would claim that the events are stored, unless they are in a spool. Without a `KeyboardInterrupt`, nothing changes.
+
+**Tests.** `test_interrupt_bounds_every_close` and `test_a_program_that_continues_after_a_close_loses_no_event`.
+
+A program that handles the interrupt and calls `sys.exit` without any `close` exits normally, and so waits for its events: Python does not show that exception to exit handlers.
 
 **Untried.** The same in a runnable background task, whose cancellation [has no context](bug-interrupt-of-runnable-task.md).

@@ -21,6 +21,7 @@ Every defect that the journal and the manual of 0.3.0 recorded was checked again
 | Two clones that both own the advertised address displace each other | Inherent: only their network can tell which is the original |
 | An archive that needs over 300 ms per request is never healthy | A stated limit, which errs towards unhealthy |
 | `local start` does not name etcd 3.3 as the cause of its failure | That version is not supported, and detecting it would be a feature |
+| A client's first call is `UNAUTHENTICATED` if one coordinator has a bad certificate and the others do not answer | Inherent: a client with a wrong CA file sees the same, and must get that error |
 | Node certificates cannot be revoked, tokens do not expire, data is not encrypted | Missing features |
 
 ## The keepers' growing memory
@@ -60,7 +61,7 @@ The files of the bugs have more.
 - **Keepers.** A crash while a WAL file is rewritten. A stale quota file without coordinators.
   With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.
 - **Clients.** The C++ client under sanitizers. `std::exit` in a handler that interrupts a read or the wait for a result. A supplied
-  timestamp less than 500 ms ahead can delay its reader's next stamp by that much. A masked `numpy.matrix` as a payload raises an unclear error.
-  One bad certificate and a paused coordinator together give `UNAUTHENTICATED`. Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
+  timestamp less than 500 ms ahead can delay its reader's next stamp by that much.
+  Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
 - **Mergers.** While one merger is cut off from the others, some stories stop merging, and `status` can name reachable mergers as unconfirmed.
 - **Never run.** Sliced id indexes under real faults, etcd 3.6, NFS and Amazon S3.

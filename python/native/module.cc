@@ -1,6 +1,7 @@
 // The extension module storylog._native, whose interface _native.pyi describes.
 #include "admin_bindings.h"
 #include "claim_bindings.h"
+#include "client/threaded/spool_registry.h"
 #include "completion_queue.h"
 #include "conversion.h"
 #include "event_columns.h"
@@ -219,6 +220,9 @@ PYBIND11_MODULE(_native, module) {
   bind_event_columns(module);
   bind_exit(module);
   bind_json_forms(module);
+  module.def("has_spool", [](const std::optional<std::string>& directory) {
+    return !client::select_spool_directory(directory).empty();
+  });
   module.def("resolve_time", &resolve_time);
   module.def("parse_duration", [](std::string_view text) { return get_value_or_raise(parse_duration(text)).count(); });
   module.def(

@@ -28,6 +28,17 @@ class Credentials:
     token_file: FilePath | None
 
 
+def is_interrupt(exception: BaseException | None) -> bool:
+    """Return whether `exception` is a KeyboardInterrupt, or was raised while one was being handled."""
+    visited_ids = set()  # A program can assign a cyclic __context__.
+    while exception is not None and id(exception) not in visited_ids:
+        if isinstance(exception, KeyboardInterrupt):
+            return True
+        visited_ids.add(id(exception))
+        exception = exception.__context__
+    return False
+
+
 def make_absolute(path: FilePath) -> str:
     """Resolve `path` against the working directory. An empty path, which means none, stays empty."""
     path = os.fsdecode(path)
@@ -105,7 +116,7 @@ def _wrap_signal_function() -> None:
 
 def _schedule_final_flush() -> None:
     """Defer the flush until no Python code can log: other exit handlers, daemon threads and finalizers still may."""
-    was_interrupted = isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
+    was_interrupted = is_interrupt(getattr(sys, "last_value", None))
     clients = [connection.client for connection in _connections]
     _native.flush_after_finalization(clients, _FLUSH_TIMEOUT_AFTER_INTERRUPT_NS if was_interrupted else None)
 

@@ -145,6 +145,7 @@ def start_wait(queue: CompletionQueue, token: int, future: AppendFuture, /) -> N
 def read_columns(reader: Reader, /) -> tuple[int, list[list[bytes | None]], Verdict | None]:
     """Return the next rows of a scan: their count, the Arrow buffers of each column, and at the end the verdict."""
 
+def has_spool(directory: bytes | None, /) -> bool: ...
 def restore_signal_handlers() -> None: ...
 def flush_clients() -> None:
     """Wait for the pending appends of all clients without releasing the GIL, and print their failures."""

@@ -110,6 +110,8 @@ def _convert_value(value: Any) -> object:
     numpy = sys.modules.get("numpy")
     if numpy and isinstance(value, numpy.matrix):  # Its rows are matrices too.
         return numpy.asarray(value)
+    if numpy and isinstance(value, numpy.ndarray) and issubclass(getattr(value, "baseclass", object), numpy.matrix):
+        return numpy.ma.array(numpy.asarray(value), mask=numpy.asarray(value.mask))
     if field_names := getattr(getattr(value, "dtype", None), "names", None):  # A structured array or one of its rows.
         return list(value) if value.ndim else {name: value[name] for name in field_names}
     if _is_text_type(value.__class__):

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from . import _native
 from ._arguments import Duration, convert_duration, convert_event
-from ._connection import FilePath
+from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, FilePath
 from .errors import InvalidArgumentError, OutcomeUnknownError
 from .results import FailedEvent, SpoolFlushReport
 
@@ -25,6 +25,20 @@ def open_writer(
     writer = story.writer(ordered, timeout_ns, max_buffered_bytes, directory, int(max_spool_bytes))
     writer.check_spool()
     return writer
+
+
+def has_spool(spool_directory: FilePath | None) -> bool:
+    return _native.has_spool(None if spool_directory is None else os.fsencode(spool_directory))
+
+
+def report_close_timeout(writer: _native.Writer, has_spool: bool) -> None:
+    """End a close whose wait Ctrl-C has shortened. The writer continues to send its events."""
+    writer.raise_failures()
+    if not has_spool:
+        raise OutcomeUnknownError(
+            f"close waits only {FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS} s after Ctrl-C, and some events have no result "
+            "yet; they stay buffered until the client closes, and flush waits for them"
+        )
 
 
 def resend_events(writer: _native.Writer, failed_events: Iterable[FailedEvent]) -> None:

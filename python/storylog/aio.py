@@ -6,6 +6,7 @@ A client belongs to the event loop that connected it. Cancelling an append or a 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import signal
 import sys
 from collections.abc import Awaitable, Generator, Iterable
@@ -22,7 +23,7 @@ from ._arguments import (
 )
 from ._async_admin import Admin
 from ._async_claims import Claim, StoryClaims
-from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath
+from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath, is_interrupt
 from ._dispatcher import Dispatcher
 from ._reading import (
     BaseEventSource,
@@ -43,12 +44,12 @@ _Item = TypeVar("_Item")
 
 def _is_interrupt(exception: BaseException | None) -> bool:
     """Return whether `exception` is due to Ctrl-C, which asyncio.run turns into a cancellation."""
-    if not isinstance(exception, asyncio.CancelledError):
-        return isinstance(exception, KeyboardInterrupt)
+    if exception is None:
+        return False
     # From Python 3.11 on, a method of asyncio.Runner handles the first SIGINT and cancels the main task. The other
     # tasks are cancelled while KeyboardInterrupt propagates.
     runner = getattr(getattr(signal.getsignal(signal.SIGINT), "func", None), "__self__", None)
-    return getattr(runner, "_interrupt_count", 0) > 0 or _is_interrupt(exception.__context__)
+    return getattr(runner, "_interrupt_count", 0) > 0 or is_interrupt(exception)
 
 
 class EventStream(BufferedStream, Generic[_Item]):
@@ -139,9 +140,10 @@ class AppendFuture:
 class Writer:
     """Appends to one story in pipelined batches. Leaving its `async with` block flushes it."""
 
-    def __init__(self, dispatcher: Dispatcher, writer: _native.Writer) -> None:
+    def __init__(self, dispatcher: Dispatcher, writer: _native.Writer, has_spool: bool) -> None:
         self._dispatcher = dispatcher
         self._writer = writer
+        self._has_spool = has_spool
         self._waiter_lock = asyncio.Lock()  # Keeps the order of the calls that wait for capacity.
         self._waiter_count = 0
 
@@ -175,13 +177,23 @@ class Writer:
 
     async def flush(self) -> None:
         """Wait for the results of the buffered events. If any failed, raise an error with `failed_events`."""
+        await self._wait_until_flushed()
+        self._writer.raise_failures()
+
+    async def _wait_until_flushed(self) -> None:
         if self._waiter_count:
             async with self._waiter_lock:  # The earlier appends are then in the buffer.
                 pass
         await self._dispatcher.start_operation(self._writer.start_flush)
-        self._writer.raise_failures()
 
-    close = flush
+    async def close(self) -> None:
+        """Flush. After Ctrl-C, wait for at most 1 s, and then raise OutcomeUnknownError unless there is a spool."""
+        if not _is_interrupt(sys.exc_info()[1]):
+            return await self.flush()
+        with contextlib.suppress(asyncio.TimeoutError):
+            await asyncio.wait_for(self._wait_until_flushed(), FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS)
+            return self._writer.raise_failures()
+        return _writing.report_close_timeout(self._writer, self._has_spool)
 
     async def __aenter__(self) -> Self:
         return self
@@ -189,7 +201,7 @@ class Writer:
     async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
         if not isinstance(exception, KeyboardInterrupt | asyncio.CancelledError):
             with merge_failed_events(exception):
-                await self.flush()
+                await self.close()
 
 
 class Story(EventSource, StoryClaims):
@@ -233,7 +245,7 @@ class Story(EventSource, StoryClaims):
         writer = _writing.open_writer(
             self._story, ordered, timeout, max_buffered_bytes, spool_directory, max_spool_bytes
         )
-        return Writer(self._dispatcher, writer)
+        return Writer(self._dispatcher, writer, _writing.has_spool(spool_directory))
 
 
 class Client:
@@ -297,7 +309,7 @@ class Client:
         return self
 
     async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
-        if _is_interrupt(exception):
+        if _is_interrupt(exception) and not isinstance(exception, Exception):
             await asyncio.to_thread(self._connection.close_after_interrupt)
         elif isinstance(exception, asyncio.CancelledError):
             asyncio.get_running_loop().call_soon(self._close_if_interrupted)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import select
 import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
@@ -18,7 +19,7 @@ from ._arguments import (
     convert_event,
     convert_text_list,
 )
-from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath
+from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath, is_interrupt
 from ._reading import (
     BaseEventSource,
     BufferedStream,
@@ -94,9 +95,10 @@ class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | Progre
 class Writer:
     """Appends to one story in pipelined batches. Leaving its `with` block flushes it."""
 
-    def __init__(self, connection: Connection, writer: _native.Writer) -> None:
+    def __init__(self, connection: Connection, writer: _native.Writer, has_spool: bool) -> None:
         self._connection = connection
         self._writer = writer
+        self._has_spool = has_spool
 
     def append(
         self,
@@ -125,7 +127,17 @@ class Writer:
         """
         self._writer.flush()
 
-    close = flush
+    def close(self) -> None:
+        """Flush. After Ctrl-C, wait for at most 1 s, and then raise OutcomeUnknownError unless there is a spool."""
+        if not is_interrupt(sys.exc_info()[1]):
+            return self.flush()
+        queue = _native.CompletionQueue()
+        self._writer.start_flush(queue, 0)
+        poller = select.poll()
+        poller.register(queue, select.POLLIN)
+        if poller.poll(FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS * 1000):
+            return self._writer.raise_failures()
+        return _writing.report_close_timeout(self._writer, self._has_spool)
 
     def __enter__(self) -> Self:
         return self
@@ -134,7 +146,7 @@ class Writer:
         # After Ctrl-C, closing the client flushes, with a short timeout.
         if not isinstance(exception, KeyboardInterrupt):
             with merge_failed_events(exception):
-                self.flush()
+                self.close()
 
 
 class Story(EventSource, StoryClaims):
@@ -183,7 +195,7 @@ class Story(EventSource, StoryClaims):
         writer = _writing.open_writer(
             self._story, ordered, timeout, max_buffered_bytes, spool_directory, max_spool_bytes
         )
-        return Writer(self._connection, writer)
+        return Writer(self._connection, writer, _writing.has_spool(spool_directory))
 
 
 class Client:
@@ -216,7 +228,7 @@ class Client:
 
     def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
-        if timeout is None and isinstance(sys.exc_info()[1], KeyboardInterrupt):
+        if timeout is None and is_interrupt(sys.exc_info()[1]):
             timeout = FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS
         self._connection.close(timeout)
 
@@ -224,7 +236,7 @@ class Client:
         return self
 
     def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
-        if isinstance(exception, KeyboardInterrupt):
+        if is_interrupt(exception) and not isinstance(exception, Exception):
             self._connection.close_after_interrupt()
         else:
             with merge_failed_events(exception):

@@ -33,6 +33,14 @@ numpy = pytest.importorskip("numpy")
         (numpy.array([(10**9,)], dtype=[("duration", "m8[ns]")]), [{"duration": 1}]),
         (numpy.array([["2027-01-08", "NaT"]], dtype="M8[D]").view(numpy.matrix), [["2027-01-08", None]]),
         (numpy.array([[(1,)]], dtype=[("step", "i4")]).view(numpy.matrix), [[{"step": 1}]]),
+        (
+            numpy.ma.array(numpy.array([["2027-01-08"] * 2], dtype="M8[D]").view(numpy.matrix), mask=[[False, True]]),
+            [["2027-01-08", None]],
+        ),
+        (
+            numpy.ma.array(numpy.array([[(1,), (2,)]], dtype=[("step", "i4")]).view(numpy.matrix), mask=[[0, 1]]),
+            [[{"step": 1}, {"step": None}]],
+        ),
     ],
 )
 def test_labels_are_stored(story, payload, expected_value):

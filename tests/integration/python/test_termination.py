@@ -185,28 +185,64 @@ def test_interrupt_bounds_a_close_in_a_finally_block(cluster, signal_keepers, st
     assert process.stdout.read() == "1\n"
 
 
-@pytest.mark.xfail(reason="only the client's close sees the current exception", raises=subprocess.TimeoutExpired)
-@pytest.mark.parametrize(("handler", "handle"), [("raise", "writer"), ("sys.exit(130)", "client")])
-def test_interrupt_bounds_every_close(cluster, signal_keepers, start_script, handler, handle):
+@pytest.mark.parametrize(("module", "prefix"), [("storylog", ""), ("storylog.aio", "await ")])
+@pytest.mark.parametrize("handler", ["raise", "sys.exit(130)"])
+@pytest.mark.parametrize("handle", ["writer", "client"])
+def test_interrupt_bounds_every_close(cluster, signal_keepers, start_script, module, prefix, handler, handle):
     source = f"""
-        import storylog
+        import asyncio, sys, storylog
 
-        client = storylog.connect()
-        writer = client.story("lab/run").writer()
-        input("connected\\n")
-        writer.append("")
-        try:
-            raise KeyboardInterrupt
-        except KeyboardInterrupt:
-            {handler}
-        finally:
-            {handle}.close()
+        async def run_writer():
+            client = {prefix}{module}.connect()
+            writer = client.story("lab/run").writer()
+            input("connected\\n")
+            {prefix}writer.append("")
+            try:
+                raise KeyboardInterrupt
+            except KeyboardInterrupt:
+                {handler}
+            finally:
+                {prefix}{handle}.close()
+
+        asyncio.run(run_writer())
     """
     process = start_script(source, cluster)
     assert process.stdout.readline() == "connected\n"
     signal_keepers(signal.SIGSTOP)
     print(file=process.stdin, flush=True)
-    process.wait(5)
+    assert process.wait(60) == 1  # The writer's own timeout is 120 s.
+    assert "storylog.errors." in process.stderr.read()
+
+
+@pytest.mark.parametrize("exception", ["KeyboardInterrupt", "SystemExit"])
+def test_a_program_that_continues_after_a_close_loses_no_event(cluster, signal_keepers, start_script, exception):
+    source = f"""
+        import threading, storylog
+
+        writer = storylog.connect().story("lab/run").writer()
+        input("connected\\n")
+        future = writer.append("")
+        timer = threading.Timer(3, print, ["waiting"])
+        try:
+            try:
+                raise {exception}
+            except SystemExit:
+                timer.start()
+                writer.close()
+                assert future.done()
+            except KeyboardInterrupt:
+                writer.close()
+        except storylog.OutcomeUnknownError:
+            print("unknown")
+        future.result()
+    """
+    process = start_script(source, cluster)
+    assert process.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    print(file=process.stdin, flush=True)
+    assert process.stdout.readline() == ("waiting\n" if exception == "SystemExit" else "unknown\n")
+    signal_keepers(signal.SIGCONT)
+    assert process.wait(120) == 0, process.stderr.read()
 
 
 RUNNABLE_TASK_PROGRAM = """
