@@ -11,15 +11,14 @@ from support.cli import run_storylog
 from support.waiting import wait_until
 
 # Below the ephemeral ports, and far above those that `storylog local start` chooses by itself.
-BASE_PORTS = range(20_000, 32_000, 100)
+# The released clusters of tests/upgrade contact their stored ports, 20,000 to 20,199, so no test may listen on those.
+BASE_PORTS = range(20_200, 32_000, 100)
 
 
 @contextlib.contextmanager
-def reserve_ports(excluded_port=None):
+def reserve_ports():
     """Yields the first of 100 free TCP ports. The UDP port with that number excludes concurrent tests."""
     for base_port in BASE_PORTS:
-        if base_port == excluded_port:
-            continue
         with socket.socket(type=socket.SOCK_DGRAM) as lock:
             try:
                 lock.bind(("127.0.0.1", base_port))
@@ -51,7 +50,7 @@ class LocalCluster:
     def append_events(self, story, events):
         """Appends events in their JSON form, and returns the acknowledgements."""
         lines = "".join(json.dumps(event) + "\n" for event in events)
-        return self.run_client_command("append", story, "--file", "-", stdin=lines.encode()).records
+        return self.run_client_command("append", story, "--file", "-", "--timeout=60s", stdin=lines.encode()).records
 
     def replay_events(self, *arguments):
         """Returns the events of a replay, which must be complete."""

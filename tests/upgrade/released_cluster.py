@@ -7,7 +7,7 @@ import tarfile
 from pathlib import Path
 
 from support.cli import run_storylog
-from support.cluster import LocalCluster, reserve_ports
+from support.cluster import BASE_PORTS, LocalCluster, reserve_ports
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "clusters"
 RECORD_FILE_NAME = "client_record.json"
@@ -46,7 +46,8 @@ def unpack_cluster(archive_path, directory):
         archive.extractall(directory)
     definition = json.loads((directory / "cluster.json").read_text())
     # Concurrent copies have one cluster id and start with the stored addresses, so none may listen on those.
-    with reserve_ports(excluded_port=definition["nodes"][0]["port"]) as base_port:
+    assert definition["nodes"][0]["port"] not in BASE_PORTS
+    with reserve_ports() as base_port:
         port_offset = base_port - definition["nodes"][0]["port"]
         for node in definition["nodes"]:
             node["port"] += port_offset
