@@ -12,10 +12,12 @@ constexpr size_t kMaxCachedLayoutCount = 65536;
 
 }  // namespace
 
-Session::Session(Runtime& runtime, std::vector<Address> coordinators)
+Session::Session(Runtime& runtime, std::vector<Address> coordinators,
+                 std::function<std::vector<Address>()> discover_coordinators)
     : runtime_(runtime),
       rpc_client_(runtime, /*has_priority=*/false, kIdleConnectionTimeout),
       scheduler_(runtime),
+      discover_coordinators_(std::move(discover_coordinators)),
       routes_(*this),
       read_state_(std::make_unique<SharedReadState>(runtime.generate_random())) {
   STORYLOG_CHECK(!coordinators.empty());
@@ -91,6 +93,11 @@ void Session::list_mergers(Duration timeout, Callback<ListMergersReply> callback
           coordinator_health_.mark_failed(coordinator_health_.get_preferred_node(), runtime_.get_monotonic_time());
         callback(std::move(reply));
       });
+}
+
+const std::vector<NodeEndpoint>& Session::get_coordinators() {
+  if (discover_coordinators_) add_coordinators(discover_coordinators_());
+  return coordinators_;
 }
 
 void Session::add_coordinators(const std::vector<Address>& addresses) {

@@ -32,8 +32,10 @@ struct SharedReadState;
 // An idle session sends nothing, and closes its connections.
 class Session {
  public:
-  // Requires at least one coordinator.
-  Session(Runtime& runtime, std::vector<Address> coordinators);
+  // Requires at least one coordinator. A client learns of others when it resolves a story. A server resolves none, so
+  // it passes `discover_coordinators`.
+  Session(Runtime& runtime, std::vector<Address> coordinators,
+          std::function<std::vector<Address>()> discover_coordinators = {});
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -41,7 +43,7 @@ class Session {
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
   client::TaskScheduler& get_scheduler() { return scheduler_; }
-  const std::vector<NodeEndpoint>& get_coordinators() const { return coordinators_; }
+  const std::vector<NodeEndpoint>& get_coordinators();
   NodeHealth& get_node_health() { return node_health_; }
   SharedReadState& get_read_state() { return *read_state_; }
 
@@ -122,6 +124,7 @@ class Session {
   RpcClient rpc_client_;
   client::TaskScheduler scheduler_;
   std::vector<NodeEndpoint> coordinators_;  // Their names are their addresses.
+  std::function<std::vector<Address>()> discover_coordinators_;
   NodeHealth coordinator_health_;
   client::RouteTable routes_;
   NodeHealth node_health_;  // Of the keepers and mergers, as reads see them.

@@ -7,7 +7,7 @@ namespace storylog {
 
 struct Keeper::Implementation {
   Implementation(const NodeContext& node, const KeeperOptions& options)
-      : session(node.runtime, node.coordinators),
+      : session(node.runtime, node.list_coordinators(), node.list_coordinators),
         published_ids(session, options.id_filter_bytes),
         service(
             node, options, session,

@@ -21,7 +21,8 @@ namespace storylog {
 
 struct Merger::Components {
   Components(const NodeContext& node, const MergerOptions& options, ObjectStore* store)
-      : session(node.runtime, node.coordinators), tiers{{node, options, session}, store} {
+      : session(node.runtime, node.list_coordinators(), node.list_coordinators),
+        tiers{{node, options, session}, store} {
     tiers.archive.get_marker().set_disk_lookup([this](DiskId disk) {
       return tiers.directory.is_live(tiers.self.disk) && tiers.directory.find_merger(disk) == nullptr;
     });

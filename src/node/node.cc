@@ -277,8 +277,9 @@ void Node::start_role() {
     local_mirror_->start_mirror();
   if (self_.role == NodeRole::kCoordinator) mirrored_store_.emplace(runtime_, server_, shared_watch_store_, self_);
   MetadataStore& metadata = mirrored_store_ ? *mirrored_store_ : metadata_;
-  context_ = std::make_unique<NodeContext>(NodeContext{runtime_, server_, metadata, *clock_, identity_.cluster, self_,
-                                                       options_.data_directory, clock_->list_references()});
+  context_ =
+      std::make_unique<NodeContext>(NodeContext{runtime_, server_, metadata, *clock_, identity_.cluster, self_,
+                                                options_.data_directory, [this] { return clock_->list_references(); }});
   if (unknown_ranges_) context_->unknown_ranges = *unknown_ranges_;
   context_->metadata_generation = identity_.recoveries.size();
   context_->new_catalog_heads = catalog_heads;

@@ -34,7 +34,7 @@ struct NodeContext {
   ClusterId cluster;
   NodeRecord self;
   std::string data_directory;
-  std::vector<Address> coordinators;  // Some of those known at start-up; at least one.
+  std::function<std::vector<Address>()> list_coordinators;  // Returns some of the current ones; at least one.
   std::shared_ptr<HealthChecks> health = std::make_shared<HealthChecks>();
   std::shared_ptr<KeeperStatistics> keeper_statistics = std::make_shared<KeeperStatistics>();
   std::vector<TimeRange> unknown_ranges;  // Only on a coordinator: those of the UnknownTimeRecord.
