@@ -9,4 +9,4 @@ following `story delete` timed out, although both partitions worked.
 harmless. **Cost:** one field in wire protocol 5.
 
 **Test:** `SplitStoryTest.HandoffReachesTheSuccessorsLeaderThroughItsFollowers`.
-**Open:** a leader that reaches all keepers, but that none of them can connect to, [keeps leading](bug-leader-without-incoming-connections.md), and no forwarding reaches it.
+No forwarding reaches a leader that no keeper can connect to. It [now hands over](bug-leader-without-incoming-connections.md).

@@ -1,28 +1,28 @@
-# A leader whose port drops all incoming packets is never replaced (open)
+# A leader whose port dropped all incoming packets was never replaced
 
 **Found** by an independent tester of the core. **Symptom:** with one firewall rule that drops the packets to a leader's port, all 12 appends
-in 70 s failed, as did replays, claims and creations. `status` says that the partition has no live leader. If the keeper's outgoing
-packets are dropped too, the failover works.
+in 70 s failed, as did replays, claims and creations.
 
-**Cause.** The leader opens the replication connections, so it keeps committing, and `FailureDetector` judges it by commits alone.
-Followers cannot forward requests to it. The balancer does not evict a home that is still a member of the epoch (`can_evict_home`).
+**Cause.** The leader opens the replication connections, so it kept committing, and `FailureDetector` judges it by commits alone.
 
-**Workaround.** Correct the firewall rule, or kill the keeper.
+**Fix.** The leader detects the fault itself. Only the start of a handover changes, not fencing or the commit rule.
 
-**Why it is open.** No fix was attempted: each needs a new trigger for failovers, and too little time remained to test one under load.
+1. If its keeper has received no entry or heartbeat from any peer for 250 ms, it asks its followers for heartbeats, which use their own connections.
+2. If none arrives for 2.2 s while a follower acknowledges entries without interruption, and its event loop is not saturated, it hands over to that follower.
+3. It cannot answer probes, so it stays out of the epoch until its port is open. As a non-member it starts no failover while its heartbeats remain
+   overdue, or while it does not answer its own probe.
 
-- If one follower or coordinator decided, one cut link would move the leadership.
-- A failed probe can also mean that the leader is busy, and the load would move with the leadership.
-- As a follower, the keeper receives no entries, so it must stay out of the epoch, and must not take the partition back.
+Clients and coordinators have no part in the decision, so none can cause a failover. One request from any peer prevents it, so one cut link moves nothing.
+The leadership returns only after the keeper has received entries for 5 s, so a lasting fault causes one failover.
 
-**Design to try.** It changes only when a handover starts, so fencing and the commit rule stay as they are.
+**Cost:** a field and a notification in wire protocol 5. The stories stop for about 2.5 s, longer than for a dead leader, because a lost SYN alone delays a heartbeat by 1 s.
 
-1. Each keeper probes the leaders that it follows once a second, on its control connection. It reports in `ReplicaStatus` for how
-   long all probes have failed although entries kept arriving. A busy or paused leader sends no entries either, which resets that time.
-2. If at least two followers, and all of them, report 3 s, and the leader's server has received no request from another process in that
-   time, `Leader::must_step_down` is true. The `HandoverRequest` uses an outgoing connection, and the two followers are a fence quorum.
-3. The keeper then sets `declines_leadership`, with a `HoldDownTimer`, and starts a reconfiguration only after all other candidates.
+| Condition | Effect |
+|---|---|
+| Plain use, a split story, a long window, a retention, coordinators down | None. A keeper that follows any partition needs no heartbeats |
+| One keeper down | The only follower takes over with a spare. Without one, the leader keeps committing |
+| etcd down | The handover is retried every second, and waits like any failover |
 
-It needs tests with each single cut link, with saturated CPUs, and with two such keepers.
+**Tests:** `CutLink.ALeaderWithoutIncomingConnectionsIsReplaced` and `UnreachableLeaderTest`. In the tester's script, none of 68 appends failed.
 
-**Test:** `CutLink.KnownIssueALeaderWithoutIncomingConnectionsIsReplaced`.
+**Untried:** two such keepers in one partition, which cannot be fenced, and a firewall that admits the keepers but no client.

@@ -35,5 +35,25 @@ Afterwards, every byte on every keeper is the same, so no rule can report only t
 written before each acknowledgement, and appends must continue while etcd is down. Reporting both would turn one lost disk into
 `DATA_LOSS`. A rollback to before a restart or a change of epoch is detected.
 
-**Test:** `LogRollbackTest.KnownIssueRollbackOfAllDisksWithinOneRunIsDataLoss`.
-**Untried:** a commit index that each leader writes to etcd every few seconds would expose a rollback by more than that interval.
+## Case 2 is fixed, except for the last 10 s
+
+**Fix.** Each leader writes a `CommitMark` to etcd: its epoch and its last committed entry with content. It does so at once, but at most every 10 s. If a fence relies on
+restarted members, the candidate reads the mark, and reports `DATA_LOSS` unless the longest log reaches it. The marked entry is committed, so that report is never false.
+
+**Cost:** one etcd write per active partition every 10 s, so 90 a second for 900 keepers, and one read when a partition restarts.
+
+| Condition | Effect |
+|---|---|
+| Plain use, a split story, a long window, a retention, coordinators down | Only those writes. No append waits for one, and an idle partition has none |
+| One node down | The fence has continuous members, and reads no mark |
+| etcd down | The mark ages until etcd returns. Mirrors omit it, so a recovered etcd has none |
+
+**Tests:** `LogRollbackTest.RollbackOfAllDisksBeyondTheCommitMarkIsDataLoss` and `OneCurrentDiskSatisfiesTheCommitMark`.
+
+## The rest cannot be fixed
+
+An event that was acknowledged after the last mark can still be lost unnoticed. Extend the two histories: from T on, A and B reach only each other and a writer,
+which then exits. Appends must continue without etcd, coordinators, mergers and the third keeper, so the second history acknowledges events. Afterwards no
+byte in the whole cluster differs, and the first history must read as complete. So the second does too. A shorter interval would only narrow the case.
+
+**Test:** `LogRollbackTest.KnownIssueRollbackOfAllDisksWithinOneRunIsDataLoss` rolls back by 1 s.

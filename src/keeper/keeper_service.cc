@@ -178,6 +178,11 @@ KeeperLoad KeeperService::make_load_report() const {
   return report;
 }
 
+// A keeper that has left only for a holder's share may be needed again, and has no room for a second copy of its logs.
+bool KeeperService::must_remove_replicas() const {
+  return get_resource_level() == ResourceLevel::kExhausted && resource_monitor_.get_share_cause().empty();
+}
+
 bool KeeperService::is_cpu_saturated() const {
   constexpr double kSaturatedUtilization = 0.8;
   return resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
@@ -207,7 +212,7 @@ bool KeeperService::update_excess_holders() {
 void KeeperService::update_back_pressure() {
   const bool is_share_low = update_excess_holders();
   // If its peers have room for the holder, this keeper is the cause of the refusal, and leaves like an exhausted one.
-  // Without a replacement, it would rejoin in cycles, and each copy of the logs would consume its reserve.
+  // Without a replacement, the logs would outgrow it, and one more failure would stop every chronicle.
   const bool should_leave = !excess_holders_.empty() && std::ranges::all_of(replicas_, [](const auto& entry) {
     return entry.second.is_replaceable();
   });

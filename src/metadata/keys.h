@@ -12,6 +12,7 @@ namespace storylog {
 
 constexpr std::string_view kNodePrefix = "nodes/";
 constexpr std::string_view kPartitionPrefix = "partitions/";
+constexpr std::string_view kCommitMarkPrefix = "commit_marks/";
 constexpr std::string_view kStoryPrefix = "stories/";
 constexpr std::string_view kStoryPathPrefix = "story_paths/";
 constexpr std::string_view kNodeStatePrefix = "node_states/";
@@ -36,6 +37,11 @@ inline std::string make_node_state_key(std::string_view node_name) {
 // The value is a PartitionRecord.
 inline std::string make_partition_key(PartitionId partition) {
   return fmt::format("{}{:08}", kPartitionPrefix, partition);
+}
+
+// The value is a CommitMark.
+inline std::string make_commit_mark_key(PartitionId partition) {
+  return fmt::format("{}{:08}", kCommitMarkPrefix, partition);
 }
 
 // Each keeper watches its own prefix. Whenever the balancer changes a PartitionRecord, the same transaction writes

@@ -32,7 +32,7 @@ bool FenceQuorum::is_reached() const {
          });
 }
 
-CarryOverPlan FenceQuorum::plan_carry_over() const {
+CarryOverPlan FenceQuorum::plan_carry_over(const CommitMark& commit_mark) const {
   STORYLOG_CHECK(is_reached());
   const EpochRecord& epoch = get_active_epoch(record_);
   CarryOverPlan plan{epoch.base_index, epoch.base_index};
@@ -46,14 +46,18 @@ CarryOverPlan FenceQuorum::plan_carry_over() const {
     const FenceReply* reply = find_reply(member);
     return reply == nullptr || reply->disk != member.disk || reply->is_log_end_damaged;
   });
+  LogIndex committed_index = epoch.checkpoint_index;
+  if (!epoch.members.empty() && commit_mark.epoch == epoch.number &&
+      commit_mark.leader == epoch.members.front().incarnation)
+    committed_index = std::max(committed_index, commit_mark.index);
   if (!has_continuous_quorum() && lost_log_count > 1) {
     plan.completeness =
         make_error(ErrorCode::kDataLoss, "{} members of epoch {} of partition {} have a lost or corrupted log",
                    lost_log_count, epoch.number, record_.id);
-  } else if (plan.log_end < epoch.checkpoint_index) {
+  } else if (plan.log_end < committed_index) {
     plan.completeness =
         make_error(ErrorCode::kDataLoss, "epoch {} of partition {} committed entry {}, but its longest log ends at {}",
-                   epoch.number, record_.id, epoch.checkpoint_index, plan.log_end);
+                   epoch.number, record_.id, committed_index, plan.log_end);
   }
   return plan;
 }

@@ -28,13 +28,14 @@ class FenceQuorum {
   // member's node. A restarted node cannot know that its disk was not rolled back, so it counts only in the last
   // case, as does a node that was declared lost.
   bool is_reached() const;
+  // Returns whether one of the first two cases holds, in which no log that counts can have been rolled back.
+  bool has_continuous_quorum() const;
 
-  // Requires is_reached().
-  CarryOverPlan plan_carry_over() const;
+  // Requires is_reached(). Ignores a `commit_mark` of another epoch.
+  CarryOverPlan plan_carry_over(const CommitMark& commit_mark = {}) const;
 
  private:
   const FenceReply* find_reply(const EpochMember& member) const;
-  bool has_continuous_quorum() const;
 
   PartitionRecord record_;
   std::map<std::string, FenceReply> replies_;

@@ -23,6 +23,7 @@ class Follower {
   bool has_normal_peers() const { return has_normal_peers_; }
 
  private:
+  void send_heartbeat();
   Result<void> check_epoch(Epoch epoch) const;
   Result<void> store_entries(const ReplicateRequest& request, const SharedBytes& payloads);
 
@@ -31,6 +32,7 @@ class Follower {
   Epoch epoch_;
   LogIndex log_end_ = 0;
   bool has_normal_peers_ = false;
+  MonotonicTime next_heartbeat_time_;
   CallbackScope scope_;
 };
 

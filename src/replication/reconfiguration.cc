@@ -4,7 +4,9 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "metadata/keys.h"
 #include "metadata/machine.h"
+#include "metadata/records.h"
 #include "replication/failure_detector.h"
 #include "replication/membership.h"
 
@@ -127,6 +129,15 @@ bool Reconfiguration::may_still_be_slow() const {
          std::ranges::any_of(probe_.get_peers(), is_silent_member);
 }
 
+// Such a keeper receives no entries, so it always suspects the leader, and would precede the members in a failover.
+bool Reconfiguration::may_be_unreachable() const {
+  const std::string& name = state_.get_node_name();
+  if (find_member(get_active_epoch(initial_version_.record), name) != nullptr) return false;
+  const auto is_silent_self = [&](const PeerProbe::Peer& peer) { return peer.node.name == name && !peer.reply; };
+  return (cause_ == ReconfigurationCause::kLeaderSuspected && state_.context.is_unreachable) ||
+         std::ranges::any_of(probe_.get_peers(), is_silent_self);
+}
+
 // The probe starts before failover_timeout has passed, so a leader that answers but does not commit is judged again.
 void Reconfiguration::handle_confirmed_leader(const ProbeReply& reply) {
   const Duration probe_duration = state_.context.get_monotonic_time() - step_start_time_;
@@ -169,7 +180,7 @@ void Reconfiguration::evaluate_probe() {
   const NodeRecord& self = context.node.self;
   const Candidate leader{{{self.name, self.address}, self.incarnation, self.disk}, get_machine_id(self)};
   epoch_.members = select_members(initial_version_.record, leader, available);
-  const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached();
+  const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached() && !may_be_unreachable();
   const bool is_urgent = cause_ == ReconfigurationCause::kLeaderSuspected || cause_ == ReconfigurationCause::kHandover;
   if (!probe_.is_finished() &&
       !(can_proceed && is_urgent && context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context)))
@@ -236,12 +247,23 @@ void Reconfiguration::handle_fence_reply(const NodeEndpoint& node, const FenceRe
   }
 }
 
+void Reconfiguration::read_commit_mark() {
+  const auto on_read = [this](const Result<StoredRecord<CommitMark>>& stored) {
+    if (!stored && stored.error().code != ErrorCode::kDataLoss) return abandon_attempt(stored.error().message);
+    if (!stored) STORYLOG_LOG(kError, "{}", stored.error());
+    commit_mark_ = stored && stored->record ? *stored->record : CommitMark();
+    evaluate_fence_replies();
+  };
+  read_record<CommitMark>(state_.context.node.metadata, make_commit_mark_key(state_.partition), scope_.bind(on_read));
+}
+
 void Reconfiguration::evaluate_fence_replies() {
   if (!quorum_.is_reached()) {
     if (pending_fence_count_ == 0) abandon_attempt("too few members were fenced");
     return;
   }
-  plan_ = quorum_.plan_carry_over();
+  if (!commit_mark_ && !quorum_.has_continuous_quorum()) return read_commit_mark();
+  plan_ = quorum_.plan_carry_over(commit_mark_.value_or(CommitMark()));
   STORYLOG_CHECK(plan_.seal_index <= plan_.log_end, "seal_index={} log_end={}", plan_.seal_index, plan_.log_end);
   if (!plan_.completeness && !is_loss_accepted(initial_version_.record))
     return fail_attempt(plan_.completeness.error());

@@ -58,12 +58,15 @@ class Reconfiguration {
   bool holds_last_claim() const;
 
   bool may_still_be_slow() const;
+  // Returns whether this keeper is not a member, and may be unable to receive requests.
+  bool may_be_unreachable() const;
   void handle_confirmed_leader(const ProbeReply& reply);
   void evaluate_probe();
   void hand_over_to_home(const std::vector<Candidate>& available);
   void claim_epoch();
   void send_fence(const NodeEndpoint& node);
   void handle_fence_reply(const NodeEndpoint& node, const FenceReply& reply);
+  void read_commit_mark();
   void evaluate_fence_replies();
   void fetch_carried_entries();
   void evaluate_fetch();
@@ -80,6 +83,7 @@ class Reconfiguration {
   const std::vector<NodeEndpoint> keepers_;
   PeerProbe probe_;
   FenceQuorum quorum_;
+  std::optional<CommitMark> commit_mark_;  // Set once it has been read, even if there is none.
   size_t pending_fence_count_ = 0;
   size_t recorded_count_ = 0;
   Step step_ = Step::kProbe;

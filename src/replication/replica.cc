@@ -110,8 +110,10 @@ void Replica::apply_entries(const std::vector<LogEntry>& entries) {
     // A deposed leader can copy a successor's entries, which its state machine must not take for its own.
     if (leader_ && (is_skip || entry.index > state_.store.get_commit_index(leader_->get_epoch().number)))
       stop_leading();
-    if (const NodeContext& node = state_.context.node; leader_ && leader_->is_serving())
+    if (const NodeContext& node = state_.context.node; leader_ && leader_->is_serving()) {
       node.keeper_statistics->time_to_close.add_sample(std::max(node.clock.get_time() - state_.applied_clock, 0ns));
+      commit_mark_writer_.record_entry(leader_->get_epoch().number, entry);
+    }
     state_.applied_index = entry.index;
     state_.applied_clock = entry.clock;
     if (is_skip) state_.store.trim_entries(entry.index);
@@ -144,6 +146,7 @@ void Replica::run_maintenance() {
     state_.context.wal.wait_for_sync(scope_.bind([this, held_index] { state_.durable_index = held_index; }));
   }
   relocation_.relocate_entries();
+  commit_mark_writer_.write_mark_if_due();
   // No assignment announces that a loss was accepted or repaired.
   if (!check_intact() || get_unrepaired_epoch()) state_.key.invalidate_version();
   if (data_loss_ && is_loss_accepted(state_.key.get_record())) {
@@ -158,8 +161,25 @@ void Replica::run_maintenance() {
   }
 }
 
+// A leader commits over outgoing connections, so no follower suspects one that cannot receive requests.
+const EpochMember* Replica::check_reachability() {
+  constexpr Duration kRetryInterval = 1s;  // Allows other planned changes between handovers that fail.
+  ReplicationContext& context = state_.context;
+  if (context.get_monotonic_time() < next_reachability_check_time_) return nullptr;
+  const EpochMember* follower = leader_->find_follower_without_heartbeats();
+  if (follower == nullptr) return nullptr;
+  next_reachability_check_time_ = context.get_monotonic_time() + kRetryInterval;
+  if (!std::exchange(context.is_unreachable, true)) {
+    STORYLOG_LOG(kWarning, "this keeper gives up its leadership: no follower can connect to its address {}",
+                 context.node.self.address);
+  }
+  return follower;
+}
+
 void Replica::check_leadership() {
-  if (const EpochMember* successor = leader_->select_successor()) {
+  const EpochMember* successor = check_reachability();
+  if (successor == nullptr) successor = leader_->select_successor();
+  if (successor != nullptr) {
     STORYLOG_COVER("replication.handover");
     state_.context.control_rpc.notify(successor->node.address, HandoverRequest{state_.key.get_version()});
   } else if (must_salvage()) {
@@ -201,8 +221,8 @@ bool Replica::has_role() const {
 // An excluded home receives no trims, so only the removal of its replica frees its memory and disk space.
 // A record from a peer may precede an epoch that has this keeper's previous incarnation as a member.
 bool Replica::needs_log() const {
-  const bool may_be_excluded = state_.context.resource_level == ResourceLevel::kExhausted &&
-                               state_.key.is_confirmed() && !state_.key.get_record().epochs.empty();
+  const bool may_be_excluded =
+      state_.context.must_remove_replicas && state_.key.is_confirmed() && !state_.key.get_record().epochs.empty();
   return may_be_excluded ? is_member_or_proposed() : has_role();
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "replication/commit_mark_writer.h"
 #include "replication/failure_detector.h"
 #include "replication/follower.h"
 #include "replication/log_relocation.h"
@@ -65,6 +66,8 @@ class Replica final : public ReplicatedLog {
   void apply_committed_entries();
   void apply_entries(const std::vector<LogEntry>& entries);
   void run_maintenance();
+  // Returns the follower that should take over because no peer can connect to this keeper, or null.
+  const EpochMember* check_reachability();
   void check_leadership();
   void start_reconfiguration(ReconfigurationCause cause);
   bool is_caught_up() const;
@@ -77,6 +80,7 @@ class Replica final : public ReplicatedLog {
   Follower follower_;
   CatchUp catch_up_;
   LogRelocation relocation_{state_};
+  CommitMarkWriter commit_mark_writer_{state_};
   FailureDetector failure_detector_;
   std::unique_ptr<Leader> leader_;  // Of an activated epoch.
   std::unique_ptr<Reconfiguration> reconfiguration_;
@@ -88,6 +92,7 @@ class Replica final : public ReplicatedLog {
   bool is_reading_ = false;
   MonotonicTime next_maintenance_time_;
   MonotonicTime next_planned_change_time_;
+  MonotonicTime next_reachability_check_time_;
   MonotonicTime next_close_request_time_;
   std::unique_ptr<Timer> suspicion_timer_ = state_.context.node.runtime.create_timer();
   CallbackScope scope_;

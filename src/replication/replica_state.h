@@ -15,6 +15,8 @@ namespace storylog {
 
 // An entry waits for the sync in progress and then for its own. The third allows for their variance.
 constexpr int kSyncsPerCommit = 3;
+// A leader asks for heartbeats once its keeper has received no peer's request for this long.
+constexpr Duration kHeartbeatInterval = 250ms;
 
 // The resources of one keeper, used by all of its replicas.
 struct ReplicationContext {
@@ -31,6 +33,13 @@ struct ReplicationContext {
   }
   MonotonicTime get_monotonic_time() const { return node.runtime.get_monotonic_time(); }
 
+  // Call it for each ReplicateRequest and HeartbeatRequest. No keeper sends those to itself.
+  void record_peer_request() {
+    last_peer_request_time = get_monotonic_time();
+    is_unreachable = false;
+  }
+  Duration get_time_since_peer_request() const { return get_monotonic_time() - last_peer_request_time; }
+
   const NodeContext node;
   const ReplicationOptions options;
   Wal wal;
@@ -42,9 +51,12 @@ struct ReplicationContext {
   RpcClient fetch_rpc;
   MonotonicTime next_catch_up_time;
   bool is_stopping = false;
+  MonotonicTime last_peer_request_time = get_monotonic_time();
+  bool is_unreachable = false;  // The heartbeats for a leader have timed out, and no peer's request has arrived since.
   HoldDownTimer slow_leader_hold_down{std::min(options.leader_return_delay, HoldDownTimer::kMaxDuration)};
   // These are refreshed every FailureDetector::kCheckInterval.
   ResourceLevel resource_level = ResourceLevel::kNormal;
+  bool must_remove_replicas = false;
   bool is_cpu_saturated = false;
   Duration follower_latency{};
 };

@@ -85,6 +85,7 @@ class ReplicationService::Implementation {
         return responder.send_error(make_error(ErrorCode::kNotFound, "{} has restarted since epoch {} began",
                                                context_.node.self.name, request.epoch));
       }
+      context_.record_peer_request();
       responder.raise_connection_priority();
       get_replica(request.partition).handle_replicate(request, payloads, responder);
     });
@@ -120,6 +121,7 @@ class ReplicationService::Implementation {
       Replica* replica = find_replica(request.version.record.id);
       if (replica != nullptr && check_cluster(request.version, ReplyChannel())) replica->handle_handover(request);
     });
+    server.register_handler<HeartbeatRequest>([this](const HeartbeatRequest&) { context_.record_peer_request(); });
     server.register_handler<FrequentClosesRequest>([this](const FrequentClosesRequest& request) {
       if (Replica* replica = find_replica(request.partition)) replica->handle_frequent_closes();
     });
@@ -147,8 +149,8 @@ class ReplicationService::Implementation {
   }
 
   void refresh_node_status() {
-    const ResourceLevel previous_level = std::exchange(context_.resource_level, host_.get_resource_level());
-    if (previous_level == ResourceLevel::kExhausted && context_.resource_level != previous_level) {
+    context_.resource_level = host_.get_resource_level();
+    if (std::exchange(context_.must_remove_replicas, host_.must_remove_replicas()) && !context_.must_remove_replicas) {
       for (const auto& [key, assignment] : assignments_->get_entries()) get_replica(assignment.record.id);
     }
     context_.is_cpu_saturated = host_.is_cpu_saturated();

@@ -21,6 +21,8 @@ class StateMachineHost {
   virtual void remove_state_machine(PartitionId partition) = 0;
 
   virtual ResourceLevel get_resource_level() const { return ResourceLevel::kNormal; }
+  // Returns whether the keeper must free memory or disk space by removing the replicas of the epochs that it has left.
+  virtual bool must_remove_replicas() const { return get_resource_level() == ResourceLevel::kExhausted; }
   // Returns whether the keeper's CPU load explains a high latency.
   virtual bool is_cpu_saturated() const { return false; }
 };

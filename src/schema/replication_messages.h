@@ -21,6 +21,17 @@ struct PartitionVersion {
   STORYLOG_FIELDS((1, cluster), (2, revision), (3, record))
 };
 
+// An entry that an epoch has committed. It is stored in etcd, where a rollback of the keepers' disks cannot undo it.
+struct CommitMark {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  Epoch epoch;
+  IncarnationId leader;
+  LogIndex index = 0;
+
+  STORYLOG_FIELDS((1, epoch), (2, leader), (3, index))
+};
+
 // Describes one of several consecutive entries, whose payloads are concatenated in the attachment.
 struct EntryHeader {
   Timestamp clock;
@@ -63,9 +74,10 @@ struct ReplicateRequest {
   std::vector<EntryHeader> entries;
   std::optional<PartitionVersion> version;  // Unless the member is known to have it.
   bool has_normal_peers = false;            // All other members are at ResourceLevel::kNormal.
+  bool needs_heartbeat = false;             // The leader asks for a HeartbeatRequest.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, member), (4, base_index), (5, commit_index), (6, first_index),
-                  (7, entries), (8, version), (9, has_normal_peers))
+                  (7, entries), (8, version), (9, has_normal_peers), (10, needs_heartbeat))
 };
 
 struct ProbeReply {
@@ -151,6 +163,11 @@ struct FrequentClosesRequest {
   PartitionId partition;
 
   STORYLOG_FIELDS((1, partition))
+};
+
+// A notification. Its arrival proves to a leader that a peer can connect to it.
+struct HeartbeatRequest {
+  static constexpr MethodId kMethod = 26;
 };
 
 // A notification. The leader asks a follower to start a new epoch without a pre-vote.

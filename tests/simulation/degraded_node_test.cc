@@ -243,6 +243,30 @@ class SmallKeeperDiskTest : public DegradedNodeTest {
                                .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
   }
 
+  std::vector<std::string> list_holder_homes(const std::string& chronicle) {
+    std::optional<Result<StoryLayout>> layout;
+    session_.resolve_story({chronicle + "/window"}, 1s, [&](const Result<StoryLayout>& reply) { layout = reply; });
+    simulator_.run_until([&] { return layout.has_value(); });
+    std::vector<std::string> names;
+    for (const PartitionRecord& partition : list_partitions()) {
+      if (partition.id != layout.value()->shards.front().partition) continue;
+      for (const NodeEndpoint& home : partition.homes) names.push_back(home.name);
+    }
+    return names;
+  }
+
+  std::vector<PartitionId> list_replicas(const std::string& keeper) {
+    const auto node =
+        deserialize_versioned<NodeRecord>(simulator_.get_metadata().get_key(make_node_key(keeper)).value().value);
+    std::optional<Result<KeeperLoad>> load;
+    session_.get_rpc_client().call(node->address, GetKeeperLoadRequest{}, 1s,
+                                   [&](const Result<KeeperLoad>& reply) { load = reply; });
+    simulator_.run_until([&] { return load.has_value(); });
+    std::vector<PartitionId> partitions;
+    for (const PartitionLoad& partition : load.value()->partitions) partitions.push_back(partition.partition);
+    return partitions;
+  }
+
   void expect_refusal_of_holder_only() {
     const std::string keeper = limit_disk_for_chronicle("holder");
     expect_appends_within(kMaxFreeze, 20s);
@@ -287,14 +311,26 @@ struct TwoSmallDisksTest : SmallKeeperDiskTest, testing::WithParamInterface<int>
 
 INSTANTIATE_TEST_SUITE_P(SecondsApart, TwoSmallDisksTest, testing::Values(0, 3));
 
-TEST_P(TwoSmallDisksTest, KnownIssueSecondKeeperKeepsItsReplicas) {
-  const std::string second_keeper = limit_disk_for_chronicle("holder") == "keeper-0" ? "keeper-1" : "keeper-0";
-  simulator_.run_for(GetParam() * 1s);
-  limit_disk(second_keeper);
-  expect_appends_within(1s, 2s);
-  const std::vector<std::string> problems = operator_.fetch_problems();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, testing::Not(Contains(HasSubstr(second_keeper + " is excluded")))),
-                          "is excluded");
+TEST_P(TwoSmallDisksTest, BothKeepTheirReplicasAndRefuseOnlyTheHolder) {
+  const std::string first_keeper = limit_disk_for_chronicle("holder");
+  std::vector<std::string> peers = list_holder_homes("holder");
+  ASSERT_EQ(std::erase(peers, first_keeper), 1);
+  const std::string& second_keeper = peers.front();
+  const std::vector<PartitionId> first_replicas = list_replicas(first_keeper);
+  const std::vector<PartitionId> second_replicas = list_replicas(second_keeper);
+  for (int second = 0; second < 70; ++second) {
+    if (second == GetParam()) limit_disk(second_keeper);
+    expect_appends_within(1s, 1s);
+    ASSERT_THAT(list_replicas(first_keeper), testing::IsSupersetOf(first_replicas)) << "second=" << second;
+    ASSERT_THAT(list_replicas(second_keeper), testing::IsSupersetOf(second_replicas)) << "second=" << second;
+  }
+  const uint64_t epoch_count = count_new_epochs();
+  expect_appends_within(kMaxFreeze, 70s);
+  EXPECT_EQ(count_new_epochs(), epoch_count);
+  for (const std::string& keeper : {first_keeper, second_keeper})
+    EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr(keeper + " refuses appends to holder")));
+  simulator_.get_network().isolate_machine(peers.back());
+  expect_appends_within(1s, 60s);
 }
 
 TEST_F(SmallDiskWithColocatedSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }

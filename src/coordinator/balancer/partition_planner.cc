@@ -36,6 +36,9 @@ struct KeeperUsage {
   int get_home_count() const { return follower_count + std::max(leader_count, 1); }
   bool is_live() const { return node != nullptr && node->status.is_live; }
   bool is_slow() const { return node != nullptr && node->is_slow(); }
+  bool lacks_resources() const {
+    return node != nullptr && !(node->load.back_pressure_cause.empty() && node->load.refused_sources.empty());
+  }
   bool is_decommissioned() const { return node == nullptr || node->status.state != NodeState::kActive; }
   NodeEndpoint get_endpoint() const { return {node->status.node.name, node->status.node.address}; }
 };
@@ -84,7 +87,10 @@ class PartitionPlanner {
       keeper = {&node, compute_hash64(status.node.zone), get_machine_id(status.node)};
       keeper.is_evicted = keeper.is_decommissioned() || (!status.is_live && status.absent_for >= replace_after) ||
                           (node.is_excluded() && node.excluded_for >= replace_after && !view.partitions.empty());
-      if (node.is_available_keeper() && !keeper.is_evicted) available_keepers_.push_back(&keeper);
+      // A keeper that is excluded for a holder's share keeps its replicas, so it would copy a new partition's log.
+      const bool is_excluded_for_share = node.is_excluded() && !node.load.refused_sources.empty();
+      if (node.is_available_keeper() && !keeper.is_evicted && !is_excluded_for_share)
+        available_keepers_.push_back(&keeper);
     }
     for (const auto& [id, partition] : view.partitions) {
       count_usage(partition, 1);
@@ -334,8 +340,14 @@ class PartitionPlanner {
     for (size_t index = 0; index < partition.homes.size(); ++index) {
       const KeeperUsage* home = &get_keeper(partition.homes[index]);
       const KeeperList peers = list_other_homes(partition, index);
+      // Only a home that lacks resources leaves, so the state of other keepers changes no record until then.
+      const auto prevents_eviction = [](const KeeperUsage* peer) {
+        return !peer->is_live() || peer->lacks_resources();
+      };
+      if (home->lacks_resources() && std::ranges::any_of(peers, prevents_eviction)) continue;
       const auto can_replace = [&](const KeeperUsage* keeper) {
-        return keeper != home && !shares_machine(*keeper, peers);
+        return keeper != home && !shares_machine(*keeper, peers) &&
+               !(home->lacks_resources() && keeper->lacks_resources());
       };
       if (std::ranges::any_of(available_keepers_, can_replace))
         partition.replaceable_homes.push_back(partition.homes[index].name);

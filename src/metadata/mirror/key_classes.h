@@ -16,7 +16,7 @@ enum class KeyClass {
 
 inline KeyClass classify_key(std::string_view key) {
   if (key == kBalancerKey || key == kLastCreationKey || key == kRolledBackKey || key.starts_with("witnesses/") ||
-      key.starts_with("recovery/")) {
+      key.starts_with("recovery/") || key.starts_with(kCommitMarkPrefix)) {
     return KeyClass::kTransient;
   }
   return key == "clock" || key.starts_with("catalog/") ? KeyClass::kDeferred : KeyClass::kUrgent;

@@ -99,20 +99,40 @@ TEST_P(LogEndTest, WaitsForTheThirdKeeperAfterARestartBecauseAnotherMayBeRolledB
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LogEndTest, testing::Range(1, 25));
 
-using LogRollbackTest = PartitionFixture;
+class LogRollbackTest : public PartitionFixture {
+ protected:
+  // Runs for `duration`, and restarts all homes. The first `disk_count` of them lose what they wrote meanwhile.
+  void roll_back_disks(size_t disk_count, Duration duration) {
+    std::vector<DiskImage> images;
+    for (const size_t index : homes_) images.push_back(get_machine(index).get_disk().take_snapshot());
+    simulator_.run_for(duration);
+    for (const size_t index : homes_) get_machine(index).cut_power();
+    if (disk_count == homes_.size()) applied_log_.clear();  // Otherwise each replaced entry is a failure of its own.
+    for (const size_t index : homes_) {
+      if (index < disk_count) get_machine(index).get_disk().restore_snapshot(images[index]);
+      start_keeper(index);
+    }
+    simulator_.run_for(5s);
+  }
+};
+
+TEST_F(LogRollbackTest, RollbackOfAllDisksBeyondTheCommitMarkIsDataLoss) {
+  roll_back_disks(3, 11s);
+  EXPECT_TRUE(std::ranges::none_of(homes_, [&](size_t index) { return get_keeper(index).is_leading(); }));
+  EXPECT_TRUE(std::ranges::any_of(homes_, [&](size_t index) {
+    const Result<void> readable = get_keeper(index).get_log()->check_readable();
+    return !readable && readable.error().code == ErrorCode::kDataLoss;
+  }));
+}
+
+TEST_F(LogRollbackTest, OneCurrentDiskSatisfiesTheCommitMark) {
+  roll_back_disks(2, 11s);
+  EXPECT_TRUE(wait_until_stable());
+}
 
 // See journal/bug-log-end-evidence.md.
 TEST_F(LogRollbackTest, KnownIssueRollbackOfAllDisksWithinOneRunIsDataLoss) {
-  std::vector<DiskImage> images;
-  for (const size_t index : homes_) images.push_back(get_machine(index).get_disk().take_snapshot());
-  simulator_.run_for(1s);
-  for (const size_t index : homes_) get_machine(index).cut_power();
-  applied_log_.clear();  // Otherwise each replaced entry is a failure of its own.
-  for (const size_t index : homes_) {
-    get_machine(index).get_disk().restore_snapshot(images[index]);
-    start_keeper(index);
-  }
-  simulator_.run_for(5s);
+  roll_back_disks(3, 1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(0).get_log()->check_readable()), "check_readable");
 }
 

@@ -18,6 +18,7 @@
 #include "replication/epoch_file.h"
 #include "runtime/files.h"
 #include "schema/coordinator_messages.h"
+#include "schema/replication_messages.h"
 #include "simulator/simulator.h"
 #include "storage/id_file/id_file_directory.h"
 #include "storage/segment/sealed_record.h"
@@ -156,6 +157,7 @@ TEST(StoredFormats, DecodesRecordsForRecovery) {
                                              .values = {{"key", "value"}},
                                              .deleted_keys = {"deleted"}});
   check_record("recorded_epochs", RecordedEpochs{.sequence = 1, .partitions = {{{2}, {.id = {2}, .trim_index = 3}}}});
+  check_record("commit_mark", CommitMark{.epoch = {1}, .leader = {2}, .index = 3});
   check_record("file_table_with_stories", SegmentFileTable{.file = {1}, .stories = {make_story()}});
 }
 

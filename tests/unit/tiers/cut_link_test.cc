@@ -1,6 +1,5 @@
 // One node that is live but cannot reach some others stops neither merging, nor reads, nor id lookups.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/loss_operations.h"
 #include "metadata/keys.h"
@@ -130,14 +129,17 @@ TEST_F(CutLink, ALeaderThatReachesNoMergerIsTrimmedAndFindsDuplicates) {
   }
 }
 
-TEST_F(CutLink, KnownIssueALeaderWithoutIncomingConnectionsIsReplaced) {
+TEST_F(CutLink, ALeaderWithoutIncomingConnectionsIsReplaced) {
   start_cluster();
   ASSERT_TRUE(append_id("before"));
   const std::string leader = get_leader();
   simulator_.get_network().block_incoming_connections(leader);
+  const Timestamp start_time = session_->estimate_cluster_time();
+  EXPECT_TRUE(append_id("blocked"));
+  EXPECT_LT(session_->estimate_cluster_time() - start_time, 4s);
   simulator_.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_leader(), leader), "get_leader");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(append_id("blocked")), "append_id");
+  EXPECT_NE(get_leader(), leader);
+  EXPECT_TRUE(append_id("replaced"));
 
   simulator_.get_network().isolate_machine(leader);
   EXPECT_TRUE(append_id("isolated"));

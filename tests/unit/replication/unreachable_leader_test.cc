@@ -1,0 +1,75 @@
+// A leader commits over outgoing connections, so commits do not prove that it can receive requests.
+#include "unit/replication/partition_fixture.h"
+
+namespace storylog {
+namespace {
+
+class UnreachableLeaderTest : public PartitionFixture, public testing::WithParamInterface<int> {
+ protected:
+  UnreachableLeaderTest() : PartitionFixture(GetParam()) {}
+
+  void expect_replacement_of_blocked_leader() {
+    simulator_.get_network().block_incoming_connections(get_name(0));
+    EXPECT_LT(measure_freeze(3500ms), 300ms);
+    EXPECT_FALSE(get_keeper(0).is_leading());
+    EXPECT_EQ(find_member(get_active_epoch(get_record()), get_name(0)), nullptr);
+  }
+
+  void expect_no_new_epoch() {
+    const Epoch epoch = get_record().last_claimed_epoch;
+    EXPECT_LT(measure_freeze(30s), 300ms);
+    EXPECT_EQ(get_record().last_claimed_epoch, epoch);
+  }
+};
+
+TEST_P(UnreachableLeaderTest, IsReplacedOnceAndReturnsWhenItsPortIsOpen) {
+  expect_no_new_epoch();
+  expect_replacement_of_blocked_leader();
+  expect_no_new_epoch();
+  simulator_.get_network().heal_all();
+  EXPECT_TRUE(wait_until_stable());
+  expect_no_new_epoch();
+}
+
+TEST_P(UnreachableLeaderTest, IsReplacedByItsOnlyFollowerAndASpare) {
+  get_machine(2).cut_power();
+  simulator_.run_for(5s);
+  expect_replacement_of_blocked_leader();
+  expect_no_new_epoch();
+}
+
+TEST_P(UnreachableLeaderTest, KeepsCommittingUntilASecondKeeperIsReachable) {
+  get_machine(2).cut_power();
+  get_machine(3).cut_power();
+  simulator_.run_for(5s);
+  simulator_.get_network().block_incoming_connections(get_name(0));
+  expect_no_new_epoch();
+  start_keeper(2);
+  simulator_.run_for(10s);
+  EXPECT_FALSE(get_keeper(0).is_leading());
+  expect_no_new_epoch();
+}
+
+TEST_P(UnreachableLeaderTest, DoesNotDelayTheFailoverOfItsSuccessor) {
+  expect_replacement_of_blocked_leader();
+  get_machine(get_keeper(1).is_leading() ? 1 : 2).cut_power();
+  EXPECT_LT(measure_freeze(5s), 500ms);
+  EXPECT_FALSE(get_keeper(0).is_leading());
+}
+
+TEST_P(UnreachableLeaderTest, OneCutLinkDoesNotMoveTheLeadership) {
+  simulator_.get_network().cut_link(get_name(1 + GetParam() % 2), get_name(0));
+  EXPECT_FALSE(simulator_.run_until([&] { return get_keeper(1).is_leading() || get_keeper(2).is_leading(); }, 10s));
+  expect_no_new_epoch();
+}
+
+TEST_P(UnreachableLeaderTest, ABusyLeaderIsNotReplaced) {
+  get_process(0).set_utilization(0.95);
+  simulator_.get_network().set_link_faults(get_name(0), {.delay = 40ms});
+  expect_no_new_epoch();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnreachableLeaderTest, testing::Range(1, 9));
+
+}  // namespace
+}  // namespace storylog
