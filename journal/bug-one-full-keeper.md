@@ -35,3 +35,6 @@ gave `RetriesLeaderWithLowBandwidthAtGrowingIntervals` a schedule with a freeze 
 
 **Open.** That tester also found the replacement less strict, since the old case required the holder's appends to succeed. It is back as
 `KnownIssueRoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents`. The attempt above shows that leaving is worse than the refusal.
+
+[Keeping the replicas](bug-two-nearly-full-keepers.md) does not change that. Whatever the other two accept beyond this keeper's free space, it must copy when
+one of them fails, and it then refuses every chronicle. **Untried:** a second member that stores only new entries, which would leave the older ones with one copy.

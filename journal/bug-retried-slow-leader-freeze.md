@@ -1,13 +1,18 @@
-# The retry of a slow leader can freeze its stories for two changes of leader
+# The retry of a slow leader froze its stories for 400 ms
 
 **Found by** `RetriesLeaderWithLowBandwidthAtGrowingIntervals`, when an unrelated field changed its schedule. An independent tester then saw 379 to 418 ms
 in 4 of 159 seeds. The test allows 300 ms.
 
-**Cause.** The slow keeper took its partition back in 59 ms, committed nothing, and was replaced in 325 ms: the failover timeout, a collision of two
-candidates, and the fence.
+| Cause | Delay | Fix |
+|---|---|---|
+| The new leader activated its epoch, but could not tell its followers. They ranked themselves by the old record, and their first claim failed against its revision | 140 ms | A follower reads the record if the activation is not announced within two thirds of `replication.failover_timeout` |
+| The slow keeper fenced the old epoch and stalled. It was still the first candidate, so the next one waited for it | 50 ms | A member with an unfinished claim does not count for the ranks of the others |
 
-**Open.** Shortening that needs a lower timeout for a retried leader, which would cause needless failovers of one that has recovered. It was not attempted.
-The manual's "a few hundred milliseconds" holds.
+The failed claim had been taken for a collision of two candidates. Both causes applied to any keeper that failed while it took over.
+The longest freeze in the seeds 200 to 599 is now 256 ms.
 
-**Test.** `LowBandwidthLeader.KnownIssueNoScheduleExceedsTheFreezeLimit` searches for such a schedule. It starts at seed 200, because
-211 is the first of 19 among 1,000.
+**Cost:** one etcd read per follower if an activation is slow or unannounced. Plain use, split stories, long windows, retentions and absent coordinators are not
+affected, nor is the first attempt after a leader's crash. Without etcd, no epoch starts, as before.
+
+**Tests:** `FailoverTest.ReplacesLeaderThatCannotAnnounceItsEpochAfterOneTimeout` and `DoesNotRankACandidateBehindAnUnfinishedClaimant`.
+`LowBandwidthLeader.NoScheduleExceedsTheFreezeLimit` checks 12 of those seeds.

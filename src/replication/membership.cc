@@ -99,7 +99,8 @@ size_t get_candidate_rank(const PartitionRecord& record, std::string_view node_n
   for (const NodeEndpoint& home : record.homes) {
     if (!members.empty() && members.front().node.name == home.name) continue;
     if (home.name == node_name) break;
-    ++rank;
+    const EpochMember* member = find_member(get_active_epoch(record), home.name);
+    if (member == nullptr || member->incarnation != record.claimant) ++rank;
   }
   return rank;
 }

@@ -48,6 +48,7 @@ std::vector<EpochMember> select_members(const PartitionRecord& record, const Can
                                         const std::vector<Candidate>& available);
 
 // Returns how many candidates start a failover before `node_name`. The suspected leader and non-homes are last.
+// A member with an unfinished claim does not count, because it has had its turn.
 size_t get_candidate_rank(const PartitionRecord& record, std::string_view node_name);
 
 }  // namespace storylog

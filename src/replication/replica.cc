@@ -124,6 +124,11 @@ void Replica::apply_entries(const std::vector<LogEntry>& entries) {
 
 void Replica::handle_tick() {
   const MonotonicTime now = state_.context.get_monotonic_time();
+  if (now >= activation_deadline_) {
+    activation_deadline_ = MonotonicTime::max();
+    // If the leader could not announce its activation, this keeper's rank would be outdated and its claim would fail.
+    if (follower_.get_epoch() > get_active_epoch(state_.key.get_record()).number) state_.key.invalidate_version();
+  }
   state_.key.refresh_version();
   const Duration suspicion_delay = failure_detector_.check_leader();
   const bool is_leader_suspected = suspicion_delay <= 0ns;
@@ -240,8 +245,11 @@ bool Replica::is_obsolete() const {
 void Replica::handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,
                                const Responder<ReplicaStatus>& responder) {
   if (request.version) state_.key.adopt_version(*request.version);
-  if (request.epoch > follower_.get_epoch())
-    failure_detector_.postpone_failover(state_.context.options.failover_timeout);
+  if (request.epoch > follower_.get_epoch()) {
+    const Duration timeout = state_.context.options.failover_timeout;
+    failure_detector_.postpone_failover(timeout);
+    activation_deadline_ = state_.context.get_monotonic_time() + timeout * 2 / 3;
+  }
   follower_.handle_replicate(request, payloads, responder);
 }
 

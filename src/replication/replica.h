@@ -90,6 +90,7 @@ class Replica final : public ReplicatedLog {
   Epoch route_epoch_;
   bool is_update_scheduled_ = false;
   bool is_reading_ = false;
+  MonotonicTime activation_deadline_ = MonotonicTime::max();  // Of the epoch that `follower_` last joined.
   MonotonicTime next_maintenance_time_;
   MonotonicTime next_planned_change_time_;
   MonotonicTime next_reachability_check_time_;

@@ -41,6 +41,29 @@ TEST_F(FailoverTest, ReplacesIsolatedLeader) {
   EXPECT_TRUE(wait_until_stable());
 }
 
+TEST_F(FailoverTest, ReplacesLeaderThatCannotAnnounceItsEpochAfterOneTimeout) {
+  const auto is_recorded_leader = [&] {
+    return get_active_epoch(get_record()).members.front().node.name == get_name(0);
+  };
+  for (int round = 0; round < 4; ++round) {
+    ASSERT_TRUE(simulator_.run_until(is_recorded_leader, 2min));  // Its hold-down time grows to 60 s.
+    simulator_.get_network().isolate_machine(get_name(0));
+    const Duration start_time = simulator_.get_elapsed_time();
+    ASSERT_TRUE(simulator_.run_until(std::not_fn(is_recorded_leader)));
+    EXPECT_LT((simulator_.get_elapsed_time() - start_time) / 1ms, (options_.failover_timeout + 50ms) / 1ms);
+    simulator_.get_network().heal_all();
+  }
+}
+
+TEST_F(FailoverTest, DoesNotRankACandidateBehindAnUnfinishedClaimant) {
+  PartitionRecord record = get_record();
+  EXPECT_EQ(get_candidate_rank(record, get_name(2)), 1);
+  record.claimant = find_member(get_active_epoch(record), get_name(1))->incarnation;
+  ++record.last_claimed_epoch.value;
+  EXPECT_EQ(get_candidate_rank(record, get_name(1)), 0);
+  EXPECT_EQ(get_candidate_rank(record, get_name(2)), 0);
+}
+
 TEST_F(FailoverTest, ReplacesLeaderWithHungDisk) {
   get_machine(0).get_disk().get_faults().is_hung = true;
   EXPECT_LT(measure_freeze(10s), kMaxPlannedFreeze);
