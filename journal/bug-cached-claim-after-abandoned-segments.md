@@ -8,15 +8,13 @@ it. The former owner, still connected, finished it too, and readers then saw the
 **Cause.** A keeper refuses [an update from the cache](bug-lost-claim-continues-from-cache.md) only if it knows of a later loss. It
 learns of abandoned segments from a watermark, which a shard without unpublished events ignores.
 
-**Fix.** For that check, an acceptance counts as a loss up to its time, which each shard already stores. The id owner reports its
+**Fix.** For that check, the acceptance of a loss counts as a loss up to its time. The id owner reports its
 time with each registration. The end of the abandoned range would not suffice, because the former owner may have renewed after it.
 
-**Cost.** One field in `RegisterIdsReply`. The first update of a claim after `accept-loss` takes a search and a second append, even if
-nothing was lost.
+**Cost.** One field in `RegisterIdsReply`. The first update of a claim after `accept-loss` takes a search and a second append. At first, it did so
+[even if nothing was lost](bug-renewal-needs-merger-after-accept-loss.md).
 
 **Tests.** `ClaimLossTest.OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner` and
 `RegistrationTest.AcceptanceAtTheOwnerRefusesAnEarlierRequiredIntactFromInEveryShard`.
 
-**Open.** The command abandons the segments before it calls the shards. If both owners act between those steps, for example after the
-command has failed and before it is repeated, the former owner still succeeds until a watermark reports the loss:
-`ClaimLossTest.KnownIssueFormerOwnerFinishesAfterAnInterruptedAcceptance`. An untried fix is to report the loss in each id lookup's reply.
+An interrupted command had [the same effect](bug-interrupted-acceptance.md).

@@ -51,6 +51,18 @@ which must succeed from any process. Only another generation could tell them apa
 | Refuse the call in a session that remembers the earlier take | A worker or an HTTP coordinator can serve both owners, and would refuse the rightful one. Each CLI call has a new session |
 | Require the take's timestamp | Programs that follow the manual of 0.3.0 pass only the three values |
 
+No fix keeps all three of these documented properties:
+
+1. The first win of an unused id has generation 1, since the generation counts the wins.
+2. Any process can update a claim with only its id, owner and generation.
+3. The cluster keeps nothing of an event beyond the retention, not even its id.
+
+Take two histories. In the first, `A` wins an id, its events expire, another `A` wins it, and a job of the former `A` finishes it from a new
+process. In the second, the earlier win was of another id, and the job is that of the new `A`. By 3, the cluster's state at the second take
+is the same in both, so by 1, both takes return generation 1. The two finishes are then the same request to the same state, and by 2 the second
+must succeed. So the first succeeds too. Giving up 1 costs least, for example with a first generation that is derived from the time,
+but it changes the results of programs that follow the manual of 0.3.0.
+
 Shortening the retention below a running lease ends that claim early; its owner gets `LEASE_LOST` once another call has won.
 
 **Untried.** A retention that is raised just after a fence from a coordinator whose clock is ahead: by the code, a claim whose anchor

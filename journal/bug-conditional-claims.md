@@ -18,4 +18,17 @@ could break the condition. Other takes therefore still fail, or wait if the take
 (`AbandonedClaimTest.KnownIssueStaleTakeBlocksOtherTakes`). The same holds for a winner's range of up to 250 ms that is lost
 while its take survives. A stale take of 0.3.0 has no `previous` state, and still leaves the claim free.
 
+No rule for the later caller can do better. Take two histories that differ only in one matching event in the take's range. In the one without
+it, the take is valid, and `list_claims` or a repeated `claim` has reported its owner, who may be at work. Once the range is unreadable, both
+histories leave the same readable data. A win would give a second owner in one, and a report of the owner would break the condition in the other. Only an
+error is correct in both. A fix must therefore store the outcome while the range is readable:
+
+| Rejected option | Reason |
+|---|---|
+| A take counts only once a checkpoint confirms it, and anybody may replace an unconfirmed one | `list_claims` needs only the `read` right, so it cannot store that checkpoint before it reports the owner. Winners of 0.3.0 have none |
+| A server stores the outcome, or retains the range as long as the take | It does not help if the range is lost before it is final, and a loss is the case that can block for good. After an expiry, the take expires too, within the length of its range |
+
+Someone who knows that the caller is dead can end the block at once: `list_claims` gives the owner and generation, with which `release_claim` frees the claim
+(`AbandonedClaimTest.ReleaseWithTheListedOwnerEndsTheBlock`).
+
 **Untried.** A window that is widened during the call is not added to the lease, so that call can return `expired`.

@@ -13,7 +13,22 @@ a loss that is restored before it returns.
 
 **Tests:** `DelayedAcceptanceTest`.
 
-**Open.** A delayed request still gives up merged files that lost both copies after the command, which frees their claims. Nobody records when a file
-was lost. See `DelayedAcceptanceTest.KnownIssueAppliesToALaterLossOfMergedFiles`.
+## Merged files
 
-**Untried:** a paused coordinator as a real process.
+**Symptom.** A delayed request also gave up merged files that lost both copies after the command, which freed their claims.
+
+**Cause.** Nobody records when a file is lost.
+
+**Fix.** The merger remembers when a request first found each segment lost, which is an upper bound on that time, and abandons segments only for a request
+that was sent later. A running command sends such a request, and a finished one cannot. A deadline in the request would not suffice, because a
+command can end long before its timeout.
+
+**Cost.** A command that finds lost segments takes two passes, and so about twice as long. One pass detects the segments of all stories.
+
+| Case | Effect |
+|---|---|
+| Plain use, a split story, a long window, a retention | One pass, unless segments are lost |
+| One node down | If the merger restarts or another replaces it, the command takes one more pass |
+| etcd or the coordinators down | The command fails, as before. A repeated one skips the first pass if the merger still runs |
+
+**Tests.** `DelayedAcceptanceTest.DoesNotApplyToALaterLossOfMergedFiles` and `OneRequestDetectsTheLostFilesOfAllStories`.

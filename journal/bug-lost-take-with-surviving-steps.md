@@ -1,22 +1,34 @@
-# A claim whose take was lost is won again although later steps survive
+# A claim whose take was lost was won again although later steps survived
 
 **Found by** an independent tester of the fixes to losses.
 
 **Symptom.** Both mergers lost their disks with a claim's take, and its owner renewed or finished it before `accept-loss`. The claim was
 then listed as held or finished, and complete, but a new client won generation 1. Both owners could finish it. Release 0.3.0 has the bug too.
 
-**Cause.** A session that does not know a claim appends step 0 without a search, and relies on the conflict of its id. After
-`accept-loss`, that id is free again. Only a step that follows a remembered one has
-[`required_intact_from`](bug-lost-claim-continues-from-cache.md).
+**Cause.** A session that did not know a claim appended step 0 without a search, and relied on the conflict of its id. After
+`accept-loss`, that id is free again. The search itself looked for surviving steps only after the last lost range, and could miss one within
+250 ms of its end.
 
-**Open.** In one attempt, a first take sent `required_intact_from` too, and a keeper that knew of a lost range refused it, so that the
-client searched. The second caller then lost in the test below, but seven other simulation tests failed: a refusal after an unanswered
-attempt is `OUTCOME_UNKNOWN`. So in a story that ever had a loss, a new claim no longer survived a broken connection.
+**Fix.**
 
-That attempt did not [count an acceptance as a loss](bug-cached-claim-after-abandoned-segments.md), so it also depended on a watermark that
-reports the loss. Counting it would add a search and a second append to every new claim after `accept-loss '*'`, also in intact stories.
+- A first take sends [`required_intact_from`](bug-lost-claim-continues-from-cache.md) too, so the client searches in any story with a loss.
+  The shards [know of abandoned segments](bug-interrupted-acceptance.md) before their ids are free.
+- An earlier attempt did only that, and a new claim no longer survived a broken connection, because a refusal after an unanswered attempt
+  is `OUTCOME_UNKNOWN`. The call now continues after this refusal, since a keeper answers a stored step as a duplicate. If the call
+  then fails, it still reports `OUTCOME_UNKNOWN`: the attempt may lie in the lost range.
+- The search tries the numbers around the end of every lost range.
 
-**Untried.** Pass the end of the abandoned range to the shards with the acceptance, and let a refused take search for its own nonce
-to resolve an unanswered attempt.
+**Cost.** In a story that ever had a loss or was restored, each new claim takes a search and a second append, as in a story with expired events.
 
-**Test.** `ClaimLossTest.KnownIssueClaimWithLostTakeAndSurvivingRenewalIsWonAgain`.
+| Case | Effect |
+|---|---|
+| Plain use, a retention | None without a loss |
+| One node, etcd or the coordinators down | The search has the availability of a replay. With all mergers down, a new claim in a story with a loss is `UNAVAILABLE` |
+| A split story | The id owner reports its bound with each registration. The second append may wait until the first registration is void |
+| A long window | The bound may lie in the future, so the client repeats the keeper's value |
+
+**Tests.** In `ClaimLossTest`: `ClaimWithALostTakeAndASurvivingRenewalIsNotWonAgain`, `IdleShardsProtectALongClaimWhoseFinishSurvives`,
+`FinishBetweenTwoLostRangesIsFound` and `NewClaimSurvivesABrokenConnectionAfterALoss`.
+
+**Untried,** both from reading the code. If release 0.3.0 abandoned the segments, a shard learns of them only when its next event is merged. If a
+claim's only surviving event is a checkpoint whose call did not continue, a search may miss it, and treats the claim as lost.

@@ -13,7 +13,7 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 class LostRangeLister {
  public:
   LostRangeLister(client::TaskId id, Session& session, const std::string& path, Duration timeout,
-                  Callback<std::vector<LostRange>> callback)
+                  Callback<Verdict> callback)
       : id_(id),
         session_(session),
         reader_(session, std::vector{path},
@@ -26,21 +26,21 @@ class LostRangeLister {
 
   void read_until_verdict() {
     reader_.read_batch([this](const Result<EventBatch>& batch) {
-      if (!batch) return report_ranges(batch.error());
-      batch->verdict ? report_ranges(batch->verdict->lost_ranges) : read_until_verdict();
+      if (!batch) return report_verdict(batch.error());
+      batch->verdict ? report_verdict(*batch->verdict) : read_until_verdict();
     });
   }
 
  private:
-  void report_ranges(Result<std::vector<LostRange>> ranges) {
+  void report_verdict(Result<Verdict> verdict) {
     const auto self = session_.get_scheduler().release_task(id_);
-    callback_(std::move(ranges));
+    callback_(std::move(verdict));
   }
 
   client::TaskId id_;
   Session& session_;
   RangeReader reader_;
-  Callback<std::vector<LostRange>> callback_;
+  Callback<Verdict> callback_;
 };
 
 void wait_until_reopened(Session& session, const ReopenPartitionRequest& request, MonotonicTime deadline,
@@ -63,11 +63,17 @@ void wait_until_reopened(Session& session, const ReopenPartitionRequest& request
 
 }  // namespace
 
-void list_lost_ranges(Session& session, const std::string& path, Duration timeout,
-                      Callback<std::vector<LostRange>> callback) {
+void read_loss_verdict(Session& session, const std::string& path, Duration timeout, Callback<Verdict> callback) {
   session.get_scheduler()
       .create_task<LostRangeLister>(session, path, timeout, std::move(callback))
       .read_until_verdict();
+}
+
+void list_lost_ranges(Session& session, const std::string& path, Duration timeout,
+                      Callback<std::vector<LostRange>> callback) {
+  read_loss_verdict(session, path, timeout, [callback = std::move(callback)](const Result<Verdict>& verdict) {
+    verdict ? callback(verdict->lost_ranges) : callback(verdict.error());
+  });
 }
 
 void reopen_partition(Session& session, PartitionId partition, Duration timeout,

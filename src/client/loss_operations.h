@@ -5,7 +5,9 @@
 
 namespace storylog {
 
-// Yields the recorded lost ranges of a story's retained time, and reads no event.
+// Yields the verdict of a replay of a story's retained time that skips losses, and reads no event.
+void read_loss_verdict(Session& session, const std::string& path, Duration timeout, Callback<Verdict> callback);
+// Yields the lost ranges of that verdict.
 void list_lost_ranges(Session& session, const std::string& path, Duration timeout,
                       Callback<std::vector<LostRange>> callback);
 

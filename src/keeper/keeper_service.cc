@@ -78,6 +78,7 @@ void KeeperService::register_handlers() {
   register_partition_handler<ListUnpublishedShardsRequest>();
   register_partition_handler<TrimStoriesRequest>();
   register_partition_handler<AcceptShardLossRequest>();
+  register_partition_handler<AnnounceSegmentLossRequest>();
   register_partition_handler<LowerMinRetentionRequest>();
   register_partition_handler<FenceClaimsRequest>();
   register_partition_handler<WidenShardWindowRequest>();

@@ -232,6 +232,11 @@ void PartitionReplica::handle_request(TrimStoriesRequest request, Responder<Cont
   if (!try_forward_request(request, responder)) handle_request<TrimStoriesRequest>(request, std::move(responder));
 }
 
+void PartitionReplica::handle_request(AnnounceSegmentLossRequest request, Responder<ControlReply> responder) {
+  if (!try_forward_request(request, responder))
+    handle_request<AnnounceSegmentLossRequest>(request, std::move(responder));
+}
+
 void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {
   route_watchers_.watch_route(request, std::move(responder));
 }

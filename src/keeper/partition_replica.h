@@ -39,6 +39,7 @@ class PartitionReplica final : public StateMachine {
   void handle_request(ListUnpublishedShardsRequest request, Responder<ListUnpublishedShardsReply> responder);
   void handle_request(CreateShardRequest request, Responder<ControlReply> responder);
   void handle_request(TrimStoriesRequest request, Responder<ControlReply> responder);
+  void handle_request(AnnounceSegmentLossRequest request, Responder<ControlReply> responder);
   void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
   void handle_request(const HandOffShardRequest& request, Responder<ControlReply> responder);
 

@@ -186,7 +186,7 @@ struct AcceptStoryLossRequest {
 
   std::string path;  // A story, a chronicle or kAllStories. The last two include stories that are created later.
   // The cluster time before the request was sent; by default, at its arrival. A later loss of a log is not accepted,
-  // and may cause kOperationIdConflict.
+  // and may cause kOperationIdConflict. If it is set, the same holds for a segment that is first found lost later.
   std::optional<Timestamp> requested_at;
 
   STORYLOG_FIELDS((1, path), (2, requested_at))

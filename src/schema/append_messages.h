@@ -114,7 +114,7 @@ struct AppendRequest {
   // shortened since `checked_change_count`.
   Duration required_retention{};
   std::optional<uint64_t> checked_change_count;  // Of a StoryLayout that has the required retention.
-  // With `required_ids_from`, a new event is also refused with kExpired if the story may have lost ids above this time.
+  // If set, a new event is refused with kExpired if the story may have lost ids above this time.
   // That error has one lost range, whose end is the lowest value that would pass.
   std::optional<Timestamp> required_intact_from;
   // Set by the keeper that checks the client's rights, if they do not suffice for events that satisfy can_affect_claim.

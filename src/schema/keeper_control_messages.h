@@ -185,8 +185,23 @@ struct AcceptShardLossRequest {
   ShardId shard;
   // No later loss is accepted. A shard that knows one replies kOperationIdConflict, and changes nothing.
   std::optional<Timestamp> max_loss_time;
+  bool may_have_lost_range = false;  // In the story, whether or not this shard knows of it.
 
-  STORYLOG_FIELDS((1, partition), (2, shard), (3, max_loss_time))
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, max_loss_time), (4, may_have_lost_range))
+};
+
+// Tells an open shard that a merger is about to abandon segments of its story. The shard refuses new claims until an
+// AcceptShardLossRequest covers `loss_time`.
+struct AnnounceSegmentLossRequest {
+  static constexpr MethodId kMethod = 66;
+  using Reply = ControlReply;
+
+  PartitionId partition;
+  ShardId shard;
+  Timestamp loss_time;
+  bool allows_forwarding = false;  // Set by Session::call_leader.
+
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, loss_time), (4, allows_forwarding))
 };
 
 // Tells an open shard that its story is about to get this retention.

@@ -118,9 +118,14 @@ struct AbandonLostSegmentsRequest {
   using Reply = EmptyReply;
 
   StoryId story;
+  // If a segment is lost, each of them first commits an AnnounceSegmentLossRequest with `loss_time`.
+  std::vector<ShardDescriptor> shards;
+  Timestamp loss_time;
+  // If the merger first finds a segment lost after this time, it replies kOperationIdConflict and abandons none.
+  std::optional<Timestamp> max_detection_time;
   std::vector<std::string> forwarding_mergers;  // The names of those that could not read the catalog.
 
-  STORYLOG_FIELDS((1, story), (8, forwarding_mergers))
+  STORYLOG_FIELDS((1, story), (2, shards), (3, loss_time), (4, max_detection_time), (8, forwarding_mergers))
 };
 
 }  // namespace storylog

@@ -31,10 +31,10 @@ struct RegisterIdsReply {
   Timestamp expired_through;          // Events below it may have been ignored, by this or an earlier check.
   Timestamp unaccepted_lost_through;  // `lost_through`, or the epoch if that loss is accepted.
   Timestamp lost_through;             // The end of the story's last lost range.
-  Timestamp loss_accepted_at;         // The time of the owner's last AcceptShardLossRequest, or the epoch.
+  Timestamp claims_lost_through;      // Of the owner's ShardRecord.
 
   STORYLOG_FIELDS((1, rejection), (2, append_rejection), (3, originals), (4, deferred_appends), (5, expired_through),
-                  (6, unaccepted_lost_through), (7, lost_through), (8, loss_accepted_at))
+                  (6, unaccepted_lost_through), (7, lost_through), (8, claims_lost_through))
 };
 
 // Asks the id owner for the original of each id. For an id without one, the owner logs that only `shard` may store it,

@@ -1,6 +1,4 @@
 // Claims whose steps are lost with the keepers' logs or the mergers' files.
-#include <gtest/gtest-spi.h>
-
 #include "client/read/shared_read_state.h"
 #include "schema/merger_messages.h"
 #include "simulation/claim_fixture.h"
@@ -8,6 +6,8 @@
 
 namespace storylog::simulation {
 namespace {
+
+MATCHER_P(FailsWith, code, "") { return !arg && arg.error().code == code; }
 
 // The parameter is the story's shard count.
 struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
@@ -46,6 +46,25 @@ struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
       ASSERT_TRUE(run_operation(first, {kStory, {std::to_string(index), "first"}}));
   }
 
+  // Sends the request with which a coordinator starts an acceptance.
+  Result<EmptyReply> abandon_segments() {
+    const StoryLayout layout = call_coordinator(ResolveStoryRequest{kStory}).layout;
+    std::optional<Result<EmptyReply>> reply;
+    second.get_rpc_client().call(layout.mergers.at(0).address,
+                                 AbandonLostSegmentsRequest{layout.story.id, layout.shards, simulator.get_time()}, 20s,
+                                 [&](const Result<EmptyReply>& result) { reply = result; });
+    simulator.run_until([&] { return reply.has_value(); });
+    return reply.value();
+  }
+
+  void expect_take_to_lose(ClaimState expected_state) {
+    const ClaimResult take = take_claim(start_session(), "second", {.timeout = 1min});
+    ASSERT_TRUE(take) << take.error().message;
+    EXPECT_FALSE(take->won);
+    EXPECT_EQ(take->owner, "first");
+    EXPECT_EQ(take->state, expected_state);
+  }
+
   ClusterOperator cluster_operator{simulator, cluster};
 };
 
@@ -72,43 +91,94 @@ TEST_P(ClaimLossTest, OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner) {
   EXPECT_EQ(get_status().owner, "second");
 }
 
-// See journal/bug-cached-claim-after-abandoned-segments.md.
-TEST_P(ClaimLossTest, KnownIssueFormerOwnerFinishesAfterAnInterruptedAcceptance) {
+TEST_P(ClaimLossTest, InterruptedAcceptanceRefusesClaimsUntilItIsRepeated) {
   renew_claim(2, 0ms);
   lose_merged_files();
-  // The coordinator sends this request first, and may fail before it calls the shards.
-  const StoryLayout layout = call_coordinator(ResolveStoryRequest{kStory}).layout;
-  second.get_rpc_client().call(layout.mergers.at(0).address, AbandonLostSegmentsRequest{layout.story.id}, 5s,
-                               [](const Result<EmptyReply>& reply) { EXPECT_TRUE(reply); });
-  simulator.run_for(5s);
-  const ClaimResult take = take_claim(second, "second");
-  const bool has_two_owners = take && take->won && update_claim(first, ClaimAction::kFinish);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_two_owners), "has_two_owners");
+  ASSERT_TRUE(abandon_segments());
+  for (const uint32_t shard_count : {3, 1}) {
+    ASSERT_THAT(take_claim(second, "second"), FailsWith(ErrorCode::kDataLoss));
+    ASSERT_THAT(update_claim(first, ClaimAction::kFinish), FailsWith(ErrorCode::kDataLoss));
+    call_coordinator(ReshardStoryRequest{kStory, shard_count});
+  }
+  append_event({.operation_id = "no-claim"});
+
+  call_coordinator(AcceptStoryLossRequest{kStory});
+  ASSERT_TRUE(take_claim(second, "second")->won);
+  EXPECT_THAT(update_claim(first, ClaimAction::kFinish), FailsWith(ErrorCode::kLeaseLost));
 }
 
-// See journal/bug-lost-take-with-surviving-steps.md.
-TEST_P(ClaimLossTest, KnownIssueClaimWithLostTakeAndSurvivingRenewalIsWonAgain) {
+TEST_P(ClaimLossTest, MergerAbandonsNoSegmentUnlessTheShardsKnow) {
+  lose_merged_files();
+  for (const char* merger : {"merger-0", "merger-1"}) {
+    for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) simulator.get_network().cut_link(merger, keeper);
+  }
+  EXPECT_THAT(abandon_segments(), FailsWith(ErrorCode::kUnavailable));
+}
+
+TEST_P(ClaimLossTest, MergerAnnouncesALossAcrossACutLinkToTheLeader) {
+  lose_merged_files();
+  reconnect_owner();
+  const PartitionId partition = call_coordinator(ResolveStoryRequest{kStory}).layout.shards.front().partition;
+  for (const char* merger : {"merger-0", "merger-1"})
+    simulator.get_network().cut_link(merger, first.find_route(partition)->keepers.front().name);
+  const Result<EmptyReply> reply = abandon_segments();
+  EXPECT_TRUE(reply) << reply.error().message;
+}
+
+TEST_P(ClaimLossTest, ClaimWithALostTakeAndASurvivingRenewalIsNotWonAgain) {
   lose_merged_files();
   ASSERT_TRUE(update_claim(first, ClaimAction::kRenew, {.lease = 10min}));
   call_coordinator(AcceptStoryLossRequest{kStory});
-  simulator.run_for(5s);
-  const ClaimStatus status = get_status();
-  ASSERT_EQ(status.state, ClaimState::kHeld);
-  ASSERT_TRUE(status.complete);
-  const ClaimResult take = take_claim(second, "second");
-  ASSERT_TRUE(take) << take.error().message;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(take->won), "take->won");
+  for (int round = 0; round < 2; ++round, simulator.run_for(5s)) expect_take_to_lose(ClaimState::kHeld);
+  ASSERT_TRUE(update_claim(first, ClaimAction::kFinish));
+  expect_take_to_lose(ClaimState::kFinished);
 }
 
-TEST_P(ClaimLossTest, KnownIssueOwnerRenewsWithoutMergersAfterAnAcceptanceWithoutALoss) {
+TEST_P(ClaimLossTest, IdleShardsProtectALongClaimWhoseFinishSurvives) {
+  renew_claim(30, 100ms);
+  lose_merged_files();
+  ASSERT_TRUE(update_claim(first, ClaimAction::kFinish));
+  simulator.run_for(10s);  // The keepers trim the finish, so no later watermark reaches them.
+  call_coordinator(AcceptStoryLossRequest{kStory});
+  expect_take_to_lose(ClaimState::kFinished);
+}
+
+TEST_P(ClaimLossTest, FinishBetweenTwoLostRangesIsFound) {
+  renew_claim(30, 100ms);
+  lose_merged_files();
+  renew_claim(30, 10ms);
+  ASSERT_TRUE(update_claim(first, ClaimAction::kFinish));
+  call_coordinator(AcceptStoryLossRequest{kStory});
+  simulator.run_for(10min);
+  append_event({});
+  simulator.run_for(10s);
+  lose_all_logs();
+  expect_take_to_lose(ClaimState::kFinished);
+}
+
+TEST_P(ClaimLossTest, NewClaimSurvivesABrokenConnectionAfterALoss) {
+  lose_merged_files();
+  call_coordinator(AcceptStoryLossRequest{kStory});
+  reconnect_owner();
+  cut_replies();
+  const ClaimResult take = run_operation(first, {kStory, {"new", "first"}}, [&] {
+    simulator.run_for(100ms);
+    simulator.get_network().reset_connections("agent-0");
+    simulator.get_network().heal_all();
+  });
+  ASSERT_TRUE(take) << take.error().message;
+  EXPECT_TRUE(take->won);
+}
+
+TEST_P(ClaimLossTest, ClaimsNeedNoMergerAfterAnAcceptanceWithoutALoss) {
   renew_claim(2, 0ms);
   simulator.run_for(5s);  // The keepers trim all steps.
   call_coordinator(AcceptStoryLossRequest{kStory});
   for (const char* name : {"merger-0", "merger-1"}) simulator.get_network().isolate_machine(name);
   const ClaimResult renewal = update_claim(first, ClaimAction::kRenew);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(renewal), "renewal");
-  ASSERT_FALSE(renewal);
-  EXPECT_EQ(renewal.error().code, ErrorCode::kUnavailable) << renewal.error().message;
+  EXPECT_TRUE(renewal) << renewal.error().message;
+  const ClaimResult take = run_operation(second, {kStory, {"new", "second"}});
+  EXPECT_TRUE(take) << take.error().message;
 }
 
 TEST_P(ClaimLossTest, OwnerContinuesAfterAnAcceptanceWithoutALoss) {

@@ -219,6 +219,13 @@ TEST_F(AbandonedClaimTest, KnownIssueStaleTakeBlocksOtherTakes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_won), "has_won");
 }
 
+TEST_F(AbandonedClaimTest, ReleaseWithTheListedOwnerEndsTheBlock) {
+  const ClaimStatus status = get_status();
+  ASSERT_FALSE(status.complete);
+  ASSERT_TRUE(run_operation(second, {kStory, {claim_id, status.owner, status.generation}, ClaimAction::kRelease}));
+  EXPECT_TRUE(take_claim(start_session(), "second", {.timeout = 1s})->won);
+}
+
 TEST_F(AbandonedClaimTest, TakeIsNotReportedAsTheOwner) {
   const ClaimResult result = take_claim(start_session(), "second", {.timeout = 1s});
   ASSERT_FALSE(result) << "owner=" << result->owner;

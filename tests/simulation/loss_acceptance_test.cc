@@ -49,9 +49,12 @@ class LossAcceptanceTest : public testing::Test {
   ClaimResult run_claim(const std::string& claim_id, const std::string& owner) {
     Session& session = claim_sessions_.emplace_back(
         simulator_.start_process(fmt::format("agent-{}", claim_sessions_.size())), cluster_.get_coordinators());
+    return run_operation(session, {kStory, {claim_id, owner}});
+  }
+
+  ClaimResult run_operation(Session& session, const ClaimRequest& request) {
     std::optional<ClaimResult> result;
-    const ClaimOperation operation(session, {kStory, {claim_id, owner}},
-                                   [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+    const ClaimOperation operation(session, request, [&](ClaimResult claim) { result.emplace(std::move(claim)); });
     simulator_.run_until([&] { return result.has_value(); });
     return result.value();
   }
@@ -78,6 +81,17 @@ class LossAcceptanceTest : public testing::Test {
     std::set<std::string> members = list_members(partition);
     members.merge(list_members(intact_partition));
     return members.size() >= 5;
+  }
+
+  void split_across_keepers() {
+    // The placement is random, and the two shards may share too many keepers.
+    std::vector<ShardDescriptor> sources;
+    for (int attempt = 0; sources.empty() || !can_lose_log(sources[0].partition, sources[1].partition); ++attempt) {
+      ASSERT_LT(attempt, 20);
+      ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
+      ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+      sources = list_shards();
+    }
   }
 
   void lose_log(PartitionId partition, PartitionId intact_partition) {
@@ -119,14 +133,8 @@ TEST_F(LossAcceptanceTest, SecondLossInsideAnAcceptedOpenRangeIsNotAccepted) {
   ASSERT_TRUE(operator_.reopen_partitions(2min));
   const Timestamp reopened_at = simulator_.get_time();
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
-  // The placement is random, and the two shards may share too many keepers.
-  std::vector<ShardDescriptor> sources;
-  for (int attempt = 0; sources.empty() || !can_lose_log(sources[0].partition, sources[1].partition); ++attempt) {
-    ASSERT_LT(attempt, 20);
-    ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
-    ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
-    sources = list_shards();
-  }
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
+  const std::vector<ShardDescriptor> sources = list_shards();
   ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
   ASSERT_LT(simulator_.get_time() - reopened_at, 30s) << "the first lost range must still be open";
@@ -149,6 +157,31 @@ TEST_F(LossAcceptanceTest, AcceptanceDirectlyAfterTheReopeningAppliesToIntactSha
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
   for (int round = 0; round < 2; ++round, simulator_.run_for(10s))
     EXPECT_EQ(count_won_claims(std::to_string(round), "owner"), kClaimCount) << round;
+}
+
+TEST_F(LossAcceptanceTest, UnpublishedLossOfOneShardGivesNoClaimTwoOwners) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
+  const std::vector<ShardDescriptor> shards = list_shards();
+  for (const char* name : {"merger-0", "merger-1"}) simulator_.get_network().isolate_machine(name);
+  const auto run_as_first_owner = [this](int index, ClaimAction action) {
+    return run_operation(session_, {kStory, {std::to_string(index), "first", 1}, action});
+  };
+  for (int index = 0; index < 2 * kClaimCount; ++index)
+    ASSERT_TRUE(run_as_first_owner(index, ClaimAction::kTake) && run_as_first_owner(index, ClaimAction::kRenew));
+  ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
+  simulator_.run_for(1min);  // The wait for the publication ends.
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+
+  int finished_count = 0;
+  for (int index = 0; index < 2 * kClaimCount; ++index) {
+    const ClaimResult take = run_claim(std::to_string(index), "second");
+    ASSERT_TRUE(take) << take.error().message;
+    const bool is_finished = run_as_first_owner(index, ClaimAction::kFinish).has_value();
+    EXPECT_NE(take->won, is_finished) << index;
+    finished_count += is_finished ? 1 : 0;
+  }
+  EXPECT_GT(finished_count, 0);
 }
 
 TEST_F(LossAcceptanceTest, RecoveryWithoutMergedFilesFreesNoClaimAtAnIntactIdOwner) {
@@ -256,7 +289,7 @@ TEST_F(DelayedAcceptanceTest, RunningCommandAppliesToARestorationThatItAwaits) {
   EXPECT_EQ(count_won_claims("new", "owner"), kClaimCount);
 }
 
-TEST_F(DelayedAcceptanceTest, KnownIssueAppliesToALaterLossOfMergedFiles) {
+TEST_F(DelayedAcceptanceTest, DoesNotApplyToALaterLossOfMergedFiles) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
   const AcceptStoryLossRequest delayed_request = run_accept_command();
   ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
@@ -264,9 +297,36 @@ TEST_F(DelayedAcceptanceTest, KnownIssueAppliesToALaterLossOfMergedFiles) {
   wipe_nodes({"merger-0", "merger-1"});
   simulator_.run_for(10s);
 
-  std::ignore = call_coordinator(delayed_request);
-  const int won_count = count_won_claims("run", "second");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(won_count, 0), "won_count");
+  for (int copy_index = 0; copy_index < 2; ++copy_index) {
+    const Result<EmptyReply> reply = call_coordinator(delayed_request);
+    EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kOperationIdConflict);
+  }
+  for (int index = 0; index < kClaimCount; ++index) EXPECT_FALSE(run_claim(fmt::format("run-{}", index), "second"));
+
+  run_accept_command();
+  EXPECT_EQ(count_won_claims("run", "second"), kClaimCount);
+}
+
+TEST_F(DelayedAcceptanceTest, OneRequestDetectsTheLostFilesOfAllStories) {
+  constexpr size_t kStoryCount = 150;
+  std::list<StoryWriter> writers;
+  size_t stored_count = 0;
+  while (writers.size() < kStoryCount) {
+    writers.emplace_back(session_, fmt::format("lab/story-{}", writers.size()), StoryWriterOptions())
+        .append_event({}, [&](const AppendResult& result) { stored_count += result ? 1 : 0; });
+  }
+  ASSERT_TRUE(simulator_.run_until([&] { return stored_count == kStoryCount; }));
+  simulator_.run_for(30s);  // The keepers trim the events.
+  wipe_nodes({"merger-0", "merger-1"});
+  simulator_.run_for(10s);
+
+  const auto send_request = [this] {
+    return call_coordinator(AcceptStoryLossRequest{"*", call_coordinator(GetTimeRequest{})->time});
+  };
+  const Result<EmptyReply> first_reply = send_request();
+  EXPECT_TRUE(!first_reply && first_reply.error().code == ErrorCode::kOperationIdConflict);
+  const Result<EmptyReply> second_reply = send_request();
+  EXPECT_TRUE(second_reply) << second_reply.error().message;
 }
 
 // Loses etcd, the coordinators' disks and both copies of merged files that the archive's mirror does not name yet.

@@ -297,12 +297,13 @@ void ClaimOperation::append_step(ClaimStep step) {
 
 void ClaimOperation::send_step(const ClaimStep& step) {
   phase_ = Phase::kAppending;
+  const Timestamp known_through = std::max(view_.newest ? view_.newest->timestamp : Timestamp(), view_time_);
   // So the stamp follows the previous step and, for a takeover, the expiry, whatever any clock shows.
-  session_.raise_min_timestamp(std::max(view_.newest ? view_.newest->timestamp : Timestamp(), view_time_));
-  // The view's step may since have been lost, and the claim won again with lower numbers. One search decides that for
-  // each loss. The keeper's bound may lie in the future, and so above `view_time_`.
-  std::optional<Timestamp> intact_from;
-  if (view_.newest) intact_from = std::max({view_.newest->timestamp, view_time_, lost_through_});
+  session_.raise_min_timestamp(known_through);
+  // After a loss, a free id does not prove that the step extends the claim: the view's step may be lost and the claim
+  // won again, or a step with this id may be lost while later ones survive. One search decides that for each loss. The
+  // keeper's bound may lie in the future, and so above `view_time_`.
+  const Timestamp intact_from = std::max(known_through, lost_through_);
   // Any other step with this number was stored from `required_ids_from` on.
   writer_ = std::make_unique<StoryWriter>(
       session_, request_.story_path,
@@ -333,7 +334,11 @@ void ClaimOperation::handle_append_error(const ClaimStep& step, const AppendErro
   conflict_number_ = step.number;
   if (error.timestamp) return start_search(step.number, view_.newest ? find_take_time(view_) : error.timestamp);
   for (const LostRange& range : error.lost_ranges) lost_through_ = std::max(lost_through_, range.end);
-  if (error.code == ErrorCode::kExpired) return search_ ? retry_search() : start_search(0, std::nullopt);
+  // This refusal shows that the story does not have the step, and it applies to every unanswered attempt too.
+  const bool is_refused_after_loss = error.code == ErrorCode::kOutcomeUnknown && !error.lost_ranges.empty();
+  may_have_lost_step_ |= is_refused_after_loss && !step.is_checkpoint;
+  if (error.code == ErrorCode::kExpired || is_refused_after_loss)
+    return search_ ? retry_search() : start_search(0, std::nullopt);
   if (!is_cancelled_ && error.code == ErrorCode::kInvalidArgument && step.lease &&
       checked_change_count_ != kCurrentChangeCount)
     return check_retention(step);
@@ -427,6 +432,8 @@ void ClaimOperation::fail_claim(Error error) {
   if (phase_ == Phase::kConfirming) {
     error = make_error(ErrorCode::kOutcomeUnknown, "{}; the call may have won, so claim {:?} again to learn its owner",
                        error.message, view_.claim_id);
+  } else if (may_have_lost_step_ && error.code != ErrorCode::kOutcomeUnknown) {
+    return finish_claim(client::make_lost_attempt_error({std::move(error), view_.claim_id}, lost_through_));
   }
   const bool is_conflict = error.code == ErrorCode::kOperationIdConflict;
   finish_claim(AppendError{std::move(error), view_.claim_id, is_conflict ? conflict_timestamp_ : std::nullopt});

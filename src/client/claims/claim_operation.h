@@ -68,6 +68,7 @@ class ClaimOperation {
   bool is_cancelled_ = false;
   bool is_stale_ = false;                         // The call's condition has failed.
   bool is_recording_condition_ = false;           // The take is stored and evaluated, and a checkpoint follows it.
+  bool may_have_lost_step_ = false;               // An unanswered attempt may have stored a step in a lost range.
   std::optional<uint64_t> checked_change_count_;  // See AppendRequest.
   Timestamp lost_through_;  // The end of the last loss that a keeper reported before the latest search.
   MonotonicTime deadline_;

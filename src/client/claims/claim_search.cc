@@ -60,15 +60,17 @@ bool ClaimSearch::has_unprobed_expiry(const Entry& entry) const {
   return !has_step_from(entry.view, expired_through_) && expired_through_ > entry.probed_expiry + kMaxExpiryAdvance;
 }
 
-bool ClaimSearch::has_unprobed_loss(const Entry& entry) const {
-  return !has_step_from(entry.view, lost_through_) && lost_through_ > entry.probed_loss;
+std::optional<Timestamp> ClaimSearch::find_unprobed_loss(const Entry& entry) const {
+  const Timestamp step_time = entry.view.newest ? entry.view.newest->timestamp : Timestamp();
+  const auto range_end = lost_range_ends_.upper_bound(std::max(step_time, entry.probed_loss));
+  return range_end == lost_range_ends_.end() ? std::nullopt : std::optional(*range_end);
 }
 
 bool ClaimSearch::is_resolved(const Entry& entry) const {
   if (!request_.claim_ids) return true;
   const auto is_probed = [&](StepNumber number) { return std::ranges::binary_search(entry.probed_numbers, number); };
   const std::optional<ClaimStep>& newest = entry.view.newest;
-  if (has_unprobed_expiry(entry) || has_unprobed_loss(entry)) return false;
+  if (has_unprobed_expiry(entry) || find_unprobed_loss(entry)) return false;
   if (!newest) return is_probed(0);
   if (newest->previous && !is_probed(newest->previous->take_number)) return false;
   return is_probed(newest->compute_next_number()) && is_probed(newest->take_number);
@@ -84,16 +86,18 @@ std::vector<StepNumber> ClaimSearch::choose_numbers(Entry& entry) {
     const ClaimView* cached = session_.get_read_state().claims.find_view(request_.story_path, entry.view.claim_id);
     if (cached != nullptr) add_following_numbers(cached->newest.value(), numbers);
   }
-  if (!entry.probed_numbers.empty() && (has_unprobed_expiry(entry) || has_unprobed_loss(entry))) {
+  if (!entry.probed_numbers.empty() && (has_unprobed_expiry(entry) || find_unprobed_loss(entry))) {
     for (StepNumber number = 1; number <= kLastConsecutiveStep; ++number) numbers.push_back(number);
     if (has_unprobed_expiry(entry)) {
       add_anchor_numbers(created_at_, expired_through_, expired_through_ + kMaxExpiryAdvance, numbers);
       entry.probed_expiry = expired_through_;
     }
-    if (has_unprobed_loss(entry)) {
-      add_step_numbers_around(lost_through_, end_.value(), kNarrowMultipleCount, numbers);
-      add_anchor_numbers(created_at_, lost_through_, lost_through_, numbers);
-      entry.probed_loss = lost_through_;
+    while (const std::optional<Timestamp> range_end = find_unprobed_loss(entry)) {
+      if (numbers.size() >= kMaxLookupIdCount) break;
+      add_step_numbers_around(*range_end, end_.value(), kNarrowMultipleCount, numbers);
+      // A step that follows the range may have its anchor time inside it.
+      add_anchor_numbers(created_at_, *range_end - kMaxAnchorLag, *range_end, numbers);
+      entry.probed_loss = *range_end;
     }
   }
   std::ranges::sort(numbers);
@@ -123,7 +127,9 @@ void ClaimSearch::start_lookup() {
   for (auto& [claim_id, entry] : entries_) {
     if (step_ids.size() >= kMaxLookupIdCount) break;
     if (is_resolved(entry)) continue;
-    for (const StepNumber number : choose_numbers(entry)) step_ids.push_back(format_step_id(claim_id, number));
+    std::vector<StepNumber> numbers = choose_numbers(entry);
+    while (numbers.empty() && find_unprobed_loss(entry)) numbers = choose_numbers(entry);
+    for (const StepNumber number : numbers) step_ids.push_back(format_step_id(claim_id, number));
   }
   if (!step_ids.empty()) return start_read({.operation_ids = std::move(step_ids)});
   for (auto& [claim_id, entry] : entries_) {
@@ -186,7 +192,7 @@ void ClaimSearch::handle_verdict(const Verdict& verdict) {
   // A keeper whose clock is behind may still stamp below the end.
   if (!end_) open_from_ = std::max(verdict.complete_through, verdict.end - 2 * kMaxStampLead);
   end_ = verdict.end;
-  for (const LostRange& range : verdict.lost_ranges) lost_through_ = std::max(lost_through_, range.end);
+  for (const LostRange& range : verdict.lost_ranges) lost_range_ends_.insert(range.end);
   const Timestamp retained_from = request_.start ? Timestamp() : verdict.start;
   session_.resolve_story({.path = request_.story_path}, request_.timeout,
                          scope_.bind([this, retained_from](const Result<StoryLayout>& layout) {
@@ -253,10 +259,11 @@ void ClaimSearch::handle_condition(ClaimView& view, const Result<ConditionCheck:
 ClaimSnapshot ClaimSearch::make_snapshot() {
   ClaimSnapshot snapshot{
       .time = end_.value_or(Timestamp()), .open_from = open_from_, .expired_through = expired_through_};
+  const Timestamp lost_through = lost_range_ends_.empty() ? Timestamp() : *lost_range_ends_.rbegin();
   for (auto& [claim_id, entry] : entries_) {
     ClaimView& view = entry.view;
     view.is_complete =
-        view.newest ? lost_through_ <= view.newest->timestamp : lost_through_ == Timestamp() && !may_be_lost_story_;
+        view.newest ? lost_through <= view.newest->timestamp : lost_through == Timestamp() && !may_be_lost_story_;
     if (entry.condition_error) {
       view.is_complete = false;
       snapshot.condition_errors.emplace(claim_id, *entry.condition_error);

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,7 +51,8 @@ class ClaimSearch {
   Result<void> validate_request() const;
   void start_search();
   bool has_unprobed_expiry(const Entry& entry) const;
-  bool has_unprobed_loss(const Entry& entry) const;
+  // Returns the first end of a lost range after which the claim may continue unnoticed.
+  std::optional<Timestamp> find_unprobed_loss(const Entry& entry) const;
   bool is_resolved(const Entry& entry) const;
   std::vector<StepNumber> choose_numbers(Entry& entry);
   void add_following_numbers(const ClaimStep& step, std::vector<StepNumber>& numbers) const;
@@ -75,9 +77,9 @@ class ClaimSearch {
   std::optional<Timestamp> end_;  // Fixed by the first read, so that a busy owner cannot prolong the search.
   Timestamp open_from_;
   Timestamp created_at_;
-  // The ends of the story's expired range and of its last lost range, after each of which a claim may continue.
+  // The ends of the story's expired range and of its lost ranges, after each of which a claim may continue.
   Timestamp expired_through_;
-  Timestamp lost_through_;
+  std::set<Timestamp> lost_range_ends_;
   bool may_be_lost_story_ = false;  // A recovery may have lost a story with this path, and its claims.
   std::unique_ptr<RangeReader> reader_;
   std::vector<ClaimView*> unchecked_views_;

@@ -26,9 +26,10 @@ AppendResult make_append_result(AppendStatus status, Timestamp timestamp, std::s
 
 AppendError make_append_error(const Error& cause, const DeliveryState& delivery, std::string operation_id) {
   if (delivery.unanswered_attempt_count == 0) return {cause, std::move(operation_id)};
-  return {make_error(ErrorCode::kOutcomeUnknown, "{}; the event may be stored, so retry with operation_id {:?}",
-                     cause.message, operation_id),
-          operation_id};
+  Error error = make_error(ErrorCode::kOutcomeUnknown, "{}; the event may be stored, so retry with operation_id {:?}",
+                           cause.message, operation_id);
+  if (cause.code == ErrorCode::kExpired) error.lost_ranges = cause.lost_ranges;  // See required_intact_from.
+  return {std::move(error), std::move(operation_id)};
 }
 
 AppendError make_unsettled_conflict_error(Timestamp timestamp, const std::string& operation_id) {

@@ -2,7 +2,8 @@
 
 #include <set>
 
-#include "coordinator/stories/open_shard_calls.h"
+#include "client/loss_operations.h"
+#include "client/open_shard_calls.h"
 #include "coordinator/stories/story_record.h"
 #include "metadata/keys.h"
 #include "metadata/merger_ranking.h"
@@ -13,6 +14,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kMergerTimeout = 20s;
+constexpr Duration kLossListingTimeout = 2s;
 constexpr size_t kConcurrentStoryCount = 64;
 // A failover that needs no operator has finished by then.
 constexpr Duration kFailoverDuration = 1s;
@@ -85,15 +87,15 @@ LossAdminService::LossAdminService(CoordinatorContext& context, StoryDriver& dri
     : context_(context), driver_(driver) {
   RpcServer& server = context.node.server;
   server.register_handler<ReopenPartitionRequest>(std::bind_front(&LossAdminService::reopen_partition, this));
-  server.register_handler<AcceptStoryLossRequest>(
-      [this](const AcceptStoryLossRequest& request, const Responder<EmptyReply>& responder) {
-        // A shard accepts the losses up to its clock, which may lag by the offset. A loss's time leads by it.
-        const Duration delay = 2 * context_.node.clock.get_max_offset();
-        const Timestamp now = context_.node.clock.get_time();
-        const Timestamp max_loss_time = std::clamp(request.requested_at.value_or(now), Timestamp(), now) + delay;
-        context_.session.schedule_task(
-            delay, scope_.bind([=, this] { accept_story_loss(request, max_loss_time, responder); }));
-      });
+  server.register_handler<AcceptStoryLossRequest>([this](const AcceptStoryLossRequest& request,
+                                                         const Responder<EmptyReply>& responder) {
+    // A shard accepts the losses up to its clock, which may lag by the offset. A loss's time leads by it.
+    const Duration delay = 2 * context_.node.clock.get_max_offset();
+    const Timestamp now = context_.node.clock.get_time();
+    const Timestamp max_loss_time = std::clamp(request.requested_at.value_or(now), Timestamp(), now) + delay;
+    const LossLimits limits{max_loss_time, request.requested_at ? std::optional(max_loss_time) : std::nullopt};
+    context_.session.schedule_task(delay, scope_.bind([=, this] { accept_story_loss(request, limits, responder); }));
+  });
 }
 
 void LossAdminService::reopen_partition(const ReopenPartitionRequest& request,
@@ -131,22 +133,21 @@ void LossAdminService::reopen_partition(const ReopenPartitionRequest& request,
                                  });
 }
 
-void LossAdminService::accept_story_loss(const AcceptStoryLossRequest& request, Timestamp max_loss_time,
+void LossAdminService::accept_story_loss(const AcceptStoryLossRequest& request, const LossLimits& limits,
                                          const Responder<EmptyReply>& responder) {
   const auto send_reply = [responder](const Result<void>& result) {
     result ? responder.send_reply({}) : responder.send_error(result.error());
   };
-  if (request.path == AcceptStoryLossRequest::kAllStories)
-    return accept_every_loss(std::nullopt, max_loss_time, send_reply);
+  if (request.path == AcceptStoryLossRequest::kAllStories) return accept_every_loss(std::nullopt, limits, send_reply);
   if (get_chronicle_name(request.path) == request.path) {
     if (auto valid = validate_name("chronicle", request.path); !valid) return responder.send_error(valid.error());
-    return accept_every_loss(request.path, max_loss_time, send_reply);
+    return accept_every_loss(request.path, limits, send_reply);
   }
   if (auto valid = validate_story_path(request.path); !valid) return responder.send_error(valid.error());
-  accept_loss(request.path, max_loss_time, send_reply);
+  accept_loss(request.path, limits, send_reply);
 }
 
-void LossAdminService::accept_every_loss(const std::optional<std::string>& chronicle, Timestamp max_loss_time,
+void LossAdminService::accept_every_loss(const std::optional<std::string>& chronicle, const LossLimits& limits,
                                          const Callback<void>& callback) {
   // After a restore, an unknown chronicle may be one that the backup lacks.
   if (chronicle && context_.node.unknown_ranges.empty() && context_.stories.find_story(*chronicle + '/') == nullptr)
@@ -158,15 +159,7 @@ void LossAdminService::accept_every_loss(const std::optional<std::string>& chron
       if (record.state <= StoryState::kActive && !is_registry_path(record.story.path))
         paths.push_back(record.story.path);
     }
-    run_operations(
-        context_.node.runtime, paths.size(), kConcurrentStoryCount,
-        [this, paths, max_loss_time](size_t index, const Callback<void>& on_done) {
-          accept_loss(paths[index], max_loss_time, [on_done](const Result<void>& result) {
-            const bool was_deleted = !result && result.error().code == ErrorCode::kNotFound;
-            on_done(was_deleted ? Result<void>() : result);
-          });
-        },
-        callback);
+    accept_losses(paths, limits, callback);
   };
   const auto accept_unknown_time = [chronicle](std::optional<UnknownTimeRecord>& record, Transaction&) {
     if (!chronicle) return record && !std::exchange(record->is_accepted, true);
@@ -182,36 +175,76 @@ void LossAdminService::accept_every_loss(const std::optional<std::string>& chron
                                    });
 }
 
-void LossAdminService::accept_loss(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback) {
-  // A lost segment of the chronicle's registry holds back the story's creation and deletion.
-  abandon_segments(fmt::format("{}/", get_chronicle_name(path)), [=, this](const Result<void>& registry_result) {
-    if (!registry_result) return callback(registry_result);
-    abandon_segments(path, [=, this](const Result<void>& result) {
-      result ? allow_claims(path, max_loss_time, callback) : callback(result);
-    });
-  });
+void LossAdminService::accept_losses(const std::vector<std::string>& paths, const LossLimits& limits,
+                                     const Callback<void>& callback) {
+  // A conflict stops no other story, so that one request detects all lost segments, and the next abandons them.
+  const auto conflict = std::make_shared<Result<void>>();
+  run_operations(
+      context_.node.runtime, paths.size(), kConcurrentStoryCount,
+      [this, paths, limits, conflict](size_t index, const Callback<void>& on_done) {
+        accept_loss(paths[index], limits, [on_done, conflict](const Result<void>& result) {
+          const bool was_deleted = !result && result.error().code == ErrorCode::kNotFound;
+          const bool is_conflict = !result && result.error().code == ErrorCode::kOperationIdConflict;
+          if (is_conflict) *conflict = result;
+          on_done(was_deleted || is_conflict ? Result<void>() : result);
+        });
+      },
+      [callback, conflict](const Result<void>& result) { callback(result ? *conflict : result); });
 }
 
-void LossAdminService::abandon_segments(const std::string& path, const Callback<void>& callback) {
+void LossAdminService::accept_loss(const std::string& path, const LossLimits& limits, const Callback<void>& callback) {
+  const auto on_registry_result = [=, this](const Result<void>& registry_result) {
+    // After a conflict, the merger should detect the story's lost segments too before the request is repeated.
+    if (!registry_result && registry_result.error().code != ErrorCode::kOperationIdConflict)
+      return callback(registry_result);
+    abandon_segments(path, limits, [=, this](const Result<void>& result) {
+      if (!result || !registry_result) return callback(result ? registry_result : result);
+      allow_claims(path, limits.max_loss_time, callback);
+    });
+  };
+  // A lost segment of the chronicle's registry holds back the story's creation and deletion.
+  abandon_segments(fmt::format("{}/", get_chronicle_name(path)), limits, on_registry_result);
+}
+
+void LossAdminService::abandon_segments(const std::string& path, const LossLimits& limits,
+                                        const Callback<void>& callback) {
   const StoryRecord* record = context_.stories.find_story(path);
   std::vector<NodeEndpoint> mergers;
   if (record != nullptr) mergers = rank_mergers(record->story.id, context_.cluster.get_mergers(), 1);
   if (mergers.empty()) return context_.node.runtime.post_task(scope_.bind([callback] { callback({}); }));
+  AbandonLostSegmentsRequest request{
+      .story = record->story.id, .loss_time = limits.max_loss_time, .max_detection_time = limits.max_detection_time};
+  if (!is_registry_path(path) && record->state <= StoryState::kActive) request.shards = record->shards;
   context_.session.get_rpc_client().call(
-      mergers.front().address, AbandonLostSegmentsRequest{record->story.id}, kMergerTimeout,
+      mergers.front().address, request, kMergerTimeout,
       [callback](const Result<EmptyReply>& reply) { callback(reply ? Result<void>() : reply.error()); });
 }
 
 void LossAdminService::allow_claims(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback) {
   const auto resume_retention = [](StoryRecord& record) { return std::exchange(record.is_retention_suspended, false); };
+  const auto call_shards = [=, this](const std::vector<ShardDescriptor>& shards, bool may_have_lost_range) {
+    const AcceptShardLossRequest request{.max_loss_time = max_loss_time, .may_have_lost_range = may_have_lost_range};
+    call_open_shards(context_.session, shards, request, callback);
+  };
   driver_.change_story(path, resume_retention, StoryDriver::Wait::kUntilSettled,
                        [=, this](const Result<StoryRecord>& record) {
                          if (!record) return callback(record.error());
                          if (!is_active(*record))
                            return callback(make_missing_story_error(record->story.path, &*record));
-                         call_open_shards(context_.session, record->shards,
-                                          AcceptShardLossRequest{.max_loss_time = max_loss_time}, callback);
+                         check_unreported_loss(*record, std::bind_front(call_shards, record->shards));
                        });
+}
+
+// A single shard has all unpublished ids in memory, until a watermark that also reports their loss.
+void LossAdminService::check_unreported_loss(const StoryRecord& record, const std::function<void(bool)>& callback) {
+  if (record.shards.size() == 1 && !record.shards.front().routes_by_writer) return callback(false);
+  const auto on_verdict = [this, callback](const Result<Verdict>& verdict) {
+    if (verdict && !verdict->lost_ranges.empty()) return callback(true);
+    if (verdict && verdict->overdue_keepers.empty()) return callback(false);
+    const auto was_reopened = [](const auto& entry) { return entry.second.accepted_loss_epoch != Epoch(); };
+    callback(std::ranges::any_of(context_.cluster.get_view().partitions, was_reopened));
+  };
+  read_loss_verdict(context_.session, record.story.path, kLossListingTimeout, scope_.bind(on_verdict));
 }
 
 }  // namespace storylog

@@ -15,16 +15,24 @@ class LossAdminService {
   LossAdminService(CoordinatorContext& context, StoryDriver& driver);
 
  private:
+  struct LossLimits {
+    Timestamp max_loss_time;                      // See AcceptShardLossRequest.
+    std::optional<Timestamp> max_detection_time;  // See AbandonLostSegmentsRequest.
+  };
+
   void reopen_partition(const ReopenPartitionRequest& request, const Responder<ReopenPartitionReply>& responder);
-  void accept_story_loss(const AcceptStoryLossRequest& request, Timestamp max_loss_time,
+  void accept_story_loss(const AcceptStoryLossRequest& request, const LossLimits& limits,
                          const Responder<EmptyReply>& responder);
   // Without `chronicle`, it applies to the whole cluster.
-  void accept_every_loss(const std::optional<std::string>& chronicle, Timestamp max_loss_time,
+  void accept_every_loss(const std::optional<std::string>& chronicle, const LossLimits& limits,
                          const Callback<void>& callback);
-  void accept_loss(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback);
+  void accept_losses(const std::vector<std::string>& paths, const LossLimits& limits, const Callback<void>& callback);
+  void accept_loss(const std::string& path, const LossLimits& limits, const Callback<void>& callback);
   // Does nothing if there is no such story, or no merger.
-  void abandon_segments(const std::string& path, const Callback<void>& callback);
+  void abandon_segments(const std::string& path, const LossLimits& limits, const Callback<void>& callback);
   void allow_claims(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback);
+  // Yields whether the story may have a lost range of which one of its shards has not learned.
+  void check_unreported_loss(const StoryRecord& record, const std::function<void(bool)>& callback);
 
   CoordinatorContext& context_;
   StoryDriver& driver_;

@@ -1,6 +1,6 @@
 #include "coordinator/stories/story_admin_service.h"
 
-#include "coordinator/stories/open_shard_calls.h"
+#include "client/open_shard_calls.h"
 #include "coordinator/stories/story_layout.h"
 #include "coordinator/stories/story_record.h"
 #include "core/names.h"

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "client/open_shard_calls.h"
 #include "coordinator/balancer/shard_planner.h"
 #include "coordinator/cluster/machine_checks.h"
 #include "coordinator/stories/new_shards.h"
-#include "coordinator/stories/open_shard_calls.h"
 #include "coordinator/stories/story_record.h"
 #include "core/resource_share.h"
 #include "metadata/keys.h"

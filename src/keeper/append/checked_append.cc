@@ -116,19 +116,21 @@ Result<void> CheckedAppend::check_required_ids(const StoredShard& shard) const {
     return make_error(ErrorCode::kInvalidArgument, "the story's retention may be {}, but required_retention is {}",
                       retention, call_.request.required_retention);
   }
-  if (const Timestamp lost_through = id_check_.get_intact_from(shard);
-      lost_through > call_.request.required_intact_from.value_or(Timestamp::max())) {
-    Error error =
-        make_error(ErrorCode::kExpired, "operation ids of the events before {} may have been lost", lost_through);
-    error.lost_ranges.push_back({shard.record.story.path, Timestamp(), lost_through});
-    return error;
-  }
   const Timestamp created_at = shard.record.story.created_at;
   const Timestamp required_from = *call_.request.required_ids_from;
   const Timestamp kept_from =
       std::max({created_at, id_check_.get_min_id_horizon(shard), shard.record.claims_expired_through});
   if (kept_from <= (required_from == Timestamp() ? created_at : required_from)) return {};
   return make_error(ErrorCode::kExpired, "the operation ids of the events before {} have expired", kept_from);
+}
+
+Result<void> CheckedAppend::check_intact_from(const StoredShard& shard) const {
+  const Timestamp lost_through = id_check_.get_intact_from(shard);
+  if (lost_through <= call_.request.required_intact_from.value_or(Timestamp::max())) return {};
+  Error error =
+      make_error(ErrorCode::kExpired, "operation ids of the events before {} may have been lost", lost_through);
+  error.lost_ranges.push_back({shard.record.story.path, Timestamp(), lost_through});
+  return error;
 }
 
 const IdRecord* CheckedAppend::find_original(const StoredShard& shard, size_t index) const {
@@ -184,8 +186,13 @@ bool CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition
       return is_deferring;
     });
   }
-  if (const Timestamp lost_through = id_check_.get_unaccepted_lost_through(shard); lost_through != Timestamp())
-    refuse_lost_claims(lost_through, may_be_lost);
+  if (const Timestamp lost_through = id_check_.get_unaccepted_lost_through(shard); lost_through != Timestamp()) {
+    refuse_lost_claims(lost_through, [&](size_t index) {
+      return id_check_.get_ids()[index].id_time - kMaxIdLead < lost_through && is_new(index);
+    });
+  }
+  // This comes last, because it makes a client search for its claim, which is useless before the acceptance.
+  if (const Result<void> intact = check_intact_from(shard); !intact) refusals.refuse_events(intact.error(), is_new);
   return is_deferring;
 }
 

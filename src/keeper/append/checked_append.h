@@ -70,8 +70,10 @@ class CheckedAppend {
                         Proposer& proposer) const;
 
  private:
-  // Checks AppendRequest::required_ids_from and, with it, `required_retention` and `required_intact_from`.
+  // Checks AppendRequest::required_ids_from and, with it, `required_retention`.
   Result<void> check_required_ids(const StoredShard& shard) const;
+  // Checks AppendRequest::required_intact_from.
+  Result<void> check_intact_from(const StoredShard& shard) const;
   const IdRecord* find_original(const StoredShard& shard, size_t index) const;
   AppendOutcome decide_outcome(const StoredShard& shard, size_t index, const AppendReply& bounds,
                                Proposer& proposer) const;

@@ -135,7 +135,7 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner, std::optio
   RegisterIdsReply reply{.expired_through = call.check.get_min_id_horizon(owner),
                          .unaccepted_lost_through = call.check.get_unaccepted_lost_through(owner),
                          .lost_through = call.check.get_lost_through(owner),
-                         .loss_accepted_at = owner.record.loss_accepted_at};
+                         .claims_lost_through = owner.record.claims_lost_through};
   RegisteredIds new_ids{{call.request.shard, call.request.range}};
   new_ids.fingerprints.reserve(ids.size());
   for (uint32_t append_index = 0, end_index = 0; end_index < ids.size(); ++append_index) {

@@ -84,10 +84,9 @@ class IdCheck {
   Timestamp get_lost_through(const StoredShard& shard) const {
     return std::max({owner_lost_through_, resolved_lost_through_, shard.record.lost_through});
   }
-  // Returns the lowest AppendRequest::required_intact_from that passes. An acceptance counts as a loss up to its time,
-  // because it may have abandoned published segments, which only a later watermark reports.
+  // Returns the lowest AppendRequest::required_intact_from that passes.
   Timestamp get_intact_from(const StoredShard& shard) const {
-    return std::max({get_lost_through(shard), owner_loss_accepted_at_, shard.record.loss_accepted_at});
+    return std::max({get_lost_through(shard), owner_claims_lost_through_, shard.record.claims_lost_through});
   }
   Timestamp get_last_loss_at(const StoredShard& shard) const {
     return std::max(resolved_last_loss_at_, shard.record.last_loss_at);
@@ -118,7 +117,7 @@ class IdCheck {
   Timestamp owner_expired_through_;
   Timestamp owner_lost_through_;
   Timestamp owner_unaccepted_lost_through_;
-  Timestamp owner_loss_accepted_at_;
+  Timestamp owner_claims_lost_through_;
 };
 
 // Returns whether a generated id is too new for any event below the trim point. This needs no filter, so such

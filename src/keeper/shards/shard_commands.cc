@@ -381,11 +381,23 @@ Result<ControlReply> ShardCommands::execute_request(const AcceptShardLossRequest
     return make_error(ErrorCode::kOperationIdConflict, "story {} has a loss at {}, after the request to accept losses",
                       record.story.path, record.last_loss_at);
   }
-  record.loss_accepted_at =
-      std::max({record.loss_accepted_at, record.last_loss_at, std::min(partition_.log.advance_clock(), max_loss_time)});
+  const Timestamp now = partition_.log.advance_clock();
+  // A client may have read a step between the announcement of its segment's loss and the abandonment.
+  if (request.may_have_lost_range || record.last_loss_at > record.loss_accepted_at)
+    record.claims_lost_through = std::max(record.claims_lost_through, now);
+  record.loss_accepted_at = std::max({record.loss_accepted_at, record.last_loss_at, std::min(now, max_loss_time)});
   // A lost range of another shard may reach this one only with a later watermark. See restore_shard for its end.
   record.accepted_loss_through =
       std::max(record.lost_through, record.get_window_end(record.loss_accepted_at) + kMaxBoundLead + 1ns);
+  proposer_.update_shard(std::move(record));
+  return ControlReply();
+}
+
+Result<ControlReply> ShardCommands::execute_request(const AnnounceSegmentLossRequest& request) {
+  if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
+  ShardRecord record = *proposer_.find_shard(request.shard);
+  record.last_loss_at = std::max(record.last_loss_at, request.loss_time);
+  record.claims_lost_through = std::max(record.claims_lost_through, partition_.log.advance_clock());
   proposer_.update_shard(std::move(record));
   return ControlReply();
 }

@@ -24,6 +24,7 @@ class ShardCommands {
   Result<ControlReply> execute_request(const TrimStoriesRequest& request);
   Result<RestoreShardReply> execute_request(const RestoreShardRequest& request);
   Result<ControlReply> execute_request(const AcceptShardLossRequest& request);
+  Result<ControlReply> execute_request(const AnnounceSegmentLossRequest& request);
   Result<ControlReply> execute_request(const LowerMinRetentionRequest& request);
   Result<ControlReply> execute_request(const FenceClaimsRequest& request);
   Result<ControlReply> execute_request(const WidenShardWindowRequest& request);

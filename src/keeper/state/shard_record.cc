@@ -65,7 +65,8 @@ ShardInheritance ShardRecord::get_inheritance() const {
           lost_events_pending_at,
           claims_expired_through,
           last_loss_at,
-          loss_accepted_at};
+          loss_accepted_at,
+          claims_lost_through};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
@@ -82,6 +83,7 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   accepted_loss_through = std::max(accepted_loss_through, inheritance.accepted_loss_through);
   last_loss_at = std::max(last_loss_at, inheritance.last_loss_at);
   loss_accepted_at = std::max(loss_accepted_at, inheritance.loss_accepted_at);
+  claims_lost_through = std::max(claims_lost_through, inheritance.claims_lost_through);
   lost_events_pending_at = std::max(lost_events_pending_at, inheritance.lost_events_pending_at);
   ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
   claims_expired_through = std::max(claims_expired_through, inheritance.claims_expired_through);

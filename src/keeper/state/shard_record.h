@@ -56,10 +56,13 @@ struct ShardRecord {
   uint64_t retention_change_count = 0;  // The highest LowerMinRetentionRequest::change_count.
   Timestamp widened_at;                 // The shard was closed through it when its narrow window was widened.
   Timestamp claims_expired_through;     // The highest FenceClaimsRequest::expired_through.
-  // The clock limit of the last known restoration of any shard of the story. New claims are also refused until the next
-  // field reaches it, because a new lost range may end below `accepted_loss_through`.
+  // The clock limit of the last known restoration of any shard of the story, or a later announced loss time. New claims
+  // are also refused until the next field reaches it, because a new lost range may end below `accepted_loss_through`.
   Timestamp last_loss_at;
   Timestamp loss_accepted_at;
+  // The partition clock when a loss was last announced or accepted. What a client knew of a claim before then may be
+  // lost, even above `lost_through`.
+  Timestamp claims_lost_through;
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
@@ -100,7 +103,8 @@ struct ShardRecord {
                   (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
                   (15, highest_bound), (16, widened_at), (20, is_suspended), (21, lost_range), (22, lost_through),
                   (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at), (26, last_loss_at),
-                  (27, loss_accepted_at), (30, claims_expired_through), (35, retention_change_count))
+                  (27, loss_accepted_at), (28, claims_lost_through), (30, claims_expired_through),
+                  (35, retention_change_count))
 };
 
 }  // namespace storylog::keeper

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/open_shard_calls.h"
 #include "core/logging.h"
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/manifest_rebuild.h"
@@ -33,7 +34,7 @@ struct LostSegmentService::Search {
     bool is_in_record = false;
   };
 
-  StoryId story;
+  AbandonLostSegmentsRequest request;
   Responder<EmptyReply> responder;
   Timestamp expired_through;
   std::deque<Candidate> unvisited_extents;  // Ascending.
@@ -42,6 +43,8 @@ struct LostSegmentService::Search {
   size_t manifest_segment_count = 0;
   uint64_t merged_bytes = 0;
   std::vector<Extent> lost_extents;
+  // A copy from the start, because a concurrent request that succeeds erases the story's entry.
+  std::map<FileOffset, Timestamp> earlier_detection_times;
 };
 
 LostSegmentService::LostSegmentService(Tiers& tiers, IdSectionReader& ids) : tiers_(tiers), ids_(ids) {
@@ -96,7 +99,8 @@ void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& requ
       if (!forward_request(request, responder)) responder.send_error(record.error());
       return;
     }
-    const auto search = std::make_shared<Search>(Search{story, responder, (*record)->expired_through});
+    const auto search = std::make_shared<Search>(Search{request, responder, (*record)->expired_through});
+    if (detection_times_.contains(story)) search->earlier_detection_times = detection_times_.at(story);
     for (const Extent& extent : (*record)->extents) {
       if (extent.level > 0) search->unvisited_extents.push_back({.extent = extent, .is_in_record = true});
       if (extent.level == 0 && extent.file) search->segments.push_back({extent});
@@ -138,7 +142,7 @@ void LostSegmentService::add_manifest_segments(const SearchPointer& search, Time
 // It bypasses the locator, whose cache would hide a loss that stops the other mergers.
 void LostSegmentService::load_or_rebuild_manifest(const SearchPointer& search, const Extent& extent,
                                                   const Callback<Manifest>& callback) {
-  const StoryId story = search->story;
+  const StoryId story = search->request.story;
   const auto on_rebuilt = [=](const Result<std::vector<Extent>>& extents) {
     if (!extents) return search->responder.send_error(extents.error());
     search->lost_extents.push_back(extent);
@@ -161,18 +165,46 @@ void LostSegmentService::check_segments(const SearchPointer& search) {
       on_done();
     };
     const auto on_checked = [=, this, copy = segment.joined_copy](const Result<void>& intact) {
-      is_data_loss(intact) && copy ? check_segment(search->story, *copy, false, record_result) : record_result(intact);
+      is_data_loss(intact) && copy ? check_segment(search->request.story, *copy, false, record_result)
+                                   : record_result(intact);
     };
     if (!segment.extent.is_archived()) search->merged_bytes += segment.extent.bytes.size_bytes;
-    check_segment(search->story, segment.extent, search->merged_bytes <= kMaxVerifiedBytes, on_checked);
+    check_segment(search->request.story, segment.extent, search->merged_bytes <= kMaxVerifiedBytes, on_checked);
   };
-  run_concurrent_loop(tiers_.runtime, search->segments.size(), kCheckConcurrency, check_candidate,
-                      [this, search] { update_catalog(search); });
+  run_concurrent_loop(tiers_.runtime, search->segments.size(), kCheckConcurrency, check_candidate, [this, search] {
+    search->lost_extents.empty() ? update_catalog(search) : announce_loss(search);
+  });
+}
+
+Timestamp LostSegmentService::record_detection(const Search& search) {
+  std::map<FileOffset, Timestamp>& times = detection_times_[search.request.story];
+  times.insert(search.earlier_detection_times.begin(), search.earlier_detection_times.end());
+  const Timestamp now = tiers_.clock.get_time();
+  Timestamp latest_time;
+  for (const Extent& extent : search.lost_extents)
+    latest_time = std::max(latest_time, times.try_emplace({extent.file, extent.bytes.offset}, now).first->second);
+  return latest_time;
+}
+
+// The catalog's change frees the ids of the lost claims, so the shards must refuse claims before it.
+void LostSegmentService::announce_loss(const SearchPointer& search) {
+  const AbandonLostSegmentsRequest& request = search->request;
+  if (const Timestamp detected_at = record_detection(*search);
+      detected_at > request.max_detection_time.value_or(Timestamp::max())) {
+    return search->responder.send_error(
+        make_error(ErrorCode::kOperationIdConflict,
+                   "a segment of story {} was found lost at {}, after the request to accept losses; repeat the command",
+                   request.story, detected_at));
+  }
+  call_open_shards(tiers_.session, request.shards, AnnounceSegmentLossRequest{.loss_time = request.loss_time},
+                   [this, search](const Result<void>& announced) {
+                     announced ? update_catalog(search) : search->responder.send_error(announced.error());
+                   });
 }
 
 void LostSegmentService::update_catalog(const SearchPointer& search) {
   std::ranges::sort(search->lost_extents, {}, &Extent::start);
-  const StoryId story = search->story;
+  const StoryId story = search->request.story;
   const auto mutation = [search](StoryId, CatalogRecord& current) {
     return replace_with_lost_extents(current, search->lost_extents, search->manifests);
   };
@@ -181,6 +213,7 @@ void LostSegmentService::update_catalog(const SearchPointer& search) {
     CatalogRecord updated = records.contains(story) ? *records.at(story) : CatalogRecord();
     if (!records.contains(story) || mutation(story, updated))
       return search->responder.send_error({ErrorCode::kUnavailable, "the catalog does not name all lost segments yet"});
+    detection_times_.erase(story);
     if (updated.abandonment_count == 0) {
       // A holder that is cut off from the metadata store would delay the reply.
       notify_id_holders(tiers_, records, [] {});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "merger/ids/id_section_reader.h"
 #include "schema/merger_messages.h"
 
@@ -15,6 +17,7 @@ class LostSegmentService {
  private:
   struct Search;
   using SearchPointer = std::shared_ptr<Search>;
+  using FileOffset = std::pair<SegmentFileId, uint64_t>;
 
   void abandon_segments(const AbandonLostSegmentsRequest& request, const Responder<EmptyReply>& responder);
   // Passes `request` to the story's next merger. Returns false if none remains.
@@ -24,6 +27,9 @@ class LostSegmentService {
   // The callback gets what a lost manifest has listed, as far as that still exists.
   void load_or_rebuild_manifest(const SearchPointer& search, const Extent& extent, const Callback<Manifest>& callback);
   void check_segments(const SearchPointer& search);
+  // Returns the latest time at which one of the lost extents of `search` was first found lost.
+  Timestamp record_detection(const Search& search);
+  void announce_loss(const SearchPointer& search);
   void update_catalog(const SearchPointer& search);
   // Yields kDataLoss if the segment is lost. Without `verifies_events`, it reads only the index and the ids.
   void check_segment(StoryId story, const Extent& extent, bool verifies_events, const Callback<void>& callback);
@@ -32,7 +38,9 @@ class LostSegmentService {
   IdSectionReader& ids_;
   MonotonicTime forward_until_ = MonotonicTime::min();
   // By the manifest's file and offset. A rebuild can outlast a request, which the coordinator then repeats.
-  RequestCoalescer<std::pair<SegmentFileId, uint64_t>, std::vector<Extent>> rebuilds_{1};
+  RequestCoalescer<FileOffset, std::vector<Extent>> rebuilds_{1};
+  // When a search first found each extent lost. A story's entry ends with its next successful request.
+  std::map<StoryId, std::map<FileOffset, Timestamp>> detection_times_;
 };
 
 }  // namespace storylog

@@ -431,7 +431,9 @@ TEST_F(RegistrationTest, RefusesAClaimThatIsRegisteredForAShardWithAnUnpublished
 TEST_F(RegistrationTest, AcceptanceAtTheOwnerRefusesAnEarlierRequiredIntactFromInEveryShard) {
   const Timestamp step_time = simulator_.get_time();
   simulator_.run_for(1s);
-  ASSERT_THAT(call_leader(kFirstPartition, AcceptShardLossRequest{kFirstPartition, kOwner.id}), IsAccepted());
+  const AcceptShardLossRequest acceptance{
+      .partition = kFirstPartition, .shard = kOwner.id, .may_have_lost_range = true};
+  ASSERT_THAT(call_leader(kFirstPartition, acceptance), IsAccepted());
   simulator_.run_for(1s);
   const auto append_step = [&](const ShardDescriptor& shard, Timestamp intact_from) {
     AppendRequest request = make_request(shard);
