@@ -1,5 +1,6 @@
 """Both holders of a merged file lose it, which exceeds the fault model."""
 
+import re
 import shutil
 
 import pytest
@@ -36,7 +37,9 @@ def test_story_goes_on_once_the_loss_is_accepted(tmp_path, damage_directory):
             return cluster.run_client_command("replay", STORY, expected_status=None).records[-1].get("error")
 
         wait_until(lambda: get_replay_error() == "DATA_LOSS")
-        cluster.wait_for_record(lambda status: f"lost: {STORY} [" in str(status["problems"]), "status")
+        # The registry's segment may precede the story's in the same file.
+        loss_pattern = rf"lost: (lab/ \[[^)]*\), )?{STORY} \["
+        cluster.wait_for_record(lambda status: re.search(loss_pattern, str(status["problems"])), "status")
 
         def accept_loss():
             cluster.run_client_command("story", "accept-loss", STORY, "--timeout=1m")
