@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import signal
 import subprocess
 import threading
 
@@ -13,8 +12,6 @@ from support.cli import STORYLOG_BINARY
 def stream_command(cluster, *arguments, timeout_seconds=120):
     """Yields the process, and kills it at the end of the block or after `timeout_seconds`."""
     command = [STORYLOG_BINARY, *arguments, "--endpoint", cluster.endpoint]
-    # A test run in the background ignores SIGINT, which the process would inherit.
-    signal.signal(signal.SIGINT, signal.default_int_handler)
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         timer = threading.Timer(timeout_seconds, process.kill)
         timer.start()
