@@ -53,15 +53,28 @@ void CacheConfirmer::wait_for_confirmation(Duration max_age, Task on_done) {
   if (is_confirmed(max_age)) return on_done();
   request_confirmation();
   const bool reaches_all_peers = std::ranges::all_of(cluster_.get_coordinators(), &NodeStatus::is_live);
-  add_waiter(get_time() - max_age, reaches_all_peers ? 0ms : kPartitionDelay, std::move(on_done));
+  const MonotonicTime now = get_time();
+  const MonotonicTime deadline =
+      std::max(request_time_.value_or(now) + kConfirmationTimeout, now + (reaches_all_peers ? 0ms : kPartitionDelay));
+  Waiter waiter{now - max_age, deadline, max_age <= kMaxExpiryAge ? std::optional(now) : std::nullopt,
+                std::move(on_done)};
+  if (deadline <= now && !is_awaiting_peers(waiter)) return waiter.on_done();
+  if (waiter.min_peer_request_time && is_store_overdue()) ask_peers();
+  waiters_.push_back(std::move(waiter));
+  if (!waiter_timer_->is_pending()) waiter_timer_->start(kWaiterPollInterval, [this] { resume_waiters(); });
 }
 
-void CacheConfirmer::add_waiter(MonotonicTime min_start_time, Duration min_timeout, Task on_done) {
-  const MonotonicTime now = get_time();
-  const MonotonicTime deadline = std::max(request_time_.value_or(now) + kConfirmationTimeout, now + min_timeout);
-  if (deadline <= now) return on_done();
-  waiters_.push_back({min_start_time, deadline, std::move(on_done)});
-  if (!waiter_timer_->is_pending()) waiter_timer_->start(kWaiterPollInterval, [this] { resume_waiters(); });
+bool CacheConfirmer::is_store_overdue() const { return request_time_ && get_time() - *request_time_ >= kPeerDelay; }
+
+bool CacheConfirmer::is_awaiting_peers(const Waiter& waiter) const {
+  if (!waiter.min_peer_request_time) return false;
+  const MonotonicTime min_time = *waiter.min_peer_request_time;
+  if (get_time() >= min_time + kConfirmationTimeout) return false;
+  return std::ranges::any_of(cluster_.get_coordinators(), [&](const NodeStatus& peer) {
+    if (!peer.is_live || peer.node.name == node_.self.name) return false;
+    const auto request_time = finished_request_times_.find(peer.node.address);
+    return request_time == finished_request_times_.end() || request_time->second < min_time;
+  });
 }
 
 void CacheConfirmer::resume_waiters() {
@@ -69,7 +82,7 @@ void CacheConfirmer::resume_waiters() {
   const MonotonicTime now = get_time();
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     const auto waiter = next++;
-    if (is_confirmed_since(waiter->min_start_time) || now >= waiter->deadline)
+    if (is_confirmed_since(waiter->min_start_time) || (now >= waiter->deadline && !is_awaiting_peers(*waiter)))
       due_waiters.splice(due_waiters.end(), waiters_, waiter);
   }
   if (!waiters_.empty()) {
@@ -97,15 +110,19 @@ void CacheConfirmer::read_store() {
 
 void CacheConfirmer::ask_peers() {
   for (const NodeStatus& peer : cluster_.get_coordinators()) {
-    if (peer.node.name != node_.self.name && pending_peers_.insert(peer.node.address).second)
-      request_changes(peer.node.address, {node_.metadata_generation, get_revision()}, std::nullopt);
+    if (peer.node.name != node_.self.name) ask_peer(peer.node.address);
   }
+}
+
+void CacheConfirmer::ask_peer(const Address& peer) {
+  if (pending_request_times_.try_emplace(peer, get_time()).second)
+    request_changes(peer, {node_.metadata_generation, get_revision()}, std::nullopt);
 }
 
 void CacheConfirmer::request_changes(const Address& peer, const ListStoryChangesRequest& request,
                                      std::optional<PeerState> state) {
   const auto on_reply = [=, this, send_time = get_time()](const Result<ListStoryChangesReply>& reply) mutable {
-    if (!reply) return void(pending_peers_.erase(peer));
+    if (!reply) return finish_peer_request(peer);
     for (const StoryVersion& version : reply->versions) stories_.observe_story(version.record, version.revision);
     if (!state) {
       state = {reply->revision};
@@ -113,17 +130,32 @@ void CacheConfirmer::request_changes(const Address& peer, const ListStoryChanges
     }
     if (reply->next_key)
       return request_changes(peer, {request.metadata_generation, request.known_revision, *reply->next_key}, state);
-    pending_peers_.erase(peer);
     peer_revision_ = std::max(peer_revision_, state->revision);
-    if (!state->confirmation) return;
-    STORYLOG_COVER("coordinator.cache_confirmed_by_peer");
-    record_confirmation(*state->confirmation);
+    if (state->confirmation) {
+      STORYLOG_COVER("coordinator.cache_confirmed_by_peer");
+      record_confirmation(*state->confirmation);
+    }
+    finish_peer_request(peer);
   };
   session_.get_rpc_client().call(peer, request, kPeerTimeout, scope_.bind(on_reply));
 }
 
+void CacheConfirmer::finish_peer_request(const Address& peer) {
+  const MonotonicTime request_time = pending_request_times_.extract(peer).mapped();
+  finished_request_times_[peer] = request_time;
+  resume_waiters();
+  if (std::ranges::any_of(waiters_,
+                          [&](const Waiter& waiter) { return waiter.min_peer_request_time > request_time; }) &&
+      is_store_overdue())
+    ask_peer(peer);
+}
+
 void CacheConfirmer::record_confirmation(const Confirmation& confirmation) {
-  if (is_confirmed_since(confirmation.start_time)) return;
+  if (confirmation_ && confirmation_->start_time >= confirmation.start_time) {
+    // The `start_time` of another coordinator's confirmation is only a lower bound.
+    confirmation_->cluster_time = std::max(confirmation_->cluster_time, confirmation.cluster_time);
+    return;
+  }
   confirmation_ = confirmation;
   if (request_time_ && confirmation.start_time >= *request_time_ - kMaxExpiryAge) {
     request_time_.reset();
@@ -162,10 +194,13 @@ void CacheConfirmer::list_changes(const ListStoryChangesRequest& request,
                                   const Responder<ListStoryChangesReply>& responder) {
   if (auto valid = check_generation(request.metadata_generation); !valid) return responder.send_error(valid.error());
   const MonotonicTime arrival_time = get_time();
-  const auto send_reply = [=, this] { responder.send_reply(make_changes_reply(request, arrival_time)); };
+  const auto send_reply = [=, this, is_sent = std::make_shared<bool>()] {
+    if (!std::exchange(*is_sent, true)) responder.send_reply(make_changes_reply(request, arrival_time));
+  };
   // Asking the other coordinators in turn would never end while the store is down.
-  const bool is_store_overdue = request_time_ && arrival_time - *request_time_ >= kPeerDelay;
-  if (!request.start_key.empty() || is_store_overdue) return send_reply();
+  if (!request.start_key.empty() || is_store_overdue()) return send_reply();
+  // At the start of an outage, the sender needs the last confirmation before its lookups time out.
+  session_.schedule_task(kPeerDelay, scope_.bind(send_reply));
   const Confirmation confirmation{arrival_time, node_.clock.get_confirmed_time()};
   barrier_.wait_for_creations([=, this](const Result<bool>& is_current) {
     if (is_current && *is_current) record_confirmation(confirmation);

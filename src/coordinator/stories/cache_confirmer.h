@@ -1,9 +1,9 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "client/session.h"
 #include "coordinator/cluster/cluster_monitor.h"
@@ -36,7 +36,8 @@ class CacheConfirmer {
 
   bool is_confirmed(Duration max_age) const { return is_confirmed_since(get_time() - max_age); }
   // Runs `on_done` once a confirmation is at most `max_age` older than this call, which may be at once. Without one, it
-  // runs after a short timeout, so that lookups continue while the metadata store is down.
+  // runs after a short timeout, so that lookups continue while the metadata store is down. With kMaxExpiryAge, it first
+  // adopts the confirmations of the live coordinators, which may have reported a later expiry.
   void wait_for_confirmation(Duration max_age, Task on_done);
   // See CreationBarrier.
   void wait_for_creations(Callback<bool> callback) { barrier_.wait_for_creations(std::move(callback)); }
@@ -55,6 +56,7 @@ class CacheConfirmer {
   struct Waiter {
     MonotonicTime min_start_time;
     MonotonicTime deadline;
+    std::optional<MonotonicTime> min_peer_request_time;  // Present if it also waits for the live coordinators.
     Task on_done;
   };
   // What the first page of a listing reports. It holds for the own cache once all pages have been applied.
@@ -66,11 +68,14 @@ class CacheConfirmer {
   MonotonicTime get_time() const { return node_.runtime.get_monotonic_time(); }
   bool is_confirmed_since(MonotonicTime time) const { return confirmation_ && confirmation_->start_time >= time; }
   Revision get_revision() const { return std::max(stories_.get_records().get_revision(), peer_revision_); }
-  void add_waiter(MonotonicTime min_start_time, Duration min_timeout, Task on_done);
+  bool is_store_overdue() const;
+  bool is_awaiting_peers(const Waiter& waiter) const;
   void request_confirmation();
   void read_store();
   void ask_peers();
+  void ask_peer(const Address& peer);
   void request_changes(const Address& peer, const ListStoryChangesRequest& request, std::optional<PeerState> state);
+  void finish_peer_request(const Address& peer);
   void record_confirmation(const Confirmation& confirmation);
   void resume_waiters();
   Result<void> check_generation(uint64_t metadata_generation) const;
@@ -86,7 +91,8 @@ class CacheConfirmer {
   std::optional<MonotonicTime> request_time_;  // Of the oldest request for a confirmation that has had no success.
   Revision peer_revision_;                     // Other coordinators have supplied every change through it.
   bool is_reading_store_ = false;
-  std::set<Address> pending_peers_;
+  std::map<Address, MonotonicTime> pending_request_times_;   // When the listing from each coordinator began.
+  std::map<Address, MonotonicTime> finished_request_times_;  // The same for its last one that has ended.
   std::list<Waiter> waiters_;
   std::unique_ptr<Timer> peer_timer_ = node_.runtime.create_timer();
   std::unique_ptr<Timer> waiter_timer_ = node_.runtime.create_timer();

@@ -237,25 +237,71 @@ TEST_P(RetentionExtensionTest, ReadsAndAppendsContinueWithoutMetadataStore) {
 
 INSTANTIATE_TEST_SUITE_P(Retentions, RetentionExtensionTest, testing::Values(Duration(1h), Duration(0s)));
 
-// See journal/bug-outdated-story-cache.md.
-TEST_F(OutdatedCacheTest, KnownIssueCoordinatorsAgreeOnTheExpiryAtTheStartOfAnOutage) {
-  create_story_with_event(1s);
-  std::vector<Session*> sessions;
-  const auto resolve_expiry = [&](size_t index) {
-    session_ = sessions.at(index);
-    return call_coordinator(ResolveStoryRequest{kStory})->layout.expired_through;
-  };
-  for (const size_t index : {0, 1}) {
-    use_coordinator(index);
-    sessions.push_back(session_);
-    resolve_expiry(index);
+class ExpiryAgreementTest : public OutdatedCacheTest {
+ protected:
+  void SetUp() override {
+    OutdatedCacheTest::SetUp();
+    create_story_with_event(1s);
+    for (const size_t index : {0, 1}) {
+      use_coordinator(index);
+      sessions_.push_back(session_);
+      resolve_expiry(index);
+    }
+    simulator_.run_for(1s);
   }
-  simulator_.run_for(1s);
+
+  Timestamp resolve_expiry(size_t index) {
+    session_ = sessions_.at(index);
+    return call_coordinator(ResolveStoryRequest{kStory})->layout.expired_through;
+  }
+
+  void start_outage() {
+    for (const std::string& name : coordinator_names_) cut_link(name, SimulatedMetadata::kMachineName);
+  }
+
+  std::vector<Session*> sessions_;
+};
+
+TEST_F(ExpiryAgreementTest, HoldsAtTheStartOfAnOutage) {
   resolve_expiry(0);
+  simulator_.run_for(20ms);
   const Timestamp first_expiry = resolve_expiry(1);
-  for (const std::string& name : coordinator_names_) cut_link(name, SimulatedMetadata::kMachineName);
-  const Timestamp later_expiry = resolve_expiry(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(later_expiry, first_expiry), "later_expiry");
+  start_outage();
+  EXPECT_GE(resolve_expiry(0), first_expiry);
+}
+
+TEST_F(ExpiryAgreementTest, HoldsAtTheEndOfAnOutage) {
+  start_outage();
+  simulator_.run_for(10s);
+  const Timestamp outage_expiry = resolve_expiry(1);
+  simulator_.get_network().heal_link(coordinator_names_[1], SimulatedMetadata::kMachineName);
+  simulator_.get_network().heal_link(SimulatedMetadata::kMachineName, coordinator_names_[1]);
+  Timestamp first_expiry = outage_expiry;
+  while (first_expiry < outage_expiry + 5s) first_expiry = resolve_expiry(1);
+  EXPECT_GE(resolve_expiry(0), first_expiry);
+}
+
+TEST_F(ExpiryAgreementTest, LookupsContinueWithoutMetadataStoreAndOneCoordinator) {
+  start_outage();
+  simulator_.run_for(5s);
+  simulator_.get_network().isolate_machine(coordinator_names_[2]);
+  for (const Duration max_latency : {300ms, 100ms}) {
+    const Timestamp start_time = simulator_.get_time();
+    resolve_expiry(0);
+    EXPECT_LT(simulator_.get_time() - start_time, max_latency);
+    simulator_.run_for(5s);
+  }
+}
+
+// See journal/bug-outdated-story-cache.md for both.
+TEST_F(OutdatedCacheTest, KnownIssueEventExpiresWithoutMetadataStore) {
+  create_story_with_event(5s);
+  simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+  simulator_.run_for(20s);
+  use_coordinator(0);
+  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
+  ASSERT_THAT(operation_ids, Succeeds());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
 }
 
 TEST_F(OutdatedCacheTest, KnownIssueClientWithoutCoordinatorReadsExpiredEvent) {
