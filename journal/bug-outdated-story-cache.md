@@ -34,3 +34,20 @@ expired. In the first two, it must return the event, because reads continue with
 expires early. Omitting the event would be the bug above. Failing would stop every read and claim of every story in each such
 outage, since any story may have been given a retention. The exposure ends when the mergers record the expiry.
 `KnownIssueClientWithoutCoordinatorReadsExpiredEvent` shows it.
+
+For the same reason, no event expires while etcd is down, which breaks the promise of 0.3.0 (`KnownIssueEventExpiresWithoutMetadataStore`).
+The coordinators that reach each other but not etcd receive the same messages in two histories:
+
+1. etcd is down. The event must not be returned once its retention has passed.
+2. They are cut off, and `set-retention` has removed the retention through another coordinator, perhaps one that was added since. The event must not be omitted.
+
+An error in both breaks "reads continue without etcd". So a fix has to exclude the second history. These ways were analysed, and none was built:
+
+| Option | Obstacle |
+|---|---|
+| Expire by the clock, as 0.3.0 does | It is the bug above: complete replays lack retained events, and finished claims are free |
+| Expire once all known coordinators, or a majority, report no change | They do not know a coordinator that was added meanwhile, which is what an operator does when the old ones are cut off |
+| An extension waits for every registered coordinator | It is sound. But one dead coordinator then blocks the command that saves events from their deletion, which trades a late expiry for lost data |
+| Coordinators hold leases on the retentions | An extension has to wait for the lease, and expiry still stops when the lease ends |
+
+The events expire as soon as one of the connected coordinators reaches etcd again. No id is freed meanwhile, so no reader sees one twice.
