@@ -13,11 +13,16 @@ writer of a client that had used the story before.
 
 **Test.** `ClaimExpiryTest.NewWriterRetriesAfterAnotherHasMetTheShortenedRetention`.
 
-**Open.** If the very attempt that would be refused first loses its reply, the append still ends as `OUTCOME_UNKNOWN`. A retry with its
-operation id is safe. `ClaimExpiryTest.KnownIssueFirstAppendAfterAShortenedRetentionIsNotRetried` shows it. These were not built:
+## The first attempt
 
-| Option | Objection |
-|---|---|
-| Raise the horizon of an unanswered attempt | Only a clock could show that the attempt stored nothing below the new one |
-| Refresh an old layout before sending | Each idle writer would wait for a coordinator |
-| Always use the horizon of the shortest retention | More conflicts would lie below it and be `OUTCOME_UNKNOWN`, and a small clock error would put it in the open range |
+If the very attempt that would be refused first lost its reply, the append still ended as `OUTCOME_UNKNOWN`. Nothing showed that the attempt had stored
+nothing below a later horizon.
+
+**Fix.** Each attempt sets `min_timestamp`, which keepers of all releases enforce, to at least 500 ms before the estimated cluster time. An unanswered attempt can thus store
+an event only above that time, or at its supplied timestamp. After a refusal, the sender raises the horizon up to the lowest of those times. No clock is trusted.
+
+**Cost.** If the client's estimate is over 500 ms ahead, its append waits up to 250 ms or takes one more attempt, which omits the bound. Otherwise nothing
+changes in plain use or in any outage, since no coordinator or etcd takes part. An event keeps its bound when it moves to another shard. With a long window,
+the new horizon stays below the open range.
+
+**Tests.** `ClaimExpiryTest.FirstAppendAfterAShortenedRetentionIsRetried`, which fails without the fix, and `AppendSucceedsIfTheEstimatedClusterTimeIsAhead`.

@@ -302,11 +302,20 @@ TEST_F(ClaimExpiryTest, NewWriterRetriesAfterAnotherHasMetTheShortenedRetention)
   EXPECT_TRUE(result) << result.error().message;
 }
 
-// See journal/bug-stale-retention-horizon.md.
-TEST_F(ClaimExpiryTest, KnownIssueFirstAppendAfterAShortenedRetentionIsNotRetried) {
+TEST_F(ClaimExpiryTest, FirstAppendAfterAShortenedRetentionIsRetried) {
   shorten_cached_retention();
-  const bool is_stored = append_with_lost_reply().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
+  const AppendResult result = append_with_lost_reply();
+  EXPECT_TRUE(result) << result.error().message;
+}
+
+TEST_F(ClaimExpiryTest, AppendSucceedsIfTheEstimatedClusterTimeIsAhead) {
+  ASSERT_TRUE(append_with_new_writer("first", [] {}));
+  for (const Duration lead : {600ms, 60'000ms}) {
+    first.observe_cluster_time(first.estimate_cluster_time() + lead);
+    const Timestamp start_time = simulator.get_time();
+    ASSERT_TRUE(append_with_new_writer(std::to_string(lead.count()), [] {}));
+    EXPECT_LT(simulator.get_time() - start_time, 300ms);
+  }
 }
 
 }  // namespace

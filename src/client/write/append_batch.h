@@ -30,7 +30,8 @@ struct DeliveryState {
   AppendDeadline deadline;
   uint32_t unanswered_attempt_count = 0;  // Attempts that may have stored the event, or may still do so.
   StoryId story;                          // To which the attempts go.
-  Timestamp id_horizon;                   // See AppendRequest. Fixed while an attempt is unanswered.
+  Timestamp id_horizon;                   // See AppendRequest. No unanswered attempt stores the event below it.
+  Timestamp min_timestamp;                // See AppendRequest. The lowest one of the unanswered attempts.
 
   bool has_expired(MonotonicTime now) const {
     return now >= deadline.local_time + (unanswered_attempt_count > 0 ? kOutcomeGracePeriod : 0ms);

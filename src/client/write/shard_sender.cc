@@ -178,6 +178,9 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   request.previous_sequence = in_flight_count_ > 0 ? last_sequence_ : 0;
   request.deadline = batch.delivery.deadline.cluster_time;
   request.min_timestamp = session_.get_min_timestamp();
+  // A recent bound lets try_raise_id_horizon succeed if this attempt is unanswered.
+  if (!is_clock_suspect_)
+    request.min_timestamp = std::max(request.min_timestamp, session_.convert_to_cluster_time(now - kMaxStampLead));
   request.allows_forwarding = target_.is_forwarding();
   request.waits_for_tick = waits_for_tick(batch);
   if (request.waits_for_tick) batch.tick_time = last_tick_time_ = get_tick_time(batch);
@@ -190,8 +193,11 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
     batch.ids_absent_through = closed_through_;
   }
   request.ids_absent_through = batch.ids_absent_through;
-  if (batch.delivery.unanswered_attempt_count == 0)
+  if (batch.delivery.unanswered_attempt_count == 0) {
     batch.delivery.id_horizon = session_.convert_to_cluster_time(now - id_lookback_);
+    batch.delivery.min_timestamp = request.min_timestamp;
+  }
+  batch.delivery.min_timestamp = std::min(batch.delivery.min_timestamp, request.min_timestamp);
   request.id_horizon = batch.delivery.id_horizon;
 
   const SharedBytes attachment = compressor_.encode_batch(batch, request, now);
@@ -215,6 +221,7 @@ void ShardSender::observe_reply(const Attempt& attempt, const AppendReply& reply
   if (reply.max_event_count != 0 || !reply.rejection)
     max_event_count_ = reply.max_event_count != 0 ? reply.max_event_count : SIZE_MAX;
   session_.observe_cluster_time(reply.cluster_time, attempt.send_time);
+  if (reply.cluster_time != Timestamp()) is_clock_suspect_ = false;
 }
 
 void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>& reply) {
@@ -290,9 +297,21 @@ void ShardSender::handle_error(BatchIterator batch, const Error& error) {
   start_recovery({ErrorCode::kUnavailable, error.message}, 0ms);
 }
 
+// The unanswered attempts store an event only at its supplied timestamp, or with a stamp above their `min_timestamp`.
+bool ShardSender::try_raise_id_horizon(AppendBatch& batch) const {
+  Timestamp horizon = session_.convert_to_cluster_time(session_.get_runtime().get_monotonic_time() - id_lookback_);
+  for (const EventView event : EventRecords(batch.get_records()))
+    horizon = std::min(horizon, event.timestamp == kUnstamped ? batch.delivery.min_timestamp : event.timestamp);
+  if (horizon <= batch.delivery.id_horizon) return false;
+  batch.delivery.id_horizon = horizon;
+  return true;
+}
+
 void ShardSender::handle_rejection(BatchIterator batch, const Attempt& attempt, const Rejection& rejection) {
-  if (rejection.reason == RejectionReason::kInvalidIdHorizon && batch->delivery.unanswered_attempt_count > 0)
+  if (rejection.reason == RejectionReason::kInvalidIdHorizon && batch->delivery.unanswered_attempt_count > 0 &&
+      !try_raise_id_horizon(*batch))
     owner_.handle_failure(remove_batch(batch), convert_rejection(rejection));
+  if (rejection.reason == RejectionReason::kUnavailable) is_clock_suspect_ = true;
   if (rejection.reason == RejectionReason::kInvalidIdHorizon) owner_.refresh_layout();
   if (rejection.reason == RejectionReason::kUnknownDictionary) compressor_.discard_dictionary();
   if (rejection.route) session_.update_route(*rejection.route);

@@ -81,6 +81,7 @@ class ShardSender {
   void handle_refusals(BatchIterator batch, const Attempt& attempt, AppendReply reply,
                        const std::optional<Error>& timeout_error);
   void handle_error(BatchIterator batch, const Error& error);
+  bool try_raise_id_horizon(AppendBatch& batch) const;
   void handle_rejection(BatchIterator batch, const Attempt& attempt, const Rejection& rejection);
   void start_recovery(Error error, Duration min_delay);
   void finish_recovery();
@@ -112,6 +113,7 @@ class ShardSender {
   MonotonicTime last_progress_time_;
   Timestamp closed_through_;  // Of the shard, according to its replies.
   Duration id_lookback_;
+  bool is_clock_suspect_ = false;  // A keeper may have refused a `min_timestamp` from the estimated cluster time.
 
   // An attempt failed. Nothing is sent until the others are answered and `retry_timer_` has expired.
   bool is_recovering_ = false;

@@ -116,7 +116,10 @@ void FakeCluster::handle_append(size_t keeper_index, const AppendRequest& reques
   if (drops_request && drops_request(request)) return responder.send_error(lost_reply_error);
   requests.push_back(request);
   EXPECT_LE(records.size(), kMaxAppendRequestBytes);
-  if (auto rejection = check_request(request)) return responder.send_reply({rejection});
+  if (auto rejection = check_request(request)) {
+    const bool refuses_horizon = rejection->reason == RejectionReason::kInvalidIdHorizon;
+    return responder.send_reply({.rejection = rejection, .id_lookback = refuses_horizon ? 250ms : 0ms});
+  }
 
   const Timestamp now = get_cluster_time();
   AppendReply reply{.window_start = now - kAcceptanceWindow,

@@ -83,12 +83,16 @@ std::optional<Rejection> reject_as_overloaded(const AppendRequest& /*request*/) 
 }
 
 TEST_F(StoryWriterTest, StoppedWriterKeepsRunOrderAcrossShardsAfterResuming) {
-  const auto should_stop = [](ErrorCode code) { return code == ErrorCode::kOutcomeUnknown; };
+  bool has_failed = false;
+  const auto should_stop = [&](ErrorCode code) {
+    has_failed = true;
+    return code == ErrorCode::kOutcomeUnknown;
+  };
   writer.emplace(session, "chronicle/story", StoryWriterOptions{.should_stop = should_stop});
   reshard_story(4);
   drops_request = [](const AppendRequest& request) { return request.sequence == 1; };
-  reject_request = [this](const AppendRequest&) {
-    return requests.size() == 1 ? std::optional(Rejection{RejectionReason::kInvalidIdHorizon}) : std::nullopt;
+  reject_request = [&](const AppendRequest&) {
+    return has_failed ? std::nullopt : std::optional(Rejection{RejectionReason::kInvalidIdHorizon});
   };
   append_numbered_events(20);
   wait_for_results();
