@@ -31,14 +31,32 @@ A scan of 500,000 events of 1,000 stories with a window of 15 s took 2.5 and 4.9
 **Tests.** `ReusedIdTest`. On a real cluster, a replay of 450,000 expiring events and 300,000 new ones was complete with an id twice.
 It now ends with `EXPIRED` before the second one.
 
-**Still open.** The mergers delete expired events after at least `tiers.collect_interval`, a minute by default. Once they have deleted the start of
-that range, or the story itself is deleted, nothing holds those ids, and the replay continues unchecked
-(`ReusedIdTest.KnownIssueNoticesAReusedIdAfterTheMergersHaveDeletedItsEvent`). It then receives the same replies whether an id is new or reused.
+## After the deletion of the expired events
+
+The mergers delete expired events after at least `tiers.collect_interval`, a minute by default. Once they had deleted the start of that range, the
+replay continued unchecked. It then receives the same replies whether an id is new or reused.
+
+**Fix.** It ends with `EXPIRED`. So that this does not fail every long replay of a busy story, two proofs first remove candidates:
+
+- A generated id has a time. The detector keeps the largest lead of such a time over its event's timestamp, which bounds the original's timestamp.
+- If the story's `change_count` is unchanged, two uses of an id are at least the retained duration apart, however late the reader asks.
+
+**Cost.** A replay with distinct caller-chosen ids can end with `EXPIRED`. That takes over 400,000 events that expire while its range is open (or 200,000 that
+expire after an administrative call on the story during the replay), and their deletion before the replay ends.
+
+| Situation | Effect |
+|---|---|
+| Plain use, one node down, a split story | None below the limit, and fewer lookups beyond it |
+| A retention with a long window or a future end | The cost above |
+| etcd or the coordinators are down, or the story was deleted | [A keeper supplies the bound](bug-id-twice-with-outdated-layout.md#slow-replays-without-coordinators) |
+
+**Tests.** `ReusedIdTest.ReplayEndsBeforeAnIdWhoseEventTheMergersMayHaveDeleted` fails without the fix. The two tests after it cover the proofs.
+
+**Untried.** The retained duration after a downtime assumes that a confirmed layout's expiry lags by at most 2 s.
 
 | Rejected option | Reason |
 |---|---|
 | Fail as soon as that many events may have expired, by the clock | The first fix did so. A tester showed that a story was unreadable after a downtime (`AcceptsAnyNumberOfOldEventsWithDistinctIds`) |
-| Fail once the events are deleted | Every long replay of a busy story with a long window or a future end would fail near its end, with distinct ids too |
-| A Bloom filter | At a fixed size, its false positives fail the same replays |
+| A Bloom filter | At a fixed size, it only moves the limit |
 | Spill the hashes to a file | Each reader, including a coordinator that serves HTTP, would need unbounded disk space |
 | Keepers mark a reused id | They would have to keep every expired id |

@@ -11,10 +11,22 @@ that client's replay was complete and had both events. So did a replay through a
 1.5 s. The check then assumes the shortest retention. A replay that finds a reused id before its first batch waits for a coordinator and
 starts again, or is `UNAVAILABLE` at its timeout. Otherwise it is `EXPIRED`.
 
-**Cost.** One new field. During an outage of the coordinators or of etcd, every replay remembers up to 400,000 ids. Without coordinators, a
-longer one also looks up the ids of each further batch.
+**Cost.** One new field. During an outage of the coordinators or of etcd, every replay remembers up to 400,000 ids.
 
 **Tests.** `SkippedStory.AReplayWithAnOutdatedLayoutDoesNotReturnAnIdTwice` and
 `OutdatedCacheTest.ReplayHasNoIdTwiceAfterAMissedRetentionChange`, each for a story and a chronicle. Both fail without the fix.
 
 **Untried.** A change of the retention, a reuse and a replay, all within 1.5 s after the reader's coordinator was cut off.
+
+## Slow replays without coordinators
+
+**Found by** an independent tester of this fix. Without coordinators, a replay of 2 million events took 9 to 12 s instead of 0.8 s, because it looked up every
+id beyond the first 400,000.
+
+**Fix.** Every open shard logs a shorter retention before it applies. If no coordinator gives a confirmed layout, the replay asks one shard's leader for the
+shortest retention that the story has had, and looks up only the ids that this one can have freed.
+
+**Cost.** One new field, and one request per story beyond the limit. Plain use sends none. For a split story, the first shard or its successor answers.
+If that leader is down too, or runs 0.3.0, caller-chosen ids are looked up as before.
+
+**Test.** `ReusedIdTest.StoryWithoutRetentionNeedsNoLookupsWithoutACoordinator`, which fails without the fix.

@@ -21,12 +21,17 @@ Result<Timestamp> find_proven_expiry(ObjectStore& store, const StoredFiles& file
                                      Timestamp known_through) {
   const StoryDescriptor& story = record.story;
   Timestamp expired_through = record.expired_through;
+  // The retention may have been set or shortened after `known_through`.
+  const Timestamp ids_expired_through =
+      files.id_expiries.contains(story.id) ? files.id_expiries.at(story.id) : Timestamp();
   // A story that only its segments name may have had any retention.
-  const bool may_expire = record.retention || story.created_at >= known_through;
+  const bool has_retention = record.retention || story.created_at >= known_through;
+  const bool may_expire = has_retention || ids_expired_through > expired_through;
   if (!may_expire || record.state != StoryState::kActive || !files.segments.contains(story.id)) return expired_through;
   const std::vector<Extent>& extents = files.segments.at(story.id);
   const Duration margin = story.acceptance_window + kClockMargin;
-  const Duration min_distance = std::max(record.retention.value_or(Duration()) - margin, Duration());
+  const Duration min_distance =
+      has_retention ? std::max(record.retention.value_or(Duration()) - margin, Duration()) : Duration::max();
 
   boost::unordered_flat_map<uint64_t, Timestamp> last_times;  // Of the newer events, by the hash of the id.
   Timestamp newer_end;
@@ -37,7 +42,8 @@ Result<Timestamp> find_proven_expiry(ObjectStore& store, const StoredFiles& file
   };
   const auto check_original = [&](const EventView& event) {
     const auto last_time = last_times.find(compute_hash64(event.operation_id));
-    if (last_time != last_times.end() && last_time->second - event.timestamp > min_distance)
+    if (last_time != last_times.end() &&
+        last_time->second - event.timestamp > (event.timestamp < ids_expired_through ? Duration() : min_distance))
       expired_through = std::max(expired_through, event.timestamp + Duration(1));
   };
   const auto visit_events = [&](const Extent& extent, const TimeRange& range, const auto& visit) -> Result<void> {
@@ -51,8 +57,9 @@ Result<Timestamp> find_proven_expiry(ObjectStore& store, const StoredFiles& file
         return visited.error();
     }
     if (last_times.empty()) break;
+    const Timestamp originals_end = std::max(newer_end - min_distance, ids_expired_through);
     for (const Extent& extent : extents) {
-      if (auto visited = visit_events(extent, {expired_through, newer_end - min_distance}, check_original); !visited)
+      if (auto visited = visit_events(extent, {expired_through, originals_end}, check_original); !visited)
         return visited.error();
     }
   }

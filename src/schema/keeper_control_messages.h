@@ -76,8 +76,10 @@ struct DescribeShardReply {
   std::optional<Rejection> rejection;
   ShardDescription description;  // Committed state.
   EventTotals totals;            // Of the shard's untrimmed events at or above `counted_from`.
+  // The shortest retention that the story has had, or Duration::max() for none. Absent if it is unknown.
+  std::optional<Duration> min_retention;
 
-  STORYLOG_FIELDS((1, rejection), (2, description), (3, totals))
+  STORYLOG_FIELDS((1, rejection), (2, description), (3, totals), (4, min_retention))
 };
 
 struct DescribeShardRequest {

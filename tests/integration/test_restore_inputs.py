@@ -60,15 +60,12 @@ def test_segments_that_are_newer_than_the_metadata_repeat_no_operation_id(start_
             assert [event.timestamp for event in result.events] == times
 
 
-LOST_RETENTION_MARK = pytest.mark.xfail(reason="the backup lacks the change of retention", raises=AssertionError)
-
-
 @pytest.mark.parametrize(
     ("recorded_retention", "has_metadata_gap"),
     [
         pytest.param(15, True, id="metadata_gap"),
-        pytest.param(None, False, id="first_retention", marks=LOST_RETENTION_MARK),
-        pytest.param(3600, False, id="shortened_retention", marks=LOST_RETENTION_MARK),
+        pytest.param(None, False, id="first_retention"),
+        pytest.param(3600, False, id="shortened_retention"),
     ],
 )
 def test_restore_with_outdated_metadata_repeats_no_operation_id(

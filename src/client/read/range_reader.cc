@@ -59,6 +59,9 @@ class RangeReader::Implementation {
   void set_loss_time_observer(std::function<void(Timestamp)> observer) {
     specification_.parameters.loss_time_observer = std::move(observer);
   }
+  void set_id_expiry_observer(std::function<void(Timestamp)> observer) {
+    specification_.parameters.id_expiry_observer = std::move(observer);
+  }
 
   void read_batch(Callback<EventBatch> callback) {
     STORYLOG_CHECK(!callback_, "another read_batch call is pending");
@@ -210,6 +213,10 @@ void RangeReader::limit_batch_size(uint32_t max_bytes) { implementation_->limit_
 
 void RangeReader::set_loss_time_observer(std::function<void(Timestamp)> observer) {
   implementation_->set_loss_time_observer(std::move(observer));
+}
+
+void RangeReader::set_id_expiry_observer(std::function<void(Timestamp)> observer) {
+  implementation_->set_id_expiry_observer(std::move(observer));
 }
 
 void RangeReader::read_batch(Callback<EventBatch> callback) { implementation_->read_batch(std::move(callback)); }

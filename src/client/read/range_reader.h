@@ -27,6 +27,8 @@ class RangeReader {
   void limit_batch_size(uint32_t max_bytes);
   // With `skip_lost`, passes each ReadShardReply::last_loss_at to `observer`. Must precede read_batch.
   void set_loss_time_observer(std::function<void(Timestamp)> observer);
+  // Passes each ReadShardReply::ids_expired_through to `observer`. Must precede read_batch.
+  void set_id_expiry_observer(std::function<void(Timestamp)> observer);
 
   // Only one call may be pending. A replay ends with a batch that
   // has a verdict. A follow never ends, and yields a batch, possibly without events, at least every 100 ms while

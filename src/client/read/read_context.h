@@ -57,6 +57,7 @@ struct ReadParameters {
   bool starts_at_retained_times = false;  // Each story starts at its own oldest retained time.
   TimeSet unselected_times;               // Mergers apply `selection` only between its ranges, to each gap separately.
   std::function<void(Timestamp)> loss_time_observer;  // See RangeReader::set_loss_time_observer. May be empty.
+  std::function<void(Timestamp)> id_expiry_observer;  // See RangeReader::set_id_expiry_observer. May be empty.
   std::shared_ptr<DefaultStart> follow_start;         // Shared by the scans of a follow before and after a restore.
   // The last story that a follow has opened for each named path, or no id if it has skipped that story as deleted.
   // Shared like `follow_start`, and null in a replay.

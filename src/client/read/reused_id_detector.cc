@@ -4,6 +4,7 @@
 
 #include "core/format.h"
 #include "core/hash.h"
+#include "core/operation_id.h"
 #include "core/units.h"
 
 namespace storylog {
@@ -12,7 +13,34 @@ namespace {
 constexpr size_t kMaxIdCount = 400'000;
 constexpr Duration kClockMargin = 250ms;
 
+// A caller can choose an id of the generated form with any time, so the result is clamped to prevent overflows.
+std::optional<Timestamp> parse_id_time(const Event& event) {
+  const std::optional<GeneratedId> id = parse_generated_id(event.operation_id);
+  if (!id) return std::nullopt;
+  return std::clamp(id->time, Timestamp(), Timestamp(Duration::max() / 2));
+}
+
 }  // namespace
+
+void UnrememberedEvents::add_event(const Event& event) {
+  range = {std::min(range.start, event.timestamp), event.timestamp + 1ns};
+  if (const std::optional<Timestamp> id_time = parse_id_time(event))
+    max_id_lead = std::max(max_id_lead.value_or(Duration::min()), *id_time - event.timestamp);
+}
+
+Timestamp UnrememberedEvents::compute_min_original_time(const Event& event) const {
+  const std::optional<Timestamp> id_time = parse_id_time(event);
+  if (!id_time) return range.start;
+  if (!max_id_lead || *id_time - *max_id_lead >= range.end) return Timestamp::max();
+  return std::max(range.start, *id_time - *max_id_lead);
+}
+
+Duration compute_min_reuse_distance(const StoryDescriptor& story, Duration retention) {
+  if (retention == Duration::max()) return retention;
+  const Duration min_lifetime =
+      std::max(retention, story.acceptance_window + kMinRetention / 2);  // See apply_retention.
+  return min_lifetime - kClockMargin - story.acceptance_window;
+}
 
 Timestamp compute_min_new_timestamp(const StoryDescriptor& story, Timestamp cluster_time) {
   // A supplied timestamp may precede its append by the acceptance window.
@@ -32,10 +60,7 @@ void ReusedIdDetector::add_story(const StoryLayout& layout, Timestamp cluster_ti
   if (end_ - cluster_time > kClockMargin - window)
     story.open_from = compute_min_new_timestamp(layout.story, cluster_time);
   const std::optional<Duration> retention = layout.may_be_outdated ? kMinRetention : layout.retention;
-  if (retention) {
-    const Duration min_lifetime = std::max(*retention, window + kMinRetention / 2);  // See get_expired_through.
-    story.min_distance = min_lifetime - kClockMargin - window;
-  }
+  if (retention) story.min_distance = compute_min_reuse_distance(layout.story, *retention);
   if (!retention && !story.open_from) return;
   story.layout = std::make_shared<const StoryLayout>(layout);
   stories_.try_emplace(layout.story.path, std::move(story));
@@ -49,10 +74,12 @@ Result<std::vector<ReuseCandidates>> ReusedIdDetector::check_events(std::span<co
     const auto entry = stories_.find(event.story);
     if (entry == stories_.end()) continue;
     Story& story = entry->second;
-    if (story.may_reuse_id(event.timestamp, story.unremembered_range.start)) {
+    if (story.may_reuse_id(event.timestamp, story.unremembered.range.start) &&
+        event.timestamp - story.unremembered.compute_min_original_time(event) >
+            compute_min_reuse_distance(story.layout->story, kMinRetention)) {
       const auto [index, is_new] = candidate_indexes.try_emplace(event.story, candidates.size());
       if (is_new) candidates.push_back({.layout = story.layout});
-      candidates[index->second].unremembered_range = story.unremembered_range;
+      candidates[index->second].unremembered = story.unremembered;
       candidates[index->second].events.push_back(event);
     }
     if (!record_id(story, event)) return make_reused_id_error(event);
@@ -67,8 +94,7 @@ bool ReusedIdDetector::record_id(Story& story, const Event& event) {
   if (may_lose_id || story.open_from) {
     story.first_time = std::min(story.first_time, event.timestamp);
     remembers_id = id_hashes_.size() < (may_lose_id ? kMaxIdCount : kMaxIdCount / 2);
-    if (!remembers_id)
-      story.unremembered_range = {std::min(story.unremembered_range.start, event.timestamp), event.timestamp + 1ns};
+    if (!remembers_id) story.unremembered.add_event(event);
   }
   if (!may_reuse_id && !remembers_id) return true;
   const uint64_t hash = compute_hash64(event.operation_id, compute_hash64(event.story));

@@ -14,13 +14,25 @@
 
 namespace storylog {
 
+// Summarizes the events of one story whose ids exceed the detector's limit.
+struct UnrememberedEvents {
+  TimeRange range{Timestamp::max(), Timestamp::max()};
+  std::optional<Duration> max_id_lead;  // Of a generated id's time over its event's timestamp.
+
+  void add_event(const Event& event);
+  // Returns a lower bound of the timestamp of one that has the id of `event`, or Timestamp::max() if none can.
+  Timestamp compute_min_original_time(const Event& event) const;
+};
+
 // Events of one story that may reuse the id of an earlier event which the detector has not remembered.
 struct ReuseCandidates {
   std::shared_ptr<const StoryLayout> layout;
-  TimeRange unremembered_range;  // Contains those earlier events.
-  std::vector<Event> events;     // Ascending.
+  UnrememberedEvents unremembered;
+  std::vector<Event> events;  // Ascending.
 };
 
+// Returns a lower bound of the time between two events of `story` with one id. Both are Duration::max() for none.
+Duration compute_min_reuse_distance(const StoryDescriptor& story, Duration retention);
 // Returns a lower bound of the timestamps that `story` stores from `cluster_time` on.
 Timestamp compute_min_new_timestamp(const StoryDescriptor& story, Timestamp cluster_time);
 Error make_reused_id_error(const Event& event);
@@ -44,8 +56,8 @@ class ReusedIdDetector {
         Duration::max();  // Between the timestamps of two events with one id, by the initial retention.
     // Present if its range stays open for so long that the retention may be shortened meanwhile.
     std::optional<Timestamp> open_from;
-    Timestamp first_time = Timestamp::max();                           // Of its events that may lose their ids.
-    TimeRange unremembered_range{Timestamp::max(), Timestamp::max()};  // Contains those of them that exceed the limit.
+    Timestamp first_time = Timestamp::max();  // Of its events that may lose their ids.
+    UnrememberedEvents unremembered;
 
     bool is_open(Timestamp timestamp) const { return timestamp >= open_from.value_or(Timestamp::max()); }
     // Returns whether an event at `timestamp` may have the id of one at `original_time`.

@@ -14,8 +14,8 @@ namespace storylog {
 class RangeScan;
 
 // Compares a batch with the earlier events of its replay whose ids the ReusedIdDetector has not remembered. It asks a
-// coordinator which of those have expired, and looks up the batch's ids among them. That is possible until the mergers
-// delete expired events; afterwards, the batch passes unchecked.
+// coordinator, or else a keeper, which of those may have expired, and looks up the batch's ids among them. If the
+// mergers have deleted those events, the read ends with kExpired.
 class ReusedIdLookup {
  public:
   explicit ReusedIdLookup(ReadContext& context);
@@ -28,19 +28,26 @@ class ReusedIdLookup {
   std::optional<EventBatch> take_batch();
 
  private:
-  // No event below `valid_through` has reused the id of an event from `expired_through` on.
+  // An event below `valid_through` can reuse only the id of one that is below `expired_through`, and more than
+  // `min_distance` earlier.
   struct ExpiryBound {
-    Timestamp expired_through;
     Timestamp valid_through;
+    Timestamp expired_through = Timestamp::max();
+    Duration min_distance{};
   };
 
-  std::optional<Timestamp> find_expiry_bound(const ReuseCandidates& candidates) const;
-  void fetch_expiry_bound(size_t index, Task on_done);
+  void fetch_expiry_bound(size_t index, const Task& on_done);
+  // Requires that the story's retention is still that of `layout`.
+  Duration compute_min_distance(const StoryLayout& layout) const;
+  void fetch_min_retention(size_t index, const ShardDescriptor& shard, Timestamp valid_through, const Task& on_done);
+  // Removes the candidates at `index` that `bound` excludes, and keeps `bound` for later batches.
+  void apply_expiry_bound(size_t index, ExpiryBound bound);
   void start_next_lookup();
   void advance_lookup();
 
   ReadContext& context_;
   std::map<StoryId, ExpiryBound> expiry_bounds_;
+  std::map<ShardId, MonotonicTime> shard_retry_times_;  // After a failure of fetch_min_retention.
   std::optional<EventBatch> batch_;
   bool has_passed_ = false;
   std::vector<ReuseCandidates> candidates_;         // Those of `batch_` that no lookup has taken.

@@ -212,6 +212,7 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
     if (reply.shard_end && reply.shard_end->successors.empty()) observer_.handle_shard_end(*reply.shard_end);
     return observer_.handle_trim(reply.trimmed_through);
   }
+  if (const auto& observer = context_.get_parameters().id_expiry_observer) observer(reply.ids_expired_through);
   if (story_.skips_lost) {
     if (const auto& observer = context_.get_parameters().loss_time_observer) observer(reply.last_loss_at);
     context_.report_lost_range(story_.layout.story.path, reply.lost_range);

@@ -35,6 +35,7 @@ void StoredFiles::add_file(const SegmentFileTable& table) {
   for (const SegmentFileEntry& entry : table.entries) {
     if (entry.extent.level == 0) segments[entry.story].push_back(entry.extent);
   }
+  merge_id_expiries(table, id_expiries);
   for (const StoryDescriptor& story : table.stories)
     stories.try_emplace(story.id, story).first->second.is_window_narrow &= story.is_window_narrow;
 }

@@ -20,6 +20,7 @@ constexpr size_t kSafeObjectCopyCount = 3;
 struct StoredFiles {
   std::map<StoryId, std::vector<Extent>> segments;
   std::map<StoryId, StoryDescriptor> stories;
+  std::map<StoryId, Timestamp> id_expiries;  // See IdExpiry.
   std::map<SegmentFileId, size_t> copy_counts;
   std::set<SegmentFileId> indexed_files;                // Those whose entries are in `segments`.
   std::set<DiskId> merger_disks;                        // Those whose files were added.

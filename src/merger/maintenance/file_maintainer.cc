@@ -100,7 +100,9 @@ std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batc
   std::map<int, std::vector<SegmentFileEntry>> sources_by_retention;
   std::set<std::pair<StoryId, Timestamp>> planned_starts;
   std::map<StoryId, const StoryDescriptor*> descriptors;
+  std::map<StoryId, Timestamp> id_expiries;
   for (const LocalFile* file : find_files(batch)) {
+    merge_id_expiries(file->table, id_expiries);
     for (const StoryDescriptor& story : file->table.stories) descriptors[story.id] = &story;
     table.merged_at = std::min(table.merged_at, file->table.merged_at);
     table.compaction_count = std::max(table.compaction_count, file->table.compaction_count + 1);
@@ -118,8 +120,10 @@ std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batc
   for (auto& [retention_class, sources] : sources_by_retention) {
     limit_sources(sources, records);
     table.stories.clear();
+    table.id_expiries.clear();
     for (const StoryId story : list_stories(sources)) {
       if (descriptors.contains(story)) table.stories.push_back(*descriptors.at(story));
+      if (id_expiries.contains(story)) table.id_expiries.push_back({story, id_expiries.at(story)});
     }
     moves.push_back({std::move(sources), *batch.target, table});
   }

@@ -27,6 +27,9 @@ PendingRangeReader::PendingRangeReader(Session& session, const PendingRange& pen
       callback_(std::move(callback)) {
   reader_.set_loss_time_observer(
       [this](Timestamp loss_time) { content_.last_loss_at = std::max(content_.last_loss_at, loss_time); });
+  reader_.set_id_expiry_observer([this](Timestamp expired_through) {
+    content_.ids_expired_through = std::max(content_.ids_expired_through, expired_through);
+  });
   read_batch();
 }
 

@@ -54,6 +54,11 @@ std::set<StoryId> list_stories(std::span<const SegmentFileEntry> entries) {
   return stories;
 }
 
+void merge_id_expiries(const SegmentFileTable& table, std::map<StoryId, Timestamp>& expiries) {
+  for (const auto& [story, expired_through] : table.id_expiries)
+    expiries[story] = std::max(expiries[story], expired_through);
+}
+
 void assign_location(SegmentFileTable& table, SegmentFileId file, const std::vector<DiskId>& holders) {
   table.file = file;
   table.holders = holders;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -25,6 +26,14 @@ struct SegmentFileEntry {
   STORYLOG_FIELDS((1, story), (2, extent), (3, source_file))
 };
 
+// The events of `story` below `expired_through` have expired, so a file's segments may reuse their operation ids.
+struct IdExpiry {
+  StoryId story;
+  Timestamp expired_through;
+
+  STORYLOG_FIELDS((1, story), (2, expired_through))
+};
+
 struct SegmentFileTable {
   static constexpr uint8_t kFormatVersion = 1;
 
@@ -36,9 +45,10 @@ struct SegmentFileTable {
   uint64_t content_checksum = 0;
   std::vector<SegmentFileEntry> entries;
   std::vector<StoryDescriptor> stories;  // Of the segments, unless those come from a file of version 0.1.0.
+  std::vector<IdExpiry> id_expiries;     // Empty before version 0.4.0.
 
   STORYLOG_FIELDS((1, file), (2, holders), (3, merged_at), (4, compaction_count), (5, content_size_bytes),
-                  (6, content_checksum), (7, entries), (8, stories))
+                  (6, content_checksum), (7, entries), (8, stories), (9, id_expiries))
 };
 
 // The content of a file whose id and holders are not chosen yet.
@@ -53,6 +63,9 @@ struct SegmentFileDraft {
 };
 
 std::set<StoryId> list_stories(std::span<const SegmentFileEntry> entries);
+
+// Raises the times in `expiries` to those of table.id_expiries.
+void merge_id_expiries(const SegmentFileTable& table, std::map<StoryId, Timestamp>& expiries);
 
 // Sets the id and holders of `table` and of its extents.
 void assign_location(SegmentFileTable& table, SegmentFileId file, const std::vector<DiskId>& holders);

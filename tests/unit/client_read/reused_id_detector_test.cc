@@ -1,8 +1,8 @@
 #include "client/read/reused_id_detector.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "core/operation_id.h"
 #include "core/units.h"
 
 namespace storylog {
@@ -45,28 +45,19 @@ TEST_F(ReusedIdDetectorTest, RequestsALookupAmongTheEventsBeyondItsLimit) {
   const std::vector<ReuseCandidates> candidates = *detector_.check_events({&event, 1});
   ASSERT_EQ(candidates.size(), 1);
   EXPECT_EQ(candidates[0].events.at(0).operation_id, operation_id);
-  EXPECT_EQ(candidates[0].unremembered_range.start, kEnd - 2h + 400'000us);
-  EXPECT_TRUE(candidates[0].unremembered_range.contains(kEnd - 2h + (kOldEventCount - 1) * 1us));
+  EXPECT_EQ(candidates[0].unremembered.range.start, kEnd - 2h + 400'000us);
+  EXPECT_TRUE(candidates[0].unremembered.range.contains(kEnd - 2h + (kOldEventCount - 1) * 1us));
 }
 
-TEST_F(ReusedIdDetectorTest, KnownIssueOutdatedLayoutWithoutRetentionNeedsNoLookups) {
-  const auto count_lookups = [](bool may_be_outdated) {
-    StoryLayout layout;
-    layout.story.path = "lab/story";
-    layout.may_be_outdated = may_be_outdated;
-    ReusedIdDetector detector(kEnd);
-    detector.add_story(layout, kEnd + 1h);
-    size_t lookup_count = 0;
-    for (int index = 0; index < kOldEventCount; ++index) {
-      const std::string operation_id = std::to_string(index);
-      const Event event{.timestamp = kEnd - 2h + index * 1ms, .story = "lab/story", .operation_id = operation_id};
-      lookup_count += detector.check_events({&event, 1})->size();
-    }
-    return lookup_count;
+TEST_F(ReusedIdDetectorTest, RequestsALookupOfAGeneratedIdOnlyIfAnOldEventMayHaveIt) {
+  const auto needs_lookup = [this](Timestamp id_time, Timestamp timestamp) {
+    const std::string operation_id = format_generated_id({id_time});
+    const Event event{.timestamp = timestamp, .story = "lab/story", .operation_id = operation_id};
+    return !detector_.check_events({&event, 1})->empty();
   };
-  ASSERT_EQ(count_lookups(false), 0);
-  const size_t lookup_count = count_lookups(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lookup_count, 0), "lookup_count");
+  EXPECT_FALSE(needs_lookup(kEnd - 50min, kEnd - 90min));  // Its writer's clock was 40 minutes ahead.
+  EXPECT_FALSE(needs_lookup(kEnd - 1s, kEnd - 3ms));
+  EXPECT_TRUE(needs_lookup(kEnd - 50min, kEnd - 2ms));
 }
 
 }  // namespace

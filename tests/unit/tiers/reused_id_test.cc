@@ -1,6 +1,5 @@
 // Replays of more events than a ReusedIdDetector remembers, which expire while the range is open.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/read/range_reader.h"
 #include "schema/admin_messages.h"
@@ -16,16 +15,17 @@ class ReusedIdTest : public TierCluster {
   static constexpr size_t kRetainedEventCount = 201'000;
   static constexpr size_t kNewEventCount = 12'000;  // More than one lookup takes.
 
-  // The operation ids are the numbers from `first_id` on.
+  // The operation ids are the numbers from `first_id` on, unless `generates_ids_` is set.
   void append_ids(size_t first_id, size_t count) {
     size_t stored_count = 0;
     for (size_t id = first_id; id < first_id + count; ++id) {
       const std::string operation_id = std::to_string(id);
-      writer_->append_event({.operation_id = operation_id}, [&](const AppendResult& result) {
-        ASSERT_TRUE(result && !result->duplicate);
-        end_ = std::max(end_, result->timestamp + 1ns);
-        ++stored_count;
-      });
+      writer_->append_event(generates_ids_ ? NewEvent() : NewEvent{.operation_id = operation_id},
+                            [&](const AppendResult& result) {
+                              ASSERT_TRUE(result && !result->duplicate);
+                              end_ = std::max(end_, result->timestamp + 1ns);
+                              ++stored_count;
+                            });
     }
     ASSERT_TRUE(simulator_.run_until([&] { return stored_count == count; }));
   }
@@ -63,6 +63,22 @@ class ReusedIdTest : public TierCluster {
     wait_for_expiry();
   }
 
+  void wait_for_deletion(Timestamp end) {
+    while (get_catalog_record().expired_through < end) simulator_.run_for(1s);
+    simulator_.run_for(2min);  // The mergers' cached catalog records follow.
+  }
+
+  // Returns the simulated duration of a complete replay of all `event_count` events, from its first batch on.
+  std::chrono::milliseconds measure_replay_duration(size_t event_count) {
+    read_count_ = 0;
+    reader_.emplace(*session_, std::vector<std::string>{kStoryPath}, ReplayOptions{.end = end_});
+    EXPECT_TRUE(read_events(1));
+    const Timestamp start_time = simulator_.get_time();
+    EXPECT_TRUE(read_events());
+    EXPECT_EQ(read_count_, event_count);
+    return std::chrono::ceil<std::chrono::milliseconds>(simulator_.get_time() - start_time);
+  }
+
   void expect_reuse_error(size_t id) {
     const Result<void> result = read_events();
     ASSERT_FALSE(result);
@@ -72,6 +88,7 @@ class ReusedIdTest : public TierCluster {
 
   std::optional<RangeReader> reader_;
   size_t read_count_ = 0;
+  bool generates_ids_ = false;
 };
 
 TEST_F(ReusedIdTest, ReplayReturnsNewIdsAndEndsAtAReusedOne) {
@@ -108,18 +125,50 @@ TEST_F(ReusedIdTest, ChronicleReplayChecksIdsWithoutACoordinator) {
   expect_reuse_error(kRetainedEventCount - 1);
 }
 
-// See journal/bug-id-twice-in-one-replay.md.
-TEST_F(ReusedIdTest, KnownIssueNoticesAReusedIdAfterTheMergersHaveDeletedItsEvent) {
+TEST_F(ReusedIdTest, ReplayEndsBeforeAnIdWhoseEventTheMergersMayHaveDeleted) {
   start_cluster();
   start_replay(kStoryPath, kRetainedEventCount, 3min);
   shorten_retention();
-  while (get_catalog_record().expired_through < end_) simulator_.run_for(1s);
-  simulator_.run_for(2min);  // The mergers' cached catalog records follow.
-  append_ids(kRetainedEventCount, 1);
-  ASSERT_TRUE(read_events(kRetainedEventCount + 1));
+  wait_for_deletion(end_);
   append_ids(kRetainedEventCount - 1, 1);
-  const bool is_complete = read_events().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_complete), "is_complete");
+  const Result<void> result = read_events();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kExpired);
+  EXPECT_EQ(read_count_, kRetainedEventCount);
+}
+
+TEST_F(ReusedIdTest, NewGeneratedIdsNeedNoDeletedEvents) {
+  generates_ids_ = true;
+  start_cluster();
+  start_replay(kStoryPath, kRetainedEventCount, 3min);
+  shorten_retention();
+  wait_for_deletion(end_);
+  append_ids(0, kNewEventCount);
+  ASSERT_TRUE(read_events(kRetainedEventCount + kNewEventCount));
+  EXPECT_TRUE(read_events());
+}
+
+TEST_F(ReusedIdTest, EventsThatExpireAfterTheRangeHasClosedNeedNoLookup) {
+  start_cluster({.retention = 4min});
+  start_replay(kStoryPath, kRetainedEventCount, 200s);
+  const Timestamp first_end = end_;
+  simulator_.run_for(3min);
+  append_ids(kRetainedEventCount, 1);
+  wait_for_deletion(first_end);
+  EXPECT_TRUE(read_events());
+  EXPECT_EQ(read_count_, kRetainedEventCount + 1);
+}
+
+TEST_F(ReusedIdTest, StoryWithoutRetentionNeedsNoLookupsWithoutACoordinator) {
+  constexpr size_t kLaterEventCount = 400'000;
+  start_cluster();
+  append_ids(0, kExpiringEventCount);
+  simulator_.run_for(2s);
+  append_ids(kExpiringEventCount, kLaterEventCount);
+  simulator_.run_for(30s);
+  const auto duration = measure_replay_duration(kExpiringEventCount + kLaterEventCount);
+  simulator_.get_network().cut_link("client", "coordinator-0");
+  EXPECT_LT(measure_replay_duration(kExpiringEventCount + kLaterEventCount).count(), 2 * duration.count());
 }
 
 }  // namespace
