@@ -82,7 +82,7 @@ class ShardPublishedIds final : public PublishedIds {
   }
 
   bool may_contain(IdFingerprint fingerprint, Timestamp id_time, Timestamp start) override {
-    if (trim_point_ > start && has_trimmed_time(id_time, start)) return true;
+    if (trim_point_ > start && (is_story_deleted() || has_trimmed_time(id_time, start))) return true;
     use_filters();
     return trim_point_ > start && filters_.probe_key(make_id_key(fingerprint)).end > start;
   }
@@ -96,6 +96,7 @@ class ShardPublishedIds final : public PublishedIds {
         scope_.bind([this, ids = std::move(ids), callback = std::move(callback)](Result<IdSearchResult> result) {
           if (!result) return callback(describe_search_error(result.error()));
           raise_expired_through(result->expired_through);
+          if (is_story_deleted()) return callback(Error{ErrorCode::kUnavailable, "the story is being deleted"});
           callback(select_originals(ids, std::move(result->records)));
         });
     if (search.ids.empty()) return post_result(shared_.runtime, std::move(on_result), IdSearchResult());
@@ -124,6 +125,9 @@ class ShardPublishedIds final : public PublishedIds {
 
  private:
   enum class CacheState { kIdle, kCaching, kEvicted };
+
+  // The mergers can discard a story's ids before its deletion has ended this shard.
+  bool is_story_deleted() const { return expired_through_ == Timestamp::max(); }
 
   // Returns whether the id is generated, and its own time admits an event in [start, trim point).
   bool has_trimmed_time(Timestamp id_time, Timestamp start) const {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "client/admin_operations.h"
 #include "keeper/ids/id_searcher.h"
 #include "schema/admin_messages.h"
 #include "schema/id_messages.h"
@@ -368,6 +369,26 @@ TEST_F(IdIndexTest, DividesALargeStoryIntoSlices) {
   set_archive_outage(true);
   stop_host(find_owner());
   for (int round = 0; round < round_count; ++round) EXPECT_LT(append_ids(std::to_string(round)), 100ms);
+}
+
+TEST_F(IdIndexTest, OpenShardOfADeletedStoryStoresNoIdAgain) {
+  start_cluster();
+  archive_ids("old");
+  append_ids("old");  // The leader learns the mergers' addresses.
+  for (Host& host : cluster_->get_hosts()) {
+    if (host.role == NodeRole::kKeeper) simulator_.get_network().cut_link("coordinator-0", host.get_name());
+  }
+  delete_story(*session_, kStoryPath, 10s, [](const Result<void>&) {});
+  while (!get_catalog_record().is_deleted()) simulator_.run_for(1s);
+  for (int index = 0; index < 20; ++index) {
+    const std::string operation_id = fmt::format("old-{}", index);
+    std::optional<AppendResult> result;
+    writer_->append_event({.operation_id = operation_id}, 1s, [&](AppendResult value) { result = std::move(value); });
+    simulator_.run_for(5s);
+    if (const AppendResult& appended = result.value()) {
+      ASSERT_EQ(appended->timestamp, timestamps_.at(operation_id));
+    }
+  }
 }
 
 }  // namespace
