@@ -134,7 +134,9 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [accept-jump-on-last-machine](bug-accept-jump-on-last-machine.md): The documents advised `clock accept-jump` for a single remaining machine
 - [accept-loss-aborts](bug-accept-loss-aborts.md): `story accept-loss '*'` stopped at a deleted story
+- [accept-loss-with-cut-merger](bug-accept-loss-with-cut-merger.md): `accept-loss` timed out while one merger was cut off from etcd
 - [acceptance-covers-later-loss](bug-acceptance-covers-later-loss.md): `accept-loss` covered a later loss, and missed an earlier one
+- [added-coordinators-unused](bug-added-coordinators-unused.md): Keepers and mergers never used a coordinator that started after them
 - [append-file-input-end](bug-append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
 - [archive-replay-downtime](bug-archive-replay-downtime.md): `archive replay` counted downtime as retention
 - [archive-replay-verdicts](bug-archive-replay-verdicts.md): Wrong verdicts of `archive replay`
@@ -162,8 +164,9 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [cut-coordinator-hides-mergers](bug-cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
 - [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [delayed-acceptance](bug-delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
-- [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Open: deleting a story with a future timestamp fails its chronicle's later reads
+- [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Deleting a story with a future timestamp failed its chronicle's later reads
 - [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
+- [deleting-story-stores-id-again](bug-deleting-story-stores-id-again.md): A retry got a new timestamp while its story was being deleted
 - [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
 - [endless-lost-range](bug-endless-lost-range.md): After a restore, a connected client saw a lost range without an end
@@ -177,7 +180,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
 - [first-second-escapes-quota](bug-first-second-escapes-quota.md): Events from the second of a story's creation escaped the byte quota
 - [follow-across-restore](bug-follow-across-restore.md): A follow took a story that a restore had lost for a deleted one
-- [follow-expires-with-live-story](bug-follow-expires-with-live-story.md): A paused follow of a list ends although one of its stories always existed
+- [follow-expires-with-live-story](bug-follow-expires-with-live-story.md): A paused follow of a list ended although one of its stories always existed
 - [follow-omissions](bug-follow-omissions.md): A follow did not report what it had omitted
 - [follow-takes-loss-for-deletion](bug-follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
@@ -189,12 +192,14 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-outdated-layout](bug-id-twice-with-outdated-layout.md): A replay with an outdated layout had an operation id twice
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
+- [interrupted-acceptance](bug-interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
 - [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
+- [keeper-failure-after-recovery](bug-keeper-failure-after-recovery.md): A keeper that fails between its report to a recovery and the first epoch stops its partitions
 - [last-coordinator-removed](bug-last-coordinator-removed.md): `node remove` removed the last coordinator
 - [late-administrative-requests](bug-late-administrative-requests.md): A late attempt of an administrative call undid a later one
 - [later-event-before-deletion](bug-later-event-before-deletion.md): A later event before the deletion kept a deleted story in the WAL
 - [leader-near-its-limit](bug-leader-near-its-limit.md): A leader near its limit did not exclude a full follower
-- [leader-without-incoming-connections](bug-leader-without-incoming-connections.md): A leader whose port drops all incoming packets is never replaced (open)
+- [leader-without-incoming-connections](bug-leader-without-incoming-connections.md): A leader whose port dropped all incoming packets was never replaced
 - [lease-from-outdated-layout](bug-lease-from-outdated-layout.md): An outdated layout admitted a lease that outlasted the retention
 - [list-read-misses-recreated-story](bug-list-read-misses-recreated-story.md): A follow of a list never returned the events of a re-created story
 - [log-end-evidence](bug-log-end-evidence.md): A shortened log could go unnoticed after a power loss
@@ -208,7 +213,9 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [lost-manifest](bug-lost-manifest.md): A lost manifest blocked its story for good
 - [lost-redirect](bug-lost-redirect.md): A rewritten file without its redirect was missing from listings
 - [lost-story-claim-listed-free](bug-lost-story-claim-listed-free.md): The claim of a lost story was listed as free and complete
-- [lost-take-with-surviving-steps](bug-lost-take-with-surviving-steps.md): A claim whose take was lost is won again although later steps survive
+- [lost-story-unavailable](bug-lost-story-unavailable.md): A connected client's replay of a lost story timed out after a restore
+- [lost-take-with-surviving-steps](bug-lost-take-with-surviving-steps.md): A claim whose take was lost was won again although later steps survived
+- [masked-matrix-payload](bug-masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
 - [mcp-unparsed-request](bug-mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [merger-cut-link](bug-merger-cut-link.md): One cut link stopped merging, and then appends, while `status` was healthy
 - [metadata-gap-repeats-ids](bug-metadata-gap-repeats-ids.md): A restore with a gap in the metadata had an operation id twice
@@ -234,7 +241,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [recreated-story-gap](bug-recreated-story-gap.md): A chronicle read returned a deleted story, and skipped its successor
 - [recreated-story-not-found](bug-recreated-story-not-found.md): A recreated story was `NOT_FOUND` while no coordinator answered
 - [rehearsal-on-backup](bug-rehearsal-on-backup.md): A rehearsal on the backup itself spoiled all later backups
-- [renewal-needs-merger-after-accept-loss](bug-renewal-needs-merger-after-accept-loss.md): After `accept-loss`, owners cannot renew while the mergers are down
+- [renewal-needs-merger-after-accept-loss](bug-renewal-needs-merger-after-accept-loss.md): After `accept-loss`, owners could not renew while the mergers were down
 - [reopen-without-loss](bug-reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [repeated-recovery-keeps-tokens](bug-repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`
 - [repeated-registrations](bug-repeated-registrations.md): Repeated ids stalled the keepers of a split story
@@ -249,8 +256,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [restore-retention](bug-restore-retention.md): A restore expired ranges by the wall clock and by an unconfirmed retention
 - [restore-revives-tokens](bug-restore-revives-tokens.md): A restore revived revoked tokens
 - [restored-story-short-replay](bug-restored-story-short-replay.md): After a restore, a complete replay became a shorter complete one
-- [retention-change-in-slow-backup](bug-retention-change-in-slow-backup.md): A retention that is set or shortened during a backup can leave an operation id twice
-- [retried-slow-leader-freeze](bug-retried-slow-leader-freeze.md): The retry of a slow leader can freeze its stories for two changes of leader
+- [retention-change-in-slow-backup](bug-retention-change-in-slow-backup.md): A retention that is set or shortened during a backup left an operation id twice
+- [retried-slow-leader-freeze](bug-retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
 - [revocation-announcement](bug-revocation-announcement.md): A node without etcd kept a revoked token
 - [s3-xml-depth](bug-s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
 - [second-restore-false-loss](bug-second-restore-false-loss.md): After a second restore, a new story turned an accepted range into a larger loss
@@ -259,7 +266,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
 - [simulated-operator-omits-accept-jump](bug-simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulation-cpu-limit](bug-simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
-- [skipped-story-stops-follow-after-restore](bug-skipped-story-stops-follow-after-restore.md): A story that a follow has skipped as deleted stops it after a restore
+- [skipped-story-stops-follow-after-restore](bug-skipped-story-stops-follow-after-restore.md): A story that a follow had skipped as deleted stopped it after a restore
 - [slow-backup-repeats-ids](bug-slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [spool-backlog-not-synced](bug-spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-descriptors](bug-spool-descriptors.md): Finished spooling writers exhausted the job's file descriptors
@@ -277,7 +284,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [thread-limit-abort](bug-thread-limit-abort.md): At the thread limit, the client aborted its job
 - [tier-replay-ignored-wait](bug-tier-replay-ignored-wait.md): A replay of one tier with a future end ignored `wait` and `timeout`
 - [tls-fork](bug-tls-fork.md): With TLS, a forked child could hang in `connect`
-- [two-nearly-full-keepers](bug-two-nearly-full-keepers.md): Two nearly full keepers both leave
+- [two-nearly-full-keepers](bug-two-nearly-full-keepers.md): Two nearly full keepers both left
 - [unknown-range-future-events](bug-unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
 - [unreadable-metadata-object](bug-unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
 - [unreadable-wal-after-fsync](bug-unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
