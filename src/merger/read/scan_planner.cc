@@ -3,6 +3,7 @@
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
 #include "merger/read/last_event_search.h"
+#include "merger/read/read_slots.h"
 
 namespace storylog {
 namespace {
@@ -17,6 +18,12 @@ void add_times(TimeSet& target, const TimeSet& source, Timestamp min_time = Time
   for (const auto& [end, start] : source.get_starts_by_end()) target.add_range(std::max(start, min_time), end);
 }
 
+// The plan of an id lookup comes from the id index, wherever the events are.
+bool may_use_archive(Catalog& catalog, const ReadTierRequest& request) {
+  return request.selection.mode != SelectionMode::kOperationIds &&
+         starts_in_archive(catalog, request.story, request.position.timestamp, request.end);
+}
+
 }  // namespace
 
 bool ScanPlanner::needs_plan(const ReadTierRequest& request) {
@@ -24,21 +31,28 @@ bool ScanPlanner::needs_plan(const ReadTierRequest& request) {
 }
 
 void ScanPlanner::plan_scan(const ReadTierRequest& request, const Callback<ScanPlanPointer>& callback) {
+  if (queued_plans_.size() >= kMaxQueuedCount) start_plans();  // Rejects the overdue plans.
   if (queued_plans_.size() >= kMaxQueuedCount) {
     return post_result(tiers_.runtime, callback,
                        make_error(ErrorCode::kOverloaded, "{} tier reads wait for a plan", queued_plans_.size()));
   }
-  queued_plans_.push_back({request, callback, tiers_.get_monotonic_time()});
+  queued_plans_.push_back({request, callback, tiers_.get_monotonic_time(), may_use_archive(tiers_.catalog, request)});
   start_plans();
 }
 
 void ScanPlanner::start_plans() {
-  while (!queued_plans_.empty()) {
-    const bool is_overdue = tiers_.get_monotonic_time() - queued_plans_.front().queued_at > kMaxReadQueueDelay;
-    if (!is_overdue && running_count_ == kMaxRunningCount) return;
-    const QueuedPlan plan = std::move(queued_plans_.front());
-    queued_plans_.pop_front();
+  if (queued_plans_.empty()) return;
+  ReadSlots slots(kMaxRunningCount);
+  // A running plan may have found that its segments have moved to the archive.
+  for (const ReadTierRequest& request : running_requests_) slots.add_read(may_use_archive(tiers_.catalog, request));
+  for (auto next = queued_plans_.begin(); next != queued_plans_.end();) {
+    const auto queued = next++;
+    const bool is_overdue = tiers_.get_monotonic_time() - queued->queued_at > kMaxReadQueueDelay;
+    if (!is_overdue && !slots.has_free_slot(queued->uses_archive)) continue;
+    const QueuedPlan plan = std::move(*queued);
+    queued_plans_.erase(queued);
     if (!is_overdue) {
+      slots.add_read(plan.uses_archive);
       start_plan(plan.request, plan.callback);
       continue;
     }
@@ -48,9 +62,9 @@ void ScanPlanner::start_plans() {
 }
 
 void ScanPlanner::start_plan(const ReadTierRequest& request, const Callback<ScanPlanPointer>& callback) {
-  ++running_count_;
-  const auto on_planned = [this, callback](const Result<ScanPlanPointer>& plan) {
-    --running_count_;
+  const auto running = running_requests_.insert(running_requests_.end(), request);
+  const auto on_planned = [this, running, callback](const Result<ScanPlanPointer>& plan) {
+    running_requests_.erase(running);
     start_plans();
     // Only a scan can confirm that a range has expired or is lost.
     callback(plan || is_retryable(plan.error().code) ? plan : ScanPlanPointer());

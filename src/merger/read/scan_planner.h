@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 
 #include "merger/read/extent_survey.h"
@@ -47,6 +47,7 @@ class ScanPlanner {
     ReadTierRequest request;
     Callback<ScanPlanPointer> callback;
     MonotonicTime queued_at;
+    bool uses_archive = false;  // See ReadSlots.
   };
 
   void start_plans();
@@ -57,8 +58,8 @@ class ScanPlanner {
 
   Tiers& tiers_;
   SegmentCache& segments_;
-  std::deque<QueuedPlan> queued_plans_;
-  size_t running_count_ = 0;
+  std::list<QueuedPlan> queued_plans_;
+  std::list<ReadTierRequest> running_requests_;
 };
 
 }  // namespace storylog

@@ -2,6 +2,7 @@
 
 #include "core/coverage.h"
 #include "core/serialization.h"
+#include "merger/read/read_slots.h"
 #include "merger/read/record_refresher.h"
 #include "runtime/post_result.h"
 
@@ -84,16 +85,24 @@ void ScanPool::plan_call(ReadTierRequest request, Callback<TierPage> callback) {
 }
 
 void ScanPool::queue_call(ReadTierRequest request, ScanPlanPointer plan, Callback<TierPage> callback) {
+  reject_overdue_calls();
   if (queued_calls_.size() >= kMaxQueuedCallCount) {
     return post_result(tiers_.runtime, std::move(callback),
                        make_error(ErrorCode::kOverloaded, "{} tier reads are queued", queued_calls_.size()));
   }
   queued_calls_.push_back(
       {std::move(request), std::move(callback), tiers_.runtime.get_monotonic_time(), std::move(plan)});
+  classify_call(queued_calls_.back());
   // A page that has been read ahead needs no I/O, so it does not wait for the calls that do.
   const auto idle = find_idle_scan(queued_calls_.back().request);
   if (idle != idle_scans_.end() && idle->scan->has_page()) start_call(std::prev(queued_calls_.end()));
   start_calls();
+}
+
+void ScanPool::classify_call(Call& call) {
+  const Timestamp start = call.request.position.timestamp;
+  call.uses_archive = starts_in_archive(tiers_.catalog, call.request.story,
+                                        call.plan ? call.plan->times.find_next_time(start) : start, call.request.end);
 }
 
 void ScanPool::reject_overdue_calls() {
@@ -108,7 +117,14 @@ void ScanPool::reject_overdue_calls() {
 
 void ScanPool::start_calls() {
   reject_overdue_calls();
-  while (!queued_calls_.empty() && running_calls_.size() < kMaxRunningCallCount) start_call(queued_calls_.begin());
+  ReadSlots slots(kMaxRunningCallCount);
+  for (const Call& call : running_calls_) slots.add_read(call.uses_archive);
+  for (auto next = queued_calls_.begin(); next != queued_calls_.end();) {
+    const auto call = next++;
+    if (!slots.has_free_slot(call->uses_archive)) continue;
+    slots.add_read(call->uses_archive);
+    start_call(call);
+  }
 }
 
 void ScanPool::start_call(CallIterator call) {
@@ -138,6 +154,9 @@ void ScanPool::attempt_call(CallIterator call) {
 void ScanPool::restart_call(CallIterator call, Freshness freshness) {
   call->scan = std::make_unique<TierScan>(tiers_, segments_, call->request, call->plan, freshness);
   attempt_call(call);
+  // The refreshed record may show that the segment has moved to the archive.
+  classify_call(*call);
+  start_calls();
 }
 
 void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {

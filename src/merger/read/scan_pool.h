@@ -28,6 +28,7 @@ class ScanPool {
     bool has_seen_data_loss = false;
     bool has_refreshed_record = false;
     int attempt_count = 0;
+    bool uses_archive = false;  // See ReadSlots.
   };
   using CallIterator = std::list<Call>::iterator;
   struct IdleScan {
@@ -44,6 +45,7 @@ class ScanPool {
   void serve_request(ReadTierRequest request, Callback<TierPage> callback);
   void plan_call(ReadTierRequest request, Callback<TierPage> callback);
   void queue_call(ReadTierRequest request, ScanPlanPointer plan, Callback<TierPage> callback);
+  void classify_call(Call& call);
   void reject_overdue_calls();
   void start_calls();
   void start_call(CallIterator call);

@@ -67,6 +67,34 @@ TEST_F(ReadLoad, ShedsReadsThatWereQueuedBehindAStalledArchive) {
   expect_all_events();
 }
 
+TEST_F(ReadLoad, ReadsOfAStalledArchiveDoNotBlockReadsOfMergedRanges) {
+  constexpr int kStalledReadCount = 50;
+  options_.archive_after = 20s;
+  start_cluster();
+  append_events(8, 64 * kKiB, false);  // Too large for the segment cache.
+  wait_until_archived();
+  const Timestamp archived_through = get_catalog_record().merged_through;
+  append_events();
+  wait_until_merged();
+  find_owner().machine.get_disk().get_faults().hung_pool_name = "archive-read";
+  for (ReadTierRequest request :
+       {ReadTierRequest{}, ReadTierRequest{.filter = {.run_ids = {""}}, .selection = {SelectionMode::kLast, 1}}}) {
+    request.story = layout_.story.id;
+    const auto send_request = [&](const Callback<ReadTierReply>& callback) {
+      session_->get_rpc_client().call(layout_.mergers.front().address, request, 2s, callback);
+    };
+    request.end = archived_through;
+    for (int index = 0; index < kStalledReadCount; ++index)
+      send_request([](const Result<ReadTierReply>& reply) {
+        EXPECT_TRUE(!reply && reply.error().code != ErrorCode::kInvalidArgument);
+      });
+    simulator_.run_for(500ms);
+    request.position = {archived_through};
+    request.end = end_;
+    EXPECT_TRUE(wait_for_result<ReadTierReply>(send_request));
+  }
+}
+
 TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesBothHoldersAndSurvivesTheFailureOfOne) {
   options_.merge_after = 3s;
   options_.archive_after = 1h;
