@@ -23,7 +23,8 @@ struct LocalFile {
   SegmentFileTable table;          // Without the entries that are known to be obsolete.
   bool is_degraded = false;        // This copy or the other one is damaged or missing.
   bool has_deleted_story = false;  // Its bytes stay in the content until the file is rewritten.
-  bool is_verified = false;        // This process has verified the checksum of its content.
+  bool was_move_attempted = false;
+  bool is_verified = false;  // This process has verified the checksum of its content.
   MonotonicTime opened_at;
   MonotonicTime scrubbed_at;
   MonotonicTime reviewed_at;  // When the entries were last compared with the catalog.

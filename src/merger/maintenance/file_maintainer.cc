@@ -62,23 +62,23 @@ void FileMaintainer::start_batches() {
 }
 
 // Cached records suffice for segments that they show as live, because publishing a move verifies that.
+// A repeated move needs current records, or each retry during an outage of etcd would leave another unpublished copy.
 void FileMaintainer::review_batch(const MaintenanceBatch& batch, const Retentions& retentions) {
-  tiers_.catalog.read_records(
-      list_stories(list_entries(batch)), Freshness::kCached, [=, this](const CatalogRecords& cached) {
-        std::set<StoryId> uncertain_stories;
-        for (const LocalFile* file : find_files(batch)) {
-          for (const SegmentFileEntry& entry : file->table.entries) {
-            // The other copy of a degraded file is usually missing because it was discarded.
-            if (file->is_degraded || get_state(entry, cached) != SegmentState::kLive)
-              uncertain_stories.insert(entry.story);
-          }
-        }
-        tiers_.catalog.read_records(uncertain_stories, Freshness::kCurrent, [=, this](CatalogRecords records) {
-          remove_obsolete_segments(batch, records);
-          records.insert(cached.begin(), cached.end());
-          run_moves(batch, batch.target ? plan_moves(batch, records, retentions) : std::vector<SegmentMove>());
-        });
-      });
+  tiers_.catalog.read_records(list_stories(list_entries(batch)), Freshness::kCached, [=, this](CatalogRecords cached) {
+    std::set<StoryId> uncertain_stories;
+    for (const LocalFile* file : find_files(batch)) {
+      for (const SegmentFileEntry& entry : file->table.entries) {
+        if (file->was_move_attempted) cached.erase(entry.story);
+        // The other copy of a degraded file is usually missing because it was discarded.
+        if (file->is_degraded || get_state(entry, cached) != SegmentState::kLive) uncertain_stories.insert(entry.story);
+      }
+    }
+    tiers_.catalog.read_records(uncertain_stories, Freshness::kCurrent, [=, this](CatalogRecords records) {
+      remove_obsolete_segments(batch, records);
+      records.insert(cached.begin(), cached.end());
+      run_moves(batch, batch.target ? plan_moves(batch, records, retentions) : std::vector<SegmentMove>());
+    });
+  });
 }
 
 // A move that waits to be published keeps its files out of other batches, but does not count as running.
@@ -145,6 +145,7 @@ void FileMaintainer::remove_obsolete_segments(const MaintenanceBatch& batch, con
 
 void FileMaintainer::finish_batch(const MaintenanceBatch& batch) {
   for (LocalFile* file : find_files(batch)) {
+    file->was_move_attempted |= batch.target.has_value();
     file->reviewed_at = tiers_.get_monotonic_time();
     file->retry_at = file->reviewed_at + (batch.target ? kRetryDelay : 0s);
   }

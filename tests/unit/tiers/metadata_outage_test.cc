@@ -58,6 +58,20 @@ TEST_F(MetadataOutage, AMergerFollowsASegmentThatMovedAfterItCachedTheRecord) {
   EXPECT_EQ(reply->next_position.timestamp, end_);
 }
 
+TEST_F(MetadataOutage, AFileIsUploadedAtMostOnce) {
+  options_.archive_after = 10s;
+  start_cluster();
+  append_events();
+  wait_until_merged();
+  const size_t max_object_count = count_archive_objects() + count_merged_files();
+  simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+  simulator_.run_for(3min);
+  EXPECT_LE(count_archive_objects(), max_object_count);
+  simulator_.get_network().heal_all();
+  wait_until_archived();
+  expect_all_events(Tier::kArchive);
+}
+
 TEST_F(MetadataOutage, AMirroredRecordProvesNoLoss) {
   start_cluster();
   append_events();
