@@ -30,15 +30,16 @@ struct Merger::Components {
 
   MergerStatus get_status() const {
     const LocalFileStore& local_files = tiers.local_files;
-    MergerStatus status{
-        .is_drained = tiers.directory.is_draining(tiers.self.disk) && local_files.is_empty() && id_index.is_empty(),
-        .file_count = local_files.get_files().size(),
-        .unpublished_bytes = scheduler.get_unpublished_bytes(),
-        .archive_error = archive_health.find_problem(),
-        .has_archive = tiers.archive.is_configured(),
-        .upload_copy_count = local_files.get_upload_copies().size(),
-        .lost_archive_ranges = archive_scrubber.list_lost_ranges(),
-        .write_delay = local_files.get_write_delay()};
+    MergerStatus status{.is_drained = tiers.directory.is_draining(tiers.self.disk) && local_files.is_empty() &&
+                                      id_index.is_empty() && !archive_scrubber.has_untransferred_losses(),
+                        .file_count = local_files.get_files().size(),
+                        .unpublished_bytes = scheduler.get_unpublished_bytes(),
+                        .archive_error = archive_health.find_problem(),
+                        .has_archive = tiers.archive.is_configured(),
+                        .upload_copy_count = local_files.get_upload_copies().size(),
+                        .lost_archive_ranges = archive_scrubber.list_lost_ranges(),
+                        .write_delay = local_files.get_write_delay(),
+                        .is_metadata_mirrored = metadata_archiver.is_metadata_mirrored()};
     for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;
     return status;
   }
@@ -58,7 +59,6 @@ struct Merger::Components {
   ArchiveCollector collector{tiers};
   ArchiveScrubber archive_scrubber{tiers, collector};
   TierReadService read_service{tiers, scans, archive_scrubber};
-  EmptyTailArchiver empty_tails{tiers};
   IdSectionReader id_sections{tiers};
   IdIndex id_index{tiers};
   IdIndexer id_indexer{tiers, id_sections, id_index};
@@ -68,6 +68,7 @@ struct Merger::Components {
   LostSegmentService lost_segments{tiers, id_sections};
   UploadVerifier uploads{tiers};
   MetadataArchiver metadata_archiver{tiers};
+  EmptyTailArchiver empty_tails{tiers, metadata_archiver};
 };
 
 Merger::Merger(const NodeContext& node, const MergerOptions& options, ObjectStore* archive)

@@ -101,10 +101,12 @@ struct MergerStatus {
   bool has_archive = false;
   uint64_t upload_copy_count = 0;  // Of archive objects that are in their grace period.
   std::vector<LostArchiveRange> lost_archive_ranges;
-  Duration write_delay{};  // The age of the oldest unfinished write to its disk.
+  Duration write_delay{};             // The age of the oldest unfinished write to its disk.
+  bool is_metadata_mirrored = false;  // To the archive, by this merger or by a live one that precedes it.
 
   STORYLOG_FIELDS((1, is_drained), (2, file_count), (3, stored_bytes), (4, unpublished_bytes), (5, archive_error),
-                  (8, has_archive), (9, upload_copy_count), (10, lost_archive_ranges), (20, write_delay))
+                  (8, has_archive), (9, upload_copy_count), (10, lost_archive_ranges), (20, write_delay),
+                  (21, is_metadata_mirrored))
 };
 
 struct GetMergerStatusRequest {

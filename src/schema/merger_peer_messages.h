@@ -178,4 +178,22 @@ struct DiscardFileRequest {
   STORYLOG_FIELDS((1, file))
 };
 
+struct TransferredLoss {
+  StoryId story;
+  Extent extent;
+  std::string story_path;
+
+  STORYLOG_FIELDS((1, story), (2, extent), (3, story_path))
+};
+
+// From a draining merger. The receiver reports and rechecks `losses` as if it had found them.
+struct TransferLossesRequest {
+  static constexpr MethodId kMethod = 123;
+  using Reply = EmptyReply;
+
+  std::vector<TransferredLoss> losses;
+
+  STORYLOG_FIELDS((1, losses))
+};
+
 }  // namespace storylog

@@ -46,6 +46,7 @@ ArchiveScrubber::ArchiveScrubber(Tiers& tiers, ArchiveCollector& collector)
   Result<ArchiveScrubState> saved = sealed ? unseal_record<ArchiveScrubState>(*sealed) : sealed.error();
   if (saved) state_ = std::move(*saved);
   tiers.health->add_check(std::bind_front(&ArchiveScrubber::report_problems, this));
+  tiers.server.register_handler<TransferLossesRequest>(std::bind_front(&ArchiveScrubber::accept_losses, this));
   finish_check();
 }
 
@@ -55,7 +56,42 @@ void ArchiveScrubber::inspect_position(StoryId story, Timestamp timestamp) {
   urgent_checks_.push_back({story, timestamp, timestamp + 1ns});
 }
 
+bool ArchiveScrubber::has_untransferred_losses() const {
+  return !std::ranges::equal(state_.losses, transferred_losses_, is_same_entry, &LostEntry::entry) &&
+         !state_.losses.empty();
+}
+
+void ArchiveScrubber::transfer_losses() {
+  if (!tiers_.directory.is_draining(tiers_.self.disk)) return transferred_losses_.clear();
+  if (is_transferring_ || !has_untransferred_losses()) return;
+  const std::vector<const NodeRecord*> mergers = tiers_.directory.list_available_mergers(MergerOperation::kStore);
+  if (mergers.empty()) return;
+  is_transferring_ = true;
+  TransferLossesRequest request;
+  request.losses.reserve(state_.losses.size());
+  for (const auto& [entry, path] : state_.losses) request.losses.push_back({entry.story, entry.extent, path});
+  tiers_.get_rpc_client().call(mergers[tiers_.runtime.generate_random() % mergers.size()]->address, request,
+                               kMergerCallTimeout, [this, losses = state_.losses](const Result<EmptyReply>& reply) {
+                                 is_transferring_ = false;
+                                 if (reply) transferred_losses_ = losses;
+                               });
+}
+
+void ArchiveScrubber::accept_losses(const TransferLossesRequest& request, const Responder<EmptyReply>& responder) {
+  if (tiers_.directory.is_leaving()) return responder.send_error({ErrorCode::kUnavailable, "the merger is draining"});
+  for (const auto& [story, extent, path] : request.losses) {
+    const LostEntry loss{{story, extent}, path};
+    if (state_.losses.size() >= kMaxLossCount) break;
+    if (std::ranges::any_of(state_.losses, std::bind_front(is_same_entry, loss.entry))) continue;
+    state_.losses.push_back(loss);
+    has_new_losses_ = true;
+  }
+  if (has_new_losses_) save_state();
+  responder.send_reply({});
+}
+
 void ArchiveScrubber::run_next_check() {
+  transfer_losses();
   const MonotonicTime now = tiers_.get_monotonic_time();
   if (has_new_losses_ || (has_new_position_ && now >= next_save_time_)) save_state();
   if (!urgent_checks_.empty()) next_recheck_time_ = now + kRecheckInterval;

@@ -5,6 +5,7 @@
 
 #include "merger/maintenance/archive_collector.h"
 #include "schema/merger_messages.h"
+#include "schema/merger_peer_messages.h"
 
 namespace storylog {
 
@@ -37,6 +38,8 @@ class ArchiveScrubber {
   // Verifies the extents at `timestamp`, where a read has failed, ahead of the pass.
   void inspect_position(StoryId story, Timestamp timestamp);
   std::vector<LostArchiveRange> list_lost_ranges() const;
+  // A drain waits while this is true.
+  bool has_untransferred_losses() const;
 
  private:
   // Verifies `extent`, or else the story's record, and then the extents below it that overlap [start, end).
@@ -66,6 +69,8 @@ class ArchiveScrubber {
   // An empty `cause` removes the entry's failure.
   void set_read_failure(const SegmentFileEntry& entry, const std::string& cause);
   void finish_check(uint64_t read_bytes = 0);
+  void transfer_losses();
+  void accept_losses(const TransferLossesRequest& request, const Responder<EmptyReply>& responder);
   void save_state();
   void report_problems(Problems& problems) const;
 
@@ -73,7 +78,8 @@ class ArchiveScrubber {
   ArchiveCollector& collector_;
   const std::string state_path_;
   ArchiveScrubState state_;
-  std::vector<ReadFailure> read_failures_;  // Of the extents that are neither verified nor known to be lost.
+  std::vector<ReadFailure> read_failures_;     // Of the extents that are neither verified nor known to be lost.
+  std::vector<LostEntry> transferred_losses_;  // During the current drain.
   Checks pass_checks_;
   Checks urgent_checks_;  // They alternate with those of the pass.
   bool is_first_pass_ = true;
@@ -81,6 +87,7 @@ class ArchiveScrubber {
   bool has_new_losses_ = false;  // Or fewer than were saved.
   bool has_new_position_ = false;
   bool is_saving_ = false;
+  bool is_transferring_ = false;
   MonotonicTime check_start_time_;
   MonotonicTime next_pass_time_;
   MonotonicTime next_pass_check_time_;

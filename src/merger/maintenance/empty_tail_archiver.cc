@@ -13,8 +13,8 @@ constexpr size_t kMaxProbeCount = 2;
 
 }  // namespace
 
-EmptyTailArchiver::EmptyTailArchiver(Tiers& tiers)
-    : tiers_(tiers), probe_(tiers), timer_(tiers.runtime.create_timer()) {
+EmptyTailArchiver::EmptyTailArchiver(Tiers& tiers, const MetadataArchiver& metadata_archiver)
+    : tiers_(tiers), metadata_archiver_(metadata_archiver), probe_(tiers), timer_(tiers.runtime.create_timer()) {
   if (tiers.archive.is_configured()) schedule_pass(0);
 }
 
@@ -24,7 +24,7 @@ void EmptyTailArchiver::schedule_pass(size_t story_count) {
 }
 
 void EmptyTailArchiver::start_pass() {
-  if (!tiers_.archive.get_status() || !tiers_.directory.is_assigned_to_self(0)) {
+  if (!metadata_archiver_.is_responsible()) {
     stored_.reset();
     return schedule_pass(0);
   }

@@ -4,15 +4,17 @@
 #include <optional>
 
 #include "merger/files/empty_tails.h"
+#include "merger/maintenance/metadata_archiver.h"
 #include "merger/read/empty_tail_probe.h"
 #include "merger/tiers.h"
 
 namespace storylog {
 
-// On one merger, periodically writes the EmptyTail of every story to the archive. Mergers that race only waste work.
+// On the merger that mirrors the metadata, periodically writes the EmptyTail of every story to the archive.
+// Mergers that race only waste work.
 class EmptyTailArchiver {
  public:
-  explicit EmptyTailArchiver(Tiers& tiers);
+  EmptyTailArchiver(Tiers& tiers, const MetadataArchiver& metadata_archiver);
 
  private:
   void schedule_pass(size_t story_count);
@@ -22,6 +24,7 @@ class EmptyTailArchiver {
   void probe_story(const StoryDescriptor& story, Freshness freshness, const Task& on_done);
 
   Tiers& tiers_;
+  const MetadataArchiver& metadata_archiver_;
   EmptyTailProbe probe_;
   // The archive's, then updated by each pass, so a story keeps its tail while its keepers are down.
   std::optional<StoredEmptyTails> stored_;

@@ -1,7 +1,9 @@
 #include "merger/maintenance/metadata_archiver.h"
 
+#include "clock/saved_time.h"
 #include "core/logging.h"
 #include "metadata/records.h"
+#include "schema/merger_messages.h"
 
 namespace storylog {
 namespace {
@@ -9,6 +11,11 @@ namespace {
 constexpr Duration kProbeInterval = 2s;
 // An S3 server may answer for a torn object with the same errors as in an outage.
 constexpr size_t kMaxFailureCount = 3;
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kMaxMirrorLag = 2s;
+// For each preceding live merger. It exceeds kPollInterval, so that a takeover is reported before the next one is due.
+constexpr Duration kTakeoverDelay = 3s;
+constexpr Duration kMinReportedLag = 10s;
 
 struct FailedProbe {
   std::string key;
@@ -40,15 +47,82 @@ MirrorTiming make_mirror_timing(Duration archive_grace) {
 
 MetadataArchiver::MetadataArchiver(Tiers& tiers)
     : tiers_(tiers),
+      standby_start_time_(tiers.get_monotonic_time()),
+      lag_start_time_(tiers.get_monotonic_time()),
       timer_(tiers.runtime, 100ms,
              [this] {
                check_for_takeover();
                check_mirror_objects();
+               poll_predecessor();
                update_mirror();
              }),
       worker_(tiers.runtime.create_worker_pool("takeover-check", 1)) {
   tiers.health->add_check([this](Problems& problems) {
     if (mirror_) mirror_->report_problems(problems);
+    if (tiers_.get_monotonic_time() - lag_start_time_ < kMinReportedLag) return;
+    problems.push_back(fmt::format(
+        "has not kept the archive's copy of the metadata current for over {}; check its access to etcd and the archive",
+        kMinReportedLag));
+  });
+}
+
+bool MetadataArchiver::is_responsible() const {
+  return (is_standby_active_ || tiers_.directory.is_assigned_to_self(0)) && tiers_.archive.get_status();
+}
+
+bool MetadataArchiver::is_metadata_mirrored() const {
+  return is_mirrored_by_predecessor_ || tiers_.get_monotonic_time() < current_until_;
+}
+
+void MetadataArchiver::poll_predecessor() {
+  if (!tiers_.archive.is_configured() || tiers_.get_monotonic_time() < next_poll_time_) return;
+  next_poll_time_ = MonotonicTime::max();
+  const NodeRecord* predecessor = nullptr;
+  Duration takeover_delay{};
+  for (const NodeStatus& merger : tiers_.directory.get_mergers()) {
+    if (merger.node.disk == tiers_.self.disk) break;
+    if (!merger.is_live) continue;
+    predecessor = &merger.node;
+    takeover_delay += kTakeoverDelay;
+  }
+  if (predecessor == nullptr || !tiers_.directory.is_live(tiers_.self.disk)) {
+    is_mirrored_by_predecessor_ = is_standby_active_ = false;
+    standby_start_time_ = tiers_.get_monotonic_time();
+    return check_mirror_progress(Duration::max());
+  }
+  const auto on_reply = [this, takeover_delay](const Result<MergerStatus>& status) {
+    is_mirrored_by_predecessor_ = status && status->is_metadata_mirrored;
+    if (is_mirrored_by_predecessor_) {
+      is_standby_active_ = false;
+      standby_start_time_ = tiers_.get_monotonic_time();
+    }
+    check_mirror_progress(takeover_delay);
+  };
+  tiers_.get_rpc_client().call(predecessor->address, GetMergerStatusRequest{}, kPollInterval, on_reply);
+}
+
+// The coordinators rewrite kSavedTimeKey periodically, so its revision also reveals a watch that has stalled.
+// The takeover delay restarts while this merger lacks etcd or the archive, so the end of an outage starts no standby.
+void MetadataArchiver::check_mirror_progress(Duration takeover_delay) {
+  if (is_mirrored_by_predecessor_) {
+    next_poll_time_ = tiers_.get_monotonic_time() + kPollInterval;
+    return;
+  }
+  tiers_.metadata.get_key(kSavedTimeKey, [this, takeover_delay](const Result<std::optional<KeyValue>>& entry) {
+    const MonotonicTime now = tiers_.get_monotonic_time();
+    next_poll_time_ = now + kPollInterval;
+    if (!entry || !tiers_.archive.get_status()) {
+      standby_start_time_ = now;
+      return;
+    }
+    if (now - standby_start_time_ >= takeover_delay && !std::exchange(is_standby_active_, true))
+      STORYLOG_LOG(kInfo,
+                   "mirroring the metadata to the archive, because no preceding merger reports a current mirror");
+    if (mirror_ && mirror_->is_current(expected_revision_, kMaxMirrorLag)) {
+      lag_start_time_ = now;
+      current_until_ = now + kMaxMirrorLag;
+    }
+    if (*entry) expected_revision_ = (*entry)->revision;
   });
 }
 
@@ -94,15 +168,15 @@ void MetadataArchiver::check_mirror_objects() {
 
 // A mirror that has ended in an outage starts over with a snapshot, which replaces whatever the archive has lost.
 void MetadataArchiver::update_mirror() {
-  const bool is_responsible = tiers_.directory.is_assigned_to_self(0) && tiers_.archive.get_status();
-  if (is_responsible && !mirror_) {
+  if (!is_responsible()) lag_start_time_ = tiers_.get_monotonic_time();
+  if (is_responsible() && !mirror_) {
     has_lost_object_ = false;
     failure_counts_.clear();
     mirror_.emplace(tiers_.runtime, tiers_.metadata, *tiers_.archive_store,
                     make_mirror_timing(tiers_.options.archive_grace));
   }
   // Destruction would block the event loop until the writes have ended.
-  if ((!is_responsible || has_lost_object_) && mirror_ && mirror_->is_idle()) mirror_.reset();
+  if ((!is_responsible() || has_lost_object_) && mirror_ && mirror_->is_idle()) mirror_.reset();
 }
 
 }  // namespace storylog

@@ -14,12 +14,22 @@ namespace storylog {
 // nodes' mirrors are lost too, and readers of the archive without a cluster.
 // The mirror starts over with a snapshot within seconds if the archive loses one of its objects.
 //
+// A live merger may lack etcd or the archive, so each other merger polls its predecessor among the live mergers, and
+// mirrors too while that one does not report is_metadata_mirrored.
+//
 // It also ends the process if a recovery in which this merger took no part has taken over the archive.
 class MetadataArchiver {
  public:
   explicit MetadataArchiver(Tiers& tiers);
 
+  // Returns whether this merger must write the mirror.
+  bool is_responsible() const;
+  // Returns whether the mirror of this merger, or of a live one that precedes it, was current at its last checks.
+  bool is_metadata_mirrored() const;
+
  private:
+  void poll_predecessor();
+  void check_mirror_progress(Duration takeover_delay);
   void update_mirror();
   void check_mirror_objects();
   void check_for_takeover();
@@ -33,6 +43,13 @@ class MetadataArchiver {
   size_t probe_pass_count_ = 0;
   std::map<std::string, size_t> failure_counts_;  // Of probes, by key.
   bool has_lost_object_ = false;
+  bool is_mirrored_by_predecessor_ = false;
+  bool is_standby_active_ = false;
+  MonotonicTime next_poll_time_;      // The maximum while a poll is pending.
+  MonotonicTime standby_start_time_;  // From which the takeover delay counts.
+  MonotonicTime lag_start_time_;      // When `mirror_` was last current, or not required.
+  MonotonicTime current_until_;       // Until when `mirror_` counts as current.
+  Revision expected_revision_;        // Read from etcd by the previous check.
   PeriodicTimer timer_;
   std::unique_ptr<WorkerPool> worker_;
 };

@@ -98,6 +98,11 @@ Result<MirrorObject> MetadataMirror::list_written_keys(const std::string& prefix
   return listing;
 }
 
+bool MetadataMirror::is_current(Revision revision, Duration max_write_duration) const {
+  const bool is_write_overdue = is_writing_ && runtime_.get_monotonic_time() - write_start_time_ > max_write_duration;
+  return last_snapshot_ && status_ && !is_write_overdue && pending_.position.revision >= revision;
+}
+
 void MetadataMirror::replace_copy(MirrorObject snapshot) {
   pending_ = std::move(snapshot);
   schedule_write(0s);
@@ -139,6 +144,7 @@ void MetadataMirror::advance_state() {
 void MetadataMirror::write_pending_object() {
   if (is_writing_ || !write_time_ || *write_time_ > runtime_.get_monotonic_time()) return;
   is_writing_ = true;
+  write_start_time_ = runtime_.get_monotonic_time();
   write_time_.reset();
   pending_.deferred_delay = timing_.deferred_delay;
   const auto object = std::make_shared<MirrorObject>(std::exchange(

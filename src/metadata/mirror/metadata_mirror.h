@@ -43,6 +43,10 @@ class MetadataMirror {
   // Returns a snapshot of the keys that start with `prefix`, as of the last write.
   Result<MirrorObject> list_written_keys(const std::string& prefix) const;
 
+  // Returns whether the watch has reached `revision`, and no write has failed or run for more than
+  // `max_write_duration`.
+  bool is_current(Revision revision, Duration max_write_duration) const;
+
   void report_problems(Problems& problems) const {
     if (!status_) problems.push_back("cannot save a copy of the metadata: " + status_.error().message);
   }
@@ -80,6 +84,7 @@ class MetadataMirror {
   const ValueObserver on_value_;
   MirrorObject pending_;                     // What the watch has reported since the start of the last write.
   std::optional<MonotonicTime> write_time_;  // Set while `pending_` has content.
+  MonotonicTime write_start_time_;
   bool is_writing_ = false;
   bool is_writing_snapshot_ = false;
   bool is_deleting_ = false;

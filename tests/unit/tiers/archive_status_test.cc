@@ -1,5 +1,9 @@
 // What the mergers find out about the archive in the background, and what the status reports.
 #include "client/admin_operations.h"
+#include "merger/files/empty_tails.h"
+#include "metadata/keys.h"
+#include "metadata/mirror/mirror_objects.h"
+#include "schema/merger_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {
@@ -50,6 +54,63 @@ TEST_F(ArchiveStatus, StatusNamesALossUntilItsRangeExpires) {
   wait_for_problems(Contains(HasSubstr(get_object_key())));
   wait_for_problems(testing::IsEmpty());
   EXPECT_EQ(get_replay_error(), ErrorCode::kExpired);
+}
+
+TEST_F(ArchiveStatus, StatusNamesALossAfterTheMergerThatFoundItIsRemoved) {
+  start_and_archive_events();
+  wait_until_confirmed();
+  erase_objects(get_object_key());
+  const std::string name = list_mergers().front()->get_name();
+  ASSERT_FALSE(wait_for_result<ReadTierReply>([&](auto callback) {
+    session_->get_rpc_client().call(name + ":7400", ReadTierRequest{.story = layout_.story.id, .end = end_}, 10s,
+                                    callback);
+  }));
+  wait_for_problems(Contains(HasSubstr(get_object_key())));
+  ASSERT_TRUE(wait_for_result<void>([&](auto callback) {
+    change_node(*session_, {name, NodeChange::kRemove}, 1min, callback);
+  }));
+  wait_for_problems(Contains(AllOf(HasSubstr(get_object_key()), testing::Not(HasSubstr(name)))));
+  ASSERT_TRUE(wait_for_result<void>([&](auto callback) { delete_story(*session_, kStoryPath, 10s, callback); }));
+  wait_for_problems(testing::IsEmpty());
+}
+
+class MirrorTakeover : public ArchiveCluster {
+ protected:
+  void expect_takeover_from(const Host& merger) {
+    simulator_.run_for(1s);
+    ASSERT_TRUE(wait_for_result<StorySummary>(
+        [&](auto callback) { session_->call_coordinator(CreateStoryRequest{"project/new"}, 10s, callback); }));
+    const StoryId story = wait_for_result<StoryLayout>([&](auto callback) {
+                            session_->resolve_story({"project/new"}, 10s, callback);
+                          })->story.id;
+    const Timestamp start_time = session_->estimate_cluster_time();
+    simulator_.run_for(12s);
+    EXPECT_TRUE(load_mirror(store_)->value().values.contains(make_story_path_key(story)));
+    simulator_.run_for(20s);
+    EXPECT_GT(load_empty_tails(store_)->tails[layout_.story.id].end, start_time + 15s);
+    EXPECT_THAT(fetch_problems(), Contains(AllOf(HasSubstr(merger.get_name()), HasSubstr("copy of the metadata"))));
+  }
+};
+
+TEST_F(MirrorTakeover, AnotherMergerMirrorsWhileTheFirstIsCutOffFromEtcd) {
+  start_and_archive_events();
+  const Host& merger = *list_mergers().front();
+  simulator_.get_network().cut_link(merger.get_name(), SimulatedMetadata::kMachineName);
+  simulator_.get_network().cut_link(SimulatedMetadata::kMachineName, merger.get_name());
+  expect_takeover_from(merger);
+  simulator_.get_network().heal_all();
+  wait_for_problems(testing::IsEmpty());
+  EXPECT_FALSE(load_mirror(store_)->value().is_truncated);
+}
+
+TEST_F(MirrorTakeover, TheThirdMergerMirrorsWhileTheWritesOfTwoHang) {
+  start_and_archive_events();
+  const std::vector<Host*> mergers = list_mergers();
+  for (Host* merger : {mergers[0], mergers[1]}) merger->machine.get_disk().get_faults().hung_pool_name = "mirror";
+  expect_takeover_from(*mergers.front());
+  for (Host* merger : mergers) merger->machine.get_disk().get_faults().hung_pool_name = {};
+  wait_for_problems(testing::IsEmpty());
+  EXPECT_FALSE(load_mirror(store_)->value().is_truncated);
 }
 
 TEST_F(ArchiveStatus, StatusReportsFailingWrites) {
