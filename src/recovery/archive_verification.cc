@@ -26,15 +26,6 @@ std::map<StoryId, const ArchivedStory*> index_stories(const std::vector<Archived
   return stories_by_id;
 }
 
-std::map<StoryId, TimeSet> index_published_losses(const std::vector<ArchivedStory>& stories) {
-  std::map<StoryId, TimeSet> lost_times;
-  for (const ArchivedStory& story : stories) {
-    for (const Extent& extent : story.published_losses)
-      lost_times[story.record.story.id] += make_interval(extent.start, extent.end);
-  }
-  return lost_times;
-}
-
 struct UnreadableFile {
   std::string key;
   std::string cause;
@@ -76,13 +67,28 @@ class Verifier {
     return {};
   }
 
+  // Records the ranges for which the catalogs of `content` need no unreadable object. Call it after verify_directory.
+  Result<void> add_catalogs(const ArchiveContent& content) {
+    for (const ArchivedStory& story : content.stories) {
+      const StoryId id = story.record.story.id;
+      verified_times_[id] += make_interval(Timestamp::min(), get_retained_start(story, /*has_object=*/true));
+      for (const Extent& extent : story.published_losses)
+        verified_times_[id] += make_interval(extent.start, extent.end);
+      for (const Extent& extent : story.catalog.extents) {
+        if (extent.is_lost && !extent.file) continue;
+        if (auto added = add_verified_times(story, extent); !added) return added;
+      }
+    }
+    return {};
+  }
+
   Result<ArchiveVerification> make_report(const ArchiveContent& content) {
     const std::vector<ArchivedStory>& stories = content.stories;
     ArchiveVerification report = counts_;
     report.losses = list_metadata_losses(content);
     std::map<StoryId, const ArchivedStory*> stories_by_id = index_stories(stories);
-    std::map<StoryId, TimeSet> explained_times = intact_times_;
-    std::map<StoryId, TimeSet> lost_times = index_published_losses(stories);
+    std::map<StoryId, TimeSet>& verified_times = stories.empty() ? intact_times_ : verified_times_;
+    std::map<StoryId, TimeSet> explained_times = verified_times;
     std::ranges::sort(unreadable_files_, {}, &UnreadableFile::key);
     for (const UnreadableFile& file : unreadable_files_) {
       ArchiveLoss loss{file.key, file.cause};
@@ -92,21 +98,22 @@ class Verifier {
         if (story == nullptr ? !stories.empty() : !is_retained(*story, extent, file.is_listed)) continue;
         const auto interval = make_interval(extent.start, extent.end);
         explained_times[id] += interval;
-        if (extent.level == 0 && boost::icl::contains(intact_times_[id], interval)) continue;
-        if (boost::icl::contains(lost_times[id], interval)) continue;
+        if (boost::icl::contains(verified_times[id], interval)) continue;
         loss.ranges.push_back(
             {story ? story->record.story.path : fmt::format("{}", id), extent.empty_through, extent.end});
       }
       if (!loss.ranges.empty()) report.losses.push_back(std::move(loss));
     }
     for (const ArchivedStory& story : stories) {
-      const TimeSet times = explained_times[story.record.story.id] + lost_times[story.record.story.id];
+      const TimeSet& times = explained_times[story.record.story.id];
       if (auto added = add_catalog_losses(story, times, report.losses); !added) return added.error();
     }
     return report;
   }
 
  private:
+  using EntryKey = std::pair<SegmentFileId, uint64_t>;  // The file and the offset in it.
+
   static bool is_retained(const ArchivedStory& story, const Extent& extent, bool has_object) {
     return story.record.state < StoryState::kDeleting && extent.end > get_retained_start(story, has_object);
   }
@@ -124,8 +131,36 @@ class Verifier {
     const std::scoped_lock lock(mutex_);
     ++counts_.object_count;
     counts_.verified_bytes += verified->draft.content.size();
-    for (const SegmentFileEntry& entry : verified->draft.table.entries) {
-      if (entry.extent.level == 0) intact_times_[entry.story] += make_interval(entry.extent.start, entry.extent.end);
+    uint64_t packed_offset = 0;
+    for (const auto& [story, extent, source_file] : verified->draft.table.entries) {
+      const EntryKey key(file, extent.bytes.offset);
+      if (extent.level == 0) {
+        intact_times_[story] += make_interval(extent.start, extent.end);
+        intact_entries_.try_emplace(key);
+      } else if (Result<Manifest> manifest =
+                     decode_manifest(story, verified->draft.content.substr(packed_offset, extent.bytes.size_bytes))) {
+        intact_entries_.try_emplace(key, std::move(manifest->extents));
+      }
+      packed_offset += extent.bytes.size_bytes;
+    }
+    return {};
+  }
+
+  Result<void> add_verified_times(const ArchivedStory& story, const Extent& extent) {
+    if (!is_retained(story, extent, /*has_object=*/true)) return {};
+    const StoryId id = story.record.story.id;
+    const EntryKey key(extent.file, extent.bytes.offset);
+    if (extent.level == 0) {
+      if (!extent.file || intact_entries_.contains(key)) verified_times_[id] += make_interval(extent.start, extent.end);
+      return {};
+    }
+    if (!intact_entries_.contains(key)) {
+      Result<Manifest> manifest = read_manifest(id, extent);
+      if (!manifest) return manifest.error().code == ErrorCode::kDataLoss ? Result<void>() : manifest.error();
+      intact_entries_.try_emplace(key, std::move(manifest->extents));
+    }
+    for (const Extent& child : intact_entries_.at(key)) {
+      if (auto added = add_verified_times(story, child); !added) return added;
     }
     return {};
   }
@@ -183,7 +218,7 @@ class Verifier {
     }
     ArchiveLoss& loss =
         losses.emplace_back(ArchiveLoss{.cause = "the catalog has this range, but no object in segments/ holds it"});
-    if (extent.file && extent.level == 0) loss.object_key = make_archive_key(extent.file);
+    if (extent.file) loss.object_key = make_archive_key(extent.file);
     for (const auto& interval : missing_times) {
       loss.ranges.push_back(
           {story.record.story.path, make_timestamp(interval.lower()), make_timestamp(interval.upper())});
@@ -213,7 +248,9 @@ class Verifier {
   ObjectStore& store_;
   std::mutex mutex_;
   ArchiveVerification counts_;
-  std::map<StoryId, TimeSet> intact_times_;
+  std::map<EntryKey, std::vector<Extent>> intact_entries_;  // With the extents of those that are manifests.
+  std::map<StoryId, TimeSet> intact_times_;                 // Of all intact segments. Used only if there is no catalog.
+  std::map<StoryId, TimeSet> verified_times_;               // See add_catalogs.
   std::vector<UnreadableFile> unreadable_files_;
 };
 
@@ -246,6 +283,7 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_ti
   for (auto& worker : workers) {
     if (const Result<void> verified = worker.get(); !verified) return verified.error();
   }
+  if (auto added = content ? verifier.add_catalogs(*content) : Result<void>(); !added) return added.error();
   Result<ArchiveVerification> report = content ? verifier.make_report(*content) : verifier.make_report({});
   if (report && !content) report->losses.push_back({"metadata/", content.error().message});
   if (!report || !content) return report;
@@ -256,9 +294,10 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_ti
                  "the archive has stories, but no object in segments/; they are lost or not archived yet"};
   }
   if (report->losses.empty()) return report;
-  // A running cluster may have deleted objects meanwhile.
+  // A running cluster may have deleted objects meanwhile: expired ones, and unpublished copies of others.
   Result<ArchiveContent> later = load_archive_content(store, wall_time);
   if (!later) return later.error();
+  if (auto added = verifier.add_catalogs(*later); !added) return added.error();
   apply_later_expiry(content->stories, later->stories);
   // A listing that races with the cluster's writes can show a gap in the metadata, but not the same one twice.
   if (content->truncation && (!later->truncation || later->truncation->key != content->truncation->key))

@@ -26,10 +26,11 @@ struct ArchiveVerification {
   std::vector<ArchiveLoss> losses;
 };
 
-// Reads every segment file in `store`, and returns the ranges that no intact object holds. It needs no cluster, and one
-// may be running. An object is no loss if its ranges have expired or are in another one, as after an upload that was
-// never published. Missing or damaged metadata is a loss without ranges, and a range that the cluster has published as
-// lost is none. Blocks. Fails if the store does, and with kNotFound if there are stories but nothing to verify.
+// Reads every segment file in `store`, and returns the ranges that a restore could not read. It needs no cluster, and
+// one may be running. An object is no loss if its ranges have expired or the rebuilt catalog has intact objects for
+// them, as after an upload that was never published. Missing or damaged metadata is a loss without ranges, and a range
+// that the cluster has published as lost is none. Blocks. Fails if the store does, and with kNotFound if there are
+// stories but nothing to verify.
 Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_time);
 
 }  // namespace storylog

@@ -59,12 +59,13 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
   if (!mirror) return mirror.error();
   Result<StoredEmptyTails> tails = load_empty_tails(store);
   if (!tails) return tails.error();
-  const Result<StoredFiles> files = read_archive_files(store, std::move(tails->tails));
+  Result<StoredFiles> files = read_archive_files(store, std::move(tails->tails));
   if (!files) return files.error();
 
   ArchiveContent content{.damaged_tail_keys = std::move(tails->damaged_keys)};
   if (mirror->is_truncated) content.truncation = std::move(truncation);
   MetadataImage image(std::move(mirror->values));
+  image.remove_abandoned_registry_segments(*files);
   for (const StoryRecord& record : image.list_newer_stories(*files)) {
     image.put_record(make_story_key(record.story.path), record);
   }

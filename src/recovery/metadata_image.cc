@@ -1,6 +1,7 @@
 #include "recovery/metadata_image.h"
 
 #include "core/names.h"
+#include "metadata/cluster_record.h"
 #include "metadata/keys.h"
 #include "metadata/retention.h"
 #include "metadata/unknown_time.h"
@@ -47,16 +48,36 @@ void MetadataImage::put_catalog_record(StoryId story, const CatalogVersion& prev
   }
 }
 
+void MetadataImage::remove_abandoned_registry_segments(StoredFiles& files) {
+  const ClusterRecord cluster = find_record<ClusterRecord>(kClusterKey).value_or(ClusterRecord{});
+  if (!cluster.last_restore || cluster.last_restore != cluster.get_last_recovery()) return;
+  const auto ranges = find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
+  if (ranges.empty() || ranges.back().end == Timestamp::max()) return;
+  const Timestamp lost_through = ranges.back().end - kSaveInterval;  // With the margin of get_known_through.
+  for (const StoryRecord& record : list_records<StoryRecord>(kStoryPrefix)) {
+    const StoryDescriptor& story = record.story;
+    const bool was_restored = story.created_at < lost_through && record.unknown_ranges.size() < ranges.size();
+    if (!was_restored || !is_registry_path(story.path) || !files.segments.contains(story.id)) continue;
+    const Timestamp merged_through = get_catalog_version(story.id).record->merged_through;
+    std::erase_if(files.segments.at(story.id), [&](const Extent& extent) {
+      return !extent.is_lost && extent.end > merged_through && std::max(extent.start, merged_through) < lost_through;
+    });
+  }
+}
+
 std::vector<StoryRecord> MetadataImage::list_newer_stories(const StoredFiles& files) {
   constexpr Duration kRegistryAcceptanceWindow = std::chrono::milliseconds(1);  // Its events get keeper stamps.
   UnknownTimeRecord unknown_time = find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{});
   std::erase_if(unknown_time.ranges, [](const TimeRange& range) { return range.end == Timestamp::max(); });
+  const Timestamp known_through = get_known_through();
   std::map<std::string, StoryRecord> records;
   for (const auto& [id, story] : files.stories) {
     std::optional<StoryRecord> record =
         records.contains(story.path) ? records.at(story.path) : find_record<StoryRecord>(make_story_key(story.path));
     const bool is_known = values_.contains(make_story_path_key(id));
     if (is_known && !(record && record->story.id == id && record->state == StoryState::kCreating)) continue;
+    // An earlier recovery has abandoned such a story, and a backup keeps its objects.
+    if (!is_known && story.created_at < known_through) continue;
     if (!is_known && record && record->story.created_at > story.created_at) continue;
     // An earlier story with the path was deleted in the meantime.
     if (!is_known) {
@@ -72,10 +93,9 @@ std::vector<StoryRecord> MetadataImage::list_newer_stories(const StoredFiles& fi
   for (const auto& [path, record] : records) {
     const std::string registry_path = fmt::format("{}/", get_chronicle_name(path));
     if (values_.contains(make_story_key(registry_path))) continue;
-    records.try_emplace(
-        registry_path,
-        StoryRecord{{{~record.story.id.value}, registry_path, kRegistryAcceptanceWindow, get_known_through()},
-                    StoryState::kActive});
+    records.try_emplace(registry_path,
+                        StoryRecord{{{~record.story.id.value}, registry_path, kRegistryAcceptanceWindow, known_through},
+                                    StoryState::kActive});
   }
   std::vector<StoryRecord> stories;
   stories.reserve(records.size());

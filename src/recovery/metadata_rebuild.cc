@@ -47,6 +47,7 @@ class MetadataRebuild {
   Result<RecoveryOutput> rebuild_keys(ObjectStore* archive) {
     ClusterRecord cluster = make_cluster_record();
     cluster.outdated_disks = clear_outdated_reports();
+    image_.remove_abandoned_registry_segments(input_.files);  // Must precede add_unknown_range.
     const bool may_be_outdated = !has_every_coordinator_mirror() && may_lack_both_copies();
     const LogState logs = may_be_outdated ? LogState::kMaybeTrimmed : LogState::kUntrimmed;
     if (may_be_outdated) {

@@ -99,9 +99,15 @@ std::multimap<Timestamp, Candidate> list_candidates(StoryId story, const Catalog
   for (const Extent& extent : record.extents) add_candidate(extent, true);
   const auto stored = files.segments.find(story);
   if (stored == files.segments.end()) return candidates;
+  std::vector<const Extent*> extents;
   for (const Extent& extent : stored->second) {
-    if (extent.start < record.merged_through || may_extend_record(files, extent, logs)) add_candidate(extent, false);
+    if (extent.start < record.merged_through || may_extend_record(files, extent, logs)) extents.push_back(&extent);
   }
+  // Of equal costs the first is selected. A joined copy would make its originals obsolete, unlike their manifest.
+  std::ranges::stable_sort(extents, {}, [](const Extent* extent) {
+    return std::tuple(-extent->level, !extent->is_archived(), extent->file);
+  });
+  for (const Extent* extent : extents) add_candidate(*extent, false);
   return candidates;
 }
 

@@ -19,6 +19,7 @@ enum class LogState {
 // correct catalog. The result is the sequence that leaves the least time uncovered, then in damaged files, then in
 // single copies, and then differs least from `record`, whose `merged_through` may exceed its extents. An uncovered
 // range names a missing file or, only with kLost, becomes a lost extent. `merged_through` never decreases.
+// The order in which the files were added has no effect, so a restore selects the objects that verify_archive checked.
 //
 // A missing prefix that ends at or before `retention_cutoff` was deleted by retention, and is marked as expired.
 CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const StoredFiles& files, LogState logs,

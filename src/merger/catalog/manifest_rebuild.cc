@@ -19,8 +19,6 @@ std::vector<Extent> select_extents(StoryId story, const Extent& manifest, Timest
     const auto overlaps_extent = [&](const Extent& lost) { return lost.start < extent.end && extent.start < lost.end; };
     return extent.level == 0 && !extent.is_lost && std::ranges::any_of(lost_segments, overlaps_extent);
   });
-  // Of equal ranges the first is selected. A joined copy would make its originals obsolete, unlike their manifest.
-  std::ranges::stable_sort(candidates, std::greater(), &Extent::level);
   StoredFiles files;
   for (const Extent& extent : candidates) files.copy_counts[extent.file] = 1;
   files.segments[story] = std::move(candidates);

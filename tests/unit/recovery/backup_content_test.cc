@@ -1,0 +1,205 @@
+// A backup never deletes an object, so it also has those that its cluster has discarded.
+#include <gmock/gmock.h>
+
+#include "merger/files/file_summary.h"
+#include "metadata/keys.h"
+#include "metadata/unknown_time.h"
+#include "recovery/archive_verification.h"
+#include "recovery/metadata_rebuild.h"
+#include "simulator/simulator.h"
+#include "storage/id_file/id_location.h"
+#include "storage/segment/segment_writer.h"
+
+namespace storylog {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Timestamp make_time(int seconds) { return Timestamp() + std::chrono::seconds(seconds); }
+
+class BackupContentTest : public testing::Test {
+ protected:
+  BackupContentTest() {
+    image_.put_record(kSavedTimeKey, SavedTimeRecord{make_time(100)});
+    for (const StoryDescriptor& story : {registry_, story_}) {
+      image_.put_record(make_story_key(story.path),
+                        StoryRecord{.story = story, .state = StoryState::kActive, .shards = {{{1}, {1}}}});
+      image_.put_record(make_story_path_key(story.id), StoryPathRecord{story.path});
+    }
+    image_.put_record(make_partition_key({1}), PartitionRecord{.id = {1}});
+  }
+
+  Extent store_file(SegmentFileDraft draft, SegmentFileId file) {
+    draft.finish_content();
+    assign_location(draft.table, file, {});
+    EXPECT_TRUE(store_.put_object(make_archive_key(file), draft.content + encode_file_trailer(draft.table)));
+    EXPECT_TRUE(write_file_summary(store_, draft.table, draft.content));
+    return draft.table.entries.back().extent;
+  }
+
+  Extent store_segment(const StoryDescriptor& story, int start_seconds, int end_seconds) {
+    const std::vector<EventView> events = {{.timestamp = make_time(start_seconds), .operation_id = "id"}};
+    SegmentFileDraft draft{.table = {.stories = {story}}};
+    draft.add_segment(
+        encode_segment(story.id, make_time(start_seconds), make_time(end_seconds), events, build_id_section(events)));
+    return store_file(std::move(draft), {++file_count_});
+  }
+
+  Extent store_manifest(const std::vector<Extent>& extents) {
+    SegmentFileDraft draft;
+    draft.add_manifest({story_.id, extents});
+    return store_file(std::move(draft), {++file_count_});
+  }
+
+  void publish_extents(const StoryDescriptor& story, const std::vector<Extent>& extents) {
+    image_.put_catalog_record(story.id, image_.get_catalog_version(story.id),
+                              {.merged_through = extents.back().end, .extents = extents});
+  }
+
+  MirrorObject store_metadata() {
+    MirrorObject mirror{.position = {0, {++revision_}}, .values = image_.get_values()};
+    EXPECT_TRUE(write_mirror_object(store_, mirror));
+    return mirror;
+  }
+
+  void record_restore(int start_seconds, int end_seconds) {
+    image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}, .last_restore = {7}});
+    image_.put_record(kUnknownTimeKey, UnknownTimeRecord{{{make_time(start_seconds), make_time(end_seconds)}}});
+  }
+
+  MetadataImage restore_backup() {
+    RecoveryInput input{.cluster = {.pending_recovery = RecoveryId{9}}, .mirror = store_metadata()};
+    // The requests of a recovery finish in any order.
+    for (size_t index = kArchiveDirectoryCount; index-- > 0;) {
+      const auto tables = read_archive_tables(store_, index);
+      for (const SegmentFileTable& table : *tables) input.files.add_file(table);
+    }
+    return MetadataImage(rebuild_metadata(std::move(input), &store_)->values);
+  }
+
+  // Expects that both a restore and a reader of the archive find `story` with `extents`.
+  void expect_story(const StoryDescriptor& story, const std::vector<Extent>& extents) {
+    MetadataImage restored = restore_backup();
+    EXPECT_EQ(restored.find_record<StoryRecord>(make_story_key(story.path)).value().story.id, story.id);
+    EXPECT_EQ(restored.get_catalog_version(story.id).record->extents, extents);
+    const std::vector<ArchivedStory> stories = load_archive_content(store_, make_time(100))->stories;
+    const auto archived =
+        std::ranges::find(stories, story.id, [](const ArchivedStory& other) { return other.record.story.id; });
+    ASSERT_NE(archived, stories.end());
+    EXPECT_EQ(archived->catalog.extents, extents);
+  }
+
+  std::string& get_object(const Extent& extent) { return store_.get_objects().at(make_archive_key(extent.file)); }
+
+  void delete_object_and_summary(const Extent& extent) {
+    store_.get_objects().erase(make_archive_key(extent.file));
+    store_.get_objects().erase(make_summary_key(extent.file));
+  }
+
+  std::vector<std::string> list_lost_keys() {
+    store_metadata();
+    const Result<ArchiveVerification> report = verify_archive(store_, make_time(100));
+    std::vector<std::string> keys;
+    for (const ArchiveLoss& loss : report->losses) keys.push_back(loss.object_key.value_or(""));
+    return keys;
+  }
+
+  const StoryDescriptor registry_{.id = {1}, .path = "c/", .created_at = make_time(1)};
+  const StoryDescriptor story_{.id = {2}, .path = "c/s", .created_at = make_time(2)};
+  Simulator simulator_;
+  SimulatedObjectStore& store_ = simulator_.get_object_store();
+  MetadataImage image_{MetadataImage::Values()};
+  uint64_t file_count_ = 0;
+  uint32_t revision_ = 0;
+};
+
+TEST_F(BackupContentTest, StoryThatARestoreAbandonedDoesNotReplaceTheLiveOne) {
+  record_restore(10, 50);
+  const std::vector extents = {store_segment(story_, 0, 10), make_lost_extent(make_time(10), make_time(50)),
+                               store_segment(story_, 50, 60)};
+  publish_extents(story_, extents);
+  store_segment({.id = {3}, .path = story_.path, .created_at = make_time(20)}, 0, 30);
+  store_segment({.id = {4}, .path = "c/abandoned", .created_at = make_time(20)}, 0, 30);
+  expect_story(story_, extents);
+  EXPECT_FALSE(restore_backup().get_values().contains(make_story_key("c/abandoned")));
+}
+
+TEST_F(BackupContentTest, StoryThatIsNewerThanTheMetadataReplacesItsPredecessor) {
+  record_restore(10, 50);
+  const StoryDescriptor successor{.id = {3}, .path = story_.path, .created_at = make_time(99)};
+  expect_story(successor, {store_segment(successor, 0, 110)});
+}
+
+TEST_F(BackupContentTest, RegistrySegmentThatARestoreAbandonedIsIgnoredBeforeItsRangeIsPublishedAsLost) {
+  record_restore(10, 50);
+  const Extent restored = store_segment(registry_, 0, 15);
+  publish_extents(registry_, {restored});
+  store_segment(registry_, 15, 30);
+  expect_story(registry_, {restored, make_lost_extent(make_time(15), make_time(50)), store_segment(registry_, 50, 60)});
+}
+
+TEST_F(BackupContentTest, RegistrySegmentInAnUnknownRangeIsUsedIfTheRecoveryHadDisks) {
+  record_restore(10, 50);
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
+  expect_story(registry_, {store_segment(registry_, 0, 30)});
+}
+
+TEST_F(BackupContentTest, UnpublishedCopyDoesNotHideADamagedObject) {
+  const Extent published = store_segment(story_, 0, 10);
+  store_segment(story_, 0, 10);
+  const std::string content = get_object(published);
+  for (const Extent& root : {published, store_manifest({store_manifest({published})})}) {
+    publish_extents(story_, {root});
+    get_object(published) = content;
+    EXPECT_THAT(list_lost_keys(), IsEmpty());
+    get_object(published)[0] ^= 1;
+    EXPECT_THAT(list_lost_keys(), ElementsAre(make_archive_key(published.file)));
+    get_object(published).resize(content.size() / 2);
+    EXPECT_THAT(list_lost_keys(), ElementsAre(make_archive_key(published.file)));
+    expect_story(story_, {root});
+  }
+}
+
+TEST_F(BackupContentTest, UnpublishedCopyReplacesAMissingObjectOnlyOutsideManifests) {
+  const Extent published = store_segment(story_, 0, 10);
+  const Extent copy = store_segment(story_, 0, 10);
+  delete_object_and_summary(published);
+  publish_extents(story_, {published});
+  EXPECT_THAT(list_lost_keys(), IsEmpty());
+  expect_story(story_, {copy});
+  publish_extents(story_, {store_manifest({published})});
+  EXPECT_THAT(list_lost_keys(), ElementsAre(make_archive_key(published.file)));
+}
+
+TEST_F(BackupContentTest, ManifestIsLostIfARestoreSelectsItAndNoSummaryHasIt) {
+  const Extent segment = store_segment(story_, 0, 10);
+  const Extent manifest = store_manifest({segment});
+  publish_extents(story_, {manifest});
+  get_object(manifest).clear();
+  EXPECT_THAT(list_lost_keys(), IsEmpty());
+  store_.get_objects().erase(make_summary_key(manifest.file));
+  EXPECT_THAT(list_lost_keys(), ElementsAre(make_archive_key(manifest.file)));
+  expect_story(story_, {manifest});
+  delete_object_and_summary(manifest);
+  EXPECT_THAT(list_lost_keys(), IsEmpty());
+  expect_story(story_, {segment});
+}
+
+TEST_F(BackupContentTest, DamagedObjectThatNoRestoreReadsIsNoLoss) {
+  const Extent lost = make_lost_extent(make_time(10), make_time(20));
+  publish_extents(story_, {store_manifest({store_segment(story_, 0, 10), lost})});
+  get_object(store_segment(story_, 0, 10)).clear();
+  get_object(store_segment(story_, 0, 20)).clear();
+  EXPECT_THAT(list_lost_keys(), IsEmpty());
+}
+
+TEST_F(BackupContentTest, RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies) {
+  const Extent intact = store_segment(story_, 0, 10);
+  get_object(store_segment(story_, 0, 10))[0] ^= 1;
+  EXPECT_THAT(list_lost_keys(), IsEmpty());
+  expect_story(story_, {intact});
+}
+
+}  // namespace
+}  // namespace storylog
