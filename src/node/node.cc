@@ -179,7 +179,7 @@ Result<void> Node::start_listening() {
 }
 
 void Node::check_previous_registration() {
-  check_admission(&Node::check_previous_registration, [this](const StoredRecord<NodeRecord>& stored, Revision) {
+  check_admission(&Node::check_previous_registration, [this](const StoredRecord<NodeRecord>& stored, const auto& /*state*/) {
     const NodeRecord previous = stored.record.value_or(self_);
     const Error conflict = make_error(ErrorCode::kInvalidArgument, "node.name={:?} is in use by the {} at {}",
                                       self_.name, get_role_name(previous.role), previous.address);
@@ -196,14 +196,14 @@ void Node::check_previous_registration() {
 }
 
 void Node::check_admission(void (Node::*step)(),
-                           std::function<void(const StoredRecord<NodeRecord>&, Revision)> on_admitted) {
+                           std::function<void(const StoredRecord<NodeRecord>&, const StoredRecord<NodeStateRecord>&)> on_admitted) {
   const auto on_node_read = [this, step,
                              on_admitted = std::move(on_admitted)](const Result<StoredRecord<NodeRecord>>& node) {
     if (!node) return retry_step(step, node.error());
     const auto on_state_read = [=, this](const Result<StoredRecord<NodeStateRecord>>& state) {
       if (!state) return retry_step(step, state.error());
       const Result<void> admitted = validate_admission(self_, node->record, state->record.value_or(NodeStateRecord{}));
-      if (admitted) return on_admitted(*node, state->revision);
+      if (admitted) return on_admitted(*node, *state);
       std::ignore = write_file_atomically(runtime_.get_file_system(), make_removal_notice_path(options_.data_directory),
                                           admitted.error().message + "\n");
       runtime_.terminate_process(admitted.error());
@@ -223,12 +223,17 @@ void Node::start_clock() {
 
 // The conditions make a concurrent removal, which changes both keys, win.
 void Node::register_node() {
-  check_admission(&Node::register_node, [this](const StoredRecord<NodeRecord>& stored, Revision state_revision) {
+  check_admission(&Node::register_node, [this](const StoredRecord<NodeRecord>& stored, const StoredRecord<NodeStateRecord>& state) {
     if (stored.record && stored.record->incarnation == self_.incarnation) return finish_registration(stored.revision);
     const std::string key = make_node_key(self_.name);
+    const std::string state_key = make_node_state_key(self_.name);
+    Transaction transaction{.conditions = {{key, stored.revision}, {state_key, state.revision}},
+                            .writes = {{key, serialize_versioned(self_)}}};
+    // A readmitted disk gets new entries, whose loss no operator has accepted.
+    if (std::optional<NodeStateRecord> record = state.record; record && std::erase(record->removed_disks, self_.disk) > 0)
+      transaction.writes.push_back({state_key, serialize_versioned(*record)});
     metadata_.commit_transaction(
-        {.conditions = {{key, stored.revision}, {make_node_state_key(self_.name), state_revision}},
-         .writes = {{key, serialize_versioned(self_)}}},
+        std::move(transaction),
         startup_scope_.bind([this](const Result<std::optional<Revision>>& revision) {
           if (!revision) return retry_step(&Node::register_node, {ErrorCode::kUnavailable, revision.error().message});
           *revision ? finish_registration(**revision) : register_node();

@@ -73,10 +73,10 @@ class Node {
   void load_unknown_ranges();
   void start_role();
 
-  // Ends the process if the node was removed. Otherwise passes on the node's record, and the revision of its state.
+  // Ends the process if the node was removed. Otherwise passes on the node's record and its state.
   // Repeats `step` if the metadata store fails.
   void check_admission(void (Node::*step)(),
-                       std::function<void(const StoredRecord<NodeRecord>&, Revision)> on_admitted);
+                       std::function<void(const StoredRecord<NodeRecord>&, const StoredRecord<NodeStateRecord>&)> on_admitted);
   void handle_replacement(const NodeRecord& replacement);
   void handle_guard_violation(const Error& error);
   void check_for_recovery();

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "client/claims/claim_operation.h"
+#include "client/write/story_writer.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {
@@ -19,15 +19,15 @@ TEST(CoordinatorAdditionTest, KeepersAndMergersUseACoordinatorThatStartedAfterTh
   cluster.get_host("coordinator-0").machine.cut_power();
   cluster.get_host("coordinator-0").restart_time = Timestamp::max();
 
-  // The second claim needs a merger's lookup, because the first has been merged and trimmed.
-  for (const std::string owner : {"first", "second"}) {
-    Session session(simulator.start_process(owner), {"coordinator-1:7400"});
-    std::optional<ClaimResult> result;
-    const ClaimOperation operation(session, {"lab/story", {"launch", owner}},
-                                   [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+  // The retry needs a merger's lookup, because the original has been merged.
+  Session session(simulator.start_process("client"), {"coordinator-1:7400"});
+  for (const bool is_retry : {false, true}) {
+    std::optional<AppendResult> result;
+    StoryWriter writer(session, "lab/story", {});
+    writer.append_event({.payload = "payload", .operation_id = "launch"}, [&](AppendResult appended) { result = std::move(appended); });
     simulator.run_until([&] { return result.has_value(); });
     ASSERT_TRUE(result.value()) << result.value().error().message;
-    EXPECT_EQ(result.value()->won, owner == "first");
+    EXPECT_EQ(result.value()->duplicate, is_retry);
     simulator.run_for(1min);
   }
 }

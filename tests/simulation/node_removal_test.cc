@@ -45,6 +45,39 @@ TEST(NodeRemovalTest, OperatorCancelsADrainThatBlocksARemoval) {
   EXPECT_TRUE(simulator.run_until([&] { return !cluster_operator.is_replacing_node(); }, 60s));
 }
 
+TEST(NodeRemovalTest, ReadmittedDisksCanReturnAfterAStartWithoutThem) {
+  Simulator simulator;
+  const Scenario scenario{.keeper_count = 3, .coordinator_count = 1, .node_options = {.data_directory = "/data"}};
+  const std::set<std::string> names = {"keeper-0", "keeper-1"};
+  WorkloadState workload;
+  SimulatedCluster cluster(simulator, scenario, workload);
+  ClusterOperator cluster_operator(simulator, cluster);
+  Session session(simulator.start_process("administrator"), cluster.get_coordinators());
+  simulator.run_for(2s);
+  for (const std::string& name : names) {
+    for (const NodeChange change : {NodeChange::kRemove, NodeChange::kReadmit}) {
+      std::optional<Result<void>> changed;
+      change_node(session, {name, change}, 60s, [&](const Result<void>& result) { changed = result; });
+      simulator.run_until([&] { return changed.has_value(); });
+      ASSERT_TRUE(changed.value());
+    }
+    cluster_operator.restart_with_disk(cluster.get_host(name), DiskChange::kNone);
+    ASSERT_TRUE(cluster_operator.wait_for_repair(60s));
+    simulator.run_for(30s);
+  }
+
+  cluster_operator.save_disks();
+  cluster_operator.restart_with_disk(cluster.get_host("keeper-2"), DiskChange::kNone);
+  for (const std::string& name : names) cluster_operator.restart_with_disk(cluster.get_host(name), DiskChange::kWipe);
+  simulator.run_for(30s);
+  EXPECT_TRUE(cluster_operator.is_reopening_advised());
+  for (const std::string& name : names)
+    cluster_operator.restart_with_disk(cluster.get_host(name), DiskChange::kRollBack);
+  simulator.run_for(10s);
+  EXPECT_EQ(cluster.get_unexpected_exits(), std::vector<std::string>());
+  for (const std::string& name : names) EXPECT_TRUE(cluster.get_host(name).process->is_alive());
+}
+
 using RestartDuringRemovalTest = testing::TestWithParam<std::tuple<std::string, DiskChange>>;
 
 // The restart takes place at each stage from before the removal's transaction to after it.

@@ -390,7 +390,7 @@ class PartitionPlanner {
     const auto is_lost = [this](const EpochMember& member) {
       const NodeView* node = view_.find_node(member.node.name);
       return node == nullptr ? view_.lost_nodes.contains(member.node.name)
-                             : node->status.node.disk != member.disk && view_.removed_disks.contains(member.disk);
+                             : node->status.node.disk != member.disk && std::ranges::count(node->removed_disks, member.disk) > 0;
     };
     if (std::ranges::count_if(epoch.members, is_lost) >= 2) partition.accepted_loss_epoch = epoch.number;
   }

@@ -83,9 +83,9 @@ void ClusterMonitor::apply_node_state(const std::string& name) {
   const NodeStateRecord* record = node_states_.find_record(make_node_state_key(name));
   const NodeState state = record != nullptr ? record->state : NodeState::kActive;
   view_.lost_nodes.erase(name);
-  if (record != nullptr) view_.removed_disks.insert(record->removed_disks.begin(), record->removed_disks.end());
   if (const auto node = view_.nodes.find(name); node != view_.nodes.end()) {
     node->second.status.state = state == NodeState::kDraining ? state : NodeState::kActive;
+    if (record != nullptr) node->second.removed_disks = record->removed_disks;
     if (state != NodeState::kDraining) node->second.merger_status.is_drained = false;
   } else if (state == NodeState::kLost || state == NodeState::kRemoved) {
     view_.lost_nodes.insert(name);

@@ -33,6 +33,7 @@ struct NodeView {
   LoadAverages averages;
   Duration remaining_slow_time{};
   MergerStatus merger_status;
+  std::vector<DiskId> removed_disks;  // See NodeStateRecord.
   Duration excluded_for{};  // For how long is_excluded has held.
 
   // Returns whether the node is a keeper that lacks disk space or memory, and all partitions run without it.
@@ -52,7 +53,6 @@ struct ClusterView {
   std::map<std::string, NodeView, std::less<>> nodes;  // The registered ones.
   std::set<std::string, std::less<>> lost_nodes;       // Removed or declared lost, and not registered again.
   std::map<PartitionId, PartitionRecord> partitions;
-  std::set<DiskId> removed_disks;  // With which a node was removed, even if its name has come back.
 
   const NodeView* find_node(std::string_view name) const;
   bool is_live(std::string_view name) const;
