@@ -48,8 +48,8 @@ class SessionCall : protected RetriedCall::Handler {
   }
 
   void fail_call(ErrorCode code, std::string_view target) {
-    const std::string& cause =
-        lacks_replica_ && replica_failure_ ? *replica_failure_ : call_.get_last_failure().message;
+    std::string cause = lacks_replica_ && replica_failure_ ? *replica_failure_ : call_.get_last_failure().message;
+    if (is_unanswered_ && definite_failure_) cause += "; before that, " + *definite_failure_;
     fail_call(make_error(code, "request to {} failed: {}", target, cause));
   }
 
@@ -70,6 +70,8 @@ class SessionCall : protected RetriedCall::Handler {
     const Error error = result ? convert_rejection(*rejection) : result.error();
     lacks_replica_ = result && rejection->reason == RejectionReason::kWrongKeeper && !rejection->route;
     if (result && !lacks_replica_) replica_failure_ = add_error_context(error, node_name).message;
+    is_unanswered_ = error.code == ErrorCode::kOutcomeUnknown;
+    if (!is_unanswered_ && !lacks_replica_) definite_failure_ = add_error_context(error, node_name).message;
     handle_failure(error);
     report_failure(node_name, error, result ? rejection->retry_delay : 0ms);
   }
@@ -79,6 +81,9 @@ class SessionCall : protected RetriedCall::Handler {
   // A keeper without a replica of the partition cannot know the cause, so its rejection must not hide another's.
   bool lacks_replica_ = false;  // Of the last failed attempt.
   std::optional<std::string> replica_failure_;
+  // The deadline can leave the last attempt too little time for a reply, which must not hide the cause either.
+  bool is_unanswered_ = false;  // Of the last failed attempt.
+  std::optional<std::string> definite_failure_;
 };
 
 class CoordinatorCall final : public SessionCall {

@@ -81,6 +81,16 @@ TEST_F(SessionTest, HedgesALookupAndThenAvoidsThePausedCoordinator) {
   EXPECT_EQ(resolve_count, 20);
 }
 
+TEST_F(SessionTest, UnansweredLastAttemptDoesNotHideAnEarlierError) {
+  Session other_session(session.get_runtime(), {"keeper-0:1"});
+  other_session.resolve_story({"a/b"}, 1s, store_result(layouts[0]));
+  simulator.run_for(200ms);
+  keepers[0]->pause();
+  simulator.run_for(1s);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "no reply", layouts[0].value().error().message);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "has another role", layouts[0].value().error().message);
+}
+
 TEST_F(SessionTest, KeepsTheNewestRoute) {
   session.update_route({PartitionId{1}, Epoch{5}, {{"new"}}});
   session.update_route({PartitionId{1}, Epoch{4}, {{"old"}}});
