@@ -89,9 +89,11 @@ TEST_F(SingleUploadCopy, StatusReportsAFileThatARecoveryHasPublishedFromItsOnlyC
   ASSERT_TRUE(simulator_.run_until([&] { return count_upload_copies() > 0; }));
   const auto lacks_second_copy = testing::Contains(testing::HasSubstr("lack a second one"));
   ASSERT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
-  Host& coordinator = cluster_->get_host("coordinator-0");
-  for (Host& host : cluster_->get_hosts()) host.machine.kill_processes();
-  coordinator.machine.get_disk().wipe();
+  // A recovery publishes a single copy only if the keepers lack its events.
+  for (Host& host : cluster_->get_hosts()) {
+    host.machine.kill_processes();
+    if (host.role != NodeRole::kMerger) host.machine.get_disk().wipe();
+  }
   objects_ = synced_objects;
   MetadataLoss loss(simulator_, *cluster_);
   loss.destroy_metadata(10ms, true);
