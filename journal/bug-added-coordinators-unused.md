@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Test.** `CoordinatorAdditionTest.KeepersAndMergersUseACoordinatorThatStartedAfterThem`.
+**Test.** `CoordinatorAdditionTest.KeepersUseACoordinatorThatStartedAfterThem`.

@@ -179,24 +179,27 @@ Result<void> Node::start_listening() {
 }
 
 void Node::check_previous_registration() {
-  check_admission(&Node::check_previous_registration, [this](const StoredRecord<NodeRecord>& stored, const auto& /*state*/) {
-    const NodeRecord previous = stored.record.value_or(self_);
-    const Error conflict = make_error(ErrorCode::kInvalidArgument, "node.name={:?} is in use by the {} at {}",
-                                      self_.name, get_role_name(previous.role), previous.address);
-    if (previous.role != self_.role) return runtime_.terminate_process(conflict);
-    // A clone advertises the original's address too, but cannot listen on it. After a restart, this process answers.
-    if (previous.address == options_.listen_address) return start_clock();
-    client_.call(previous.address, GetTimeRequest{}, kProbeTimeout,
-                 startup_scope_.bind([this, conflict](const Result<GetTimeReply>& reply) {
-                   const bool is_running =
-                       reply && reply->cluster == identity_.cluster && reply->node_name == self_.name;
-                   is_running ? runtime_.terminate_process(conflict) : start_clock();
-                 }));
-  });
+  check_admission(
+      &Node::check_previous_registration, [this](const StoredRecord<NodeRecord>& stored, const auto& /*state*/) {
+        const NodeRecord previous = stored.record.value_or(self_);
+        const Error conflict = make_error(ErrorCode::kInvalidArgument, "node.name={:?} is in use by the {} at {}",
+                                          self_.name, get_role_name(previous.role), previous.address);
+        if (previous.role != self_.role) return runtime_.terminate_process(conflict);
+        // A clone advertises the original's address too, but cannot listen on it. After a restart, this process
+        // answers.
+        if (previous.address == options_.listen_address) return start_clock();
+        client_.call(previous.address, GetTimeRequest{}, kProbeTimeout,
+                     startup_scope_.bind([this, conflict](const Result<GetTimeReply>& reply) {
+                       const bool is_running =
+                           reply && reply->cluster == identity_.cluster && reply->node_name == self_.name;
+                       is_running ? runtime_.terminate_process(conflict) : start_clock();
+                     }));
+      });
 }
 
-void Node::check_admission(void (Node::*step)(),
-                           std::function<void(const StoredRecord<NodeRecord>&, const StoredRecord<NodeStateRecord>&)> on_admitted) {
+void Node::check_admission(
+    void (Node::*step)(),
+    std::function<void(const StoredRecord<NodeRecord>&, const StoredRecord<NodeStateRecord>&)> on_admitted) {
   const auto on_node_read = [this, step,
                              on_admitted = std::move(on_admitted)](const Result<StoredRecord<NodeRecord>>& node) {
     if (!node) return retry_step(step, node.error());
@@ -223,22 +226,25 @@ void Node::start_clock() {
 
 // The conditions make a concurrent removal, which changes both keys, win.
 void Node::register_node() {
-  check_admission(&Node::register_node, [this](const StoredRecord<NodeRecord>& stored, const StoredRecord<NodeStateRecord>& state) {
-    if (stored.record && stored.record->incarnation == self_.incarnation) return finish_registration(stored.revision);
-    const std::string key = make_node_key(self_.name);
-    const std::string state_key = make_node_state_key(self_.name);
-    Transaction transaction{.conditions = {{key, stored.revision}, {state_key, state.revision}},
-                            .writes = {{key, serialize_versioned(self_)}}};
-    // A readmitted disk gets new entries, whose loss no operator has accepted.
-    if (std::optional<NodeStateRecord> record = state.record; record && std::erase(record->removed_disks, self_.disk) > 0)
-      transaction.writes.push_back({state_key, serialize_versioned(*record)});
-    metadata_.commit_transaction(
-        std::move(transaction),
-        startup_scope_.bind([this](const Result<std::optional<Revision>>& revision) {
-          if (!revision) return retry_step(&Node::register_node, {ErrorCode::kUnavailable, revision.error().message});
-          *revision ? finish_registration(**revision) : register_node();
-        }));
-  });
+  check_admission(
+      &Node::register_node, [this](const StoredRecord<NodeRecord>& stored, const StoredRecord<NodeStateRecord>& state) {
+        if (stored.record && stored.record->incarnation == self_.incarnation)
+          return finish_registration(stored.revision);
+        const std::string key = make_node_key(self_.name);
+        const std::string state_key = make_node_state_key(self_.name);
+        Transaction transaction{.conditions = {{key, stored.revision}, {state_key, state.revision}},
+                                .writes = {{key, serialize_versioned(self_)}}};
+        // A readmitted disk gets new entries, whose loss no operator has accepted.
+        if (std::optional<NodeStateRecord> record = state.record;
+            record && std::erase(record->removed_disks, self_.disk) > 0)
+          transaction.writes.push_back({state_key, serialize_versioned(*record)});
+        metadata_.commit_transaction(
+            std::move(transaction), startup_scope_.bind([this](const Result<std::optional<Revision>>& revision) {
+              if (!revision)
+                return retry_step(&Node::register_node, {ErrorCode::kUnavailable, revision.error().message});
+              *revision ? finish_registration(**revision) : register_node();
+            }));
+      });
 }
 
 void Node::finish_registration(Revision revision) {

@@ -18,6 +18,7 @@
 #include "recovery/report_sender.h"
 #include "recovery/time_recorder.h"
 #include "role/node_context.h"
+#include "schema/coordinator_messages.h"
 #include "storage/object_store.h"
 
 namespace storylog {
@@ -75,8 +76,9 @@ class Node {
 
   // Ends the process if the node was removed. Otherwise passes on the node's record and its state.
   // Repeats `step` if the metadata store fails.
-  void check_admission(void (Node::*step)(),
-                       std::function<void(const StoredRecord<NodeRecord>&, const StoredRecord<NodeStateRecord>&)> on_admitted);
+  void check_admission(
+      void (Node::*step)(),
+      std::function<void(const StoredRecord<NodeRecord>&, const StoredRecord<NodeStateRecord>&)> on_admitted);
   void handle_replacement(const NodeRecord& replacement);
   void handle_guard_violation(const Error& error);
   void check_for_recovery();

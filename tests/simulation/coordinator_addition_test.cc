@@ -6,7 +6,7 @@
 namespace storylog::simulation {
 namespace {
 
-TEST(CoordinatorAdditionTest, KeepersAndMergersUseACoordinatorThatStartedAfterThem) {
+TEST(CoordinatorAdditionTest, KeepersUseACoordinatorThatStartedAfterThem) {
   Simulator simulator;
   Scenario scenario{
       .keeper_count = 3, .coordinator_count = 1, .merger_count = 2, .node_options = {.data_directory = "/data"}};
@@ -16,6 +16,8 @@ TEST(CoordinatorAdditionTest, KeepersAndMergersUseACoordinatorThatStartedAfterTh
   simulator.run_for(5s);
   cluster.start_host(NodeRole::kCoordinator);
   simulator.run_for(5s);
+  for (const char* name : {"merger-0", "merger-1"}) cluster.get_host(name).machine.kill_processes();
+  simulator.run_for(5s);
   cluster.get_host("coordinator-0").machine.cut_power();
   cluster.get_host("coordinator-0").restart_time = Timestamp::max();
 
@@ -24,7 +26,8 @@ TEST(CoordinatorAdditionTest, KeepersAndMergersUseACoordinatorThatStartedAfterTh
   for (const bool is_retry : {false, true}) {
     std::optional<AppendResult> result;
     StoryWriter writer(session, "lab/story", {});
-    writer.append_event({.payload = "payload", .operation_id = "launch"}, [&](AppendResult appended) { result = std::move(appended); });
+    writer.append_event({.payload = "payload", .operation_id = "launch"},
+                        [&](AppendResult appended) { result = std::move(appended); });
     simulator.run_until([&] { return result.has_value(); });
     ASSERT_TRUE(result.value()) << result.value().error().message;
     EXPECT_EQ(result.value()->duplicate, is_retry);

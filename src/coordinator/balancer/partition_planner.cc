@@ -389,8 +389,9 @@ class PartitionPlanner {
     const EpochRecord& epoch = partition.epochs.back();
     const auto is_lost = [this](const EpochMember& member) {
       const NodeView* node = view_.find_node(member.node.name);
-      return node == nullptr ? view_.lost_nodes.contains(member.node.name)
-                             : node->status.node.disk != member.disk && std::ranges::count(node->removed_disks, member.disk) > 0;
+      return node == nullptr
+                 ? view_.lost_nodes.contains(member.node.name)
+                 : node->status.node.disk != member.disk && std::ranges::count(node->removed_disks, member.disk) > 0;
     };
     if (std::ranges::count_if(epoch.members, is_lost) >= 2) partition.accepted_loss_epoch = epoch.number;
   }

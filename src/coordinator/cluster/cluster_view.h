@@ -34,7 +34,7 @@ struct NodeView {
   Duration remaining_slow_time{};
   MergerStatus merger_status;
   std::vector<DiskId> removed_disks;  // See NodeStateRecord.
-  Duration excluded_for{};  // For how long is_excluded has held.
+  Duration excluded_for{};            // For how long is_excluded has held.
 
   // Returns whether the node is a keeper that lacks disk space or memory, and all partitions run without it.
   bool is_excluded() const {
