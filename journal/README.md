@@ -138,11 +138,14 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [acceptance-covers-later-loss](bug-acceptance-covers-later-loss.md): `accept-loss` covered a later loss, and missed an earlier one
 - [added-coordinators-unused](bug-added-coordinators-unused.md): Keepers and mergers never used a coordinator that started after them
 - [append-file-input-end](bug-append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
+- [archive-replay-after-restore](bug-archive-replay-after-restore.md): After a restore, `archive replay` of a chronicle is never complete (open)
 - [archive-replay-downtime](bug-archive-replay-downtime.md): `archive replay` counted downtime as retention
 - [archive-replay-verdicts](bug-archive-replay-verdicts.md): Wrong verdicts of `archive replay`
+- [archive-stall-blocks-merged-reads](bug-archive-stall-blocks-merged-reads.md): Reads of a stalled archive blocked reads of merged ranges
 - [asyncio-append-order](bug-asyncio-append-order.md): asyncio appends that waited for buffer space were overtaken
 - [asyncio-cancellation](bug-asyncio-cancellation.md): An asyncio cancellation withdrew buffered events after 1 s
 - [asyncio-stream-duplicates](bug-asyncio-stream-duplicates.md): Tasks that shared an asyncio stream each got every event
+- [backup-after-older-restore](bug-backup-after-older-restore.md): After the restore of an older backup, later backups revived an abandoned story
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
@@ -195,6 +198,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [interrupted-acceptance](bug-interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
 - [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
 - [keeper-failure-after-recovery](bug-keeper-failure-after-recovery.md): A keeper that fails between its report to a recovery and the first epoch stops its partitions
+- [last-attempt-hides-cause](bug-last-attempt-hides-cause.md): An unanswered last attempt hid the cause of a failed call
 - [last-coordinator-removed](bug-last-coordinator-removed.md): `node remove` removed the last coordinator
 - [late-administrative-requests](bug-late-administrative-requests.md): A late attempt of an administrative call undid a later one
 - [later-event-before-deletion](bug-later-event-before-deletion.md): A later event before the deletion kept a deleted story in the WAL
@@ -230,6 +234,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [payload-conversions](bug-payload-conversions.md): Python payloads lost values or units
 - [plan-overload](bug-plan-overload.md): Retries kept a slow merger overloaded with plans
 - [quota-gaps](bug-quota-gaps.md): Three ways around a quota
+- [readmitted-disk-counts-as-removed](bug-readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
 - [reads-without-etcd](bug-reads-without-etcd.md): Without etcd and one merger, archived stories were unreadable
 - [recovered-log-end](bug-recovered-log-end.md): Recovery left a new epoch out of the progress file
 - [recovery-admits-outdated-directory](bug-recovery-admits-outdated-directory.md): A recovery admitted a directory that had missed an earlier one
@@ -276,7 +281,9 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [spool-lost-end](bug-spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
 - [spool-recreated-story](bug-spool-recreated-story.md): A spool's events could fill a recreated story
 - [spool-refuses-before-reopen](bug-spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
+- [stale-archive-metadata](bug-stale-archive-metadata.md): One merger's fault froze the archive's metadata
 - [stale-retention-horizon](bug-stale-retention-horizon.md): A cached retention kept appends from being retried
+- [status-forgets-lost-object](bug-status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
 - [story-count-quota-exceeded](bug-story-count-quota-exceeded.md): Concurrent `story create` calls exceeded the story quota
 - [streamed-append-status](bug-streamed-append-status.md): The status of a streamed append claimed more than was stored
 - [stuck-handoff-status](bug-stuck-handoff-status.md): `status` missed a shard with a stuck handoff
@@ -288,9 +295,12 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [unknown-range-future-events](bug-unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
 - [unreadable-metadata-object](bug-unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
 - [unreadable-wal-after-fsync](bug-unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
+- [unreliable-python-tests](bug-unreliable-python-tests.md): Some Python tests failed now and then
 - [unreported-recovery-precautions](bug-unreported-recovery-precautions.md): A recovery revoked all tokens without the operator being told
 - [unreported-single-copy](bug-unreported-single-copy.md): `status` was healthy while a published file had one copy
 - [upgraded-claim-two-owners](bug-upgraded-claim-two-owners.md): A lease of 0.3.0 had a second owner after the upgrade
 - [upload-memory](bug-upload-memory.md): HTTP read a body before it verified the token
+- [uploads-repeat-without-etcd](bug-uploads-repeat-without-etcd.md): Mergers repeated uploads while etcd was down
 - [verify-after-restore](bug-verify-after-restore.md): Every backup failed its verification after a restore
 - [verify-ignores-metadata](bug-verify-ignores-metadata.md): `archive verify` passed a backup with lost metadata
+- [verify-passes-damaged-object](bug-verify-passes-damaged-object.md): An unpublished copy hid a damaged object from `archive verify`

@@ -56,7 +56,6 @@ The files of the bugs have more.
 - **Administration.** A refused call, such as `node remove`, does not raise the change count.
 - **Restore.** An older backup, if the lost cluster's time was far ahead of the new clocks. An upgrade during an unfinished recovery of 0.3.0. An archive with
   several buckets. Stale metadata in backups while the archiving merger is cut off from etcd.
-  Once, `archive replay` of a restored chronicle stayed incomplete for 60 s, at the start of an idle story's lost range.
   After 0.3.0 had reopened or restored a story with a window of an hour, its claims still timed out after the upgrade, probably for the rest of that hour.
 - **Keepers.** A crash while a WAL file is rewritten. A stale quota file without coordinators.
   With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.

@@ -306,3 +306,18 @@ def test_newest_object_that_is_lost_with_its_summary_fails_verification(start_cl
         wait_until_archived(client, "c/s", append_events(client, "c/s"))
     # Losing that object and its summary before any later write leaves exactly the objects of the earlier copy.
     verify_archive(backup, 1)
+
+
+def test_archive_replay_of_a_chronicle_is_complete_after_a_restore(start_cluster, request):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    archive = cluster.directory / "archive"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/old")[-1][0] + 1)
+    restore_archive(cluster)
+
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        timestamp = append_events(client, "c/new")[-1][0]
+    bounds = [f"--start={timestamp}", f"--end={timestamp + 1}"]
+    wait_until(lambda: replay_archive(archive, "c/old", "c/new", *bounds).exit_status == 0)
+    request.applymarker(pytest.mark.xfail(reason="it stops at the registry's lost range", raises=AssertionError))
+    wait_until(lambda: replay_archive(archive, "c", *bounds).exit_status == 0, timeout_seconds=20)
