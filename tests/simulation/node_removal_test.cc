@@ -78,6 +78,46 @@ TEST(NodeRemovalTest, ReadmittedDisksCanReturnAfterAStartWithoutThem) {
   for (const std::string& name : names) EXPECT_TRUE(cluster.get_host(name).process->is_alive());
 }
 
+using DrainAfterRebootTest = testing::TestWithParam<std::string>;
+
+// Node 2 registers with the new boot id of its machine, while node 1 still counts as live with the previous one.
+TEST_P(DrainAfterRebootTest, CountsTheRebootedMachineOnce) {
+  const std::string& role = GetParam();
+  Simulator simulator;
+  Scenario scenario{
+      .keeper_count = 3, .coordinator_count = 1, .merger_count = 3, .node_options = {.data_directory = "/data"}};
+  scenario.machine_names = {{role + "-1", "shared"}, {role + "-2", "shared"}};
+  WorkloadState workload;
+  SimulatedCluster cluster(simulator, scenario, workload);
+  Session session(simulator.start_process("administrator"), cluster.get_coordinators());
+  const auto drain_node = [&](const std::string& name) {
+    std::optional<Result<ChangeNodeReply>> reply;
+    session.call_coordinator(ChangeNodeRequest{name, NodeChange::kDrain}, 10s,
+                             [&](const Result<ChangeNodeReply>& result) { reply = result; });
+    simulator.run_until([&] { return reply.has_value(); }, 20s);
+    return reply.value();
+  };
+  simulator.run_for(5s);
+
+  simulator.get_network().isolate_machine(role + "-1");
+  Host& rebooted_host = cluster.get_host(role + "-2");
+  ++rebooted_host.boot_count;
+  rebooted_host.process->kill();
+  simulator.run_for(1s);
+  const Result<ChangeNodeReply> reply = drain_node(role + "-0");
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::kInvalidArgument) << reply.error().message;
+
+  // A node that has just started on another machine only delays the drain.
+  cluster.start_host(rebooted_host.role);
+  ASSERT_TRUE(
+      simulator.run_until([&] { return simulator.get_metadata().get_key(make_node_key(role + "-3")).has_value(); }));
+  simulator.run_for(500ms);
+  EXPECT_TRUE(drain_node(role + "-0"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, DrainAfterRebootTest, testing::Values("keeper", "merger"));
+
 using RestartDuringRemovalTest = testing::TestWithParam<std::tuple<std::string, DiskChange>>;
 
 // The restart takes place at each stage from before the removal's transaction to after it.

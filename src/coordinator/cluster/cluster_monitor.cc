@@ -67,6 +67,12 @@ bool ClusterMonitor::is_loaded() const {
          std::ranges::all_of(polls_, [](const auto& entry) { return entry.second.has_result; });
 }
 
+bool ClusterMonitor::have_run_concurrently(const std::string& first_name, const std::string& second_name) const {
+  const PollState& first = polls_.at(first_name);
+  const PollState& second = polls_.at(second_name);
+  return first.answered_send_time >= second.registration_time && second.answered_send_time >= first.registration_time;
+}
+
 void ClusterMonitor::apply_node_record(const NodeRecord* previous, const NodeRecord* current) {
   const std::string& name = (current != nullptr ? current : previous)->name;
   polls_.erase(name);
@@ -74,6 +80,7 @@ void ClusterMonitor::apply_node_record(const NodeRecord* previous, const NodeRec
   if (current != nullptr) {
     NodeView& node = view_.nodes[name];
     node.status.node = *current;
+    polls_[name].registration_time = runtime_.get_monotonic_time();
     poll_node(node, polls_[name]);
   }
   apply_node_state(name);
@@ -180,6 +187,7 @@ void ClusterMonitor::finish_poll(NodeView& node, PollState& poll, bool is_live) 
   poll.has_result = true;
   node.status.is_live = is_live;
   if (is_live) {
+    poll.answered_send_time = poll.send_time;
     poll.first_failure_time.reset();
     node.status.absent_for = {};
   } else if (!poll.first_failure_time) {

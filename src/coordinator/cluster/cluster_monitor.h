@@ -28,6 +28,9 @@ class ClusterMonitor {
   // Returns whether the records are loaded, and the first poll of every node has ended.
   bool is_loaded() const;
 
+  // Returns whether both registered nodes have answered a poll that was sent after both had registered.
+  bool have_run_concurrently(const std::string& first_name, const std::string& second_name) const;
+
   const ClusterView& get_view() const { return view_; }
   const RecordCache<NodeRecord>& get_node_records() const { return nodes_; }
   const RecordCache<NodeStateRecord>& get_node_states() const { return node_states_; }
@@ -43,7 +46,9 @@ class ClusterMonitor {
 
  private:
   struct PollState {
+    MonotonicTime registration_time;  // When this coordinator received the node's record.
     MonotonicTime send_time;
+    std::optional<MonotonicTime> answered_send_time;  // The `send_time` of the last poll that found the node live.
     std::optional<MonotonicTime> first_failure_time;
     bool is_pending = false;
     bool has_result = false;

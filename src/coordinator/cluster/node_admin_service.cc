@@ -28,12 +28,31 @@ Result<void> validate_drain(const ClusterView& view, const NodeRecord& node) {
                     remaining_count, get_role_name(node.role), required_count);
 }
 
+// A node counts as live until its poll fails. If its machine reboots and a second node registers before that, their
+// boot ids differ. Checks the two nodes on whose machines list_drain_conditions relies. The client retries the error.
+Result<void> confirm_remaining_machines(const ClusterMonitor& cluster, const NodeRecord& node) {
+  if (node.role == NodeRole::kCoordinator) return {};
+  const NodeRecord* first = nullptr;
+  for (const auto& [name, other] : cluster.get_view().nodes) {
+    if (!is_active_peer(other.status, node)) continue;
+    if (first == nullptr) first = &other.status.node;
+    if (is_same_machine(*first, other.status.node)) continue;
+    const bool has_labels = !first->machine.empty() && !other.status.node.machine.empty();
+    if (has_labels || cluster.have_run_concurrently(first->name, name)) break;
+    return make_error(ErrorCode::kUnavailable,
+                      "cannot drain node {:?} yet: no poll has confirmed that {:?} and {:?} are on different machines",
+                      node.name, first->name, name);
+  }
+  return {};
+}
+
 // A drained coordinator still serves, so it is needed again if the active ones have failed since.
 Result<void> validate_removal(const ClusterView& view, const NodeRecord& node) {
   return node.role == NodeRole::kCoordinator ? validate_drain(view, node) : Result<void>();
 }
 
-Result<NodeState> choose_node_state(const ClusterView& view, const NodeView& node, NodeChange change) {
+Result<NodeState> choose_node_state(const ClusterMonitor& cluster, const NodeView& node, NodeChange change) {
+  const ClusterView& view = cluster.get_view();
   const NodeStatus& status = node.status;
   switch (change) {
     case NodeChange::kReadmit:
@@ -48,6 +67,7 @@ Result<NodeState> choose_node_state(const ClusterView& view, const NodeView& nod
     case NodeChange::kRemove:
       if (status.state == NodeState::kActive) {
         if (auto valid = validate_drain(view, status.node); !valid) return valid.error();
+        if (auto confirmed = confirm_remaining_machines(cluster, status.node); !confirmed) return confirmed.error();
       } else if (change == NodeChange::kRemove) {
         if (auto valid = validate_removal(view, status.node); !valid) return valid.error();
       }
@@ -186,7 +206,7 @@ void NodeAdminService::change_node(const ChangeNodeRequest& request, const Respo
     };
     return update_state(make_admission_change(request.change == NodeChange::kReadmit), on_updated);
   }
-  const Result<NodeState> state = choose_node_state(view, *node, request.change);
+  const Result<NodeState> state = choose_node_state(context_.cluster, *node, request.change);
   if (!state) return responder.send_error(state.error());
   const ChangeNodeReply reply{.is_finished = *state != NodeState::kDraining || view.is_drained(*node)};
   update_state(make_state_change(context_.cluster, node->status, *state, request.change == NodeChange::kRemove),
