@@ -1,5 +1,6 @@
 // Saturates a simulated cluster with default settings, and checks that its goodput does not collapse.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -176,6 +177,48 @@ TEST_F(SaturatedClusterTest, KeepsAnotherChroniclesCommitsShortWhileAFloodSatura
   simulator_.run_for(2s);
   // A backlog of 4 MiB occupies the link for 280 ms, and both the entry and the reply would wait behind one.
   EXPECT_GE(other_writer.take_acknowledged_count(), 7);
+}
+
+class SmallIndexTest : public SaturatedClusterTest {
+ protected:
+  SmallIndexTest() : SaturatedClusterTest({.index_bytes = 16 * kMiB}) {}
+
+  // Appends `burst_event_count` events per 100 ms to a story with a long window. Returns the message of the refusal.
+  std::string append_until_refused(int chronicle_index, size_t burst_event_count) {
+    const std::string path = fmt::format("busy{}/window", chronicle_index);
+    call_coordinator(CreateStoryRequest{path, {.acceptance_window = 1h}});
+    std::string error_message;
+    size_t pending_count = 0;
+    StoryWriter writer(session_, path, {});
+    do {
+      for (; pending_count < burst_event_count; ++pending_count) {
+        writer.append_event({}, [&](const AppendResult& result) {
+          --pending_count;
+          if (!result) error_message = result.error().message;
+        });
+      }
+      simulator_.run_for(100ms);
+    } while (simulator_.run_until([&] { return pending_count == 0; }, 10min) && error_message.empty());
+    return error_message;
+  }
+
+  bool try_quiet_append() {
+    bool is_stored = false;
+    StoryWriter writer(session_, "quiet/story", {});
+    writer.append_event({}, [&](const AppendResult& result) { is_stored = result.has_value(); });
+    return simulator_.run_until([&] { return is_stored; }, 5s);
+  }
+};
+
+TEST_F(SmallIndexTest, AcceptsAQuietChronicleWhileManyChroniclesExceedTheirShares) {
+  for (int index = 0; index < 8; ++index)
+    ASSERT_THAT(append_until_refused(index, 1000), testing::HasSubstr("exceeds its share of keeper.memory_bytes"));
+  EXPECT_TRUE(try_quiet_append());
+}
+
+TEST_F(SmallIndexTest, KnownIssueBurstsOfManyChroniclesExhaustTheReserve) {
+  for (int index = 0; index < 12 && try_quiet_append(); ++index) append_until_refused(index, 10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(try_quiet_append()), "try_quiet_append");
 }
 
 class SmallDiskTest : public SaturatedClusterTest {

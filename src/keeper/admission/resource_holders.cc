@@ -5,6 +5,7 @@
 
 #include "core/names.h"
 #include "core/resource_share.h"
+#include "core/units.h"
 
 namespace storylog::keeper {
 namespace {
@@ -45,6 +46,14 @@ void add_retained_log(uint64_t wal_bytes, std::span<const PartitionState* const>
   }
 }
 
+// Three chronicles at their shares leave only 1/27 of a resource. The last sixteenth of the index is therefore reserved
+// for small holders: each may hold a sixteenth of what is free.
+bool exceeds_index_reserve_share(const ResourceUsage& usage, uint64_t held_bytes) {
+  constexpr uint64_t kMinShareBytes = 64 * kKiB;
+  return usage.resource == Resource::kIndexMemory && usage.free_bytes < (usage.used_bytes + usage.free_bytes) / 16 &&
+         held_bytes > std::max(usage.free_bytes / 16, kMinShareBytes);
+}
+
 }  // namespace
 
 std::map<std::string, std::string> find_excess_holders(const ResourceUsage& usage,
@@ -56,7 +65,8 @@ std::map<std::string, std::string> find_excess_holders(const ResourceUsage& usag
   const auto add_causes = [&](std::string_view kind, const Holdings& holdings, auto exceeds_share) {
     for (const auto& [name, measured_bytes] : holdings) {
       const uint64_t held_bytes = std::min(measured_bytes, usage.used_bytes);  // The log may be compressed.
-      if (held_bytes < usage.min_refused_bytes || !exceeds_share(held_bytes, usage.free_bytes)) continue;
+      const bool is_above_share = held_bytes >= usage.min_refused_bytes && exceeds_share(held_bytes, usage.free_bytes);
+      if (!is_above_share && !exceeds_index_reserve_share(usage, held_bytes)) continue;
       causes.emplace(
           name,
           fmt::format("{} {:?} exceeds its share of {} on {}: its unpublished events retain {} bytes, and {} are free",
