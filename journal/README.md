@@ -154,6 +154,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [child-thread-exit](bug-child-thread-exit.md): A forked child lost the events of a thread that connected late
 - [chronicle-deletion-stops](bug-chronicle-deletion-stops.md): `chronicle delete` did not continue after a timeout
 - [chronicle-omits-unknown-range](bug-chronicle-omits-unknown-range.md): A chronicle's replay was complete in a range that its story reported as lost
+- [chronicles-exhaust-index](bug-chronicles-exhaust-index.md): Four busy chronicles exhausted the keepers' index
 - [claim-two-results](bug-claim-two-results.md): Two owners and two results when a claim's events expire
 - [client-input-edges](bug-client-input-edges.md): Matrices, unparsable MCP requests, generations and spool leftovers
 - [close-after-interrupt](bug-close-after-interrupt.md): After Ctrl-C, `close` in a `finally` block waited for the writer's timeout
@@ -170,6 +171,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Deleting a story with a future timestamp failed its chronicle's later reads
 - [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
 - [deleting-story-stores-id-again](bug-deleting-story-stores-id-again.md): A retry got a new timestamp while its story was being deleted
+- [drain-after-reboot](bug-drain-after-reboot.md): A drain counted a rebooted machine as two machines
 - [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
 - [endless-lost-range](bug-endless-lost-range.md): After a restore, a connected client saw a lost range without an end
