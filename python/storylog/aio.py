@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import signal
 import sys
 from collections.abc import Awaitable, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
@@ -23,7 +22,7 @@ from ._arguments import (
 )
 from ._async_admin import Admin
 from ._async_claims import Claim, StoryClaims
-from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath, is_interrupt
+from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath
 from ._dispatcher import Dispatcher
 from ._reading import (
     BaseEventSource,
@@ -40,16 +39,6 @@ if TYPE_CHECKING:
 
 
 _Item = TypeVar("_Item")
-
-
-def _is_interrupt(exception: BaseException | None) -> bool:
-    """Return whether `exception` is due to Ctrl-C, which asyncio.run turns into a cancellation."""
-    if exception is None:
-        return False
-    # From Python 3.11 on, a method of asyncio.Runner handles the first SIGINT and cancels the main task. The other
-    # tasks are cancelled while KeyboardInterrupt propagates.
-    runner = getattr(getattr(signal.getsignal(signal.SIGINT), "func", None), "__self__", None)
-    return getattr(runner, "_interrupt_count", 0) > 0 or is_interrupt(exception)
 
 
 class EventStream(BufferedStream, Generic[_Item]):
@@ -187,12 +176,18 @@ class Writer:
         await self._dispatcher.start_operation(self._writer.start_flush)
 
     async def close(self) -> None:
-        """Flush. After Ctrl-C, wait for at most 1 s, and then raise OutcomeUnknownError unless there is a spool."""
-        if not _is_interrupt(sys.exc_info()[1]):
+        """Flush. After Ctrl-C, wait for at most 1 s, and then raise OutcomeUnknownError unless there is a spool.
+
+        If Ctrl-C has cancelled the task, its CancelledError propagates in place of that error.
+        """
+        exception = sys.exc_info()[1]
+        if not self._dispatcher.is_interrupt(exception):
             return await self.flush()
         with contextlib.suppress(asyncio.TimeoutError):
             await asyncio.wait_for(self._wait_until_flushed(), FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS)
             return self._writer.raise_failures()
+        if isinstance(exception, asyncio.CancelledError) and not self._has_spool:
+            raise exception  # After any other exception, asyncio.run would raise no KeyboardInterrupt.
         return _writing.report_close_timeout(self._writer, self._has_spool)
 
     async def __aenter__(self) -> Self:
@@ -279,7 +274,7 @@ class Client:
 
     async def close(self, timeout: Duration | None = None) -> None:
         """Wait for pending appends, failing those that outlast `timeout`, and raise any unreported writer failure."""
-        if timeout is None and _is_interrupt(sys.exc_info()[1]):
+        if timeout is None and self._dispatcher.is_interrupt(sys.exc_info()[1]):
             timeout = FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS
         await self._wait_for_close(timeout)
         self._connection.close(timeout)
@@ -290,7 +285,7 @@ class Client:
         try:
             await asyncio.shield(closed)
         except asyncio.CancelledError as cancellation:
-            if _is_interrupt(cancellation):
+            if self._dispatcher.is_interrupt(cancellation):
                 await asyncio.to_thread(self._connection.close_after_interrupt)
             else:
                 asyncio.get_running_loop().call_soon(self._close_if_interrupted)
@@ -302,14 +297,14 @@ class Client:
 
         This must be a callback of the event loop, where the current exception is the one that asyncio.run is handling.
         """
-        if _is_interrupt(sys.exc_info()[1]):
+        if self._dispatcher.is_interrupt(sys.exc_info()[1]):
             asyncio.get_running_loop().run_in_executor(None, self._connection.close_after_interrupt)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
-        if _is_interrupt(exception) and not isinstance(exception, Exception):
+        if self._dispatcher.is_interrupt(exception) and not isinstance(exception, Exception):
             await asyncio.to_thread(self._connection.close_after_interrupt)
         elif isinstance(exception, asyncio.CancelledError):
             asyncio.get_running_loop().call_soon(self._close_if_interrupted)

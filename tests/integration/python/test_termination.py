@@ -2,6 +2,7 @@
 
 import importlib.util
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -243,6 +244,99 @@ def test_a_program_that_continues_after_a_close_loses_no_event(cluster, signal_k
     assert process.stdout.readline() == ("waiting\n" if exception == "SystemExit" else "unknown\n")
     signal_keepers(signal.SIGCONT)
     assert process.wait(120) == 0, process.stderr.read()
+
+
+requires_runner = pytest.mark.skipif(sys.version_info < (3, 11), reason="asyncio.run does not handle SIGINT")
+
+
+@requires_runner
+@pytest.mark.parametrize(
+    ("handler", "last_statement"),
+    [
+        ("pass", "sys.exit(0)"),
+        ("pass", "raise KeyError"),
+        ("pass", "raise TimeoutError from cancellation"),
+        ("task.uncancel()", "raise"),
+        ("client = await storylog.aio.connect()", "raise"),
+    ],
+)
+def test_handled_interrupt_shortens_no_later_close(cluster, signal_keepers, start_script, handler, last_statement):
+    source = f"""
+        import asyncio, signal, sys, storylog
+
+        async def run_writer():
+            client = await storylog.aio.connect()
+            task = asyncio.current_task()
+            try:
+                signal.raise_signal(signal.SIGINT)
+                await asyncio.Event().wait()
+            except asyncio.CancelledError:
+                {handler}
+            async with client:
+                writer = client.story("lab/run").writer()
+                input("connected\\n")
+                await writer.append("")
+                asyncio.get_running_loop().call_later(3, print, "waiting")
+                try:
+                    raise asyncio.CancelledError
+                except asyncio.CancelledError as cancellation:
+                    {last_statement}
+
+        asyncio.run(run_writer())
+    """
+    process = start_script(source, cluster)
+    assert process.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    print(file=process.stdin, flush=True)
+    assert process.stdout.readline() == "waiting\n"
+    signal_keepers(signal.SIGCONT)
+    process.wait(120)
+    with storylog.connect(cluster.endpoint) as client:
+        assert len(client.story("lab/run").replay(wait=60, timeout=60).events) == 1
+
+
+@requires_runner
+@pytest.mark.parametrize(
+    "handler",
+    [
+        "raise",
+        pytest.param(
+            "sys.exit(130)",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="SystemExit does not show that SIGINT cancelled the task"
+            ),
+        ),
+    ],
+)
+def test_sigint_bounds_the_close_of_an_asyncio_writer(cluster, signal_keepers, start_script, handler):
+    source = f"""
+        import asyncio, signal, sys, storylog
+
+        async def run_writer():
+            client = await storylog.aio.connect()
+            writer = client.story("lab/run").writer()
+            input("connected\\n")
+            await writer.append("")
+            try:
+                signal.raise_signal(signal.SIGINT)
+                await asyncio.Event().wait()
+            except asyncio.CancelledError:
+                asyncio.get_running_loop().call_later(20, print, "waiting")
+                {handler}
+            finally:
+                await writer.close()
+                await client.close()
+
+        asyncio.run(run_writer())
+    """
+    process = start_script(source, cluster)
+    assert process.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    print(file=process.stdin, flush=True)
+    assert select.select([process.stdout], [], [], 90)[0]  # The writer's own timeout is 120 s.
+    assert process.stdout.readline() == ""
+    assert process.wait(60) != 0
+    assert "a buffered append failed" in process.stderr.read()
 
 
 RUNNABLE_TASK_PROGRAM = """
