@@ -14,8 +14,8 @@
 - **Cause.** Each such spool held two descriptors, which carried its locks. The backlog of an ended writer held one more.
 - **Fix.** Above a quarter of the limit, a log moves its lock to a [hard link](../docs/internals/formats/spool.md#locks) of one locked file, and opens
   its own files for each call. Below that, which is 128 spools at a limit of 1,024, nothing changes. The cluster's state and the story's settings play no part.
-- **Cost.** Such a log's `append` also opens and closes a file. If its directory is removed, its unsent events are reported as `DATA_LOSS`, because no
-  descriptor retains them. A file system without hard links needs one descriptor for each log. A process of 0.3.0 takes such a writer for ended.
+- **Cost.** Such a log's `append` also opens and closes a file. The removal of its directory [lost its unsent events](bug-removed-spool-without-descriptors.md) at first.
+  A file system without hard links needs one descriptor for each log. A process of 0.3.0 takes such a writer for ended.
 - **Rejected.** A mapping can keep a lock without a descriptor, but on overlayfs it refers to the underlying file. NFS does not share locks on directories
   between hosts. Releasing the log would leave its futures without results if another sender took it.
 - **Tests.** `test_finished_writers_do_not_exhaust_the_descriptors_during_an_outage`, `test_jobs_with_more_stories_than_descriptors_outlast_an_outage` and

@@ -117,17 +117,22 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
 
 // The link exists before the header is unlocked, and others test the two locks in the opposite order.
 void SpoolLog::close_files_if_over_budget() {
-  if (lock_link_ || !link_pool_ || !LockFile::exceeds_descriptor_budget()) return;
-  Result<std::unique_ptr<LockLinkPool::Link>> link =
-      link_pool_->create_link(base_path_ + std::string(has_ended_ ? kSpoolSenderLinkSuffix : kSpoolWriterLinkSuffix));
-  if (!link) return;
-  lock_link_ = std::move(*link);
-  header_file_.reset();
+  if (!lock_link_) {
+    if (!link_pool_ || !LockFile::exceeds_descriptor_budget()) return;
+    Result<std::unique_ptr<LockLinkPool::Link>> link =
+        link_pool_->create_link(base_path_ + std::string(has_ended_ ? kSpoolSenderLinkSuffix : kSpoolWriterLinkSuffix));
+    if (!link) return;
+    lock_link_ = std::move(*link);
+    header_file_.reset();
+  }
+  if (open_segment_)
+    segment_mapping_ = SegmentMapping::map_file(get_file_path(segments_.rbegin()->first, kSpoolSegmentSuffix));
   open_segment_.reset();
 }
 
 void SpoolLog::close_segment() {
   open_segment_.reset();
+  segment_mapping_.reset();
   is_segment_writable_ = false;
 }
 
@@ -224,6 +229,23 @@ Result<void> SpoolLog::create_segment() {
   return {};
 }
 
+// Appends `frame_` to the last segment, which starts at `start_offset` and has `size_bytes`.
+Result<void> SpoolLog::write_frame(uint64_t start_offset, uint64_t size_bytes) {
+  const Result<std::shared_ptr<LockFile>> file =
+      open_segment_ ? open_segment_ : open_existing_file(get_file_path(start_offset, kSpoolSegmentSuffix));
+  if (segment_mapping_ && (segment_mapping_->has_copy() || (!file && file.error().code == ErrorCode::kNotFound))) {
+    std::string* copy = segment_mapping_->load_copy(size_bytes);
+    if (copy == nullptr) return make_errno_error("write to the spool", directory_);
+    copy->append(frame_);
+    return {};
+  }
+  if (!file) return file.error();
+  if (write_bytes((*file)->get_descriptor(), frame_, size_bytes)) return {};
+  const Error error = make_errno_error("write to the spool", directory_);
+  std::ignore = ::ftruncate((*file)->get_descriptor(), static_cast<off_t>(size_bytes));
+  return error;
+}
+
 Result<void> SpoolLog::append_event(const EventView& event) {
   const std::lock_guard lock(mutex_);
   std::string story_frame;
@@ -235,19 +257,26 @@ Result<void> SpoolLog::append_event(const EventView& event) {
   encode_spool_frame(event, segment.end_offset + story_frame.size(), frame_);
   frame_.insert(0, story_frame);
   const uint64_t size_bytes = segment.end_offset - start_offset;
-  const Result<std::shared_ptr<LockFile>> file =
-      open_segment_ ? open_segment_ : open_existing_file(get_file_path(start_offset, kSpoolSegmentSuffix));
-  if (!file || !write_bytes((*file)->get_descriptor(), frame_, size_bytes)) {
-    const Error error = file ? make_errno_error("write to the spool", directory_) : file.error();
-    if (file) std::ignore = ::ftruncate((*file)->get_descriptor(), static_cast<off_t>(size_bytes));
+  if (auto written = write_frame(start_offset, size_bytes); !written) {
     close_segment();  // Lets a full disk regain the segment's space.
     std::ignore = remove_sent_segments();
-    return error;
+    return written;
   }
   segment.end_offset += frame_.size();
   end_offset_ = segment.end_offset;
   if (size_bytes + frame_.size() >= kSpoolSegmentBytes) close_segment();
   return {};
+}
+
+bool SpoolLog::read_removed_segment(uint64_t start_offset, uint64_t read_offset, std::string& bytes) {
+  const std::lock_guard lock(mutex_);
+  if (!segment_mapping_ || segments_.rbegin()->first != start_offset) {
+    bytes.clear();
+    return true;
+  }
+  const std::string* copy = segment_mapping_->load_copy(end_offset_ - start_offset);
+  if (copy != nullptr) copy->copy(bytes.data(), bytes.size(), read_offset - start_offset);
+  return copy != nullptr;
 }
 
 Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
@@ -262,16 +291,17 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
   const std::string path = get_file_path(start_offset, kSpoolSegmentSuffix);
   // The open segment stays readable even if the directory was removed.
   const std::shared_ptr<LockFile> open_file = std::next(segment) == segments_.end() ? open_segment_ : nullptr;
+  const bool has_copy = std::next(segment) == segments_.end() && segment_mapping_ && segment_mapping_->has_copy();
   lock.unlock();
 
   const uint64_t read_offset = std::clamp(start_offset, offset, end_offset);
   std::string bytes(std::min(end_offset - read_offset, kMaxSpoolSegmentBytes), '\0');
   const FileDescriptor file(open_file ? -1 : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   const int descriptor = open_file ? open_file->get_descriptor() : file.get();
-  if (descriptor >= 0 && read_bytes(descriptor, bytes, read_offset - start_offset)) {
+  if (!has_copy && descriptor >= 0 && read_bytes(descriptor, bytes, read_offset - start_offset)) {
     read_failure_count_ = 0;
-  } else if (errno == ENOENT) {
-    bytes.clear();
+  } else if (has_copy || errno == ENOENT) {
+    if (!read_removed_segment(start_offset, read_offset, bytes)) return make_errno_error("read", path);
   } else if (is_damage_errno(errno) && ++read_failure_count_ >= kMaxReadFailureCount) {
     read_intact_pages(descriptor, bytes, read_offset - start_offset);
   } else {

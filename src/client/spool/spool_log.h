@@ -10,6 +10,7 @@
 #include "client/spool/lock_file.h"
 #include "client/spool/lock_link.h"
 #include "client/spool/refusal_file.h"
+#include "client/spool/segment_mapping.h"
 #include "client/spool/spool_format.h"
 
 namespace storylog::client {
@@ -92,6 +93,10 @@ class SpoolLog {
     Refusals unsaved_refusals;
   };
 
+  // Reads `bytes` at `read_offset` of the log, or clears them unless `segment_mapping_` retains the segment at
+  // `start_offset`. Returns false, and sets errno, on failure.
+  bool read_removed_segment(uint64_t start_offset, uint64_t read_offset, std::string& bytes);
+
   // These require `mutex_`.
   std::string get_file_path(uint64_t offset, std::string_view suffix) const;
   std::map<uint64_t, Segment>::iterator find_segment(uint64_t offset);
@@ -102,6 +107,7 @@ class SpoolLog {
   Result<void> create_header(int remaining_retry_count = 3);
   Result<void> write_header();
   Result<void> create_segment();
+  Result<void> write_frame(uint64_t start_offset, uint64_t size_bytes);
   Result<void> remove_sent_segments();
   Result<void> remove_first_segment();
   void move_marker(uint64_t offset);
@@ -120,7 +126,8 @@ class SpoolLog {
   std::shared_ptr<LockLinkPool> link_pool_;
   // Replaces the locks of both files, which are then open only during a call.
   std::unique_ptr<LockLinkPool::Link> lock_link_;
-  std::map<uint64_t, Segment> segments_;  // By start offset.
+  std::unique_ptr<SegmentMapping> segment_mapping_;  // With `lock_link_`, replaces `open_segment_`.
+  std::map<uint64_t, Segment> segments_;             // By start offset.
   std::optional<uint64_t> marker_offset_;
   Result<void> header_result_;   // After a failure, the header file is not written.
   Result<void> refusal_result_;  // Of the last try_remove_files.

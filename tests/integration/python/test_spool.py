@@ -473,6 +473,30 @@ def test_a_writer_outlasts_the_removal_of_its_directory(story, spool):
     assert read_values(story) == [0, 1]
 
 
+def test_writers_without_descriptors_outlast_the_removal_of_their_directory(
+    start_job, shared_cluster, client, chronicle_name, spool
+):
+    client.admin().set_quota(chronicle_name, story_count=1)  # Keeps the events in the spool.
+    client.story(f"{chronicle_name}/other").append(0)
+    body = f"""
+        import resource, shutil
+        resource.setrlimit(resource.RLIMIT_NOFILE, (96, 96))
+        client = storylog.connect()
+        writers = [client.story(f"{chronicle_name}/{{index}}").writer() for index in range(20)]
+        futures = [writer.append(value) for value in range(200) for writer in writers]
+        shutil.rmtree({str(spool)!r})
+        futures += [writer.append(200) for writer in writers[1::2]]
+        client.admin().set_quota("{chronicle_name}", story_count=21)
+        for future in futures:
+            future.result()
+    """
+    job = start_job(shared_cluster.endpoint, body)
+    error_output = job.communicate()[1]
+    assert job.returncode == 0, error_output
+    for index in range(20):
+        assert read_values(client.story(f"{chronicle_name}/{index}")) == list(range(200 + index % 2))
+
+
 def test_events_that_exceed_a_quota_are_sent_once_it_is_raised(client, chronicle_name, story, spool):
     client.admin().set_quota(chronicle_name, story_count=1)
     client.story(f"{chronicle_name}/other").append(0)
