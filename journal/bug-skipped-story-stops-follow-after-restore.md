@@ -15,3 +15,7 @@ A reader that hears of a deletion from a coordinator now resolves the registry, 
 **Cost.** One more request after a restore for each skipped path without a record. No read changes without a restore.
 
 **Test.** `test_follow_continues_after_a_restore_loses_a_skipped_story`.
+
+**Open.** A tester of this fix showed that the follow still stops if the backup lacks the skipped story's whole chronicle. Such a chronicle has no registry, so nothing closes its
+time. A follow that continued could report progress beyond the first event of a new story with that path, which is worse than the error.
+`test_follow_continues_after_a_restore_loses_the_chronicle_of_a_skipped_story` is expected to fail.

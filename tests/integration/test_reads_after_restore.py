@@ -161,6 +161,29 @@ def test_follow_continues_after_a_restore_loses_a_skipped_story(cluster, client,
         pending_read.result()
 
 
+def test_follow_continues_after_a_restore_loses_the_chronicle_of_a_skipped_story(cluster, client, tmp_path, request):
+    backup = create_backup(cluster, client, tmp_path / "backup")
+    start = client.story("new/scratch").append("first").timestamp
+    options = {"skip_lost": True, "skip_expired": True, "timeout": 120}
+    with (
+        ThreadPoolExecutor() as executor,
+        client.stories(["c/old", "new/scratch"]).follow(start, **options) as stream,
+        client.stories(["c/old"]).follow(start, **options) as control_stream,
+    ):
+        read_through_payload(stream, b"first")
+        pending_read = executor.submit(read_through_payload, stream, b"last")
+        client.admin().delete_story("new/scratch")
+        wait_until(lambda: stream.skipped_stories)
+        restore_archive(cluster, backup)
+        client.story("c/old").append("last")
+        read_through_payload(control_stream, b"last")
+
+        reason = "a missing chronicle has no registry in which the follow could watch the path"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+        wait_until(pending_read.done, timeout_seconds=10)
+        assert pending_read.exception() is None
+
+
 def test_connected_client_does_not_find_a_lost_story(cluster, client, tmp_path):
     backup = create_backup(cluster, client, tmp_path / "backup")
     timestamp = client.story("c/new").append("lost").timestamp
