@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "client/read/read_position.h"
 #include "core/names.h"
 
 namespace storylog::python {
@@ -30,13 +31,14 @@ class TextCache {
   py::object object_ = py::none();
 };
 
-py::list convert_events(const std::vector<Event>& events) {
-  const py::object event_class = get_result_class("Event");
+py::list convert_events(const EventBatch& batch) {
+  const py::object event_class =
+      get_result_class("_get_event_class")(get_nanoseconds(decode_deleted_through(batch.cursor)));
   TextCache story;
   TextCache kind;
   TextCache run_id;
   py::list objects;
-  for (const Event& event : events) {
+  for (const Event& event : batch.events) {
     const py::tuple arguments = py::make_tuple(py::make_tuple(
         get_nanoseconds(event.timestamp), story.convert_text(event.story), event.operation_id,
         kind.convert_text(event.kind), run_id.convert_text(event.run_id), py::bytes(event.payload), event.provisional));
@@ -74,8 +76,8 @@ py::object convert_value(const Verdict& verdict) {
 }
 
 py::object convert_value(const EventBatch& batch) {
-  return get_result_class("EventBatch")(convert_events(batch.events), get_nanoseconds(batch.complete_through),
-                                        batch.cursor, batch.verdict ? convert_value(*batch.verdict) : py::none(),
+  return get_result_class("EventBatch")(convert_events(batch), get_nanoseconds(batch.complete_through), batch.cursor,
+                                        batch.verdict ? convert_value(*batch.verdict) : py::none(),
                                         convert_lost_ranges(batch.lost_ranges), batch.skipped_stories);
 }
 

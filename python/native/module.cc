@@ -1,6 +1,7 @@
 // The extension module storylog._native, whose interface _native.pyi describes.
 #include "admin_bindings.h"
 #include "claim_bindings.h"
+#include "client/read/read_position.h"
 #include "client/threaded/spool_registry.h"
 #include "completion_queue.h"
 #include "conversion.h"
@@ -162,8 +163,9 @@ void bind_reader(py::module_& module) {
                             uint64_t token) { reader.read_batch(queue.make_callback(token)); })
       .def("cancel", &Reader::cancel);
   py::class_<EventSource>(module, "EventSource").def("scan", &start_scan).def("follow", &start_follow);
-  module.def("make_cursor", [](int64_t timestamp, std::string_view story, std::string_view operation_id) {
-    return make_cursor(Event{make_timestamp(timestamp), story, operation_id});
+  module.def("make_cursor", [](int64_t timestamp, std::string_view story, std::string_view operation_id,
+                               int64_t deleted_through) {
+    return make_cursor(Event{make_timestamp(timestamp), story, operation_id}, make_timestamp(deleted_through));
   });
 }
 

@@ -2,6 +2,7 @@
 
 # native/conversion.cc constructs these classes and depends on the order of their fields.
 
+import functools
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -60,11 +61,35 @@ class Event(NamedTuple):
     @property
     def cursor(self) -> str | None:
         """Makes `follow` resume directly after this event. None for a provisional event."""
-        return None if self.provisional else _native.make_cursor(self.timestamp, self.story, self.operation_id)
+        return None if self.provisional else _native.make_cursor(self.timestamp, self.story, self.operation_id, 0)
 
     def json(self) -> Any:
         """Return the payload, parsed as JSON."""
         return decode_json(self.payload)
+
+
+@functools.lru_cache(maxsize=1024)
+def _get_event_class(deleted_through: int) -> type[Event]:
+    """Return the class of the events whose cursors have `deleted_through`, which must not be a field of the tuple."""
+    if not deleted_through:
+        return Event
+
+    class FollowedEvent(Event):
+        __slots__ = ()
+
+        @property
+        def cursor(self) -> str:
+            return _native.make_cursor(self.timestamp, self.story, self.operation_id, deleted_through)
+
+        def __reduce__(self) -> tuple[Any, ...]:
+            return _unpickle_event, (deleted_through, *self)
+
+    FollowedEvent.__name__ = Event.__name__  # For repr.
+    return FollowedEvent
+
+
+def _unpickle_event(deleted_through: int, *fields: Any) -> Event:
+    return _get_event_class(deleted_through)(*fields)
 
 
 class LostRange(NamedTuple):

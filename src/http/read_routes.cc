@@ -1,3 +1,4 @@
+#include "client/read/read_position.h"
 #include "http/read_thread.h"
 #include "http/routes.h"
 #include "json/json_forms.h"
@@ -11,7 +12,7 @@ constexpr size_t kMaxQueuedBytes = 64 * kKiB;
 struct JsonLinesFormat {
   static constexpr std::string_view kContentType = kJsonLinesType;
 
-  static void append_event(std::string& output, const Event& event) {
+  static void append_event(std::string& output, const Event& event, Timestamp /*deleted_through*/) {
     append_event_json(output, event);
     output += '\n';
   }
@@ -24,8 +25,8 @@ struct JsonLinesFormat {
 struct EventStreamFormat {
   static constexpr std::string_view kContentType = "text/event-stream";
 
-  static void append_event(std::string& output, const Event& event) {
-    output.append("id: ").append(make_cursor(event)).append("\ndata: ");
+  static void append_event(std::string& output, const Event& event, Timestamp deleted_through) {
+    output.append("id: ").append(make_cursor(event, deleted_through)).append("\ndata: ");
     append_event_json(output, event);
     output += "\n\n";
   }
@@ -69,7 +70,8 @@ class ReadHandler final : public RequestHandler {
     size_t payload_bytes = 0;
     for (const Event& event : batch.events) payload_bytes += event.payload.size();
     output.reserve(payload_bytes * 3 / 2);
-    for (const Event& event : batch.events) Format::append_event(output, event);
+    const Timestamp deleted_through = decode_deleted_through(batch.cursor);
+    for (const Event& event : batch.events) Format::append_event(output, event, deleted_through);
     output += Format::format_batch_end(batch);
     return output;
   }

@@ -42,7 +42,8 @@ ReadSpecification specify_follow(std::vector<std::string> sources, FollowOptions
 EventBatch extract_omissions(EventBatch& batch) {
   const Event& first = batch.events.front();
   return {.complete_through = std::min(batch.complete_through, first.timestamp),
-          .cursor = encode_cursor({first.timestamp, std::string(first.story), std::string(first.operation_id)}),
+          .cursor = encode_cursor({first.timestamp, std::string(first.story), std::string(first.operation_id)},
+                                  decode_deleted_through(batch.cursor)),
           .lost_ranges = std::exchange(batch.lost_ranges, {}),
           .skipped_stories = std::exchange(batch.skipped_stories, {})};
 }
@@ -99,6 +100,15 @@ class RangeReader::Implementation {
     if (specification_.start) set_cursor(encode_cursor(parameters.start));
     specification_.parameters.starts_at_retained_times = parameters.starts_at_retained_times;
     specification_.parameters.follow_start = parameters.follow_start;
+    if (has_returned_batch_) return;
+    deleted_through_ = parameters.follow_start ? session_.convert_to_cluster_time(parameters.follow_start->start_time)
+                                               : parameters.deleted_through;
+  }
+
+  // The cursors of the batch's events copy the extension, so the first event decides whether it is needed.
+  void extend_cursor(EventBatch& batch) const {
+    const Timestamp first_time = batch.events.empty() ? batch.complete_through : batch.events.front().timestamp;
+    if (first_time < deleted_through_) batch.cursor = encode_cursor(*decode_cursor(batch.cursor), deleted_through_);
   }
 
   void set_cursor(std::string cursor) {
@@ -126,6 +136,7 @@ class RangeReader::Implementation {
     if (!batch) return handle_error(batch.error());
     can_restart_ = false;
     has_returned_batch_ = true;
+    extend_cursor(*batch);
     if (!specification_.wait) set_cursor(batch->cursor);
     if (batch->verdict) {
       scan_.reset();
@@ -187,6 +198,7 @@ class RangeReader::Implementation {
   std::unique_ptr<SelectingScan> scan_;
   std::unique_ptr<Implementation> loss_reader_;
   std::optional<EventBatch> deferred_batch_;  // Its omissions have been returned.
+  Timestamp deleted_through_;                 // See CursorExtension.
   bool can_restart_ = true;
   bool has_returned_batch_ = false;
   bool is_story_replay_ = false;

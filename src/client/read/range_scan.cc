@@ -48,8 +48,8 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
       context_.report_lost_range(layout.story.path, {std::max(range.start, retained_from), range.end});
   }
   if (start.timestamp < layout.expired_through) {
-    context_.report_expired_story(layout.story.path, role == StoryRole::kNamed ? Timestamp() : layout.story.created_at,
-                                  fmt::format("has expired below {}", layout.expired_through));
+    context_.report_expired_range(layout.story, role == StoryRole::kNamed ? Timestamp() : layout.story.created_at,
+                                  layout.expired_through);
   }
   start = std::max(start, {layout.expired_through, {}});
   context_.record_story_start(layout.story.path, start.timestamp);

@@ -105,6 +105,20 @@ void ReadContext::report_expired_story(const std::string& story_path, Timestamp 
   if (!parameters_.skips_expired && !is_default_start) fail_read(make_expiry_error(story_path, cause));
 }
 
+void ReadContext::report_expired_range(const StoryDescriptor& story, Timestamp created_at, Timestamp expired_through) {
+  // Such a range has only earlier stories with this path, which were deleted at or before `expired_through`.
+  if (expired_through <= std::min(story.created_at, parameters_.deleted_through))
+    return tracker_.add_skipped_story(story.path);
+  report_expired_story(story.path, created_at, fmt::format("has expired below {}", expired_through));
+}
+
+void ReadContext::report_deleted_story(StoryId story, const std::string& story_path, Timestamp created_at) {
+  const Tombstone* tombstone = find_tombstone(story);
+  if (tombstone != nullptr && tombstone->is_exact && tombstone->timestamp <= parameters_.deleted_through)
+    return tracker_.add_skipped_story(story_path);
+  report_expired_story(story_path, created_at, "was deleted");
+}
+
 void ReadContext::record_tombstone(StoryId story, Tombstone tombstone) {
   if (tombstone.timestamp < parameters_.end && tombstones_.try_emplace(story, tombstone).second)
     ended_stories_.push_back(story);

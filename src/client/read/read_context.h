@@ -62,6 +62,7 @@ struct ReadParameters {
   // The last story that a follow has opened for each named path, or no id if it has skipped that story as deleted.
   // Shared like `follow_start`, and null in a replay.
   std::shared_ptr<std::map<std::string, StoryId>> followed_stories;
+  Timestamp deleted_through;  // From the cursor of a resumed follow. See CursorExtension.
 
   uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
 };
@@ -134,6 +135,10 @@ class ReadContext {
   // For a story that lacks the start of its range. Lists it as skipped if the read allows that, and otherwise ends the
   // read with kExpired. `created_at` may be the epoch for a story that is older than the read.
   void report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause);
+  // For a story whose range starts below its `expired_through`. `created_at` is as for report_expired_story.
+  void report_expired_range(const StoryDescriptor& story, Timestamp created_at, Timestamp expired_through);
+  // For a chronicle's deleted story that the read has not opened.
+  void report_deleted_story(StoryId story, const std::string& story_path, Timestamp created_at);
   // Counts the named stories and the chronicles, which tell the read how far its range has closed.
   void set_source_count(size_t source_count, size_t deleted_source_count);
   void add_recreated_source() { ++source_count_; }

@@ -102,6 +102,8 @@ void ReadPlanner::start_planning() {
     Result<ReadPosition> position = decode_cursor(*specification_.cursor);
     if (!position) return finish_planning(position.error());
     plan_.parameters.start = std::move(*position);
+    if (!plan_.parameters.follow_start)
+      plan_.parameters.deleted_through = decode_deleted_through(*specification_.cursor);
   }
   if (specification_.wait) {
     plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;

@@ -8,40 +8,62 @@
 #include "storylog/read.h"
 
 namespace storylog {
+namespace {
+
+Error make_cursor_error() {
+  return {ErrorCode::kInvalidArgument,
+          "cursor is malformed or truncated; pass the text that a read returned, unchanged"};
+}
+
+template <typename Fields>
+Result<Fields> decode_cursor_fields(std::string_view cursor) {
+  std::string bytes;
+  try {
+    boost::algorithm::unhex(cursor, std::back_inserter(bytes));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return make_cursor_error();
+  }
+  if (bytes.size() <= sizeof(uint32_t)) return make_cursor_error();
+  const std::string_view body(bytes.data(), bytes.size() - sizeof(uint32_t));
+  if (compute_hash32(body) != load_value<uint32_t>(body.end())) return make_cursor_error();
+  Result<Fields> fields = deserialize_versioned<Fields>(body);
+  if (!fields) return make_error(ErrorCode::kInvalidArgument, "cursor is unsupported: {}", fields.error().message);
+  return fields;
+}
+
+}  // namespace
 
 StoryPosition get_story_position(const ReadPosition& position, std::string_view story_path) {
   if (story_path == position.story) return {position.timestamp, position.operation_id};
   return {story_path < position.story ? position.timestamp + 1ns : position.timestamp, {}};
 }
 
-std::string encode_cursor(const ReadPosition& position) {
+std::string encode_cursor(const ReadPosition& position, Timestamp deleted_through) {
   std::string bytes = serialize_versioned(position);
+  if (deleted_through != Timestamp()) bytes += serialize(CursorExtension{deleted_through});
   bytes.append(view_bytes(compute_hash32(bytes)));
   return boost::algorithm::hex_lower(bytes);
 }
 
 Result<ReadPosition> decode_cursor(std::string_view cursor) {
-  const Error invalid_cursor{ErrorCode::kInvalidArgument,
-                             "cursor is malformed or truncated; pass the text that a read returned, unchanged"};
-  std::string bytes;
-  try {
-    boost::algorithm::unhex(cursor, std::back_inserter(bytes));
-  } catch (const boost::algorithm::hex_decode_error&) {
-    return invalid_cursor;
-  }
-  if (bytes.size() <= sizeof(uint32_t)) return invalid_cursor;
-  const std::string_view body(bytes.data(), bytes.size() - sizeof(uint32_t));
-  if (compute_hash32(body) != load_value<uint32_t>(body.end())) return invalid_cursor;
-  Result<ReadPosition> position = deserialize_versioned<ReadPosition>(body);
-  if (!position) return make_error(ErrorCode::kInvalidArgument, "cursor is unsupported: {}", position.error().message);
+  Result<ReadPosition> position = decode_cursor_fields<ReadPosition>(cursor);
+  if (!position) return position;
   const bool names_impossible_event = position->timestamp == Timestamp::max() && !position->story.empty();
-  if (position->timestamp < Timestamp() || names_impossible_event) return invalid_cursor;
+  if (position->timestamp < Timestamp() || names_impossible_event) return make_cursor_error();
   return position;
 }
 
-std::string make_cursor(const Event& event) {
-  return encode_cursor({event.timestamp, std::string(event.story), std::string(event.operation_id) + '\0'});
+Timestamp decode_deleted_through(std::string_view cursor) {
+  const Result<CursorExtension> extension = decode_cursor_fields<CursorExtension>(cursor);
+  return extension ? extension->deleted_through : Timestamp();
 }
+
+std::string make_cursor(const Event& event, Timestamp deleted_through) {
+  return encode_cursor({event.timestamp, std::string(event.story), std::string(event.operation_id) + '\0'},
+                       deleted_through);
+}
+
+std::string make_cursor(const Event& event) { return make_cursor(event, Timestamp()); }
 
 std::string make_cursor(Timestamp complete_through) { return encode_cursor({.timestamp = complete_through}); }
 

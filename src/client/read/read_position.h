@@ -9,6 +9,8 @@
 
 namespace storylog {
 
+struct Event;
+
 // A key of the global order. Does not own the bytes.
 struct OrderKey {
   Timestamp timestamp;
@@ -31,11 +33,25 @@ struct ReadPosition {
   STORYLOG_FIELDS((1, timestamp), (2, story), (3, operation_id))
 };
 
+// Further fields of a cursor, which are serialized after those of its ReadPosition.
+struct CursorExtension {
+  static constexpr uint8_t kFormatVersion = ReadPosition::kFormatVersion;
+
+  // When a follow with the default start began. It omits the stories that were deleted by then.
+  Timestamp deleted_through;
+
+  STORYLOG_FIELDS((4, deleted_through))
+};
+
 // Returns the position of the first event of `story_path` that is not before `position`.
 StoryPosition get_story_position(const ReadPosition& position, std::string_view story_path);
 
 // Returns the versioned encoding of `position`, followed by its 32-bit checksum, in hexadecimal.
-std::string encode_cursor(const ReadPosition& position);
+std::string encode_cursor(const ReadPosition& position, Timestamp deleted_through = {});
 Result<ReadPosition> decode_cursor(std::string_view cursor);
+// Returns CursorExtension::deleted_through, or the epoch if `cursor` lacks it or is invalid.
+Timestamp decode_deleted_through(std::string_view cursor);
+// Returns a cursor that resumes directly after `event`. `deleted_through` is that of its batch's cursor.
+std::string make_cursor(const Event& event, Timestamp deleted_through);
 
 }  // namespace storylog

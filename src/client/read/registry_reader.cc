@@ -69,10 +69,8 @@ void RegistryReader::apply_record(const StoryRecord& record, Timestamp lost_thro
   const Timestamp max_creation_time = record.state == StoryState::kCreating ? Timestamp::max() : story.created_at;
   if (filter_ && !filter_(story.path, story.id, max_creation_time)) return;
   // Earlier stories with this path have no record. They were deleted at or before its expired_through.
-  if (start < record.expired_through && start < parameters.end) {
-    context_.report_expired_story(story.path, story.created_at,
-                                  fmt::format("has expired below {}", record.expired_through));
-  }
+  if (start < record.expired_through && start < parameters.end)
+    context_.report_expired_range(story, story.created_at, record.expired_through);
   const bool is_irrelevant = record.state == StoryState::kDeleted && record.deleted_at <= start;
   if (is_irrelevant || record.expired_through != Timestamp()) {
     std::erase_if(pending_stories_, [&](const auto& entry) {
@@ -90,8 +88,10 @@ void RegistryReader::apply_record(const StoryRecord& record, Timestamp lost_thro
 
 void RegistryReader::advance_registry() {
   apply_entries();
-  // Until then, a later entry may show that a story was deleted before the range.
-  if (registry_->get_frontier().timestamp > context_.get_parameters().start.timestamp) request_layouts();
+  // Until then, a later entry may show that a story was deleted before the range, or before a resumed follow began.
+  const ReadParameters& parameters = context_.get_parameters();
+  if (registry_->get_frontier().timestamp > std::max(parameters.start.timestamp, parameters.deleted_through))
+    request_layouts();
 }
 
 void RegistryReader::apply_entries() {
@@ -204,7 +204,7 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   }
   const ReadParameters& parameters = context_.get_parameters();
   if (parameters.start.timestamp < parameters.end)
-    context_.report_expired_story(pending.mapped().get_story_path(), pending.mapped().get_floor(), "was deleted");
+    context_.report_deleted_story(story, pending.mapped().get_story_path(), pending.mapped().get_floor());
 }
 
 // A recovery has lost the story, which therefore ended with the unknown range in which it was created.

@@ -2,6 +2,9 @@
 
 import itertools
 import json
+import pickle
+
+import pytest
 
 import storylog
 from support.recovery import SETTINGS, append_events, wait_until_archived
@@ -30,6 +33,48 @@ def test_follow_lists_a_deleted_story_before_any_later_event(shared_cluster, cli
     with stream_command(shared_cluster, "follow", chronicle_name, "--start=0", "--skip-expired") as process:
         marks = list(itertools.takewhile(lambda record: "cursor" in record, map(json.loads, process.stdout)))
     assert [path for mark in marks for path in mark.get("skipped_stories", [])] == [deleted_path]
+
+
+def append_stories(client, chronicle_name):
+    """Append three events to one story, and then one to another. Return the other story."""
+    for index in range(3):
+        client.story(f"{chronicle_name}/kept").append(index)
+    story = client.story(f"{chronicle_name}/omitted")
+    story.append("")
+    return story
+
+
+def test_event_cursors_keep_the_default_start(client, chronicle_name):
+    story = append_stories(client, chronicle_name)
+    chronicle = client.chronicle(chronicle_name)
+    events = chronicle.replay(wait=60).events[:3]
+    cursor_before_deletion = next(chronicle.follow()).cursor
+    client.admin().delete_story(story.path)
+    assert chronicle.replay(end="now+2s", wait=60).complete  # The client's estimate of the cluster time may lag.
+
+    cursor = None
+    for expected in events:
+        event = next(chronicle.follow(cursor=cursor))
+        assert (event, hash(event), repr(event)) == (expected, hash(expected), repr(expected))
+        assert isinstance(event, storylog.Event)
+        cursor = pickle.loads(pickle.dumps(event)).cursor
+    with pytest.raises(storylog.ExpiredError):
+        list(itertools.islice(chronicle.follow(cursor=cursor_before_deletion), 3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client cannot tell that an expired range was empty")
+def test_follow_resumes_below_events_that_had_expired_before_it_began(client, chronicle_name):
+    story = append_stories(client, chronicle_name)
+    chronicle = client.chronicle(chronicle_name)
+    client.admin().set_retention(story.path, 1)
+    wait_until(lambda: not story.replay(wait=60, skip_expired=True).events)
+    cursor = next(chronicle.follow(skip_expired=True)).cursor
+    client.story(f"{chronicle_name}/kept").append(3)
+    try:
+        payloads = [event.json() for event in itertools.islice(chronicle.follow(cursor=cursor), 3)]
+    except storylog.ExpiredError:
+        payloads = []
+    assert payloads == [1, 2, 3]
 
 
 def test_follow_lists_a_lost_range_before_any_later_event(start_cluster):

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/client_read/read_fixture.h"
 
 namespace storylog {
@@ -83,6 +85,87 @@ TEST_F(ChronicleTest, DefaultStartSkipsNoEventsAfterReturnedEventsOfTheSamePath)
   EXPECT_EQ(read->get_error_code(), ErrorCode::kExpired);
   wait_until_finished(*skipping_read);
   EXPECT_THAT(skipping_read->verdict.value().skipped_stories, testing::ElementsAre("c/deleted"));
+}
+
+// The stories "c/s" and "c/old" have events, and follows are interrupted among those of "c/s".
+class ResumedFollowTest : public ReadTest {
+ protected:
+  static constexpr size_t kEventCount = 20;
+
+  ResumedFollowTest() {
+    model.create_story("c/old");
+    append_events(kEventCount);
+    append_events(5, "c/old");
+    simulator.run_for(100ms);
+  }
+
+  std::unique_ptr<RecordedRead> run_follow(std::optional<std::string> cursor = std::nullopt) {
+    simulator.run_for(100ms);
+    auto follow = start_read(FollowOptions{.cursor = std::move(cursor), .page_bytes = 1}, sources);
+    simulator.run_for(2s);
+    return follow;
+  }
+
+  void recreate_story() {
+    model.delete_story("c/old");
+    const Timestamp deletion_time = simulator.get_time();
+    simulator.run_for(100ms);
+    model.create_story("c/old");
+    model.expire_story("c/old", deletion_time);
+  }
+
+  // Resumes each follow from an early cursor of the previous one.
+  void expect_resumptions() {
+    auto follow = run_follow();
+    ASSERT_GE(follow->final_events.size(), kEventCount);
+    for (int count = 0; count < 5; ++count) {
+      const RecordedRead::Mark mark = follow->marks.at(1);
+      std::vector<ModelEvent> expected = follow->final_events;
+      expected.erase(expected.begin(), expected.begin() + static_cast<ptrdiff_t>(mark.final_event_count));
+      follow = run_follow(mark.cursor);
+      ASSERT_EQ(follow->get_error_code(), std::nullopt);
+      ASSERT_EQ(follow->final_events, expected);
+    }
+    EXPECT_EQ(follow->marks.back().cursor, make_cursor(follow->marks.back().complete_through));
+  }
+
+  std::vector<std::string> sources = {"c"};
+};
+
+TEST_F(ResumedFollowTest, SkipsAStoryThatWasDeletedBeforeTheFollowBegan) {
+  // The tombstone is many pages after the creation.
+  for (int index = 0; index < 20; ++index) model.create_story(fmt::format("c/{}", index));
+  simulator.run_for(100ms);
+  model.delete_story("c/old");
+  simulator.run_for(100ms);
+  Session other_session(simulator.start_process("other-client"), {cluster.coordinator.endpoint.address});
+  const auto follow = run_follow();
+  RecordedRead resumed(simulator, other_session, sources,
+                       FollowOptions{.cursor = follow->marks.at(0).cursor, .page_bytes = 1});
+  expect_resumptions();
+  EXPECT_EQ(resumed.get_error_code(), std::nullopt);
+  EXPECT_EQ(resumed.final_events.size(), kEventCount - follow->marks.at(0).final_event_count);
+}
+
+TEST_F(ResumedFollowTest, SkipsThePredecessorOfANamedStory) {
+  sources = {"c/s", "c/old"};
+  recreate_story();
+  append_events(5, "c/old");
+  expect_resumptions();
+}
+
+TEST_F(ResumedFollowTest, FailsIfAStoryWasDeletedAfterTheFollowBegan) {
+  const std::string cursor = run_follow()->marks.at(1).cursor;
+  recreate_story();
+  EXPECT_EQ(run_follow(cursor)->get_error_code(), ErrorCode::kExpired);
+  sources = {"c/s", "c/old"};
+  EXPECT_EQ(run_follow(cursor)->get_error_code(), ErrorCode::kExpired);
+}
+
+TEST_F(ResumedFollowTest, KnownIssueMakeCursorLacksTheDefaultStart) {
+  model.delete_story("c/old");
+  const auto follow = run_follow(make_cursor(run_follow()->marks.at(1).complete_through));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow->get_error_code(), std::nullopt), "get_error_code");
 }
 
 TEST_F(ChronicleTest, RefetchesEventsThatExceedTheMemoryBudget) {
