@@ -39,7 +39,7 @@ replay continued unchecked. It then receives the same replies whether an id is n
 **Fix.** It ends with `EXPIRED`. So that this does not fail every long replay of a busy story, two proofs first remove candidates:
 
 - A generated id has a time. The detector keeps the largest lead of such a time over its event's timestamp, which bounds the original's timestamp.
-- If the story's `change_count` is unchanged, two uses of an id are at least the retained duration apart, however late the reader asks.
+- If the story's `change_count` is unchanged, two uses of an id are at least the retention apart, however late the reader asks.
 
 **Cost.** A replay with distinct caller-chosen ids can end with `EXPIRED`. That takes over 400,000 events that expire while its range is open (or 200,000 that
 expire after an administrative call on the story during the replay), and their deletion before the replay ends.
@@ -52,7 +52,8 @@ expire after an administrative call on the story during the replay), and their d
 
 **Tests.** `ReusedIdTest.ReplayEndsBeforeAnIdWhoseEventTheMergersMayHaveDeleted` fails without the fix. The two tests after it cover the proofs.
 
-**Untried.** The retained duration after a downtime assumes that a confirmed layout's expiry lags by at most 2 s.
+**A regression.** The second proof first used the retained duration, which is longer after a downtime or a restore. An independent tester showed that it can
+shrink during the replay, which then had an id twice (`ReplayAfterADowntimeEndsAtAReusedId`).
 
 | Rejected option | Reason |
 |---|---|

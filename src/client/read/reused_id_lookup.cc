@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kMaxLookupIdCount = 8192;
 constexpr Duration kKeeperTimeout = 500ms;
 constexpr Duration kKeeperRetryDelay = 2s;
-constexpr Duration kMaxExpiryLag = 2s;  // Of the `expired_through` in a layout without `may_be_outdated`.
 
 }  // namespace
 
@@ -59,21 +58,11 @@ void ReusedIdLookup::fetch_expiry_bound(size_t index, const Task& on_done) {
     if (!reply || !reply->layout || reply->layout->may_be_outdated) return ask_keeper();
     const bool is_unchanged =
         reply->layout->change_count == layout->change_count && reply->layout->retention == layout->retention;
-    apply_expiry_bound(
-        index, {valid_through, reply->layout->expired_through, is_unchanged ? compute_min_distance(*layout) : 0ns});
+    const Duration min_distance =
+        compute_min_reuse_distance(layout->story, layout->retention.value_or(Duration::max()));
+    apply_expiry_bound(index, {valid_through, reply->layout->expired_through, is_unchanged ? min_distance : 0ns});
     on_done();
   }));
-}
-
-Duration ReusedIdLookup::compute_min_distance(const StoryLayout& layout) const {
-  Duration retention = layout.retention.value_or(Duration::max());
-  if (!layout.may_be_outdated) {
-    // After a downtime, the retained range is longer than the retention. It never shrinks while the cluster runs.
-    const Timestamp start_time = context_.get_session().convert_to_cluster_time(context_.get_parameters().start_time);
-    retention =
-        std::max(retention, start_time - kMaxExpiryLag - std::max(layout.expired_through, layout.story.created_at));
-  }
-  return compute_min_reuse_distance(layout.story, retention);
 }
 
 // Every open shard logs a shorter retention before it applies, so one of them answers for the story.

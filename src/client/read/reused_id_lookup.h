@@ -37,8 +37,6 @@ class ReusedIdLookup {
   };
 
   void fetch_expiry_bound(size_t index, const Task& on_done);
-  // Requires that the story's retention is still that of `layout`.
-  Duration compute_min_distance(const StoryLayout& layout) const;
   void fetch_min_retention(size_t index, const ShardDescriptor& shard, Timestamp valid_through, const Task& on_done);
   // Removes the candidates at `index` that `bound` excludes, and keeps `bound` for later batches.
   void apply_expiry_bound(size_t index, ExpiryBound bound);

@@ -103,6 +103,22 @@ TEST_F(ReusedIdTest, ReplayReturnsNewIdsAndEndsAtAReusedOne) {
   EXPECT_EQ(read_count_, kExpiringEventCount + kNewEventCount);
 }
 
+// The retained range is longer than the retention at first, and shrinks during the replay.
+TEST_F(ReusedIdTest, ReplayAfterADowntimeEndsAtAReusedId) {
+  options_.collect_interval = 1min;
+  start_cluster({.retention = 20s});
+  simulator_.run_for(30s);
+  for (Host& host : cluster_->get_hosts()) {
+    host.process->kill();
+    host.restart_time = simulator_.get_time() + 5min;
+  }
+  simulator_.run_for(5min + 5s);
+  start_replay(kStoryPath, kExpiringEventCount, 40s);
+  wait_for_expiry();
+  append_ids(kExpiringEventCount - 1, 1);
+  expect_reuse_error(kExpiringEventCount - 1);
+}
+
 TEST_F(ReusedIdTest, NoticesAnIdThatAShorterRetentionHasFreedInTheKeeperTier) {
   options_.merge_after = 1min;
   options_.collect_interval = 1min;
