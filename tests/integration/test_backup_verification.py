@@ -204,11 +204,11 @@ def test_recovery_without_the_merged_files_refuses_a_lost_claim(start_cluster):
         wait_until(is_claim_refused)
 
 
-def run_documented_copy(archive, backup, command_after_first_step=":"):
+def run_documented_copy(archive, backup, command_after_each_step=":"):
     runbook = (Path(__file__).parents[2] / "docs/operator/runbook.md").read_text()
     function = re.search(r"(?sm)^copy_archive[(].*?^}", runbook).group()
     script = f"""
-        rclone() {{ command rclone "$@" || return; [ "$has_run" ] || {{ has_run=1; {command_after_first_step}; }}; }}
+        rclone() {{ command rclone "$@" || return; {command_after_each_step}; }}
         {function}
         copy_archive"""
     variables = {"ARCHIVE": str(archive), "BACKUP": str(backup), "RCLONE_CONFIG": os.devnull}
@@ -218,15 +218,39 @@ def run_documented_copy(archive, backup, command_after_first_step=":"):
 @pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
 def test_documented_copy_replaces_no_object_and_takes_no_summary_without_its_object(tmp_path):
     archive, backup = tmp_path / "archive", tmp_path / "backup"
-    keys = ["metadata/a", "segments/00/a", "summaries/00/a", "rewritten/00/a/b"]
+    keys = ["metadata/0a", "segments/00/a", "summaries/00/a", "rewritten/00/a/b"]
     for content in ("intact", "damaged content"):
         for key in keys:
             (archive / key).parent.mkdir(parents=True, exist_ok=True)
             (archive / key).write_text(content)
         # The object of a summary this late may be missing from the listing of its directory.
-        run_documented_copy(archive, backup, f"touch $ARCHIVE/summaries/00/{len(content)}")
+        add_summary = f"[[ $* != *--include*summaries* ]] || touch $ARCHIVE/summaries/00/{len(content)}"
+        run_documented_copy(archive, backup, add_summary)
+        assert (archive / f"summaries/00/{len(content)}").exists()
         assert not (backup / f"summaries/00/{len(content)}").exists()
         assert {(backup / key).read_text() for key in keys} == {"intact"}
+
+
+@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
+def test_documented_copy_of_two_locations_is_consistent_while_both_grow(tmp_path):
+    archives, backups = ([tmp_path / f"{name}-{index}" for index in range(2)] for name in ("archive", "backup"))
+    for archive in archives:
+        for prefix in ("segments", "summaries", "metadata"):
+            (archive / prefix).mkdir(parents=True)
+    # Consecutive revisions alternate between the locations, and each refers to a segment in the other one.
+    add_objects = f"""
+        for index in 0 1; do
+          name=$(printf %08x-%016x-%016x-%016x 0 $(find {tmp_path}/archive-*/metadata -type f | wc -l) 0 0)
+          touch {tmp_path}/archive-$((1 - index))/segments/$name {tmp_path}/archive-$index/{{summaries,metadata}}/$name
+        done"""
+    run_documented_copy(" ".join(map(str, archives)), " ".join(map(str, backups)), f"({add_objects})")
+
+    def list_revisions(prefix):
+        return {int(path.name.split("-")[1], 16) for path in tmp_path.glob(f"backup-*/{prefix}/*")}
+
+    revisions = list_revisions("metadata")
+    assert revisions == set(range(max(revisions) + 1))
+    assert list_revisions("segments") >= list_revisions("summaries") >= revisions
 
 
 def test_verification_names_a_truncated_rewritten_object(start_cluster, tmp_path):
