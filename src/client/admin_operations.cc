@@ -226,7 +226,9 @@ void change_node(Session& session, const ChangeNodeRequest& request, Duration ti
     if (reply->is_finished) return callback({});
     if (session.get_time_until(deadline) < 2 * kNodePollInterval) {
       return callback(make_error(ErrorCode::kUnavailable,
-                                 "node {:?} is still draining; repeat the command to wait longer", request.name));
+                                 "node {:?} is still draining; repeat the command to wait longer. A merger that is not "
+                                 "live cannot finish its drain: start it, or remove it with --lost",
+                                 request.name));
     }
     // No record has this count, so a poll writes nothing until there is something to change.
     const ChangeNodeRequest poll{request.name, request.change, UINT64_MAX};

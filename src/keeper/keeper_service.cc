@@ -4,6 +4,7 @@
 
 #include "core/compressed_batch.h"
 #include "core/logging.h"
+#include "role/recipient_check.h"
 
 namespace storylog::keeper {
 namespace {
@@ -107,6 +108,8 @@ void KeeperService::register_handlers() {
   });
   server.register_handler<GetKeeperLoadRequest>(
       [this](const GetKeeperLoadRequest& request, const Responder<KeeperLoad>& responder) {
+        if (auto valid = validate_recipient(context_.node.self, request.node_name); !valid)
+          return responder.send_error(valid.error());
         if (request.has_allowances) {
           context_.quotas.set_allowances(request.allowances, context_.node.runtime.get_monotonic_time());
           quota_file_.store_allowances(request.allowances);

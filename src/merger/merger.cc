@@ -16,6 +16,7 @@
 #include "merger/merge/segment_builder.h"
 #include "merger/merge/shard_poller.h"
 #include "merger/read/tier_read_service.h"
+#include "role/recipient_check.h"
 
 namespace storylog {
 
@@ -74,7 +75,9 @@ struct Merger::Components {
 Merger::Merger(const NodeContext& node, const MergerOptions& options, ObjectStore* archive)
     : components_(std::make_unique<Components>(node, options, archive)) {
   node.server.register_handler<GetMergerStatusRequest>(
-      [this](GetMergerStatusRequest /*request*/, const Responder<MergerStatus>& responder) {
+      [this](const GetMergerStatusRequest& request, const Responder<MergerStatus>& responder) {
+        if (auto valid = validate_recipient(components_->tiers.self, request.node_name); !valid)
+          return responder.send_error(valid.error());
         responder.send_reply(components_->get_status());
       });
 }

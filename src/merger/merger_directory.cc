@@ -98,7 +98,7 @@ void MergerDirectory::send_probe(const std::string& name) {
     unreachable_mergers_.insert(name);
     context_.session.schedule_task(kRefreshInterval, [this, name] { send_probe(name); });
   };
-  context_.get_rpc_client().call(merger->node.address, GetMergerStatusRequest{}, kProbeTimeout, on_reply);
+  context_.get_rpc_client().call(merger->node.address, GetMergerStatusRequest{name}, kProbeTimeout, on_reply);
 }
 
 void MergerDirectory::stop_probing(const std::string& name) {

@@ -56,6 +56,12 @@ bool is_recovery_joinable(const ClusterRecord& stored, const NodeIdentity& ident
          (!has_joined(identity, *stored.pending_recovery) || identity.recoveries.back() == stored.pending_recovery);
 }
 
+bool has_missed_recovery(const ClusterRecord& stored, const NodeIdentity& identity) {
+  return !stored.pending_recovery && stored.id == identity.cluster &&
+         stored.recoveries.size() > identity.recoveries.size() &&
+         std::equal(identity.recoveries.begin(), identity.recoveries.end(), stored.recoveries.begin());
+}
+
 Result<void> join_recovery(FileSystem& file_system, const std::string& directory, const ClusterRecord& stored,
                            NodeIdentity& identity) {
   if (auto same = check_cluster_id(directory, stored.id, identity); !same) return same;

@@ -19,6 +19,9 @@ Result<void> join_cluster(FileSystem& file_system, const std::string& directory,
 // Returns whether `stored` has a pending recovery in which the node must take part.
 bool is_recovery_joinable(const ClusterRecord& stored, const NodeIdentity& identity);
 
+// Returns whether `stored` continues the history that the node knows with a recovery that has finished without it.
+bool has_missed_recovery(const ClusterRecord& stored, const NodeIdentity& identity);
+
 // `stored` has an id and a pending recovery.
 Result<void> join_recovery(FileSystem& file_system, const std::string& directory, const ClusterRecord& stored,
                            NodeIdentity& identity);

@@ -327,6 +327,10 @@ void Node::check_for_recovery() {
       kClusterKey, startup_scope_.bind([this](const Result<std::optional<KeyValue>>& entry) {
         const Result<ClusterRecord> stored =
             entry && *entry ? decode_record<ClusterRecord>(kClusterKey, (*entry)->value) : ClusterRecord{};
+        if (stored && has_missed_recovery(*stored, identity_)) {
+          STORYLOG_LOG(kWarning, "restarting, because etcd was recovered without this node");
+          return restart_node_();  // Start-up refuses the data directory.
+        }
         if (!stored || !is_recovery_joinable(*stored, identity_)) {
           is_checking_for_recovery_ = false;
           return;

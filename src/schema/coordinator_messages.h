@@ -133,11 +133,12 @@ struct NodeStateRecord {
   std::vector<DiskId> removed_disks;  // None of them can replace the disk with which the name is registered.
   uint64_t change_count = 0;          // See GetChangeCountRequest.
   bool is_removal_pending = false;    // The node is draining, and the balancer removes it afterwards.
+  IncarnationId drained_incarnation;  // Of a draining merger: the process that has reported that it holds no file.
 
   bool is_removal() const { return state == NodeState::kRemoved || state == NodeState::kLost; }
 
   STORYLOG_FIELDS((1, name), (2, state), (3, is_readmitted), (4, removed_disks), (5, change_count),
-                  (6, is_removal_pending))
+                  (6, is_removal_pending), (7, drained_incarnation))
 };
 
 struct NodeStatus {

@@ -366,8 +366,9 @@ struct GetKeeperLoadRequest {
 
   bool has_allowances = false;             // Set by the balancer. `allowances` then replaces the keeper's list.
   std::vector<QuotaAllowance> allowances;  // Any other chronicle is far below its quota.
+  std::string node_name;                   // If it is not empty, a keeper with another name refuses the request.
 
-  STORYLOG_FIELDS((1, has_allowances), (2, allowances))
+  STORYLOG_FIELDS((1, has_allowances), (2, allowances), (3, node_name))
 };
 
 }  // namespace storylog

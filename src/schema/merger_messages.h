@@ -112,6 +112,10 @@ struct MergerStatus {
 struct GetMergerStatusRequest {
   static constexpr MethodId kMethod = 122;
   using Reply = MergerStatus;
+
+  std::string node_name;  // If it is not empty, a merger with another name refuses the request.
+
+  STORYLOG_FIELDS((1, node_name))
 };
 
 // From a coordinator. Turns the story's segments whose ids no copy can supply into lost ranges, for good.

@@ -9,6 +9,7 @@
 #include "metrics/metrics_service.h"
 #include "metrics/process_statistics.h"
 #include "node/node.h"
+#include "runtime/linux/background_thread.h"
 #include "runtime/linux/linux_runtime.h"
 #include "schema/readiness_messages.h"
 #include "server/http_setup.h"
@@ -45,14 +46,30 @@ MetricSet collect_certificate_metrics(const ServerOptions& options) {
   return metrics;
 }
 
+Error make_second_signal_error() { return {ErrorCode::kUnavailable, "received a second termination signal"}; }
+
+Error make_shutdown_timeout_error() {
+  return make_error(ErrorCode::kUnavailable, "shutdown took over {}", kShutdownTimeout);
+}
+
+// Enforces the limits of a shutdown after the event loop has ended, while destructors wait for worker threads. Blocks.
+[[noreturn]] void exit_at_deadline(std::chrono::steady_clock::time_point deadline) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  ::sigaddset(&signals, SIGINT);
+  constexpr timespec kSignalTimeout{.tv_sec = 0, .tv_nsec = 100'000'000};
+  bool has_signal = false;
+  while (!has_signal && std::chrono::steady_clock::now() < deadline)
+    has_signal = ::sigtimedwait(&signals, nullptr, &kSignalTimeout) > 0;
+  STORYLOG_LOG(kError, "terminating: {}", has_signal ? make_second_signal_error() : make_shutdown_timeout_error());
+  std::_Exit(EXIT_FAILURE);
+}
+
 void start_shutdown(LinuxRuntime& runtime, Node& node, Timer& shutdown_timer) {
-  if (shutdown_timer.is_pending()) {
-    runtime.terminate_process({ErrorCode::kUnavailable, "received a second termination signal"});
-  }
+  if (shutdown_timer.is_pending()) runtime.terminate_process(make_second_signal_error());
   STORYLOG_LOG(kInfo, "stopping");
-  shutdown_timer.start(kShutdownTimeout, [&runtime] {
-    runtime.terminate_process(make_error(ErrorCode::kUnavailable, "shutdown took over {}", kShutdownTimeout));
-  });
+  shutdown_timer.start(kShutdownTimeout, [&runtime] { runtime.terminate_process(make_shutdown_timeout_error()); });
   node.prepare_shutdown([&runtime] { runtime.stop(); });
 }
 
@@ -98,9 +115,16 @@ Result<bool> run_node(const ServerOptions& options, const NetworkDecorator& add_
     if (!http_service) runtime.terminate_process(http_service.error());
   });
   const std::unique_ptr<Timer> shutdown_timer = runtime.create_timer();
-  runtime.handle_termination_signals([&] { start_shutdown(runtime, node, *shutdown_timer); });
+  std::chrono::steady_clock::time_point shutdown_deadline;
+  runtime.handle_termination_signals([&] {
+    shutdown_deadline = std::chrono::steady_clock::now() + kShutdownTimeout;
+    start_shutdown(runtime, node, *shutdown_timer);
+  });
   runtime.run();
-  return should_restart && !shutdown_timer->is_pending();
+  if (!shutdown_timer->is_pending()) return should_restart;
+  if (auto started = io::start_detached_thread([shutdown_deadline] { exit_at_deadline(shutdown_deadline); }); !started)
+    STORYLOG_LOG(kWarning, "the shutdown has no timeout: {}", started.error());
+  return false;
 }
 
 }  // namespace

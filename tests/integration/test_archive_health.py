@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import http.server
 import re
+import signal
 import threading
 
 import pytest
@@ -92,6 +93,17 @@ def test_first_status_reports_a_kind_of_request_that_fails(proxy, proxy_settings
             wait_until(lambda name=name, cause=cause: re.search(f"archive fails .*{cause}", cluster.read_log(name)))
         wait_until(lambda: "cannot use the archive" in get_problems(cluster))
     wait_for_health(cluster)
+
+
+def test_merger_stops_without_waiting_for_a_request_that_hangs(proxy, proxy_settings, start_cluster):
+    cluster = start_cluster(settings=proxy_settings | {"archive.s3.timeout": "10m"})
+    wait_for_health(cluster)
+    with proxy.fail_requests(REQUEST_KINDS["put"], should_hang=True):
+        wait_until(
+            lambda: get_problems(cluster) and re.search("archive fails .*no reply", cluster.read_log("merger-0"))
+        )
+        cluster.kill_node("merger-0", signal.SIGTERM)
+        assert "shutdown took over" in cluster.read_log("merger-0")
 
 
 def test_scrubber_reports_objects_that_it_cannot_read(proxy, proxy_settings, start_cluster):

@@ -94,6 +94,8 @@ void ClusterMonitor::apply_node_state(const std::string& name) {
     node->second.status.state = state == NodeState::kDraining ? state : NodeState::kActive;
     if (record != nullptr) node->second.removed_disks = record->removed_disks;
     if (state != NodeState::kDraining) node->second.merger_status.is_drained = false;
+    node->second.is_drain_recorded =
+        record != nullptr && record->drained_incarnation == node->second.status.node.incarnation;
   } else if (state == NodeState::kLost || state == NodeState::kRemoved) {
     view_.lost_nodes.insert(name);
   }
@@ -172,8 +174,10 @@ void ClusterMonitor::send_poll(NodeView& node, PollState& poll, const Request& r
 
 void ClusterMonitor::poll_node(NodeView& node, PollState& poll, const GetKeeperLoadRequest& keeper_request) {
   const NodeRole role = node.status.node.role;
-  if (role == NodeRole::kKeeper) return send_poll(node, poll, keeper_request);
-  if (role == NodeRole::kMerger) return send_poll<GetMergerStatusRequest>(node, poll);
+  const std::string& name = node.status.node.name;
+  if (role == NodeRole::kKeeper)
+    return send_poll(node, poll, GetKeeperLoadRequest{keeper_request.has_allowances, keeper_request.allowances, name});
+  if (role == NodeRole::kMerger) return send_poll(node, poll, GetMergerStatusRequest{name});
   send_poll<GetTimeRequest>(node, poll);
 }
 

@@ -51,7 +51,8 @@ bool ClusterView::is_caught_up(const PartitionRecord& partition, std::string_vie
 
 bool ClusterView::is_drained(const NodeView& node) const {
   if (node.status.state != NodeState::kDraining) return false;
-  if (node.status.node.role == NodeRole::kMerger) return node.merger_status.is_drained;
+  if (node.status.node.role == NodeRole::kMerger)
+    return node.merger_status.is_drained || (node.is_drain_recorded && !node.status.is_live);
   const std::string& keeper_name = node.status.node.name;
   return std::ranges::all_of(partitions, [&](const auto& entry) {
     const PartitionRecord& partition = entry.second;

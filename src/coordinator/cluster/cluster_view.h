@@ -32,6 +32,7 @@ struct NodeView {
   KeeperLoad load;  // Empty unless the node is a live keeper.
   LoadAverages averages;
   Duration remaining_slow_time{};
+  bool is_drain_recorded = false;  // NodeStateRecord::drained_incarnation is the registered one.
   MergerStatus merger_status;
   std::vector<DiskId> removed_disks;  // See NodeStateRecord.
   Duration excluded_for{};            // For how long is_excluded has held.

@@ -105,6 +105,10 @@ std::vector<Transaction::Condition> list_drain_conditions(const ClusterMonitor& 
 NodeStateChange make_state_change(const ClusterMonitor& cluster, const NodeStatus& status, NodeState state,
                                   bool removes_node) {
   const std::string node_key = make_node_key(status.node.name);
+  const ClusterView& view = cluster.get_view();
+  // A stopped merger cannot report this to another coordinator, or to this one after a restart.
+  const bool is_drained_merger =
+      status.node.role == NodeRole::kMerger && view.is_drained(view.nodes.at(status.node.name));
   return [=, revision = cluster.get_node_records().get_stored_record(node_key).revision,
           drain_conditions = list_drain_conditions(cluster, status.node)](NodeStateRecord& record,
                                                                           Transaction& transaction) {
@@ -117,6 +121,8 @@ NodeStateChange make_state_change(const ClusterMonitor& cluster, const NodeStatu
     const std::string previous_bytes = serialize(record);
     record.state = state;
     record.is_removal_pending = removes_node && state == NodeState::kDraining;
+    const bool records_drain = is_drained_merger && is_draining && state == NodeState::kDraining;
+    record.drained_incarnation = records_drain ? status.node.incarnation : IncarnationId();
     if (record.is_removal()) {
       record.is_readmitted = false;
       if (std::ranges::count(record.removed_disks, status.node.disk) == 0)

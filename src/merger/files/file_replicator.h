@@ -23,7 +23,8 @@ class FileReplicator {
                  Archive& archive)
       : context_(context), directory_(directory), local_files_(local_files), archive_(archive) {}
 
-  bool can_store_file() const { return !choose_holders(MergerOperation::kStore).empty() || archive_.get_status(); }
+  bool can_store_two_copies() const { return !choose_holders(MergerOperation::kStore).empty(); }
+  bool can_store_file() const { return can_store_two_copies() || archive_.get_status(); }
 
   // On success the file is verified and fsynced on two machines, preferably including this one. If mergers on two are
   // not available, it is stored in the archive instead.

@@ -26,6 +26,7 @@ struct LocalFile {
   bool was_move_attempted = false;
   bool is_verified = false;  // This process has verified the checksum of its content.
   MonotonicTime opened_at;
+  std::optional<MonotonicTime> archiving_started_at;  // Set if the target of its latest move is the archive.
   MonotonicTime scrubbed_at;
   MonotonicTime reviewed_at;  // When the entries were last compared with the catalog.
   MonotonicTime retry_at;     // Maintenance leaves the file alone until then.

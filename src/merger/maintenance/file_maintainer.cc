@@ -52,11 +52,17 @@ FileMaintainer::FileMaintainer(Tiers& tiers, const MaintenancePolicy& policy, Se
     : tiers_(tiers), policy_(policy), mover_(mover), timer_(tiers.runtime, 200ms, [this] { start_batches(); }) {}
 
 void FileMaintainer::start_batches() {
-  while (running_batch_count_ < kMaxRunningBatchCount) {
-    const MaintenanceBatch batch = policy_.select_batch();
+  // An urgent repair may exceed kMaxRunningBatchCount by one, because all other batches may be waiting for the archive.
+  while (running_batch_count_ <= kMaxRunningBatchCount) {
+    MaintenanceBatch batch = policy_.select_urgent_repair();
+    if (batch.files.empty() && running_batch_count_ < kMaxRunningBatchCount) batch = policy_.select_batch();
     if (batch.files.empty()) return;
     ++running_batch_count_;
-    for (LocalFile* file : find_files(batch)) file->retry_at = MonotonicTime::max();
+    for (LocalFile* file : find_files(batch)) {
+      file->retry_at = MonotonicTime::max();
+      file->archiving_started_at.reset();
+      if (batch.target == Tier::kArchive) file->archiving_started_at = tiers_.get_monotonic_time();
+    }
     apply_expiry(tiers_, list_entries(batch), std::bind_front(&FileMaintainer::review_batch, this, batch));
   }
 }

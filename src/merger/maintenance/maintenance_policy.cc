@@ -10,6 +10,10 @@ constexpr uint64_t kBatchBytes = 64 * kMiB;
 constexpr size_t kBatchSegmentCount = 16384;
 // How long a due file may wait for others to fill an archive object.
 constexpr Duration kMaxArchiveDelay = 30s;
+// How long a repair waits for a move to the archive.
+constexpr Duration kArchivingTimeout = 5s;
+// How long the archive has priority for a file whose repair has failed, as it does if the mergers' disks are full.
+constexpr Duration kArchivePriorityDuration = 1s;
 
 // Small files that stay in the merged tier are joined, which keeps the catalog records short.
 constexpr Duration kCompactionAge = 2min;
@@ -20,6 +24,10 @@ template <typename Predicate>
 std::vector<const LocalFile*> filter_files(std::vector<const LocalFile*> files, Predicate predicate) {
   std::erase_if(files, [&](const LocalFile* file) { return !predicate(*file); });
   return files;
+}
+
+void sort_by_age(std::vector<const LocalFile*>& files) {
+  std::ranges::stable_sort(files, {}, [](const LocalFile* file) { return file->table.merged_at; });
 }
 
 MaintenanceBatch make_batch(const std::vector<const LocalFile*>& files, std::optional<Tier> target) {
@@ -44,7 +52,7 @@ MaintenanceBatch MaintenancePolicy::select_batch() const {
   for (const auto& [id, file] : tiers_.local_files.get_files()) {
     if (file.retry_at <= now && is_responsible(file)) files.push_back(&file);
   }
-  std::ranges::stable_sort(files, {}, [](const LocalFile* file) { return file->table.merged_at; });
+  sort_by_age(files);
 
   if (const Files due = select_for_archive(files); !due.empty()) return make_batch(due, Tier::kArchive);
   if (const Files due = select_for_rewrite(files); !due.empty()) return make_batch(due, Tier::kMerged);
@@ -52,6 +60,26 @@ MaintenanceBatch MaintenancePolicy::select_batch() const {
     return now - file.reviewed_at >= tiers_.options.collect_interval;
   };
   return make_batch(filter_files(files, needs_review), std::nullopt);
+}
+
+MaintenanceBatch MaintenancePolicy::select_urgent_repair() const {
+  if (!tiers_.directory.is_live(tiers_.self.disk)) return {};
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  const auto is_archiving_blocked = [&](const LocalFile& file) {
+    const bool has_ended = file.retry_at != MonotonicTime::max();
+    return file.archiving_started_at && (has_ended || now - *file.archiving_started_at >= kArchivingTimeout);
+  };
+  const auto& local_files = tiers_.local_files.get_files();
+  if (std::ranges::none_of(local_files, [&](const auto& entry) { return is_archiving_blocked(entry.second); }) ||
+      !tiers_.replicator.can_store_two_copies())
+    return {};
+  Files files;
+  for (const auto& [id, file] : local_files) {
+    const bool is_due = is_archiving_blocked(file) || file.retry_at <= now - kArchivePriorityDuration;
+    if (is_due && is_responsible(file) && needs_repair(file)) files.push_back(&file);
+  }
+  sort_by_age(files);
+  return make_batch(files, Tier::kMerged);
 }
 
 // The first live holder maintains a file, and so does a holder that knows of damage.

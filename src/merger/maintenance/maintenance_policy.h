@@ -19,6 +19,9 @@ class MaintenancePolicy {
 
   // The batch has no files if nothing is due.
   MaintenanceBatch select_batch() const;
+  // While a move to the archive fails or stalls, returns the files to repair without waiting for it. They may be part
+  // of that move: the catalog accepts only one copy of a source.
+  MaintenanceBatch select_urgent_repair() const;
   // Returns whether a copy of `file` is damaged, on the other's machine, or on a merger that is draining or gone.
   bool needs_repair(const LocalFile& file) const;
 

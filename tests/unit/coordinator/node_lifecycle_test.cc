@@ -1,4 +1,5 @@
 #include "metadata/keys.h"
+#include "node/node.h"
 #include "unit/coordinator/cluster_fixture.h"
 
 namespace storylog {
@@ -132,6 +133,55 @@ TEST_F(NodeLifecycleTest, DeclaringKeeperLostRecoversRestartedCluster) {
   ASSERT_THAT(change_node("keeper-0", NodeChange::kRemoveLost), Succeeds());
   expect_working_story();
   EXPECT_TRUE(wait_until([&] { return count_assignments("keeper-0") == 0; }));
+}
+
+TEST_F(NodeLifecycleTest, NodeIsNotLiveIfAnotherOneAnswersAtItsAddress) {
+  scenario_.merger_count = 3;
+  start_cluster(3);
+  store_events();
+  for (const NodeRole role : {NodeRole::kKeeper, NodeRole::kMerger}) {
+    const std::string name = fmt::format("{}-1", get_role_name(role));
+    stop_node(name);
+    SimulatedMachine& machine = cluster_->get_host(name).machine;
+    machine.get_disk().wipe();
+    NodeOptions options = scenario_.node_options;
+    options.role = role;
+    options.name = options.boot_id = name + "-replacement";
+    options.listen_address = name + ":7400";
+    SimulatedProcess& process = machine.start_process();
+    process.emplace<Node>(
+        process, process.get_metadata(), [](ClusterId) -> ObjectStore* { return nullptr; }, options);
+    simulator_.run_for(15s);
+    EXPECT_TRUE(simulator_.get_metadata().get_key(make_node_key(options.name)));
+    EXPECT_THAT(change_node(name, NodeChange::kRemoveLost), Succeeds());
+  }
+  expect_working_story();
+}
+
+class DrainedMergerTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    scenario_.merger_count = 3;
+    start_cluster(3);
+    simulator_.run_for(5s);
+    ASSERT_THAT(change_node("merger-2", NodeChange::kDrain), Succeeds());
+  }
+
+  Result<void> remove_after_coordinator_restart() {
+    stop_node("merger-2");
+    stop_node("coordinator-0", 1s);
+    simulator_.run_for(10s);
+    return change_node("merger-2", NodeChange::kRemove);
+  }
+};
+
+TEST_F(DrainedMergerTest, CanBeRemovedAfterTheCoordinatorRestarts) {
+  EXPECT_THAT(remove_after_coordinator_restart(), Succeeds());
+}
+
+TEST_F(DrainedMergerTest, MustDrainAgainAfterACancellation) {
+  ASSERT_THAT(change_node("merger-2", NodeChange::kCancelDrain), Succeeds());
+  EXPECT_THAT(remove_after_coordinator_restart(), FailsWith(ErrorCode::kUnavailable));
 }
 
 TEST_F(NodeLifecycleTest, RestartedClusterDoesNotWaitForARemovedMember) {

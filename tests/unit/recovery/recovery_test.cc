@@ -445,6 +445,20 @@ TEST_F(RecoveryTest, WaitsForAMissingNodeUntilItIsDeclaredLost) {
   EXPECT_EQ(get_record<NodeStateRecord>(make_node_state_key("keeper-0")).state, NodeState::kLost);
 }
 
+TEST_F(RecoveryTest, RunningCoordinatorEndsOnceItFindsThatItHasMissedARecovery) {
+  scenario_.coordinator_count = 3;
+  start_cluster();
+  append_events();
+  Host& coordinator = cluster_->get_host("coordinator-2");
+  coordinator.restart_time = Timestamp::max();
+  coordinator.process->pause();
+  destroy_metadata();
+  wait_until_recovered();
+  coordinator.process->resume();
+  EXPECT_TRUE(simulator_.run_until([&] { return !coordinator.process->is_alive(); }, 10s));
+  expect_full_service();
+}
+
 // Two coordinators that cannot reach each other may each declare the other lost.
 TEST(MetadataRebuildTest, BackupWithoutARegisteredCoordinatorMayBeOutdated) {
   const TokenRecord token{.description = {.id = "id"}};

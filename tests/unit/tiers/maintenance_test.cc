@@ -43,6 +43,52 @@ class Repair : public TierCluster {
   }
 };
 
+// The parameter is whether uploads hang. Otherwise they fail.
+class RepairWithoutUploads : public Repair, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    simulator_.run_for(10s);
+    set_uploads_blocked(true);
+    for (int file_count = 0; file_count < 4; ++file_count) {
+      append_events();
+      wait_until_merged();
+      simulator_.run_for(2 * options_.archive_after + 1s);
+    }
+  }
+
+  void set_uploads_blocked(bool is_blocked) {
+    if (!GetParam()) return simulator_.get_object_store().set_full(is_blocked);
+    for (Host* merger : list_mergers())
+      merger->machine.get_disk().get_faults().hung_pool_name = is_blocked ? "archive-write" : "";
+  }
+
+  void expect_archiving_to_resume() {
+    set_uploads_blocked(false);
+    wait_until_archived();
+    expect_all_events();
+  }
+};
+
+TEST_P(RepairWithoutUploads, SurvivesTheLossOfBothOriginalHolders) {
+  const std::vector<Host*> holders = list_holders();
+  for (Host* holder : {holders.back(), holders.front()}) {
+    holder->machine.kill_processes(0);
+    holder->machine.get_disk().wipe();
+    simulator_.run_for(30s);
+  }
+  expect_all_events();
+  expect_archiving_to_resume();
+}
+
+TEST_P(RepairWithoutUploads, FinishesADrain) {
+  const ChangeNodeRequest request{list_holders().front()->get_name(), NodeChange::kDrain};
+  EXPECT_TRUE(wait_for_result<void>([&](auto callback) { change_node(*session_, request, 60s, callback); }));
+  expect_archiving_to_resume();
+}
+
+INSTANTIATE_TEST_SUITE_P(, RepairWithoutUploads, testing::Bool());
+
 TEST_F(Repair, ReadsTheOtherCopyOfADamagedFile) {
   interleave_events(true);
   flip_bits_without_restart(find_owner());
