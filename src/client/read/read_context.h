@@ -55,6 +55,7 @@ struct ReadParameters {
   uint32_t max_batch_bytes = UINT32_MAX;
   bool ignores_retention = false;         // The read may then have an expired event, and a later one with its id.
   bool starts_at_retained_times = false;  // Each story starts at its own oldest retained time.
+  bool ends_at_now = false;               // Or at `start`, if that is later.
   TimeSet unselected_times;               // Mergers apply `selection` only between its ranges, to each gap separately.
   std::function<void(Timestamp)> loss_time_observer;  // See RangeReader::set_loss_time_observer. May be empty.
   std::function<void(Timestamp)> id_expiry_observer;  // See RangeReader::set_id_expiry_observer. May be empty.

@@ -277,7 +277,8 @@ Result<void> ReadPlanner::set_range(Timestamp now) {
   if (plan_.parameters.starts_at_retained_times && !specification_.wait)
     plan_.parameters.follow_start = std::make_shared<DefaultStart>(DefaultStart{plan_.parameters.start_time});
   // The caller's clock may be ahead of the cluster's, so a start after "now" selects an empty range.
-  if (is_relative(specification_.end) && end == now) end = std::max(start, end);
+  plan_.parameters.ends_at_now = is_relative(specification_.end) && end == now;
+  if (plan_.parameters.ends_at_now) end = std::max(start, end);
   if (start > end) return make_error(ErrorCode::kInvalidArgument, "start={} is after end={}", start, end);
   return {};
 }

@@ -203,7 +203,8 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
     return on_story_(std::move(*reply->layout));
   }
   const ReadParameters& parameters = context_.get_parameters();
-  if (parameters.start.timestamp < parameters.end)
+  // "now" does not cover the stamps of a story that is being deleted, so even an empty range may omit them.
+  if (parameters.start.timestamp < parameters.end || parameters.ends_at_now)
     context_.report_deleted_story(story, pending.mapped().get_story_path(), pending.mapped().get_floor());
 }
 

@@ -221,6 +221,19 @@ TEST_F(SkippedStory, ADeletedFutureEventDoesNotShortenTheResultOfLast) {
   EXPECT_EQ(batch->error().code, ErrorCode::kExpired);
 }
 
+// The supplied timestamp stands for the stamp of a keeper whose clock is ahead.
+TEST_F(SkippedStory, AReplayThatStartsAfterNowReportsAStoryWhoseDeletionIsPending) {
+  start_cluster({.acceptance_window = 12s});
+  const Timestamp start = session_->estimate_cluster_time() + 200ms;
+  append_event(kStoryPath, "ahead", "ahead", start + 250ms);
+  session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 10s, [](const Result<EmptyReply>&) {});
+  simulator_.run_for(50ms);
+  RangeReader reader(*session_, std::vector<std::string>{"project"}, ReplayOptions{.start = start});
+  const Result<Verdict> verdict = read_remainder(reader).verdict;
+  ASSERT_FALSE(verdict);
+  EXPECT_EQ(verdict.error().code, ErrorCode::kExpired);
+}
+
 TEST_F(SkippedStory, AFollowOfAListReturnsAStoryThatWasDeletedAtItsStart) {
   start_cluster();
   append_event(kStoryPath, "deleted");

@@ -1,0 +1,13 @@
+# A replay up to now omitted a story that was being deleted, without reporting it
+
+**Found by** a long simulation: seed 720000275 on 37ca865.
+
+**Symptom.** A keeper's clock was 250 ms ahead. A chronicle's replay from a start below an acknowledged stamp to `end = now` was complete and empty, and listed no skipped story.
+
+**Cause.** The story's deletion had begun, so its shards were not asked for "now". That was below the start, and an empty range reported no deleted story.
+
+**Fix.** A replay with `end = now` reports such a story for an empty range too.
+
+**Cost.** None.
+
+**Test.** `SkippedStory.AReplayThatStartsAfterNowReportsAStoryWhoseDeletionIsPending`.
