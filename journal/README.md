@@ -167,6 +167,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [creation-stalls-on-cut-link](bug-creation-stalls-on-cut-link.md): One cut link between a coordinator and a leader stalled the creation of stories
 - [cut-coordinator-hides-mergers](bug-cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
 - [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
+- [default-follow-resumption](bug-default-follow-resumption.md): A follow with the default start could not resume from its own cursor
 - [delayed-acceptance](bug-delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
 - [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Deleting a story with a future timestamp failed its chronicle's later reads
 - [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
@@ -191,6 +192,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
 - [fork-during-thread-start](bug-fork-during-thread-start.md): A child forked while a client started a thread could abort
 - [full-disks-unnamed](bug-full-disks-unnamed.md): Errors did not name the full disks
+- [handled-interrupt-in-asyncio](bug-handled-interrupt-in-asyncio.md): One handled Ctrl-C shortened the later closes of an asyncio program
 - [handoff-across-cut-link](bug-handoff-across-cut-link.md): One cut link between two leaders blocked a handoff
 - [hidden-rejection-cause](bug-hidden-rejection-cause.md): A keeper without a replica hid the cause of a failed call
 - [id-read-after-accepted-loss](bug-id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
@@ -229,6 +231,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [new-story-false-loss](bug-new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
 - [newest-object-lost](bug-newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
 - [node-removal-stops](bug-node-removal-stops.md): A `node remove` that timed out did not continue
+- [now-omits-deleting-story](bug-now-omits-deleting-story.md): A replay up to now omitted a story that was being deleted, without reporting it
 - [one-bad-certificate](bug-one-bad-certificate.md): One endpoint's bad certificate failed some connects
 - [one-full-keeper](bug-one-full-keeper.md): One keeper's disk stopped appends that the others could take
 - [outdated-mirror-wins-recovery](bug-outdated-mirror-wins-recovery.md): A directory that had missed a restore made a recovery refuse all current ones
@@ -248,6 +251,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [recreated-story-gap](bug-recreated-story-gap.md): A chronicle read returned a deleted story, and skipped its successor
 - [recreated-story-not-found](bug-recreated-story-not-found.md): A recreated story was `NOT_FOUND` while no coordinator answered
 - [rehearsal-on-backup](bug-rehearsal-on-backup.md): A rehearsal on the backup itself spoiled all later backups
+- [removed-spool-without-descriptors](bug-removed-spool-without-descriptors.md): With over 128 spools, a removed directory lost events
 - [renewal-needs-merger-after-accept-loss](bug-renewal-needs-merger-after-accept-loss.md): After `accept-loss`, owners could not renew while the mergers were down
 - [reopen-without-loss](bug-reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [repeated-recovery-keeps-tokens](bug-repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`

@@ -47,10 +47,10 @@ class LocalCluster:
         """Like run_storylog, with STORYLOG_ENDPOINT set to this cluster."""
         return run_storylog(*arguments, environment={"STORYLOG_ENDPOINT": self.endpoint}, **options)
 
-    def append_events(self, story, events):
+    def append_events(self, story, events, *options):
         """Appends events in their JSON form, and returns the acknowledgements."""
         lines = "".join(json.dumps(event) + "\n" for event in events)
-        return self.run_client_command("append", story, "--file", "-", "--timeout=60s", stdin=lines.encode()).records
+        return self.run_client_command("append", story, "--file", "-", *options, stdin=lines.encode()).records
 
     def replay_events(self, *arguments):
         """Returns the events of a replay, which must be complete."""

@@ -37,7 +37,9 @@ def check_events(cluster, record):
                 "story": story,
                 "timestamp": acknowledgement["timestamp"],
             }
-        assert cluster.append_events(story, events) == [{**item, "duplicate": True} for item in acknowledgements]
+        # In a story that 0.1.0 or 0.2.0 split, most of these ordered retries take a round trip each.
+        retries = cluster.append_events(story, events, "--timeout=60s")
+        assert retries == [{**item, "duplicate": True} for item in acknowledgements]
 
 
 def check_selections(cluster, record):

@@ -258,9 +258,12 @@ requires_runner = pytest.mark.skipif(sys.version_info < (3, 11), reason="asyncio
         ("pass", "raise TimeoutError from cancellation"),
         ("task.uncancel()", "raise"),
         ("client = await storylog.aio.connect()", "raise"),
+        pytest.param("pass", "raise", marks=pytest.mark.xfail(reason="taken for the Ctrl-C", raises=AssertionError)),
     ],
 )
 def test_handled_interrupt_shortens_no_later_close(cluster, signal_keepers, start_script, handler, last_statement):
+    # A stalled process must not make the expected failure pass.
+    delay_seconds = 20 if (handler, last_statement) == ("pass", "raise") else 3
     source = f"""
         import asyncio, signal, sys, storylog
 
@@ -276,7 +279,7 @@ def test_handled_interrupt_shortens_no_later_close(cluster, signal_keepers, star
                 writer = client.story("lab/run").writer()
                 input("connected\\n")
                 await writer.append("")
-                asyncio.get_running_loop().call_later(3, print, "waiting")
+                asyncio.get_running_loop().call_later({delay_seconds}, print, "waiting")
                 try:
                     raise asyncio.CancelledError
                 except asyncio.CancelledError as cancellation:
