@@ -146,6 +146,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [asyncio-cancellation](bug-asyncio-cancellation.md): An asyncio cancellation withdrew buffered events after 1 s
 - [asyncio-stream-duplicates](bug-asyncio-stream-duplicates.md): Tasks that shared an asyncio stream each got every event
 - [backup-after-older-restore](bug-backup-after-older-restore.md): After the restore of an older backup, later backups revived an abandoned story
+- [backup-of-several-buckets](bug-backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
@@ -162,6 +163,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [concurrent-node-removals](bug-concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
 - [conditional-claims](bug-conditional-claims.md): Conditional claims: expired leases, evicted owners and unreadable ranges
 - [coordinator-cut-link](bug-coordinator-cut-link.md): One coordinator that could not reach the mergers made reads and id lookups fail
+- [coordinator-misses-recovery](bug-coordinator-misses-recovery.md): A coordinator that missed a recovery kept running, and accepted revoked tokens
 - [coordinators-disagree-on-expiry](bug-coordinators-disagree-on-expiry.md): Coordinators disagreed on an expiry at the start of an outage of etcd
 - [corrupt-gzip-stream](bug-corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
 - [creation-stalls-on-cut-link](bug-creation-stalls-on-cut-link.md): One cut link between a coordinator and a leader stalled the creation of stories
@@ -173,6 +175,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
 - [deleting-story-stores-id-again](bug-deleting-story-stores-id-again.md): A retry got a new timestamp while its story was being deleted
 - [drain-after-reboot](bug-drain-after-reboot.md): A drain counted a rebooted machine as two machines
+- [drained-merger-cannot-be-removed](bug-drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
 - [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
 - [endless-lost-range](bug-endless-lost-range.md): After a restore, a connected client saw a lost range without an end
@@ -191,6 +194,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [follow-takes-loss-for-deletion](bug-follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
 - [fork-during-thread-start](bug-fork-during-thread-start.md): A child forked while a client started a thread could abort
+- [full-archive-prevents-repair](bug-full-archive-prevents-repair.md): A full or hanging archive prevented repairs and drains
 - [full-disks-unnamed](bug-full-disks-unnamed.md): Errors did not name the full disks
 - [handled-interrupt-in-asyncio](bug-handled-interrupt-in-asyncio.md): One handled Ctrl-C shortened the later closes of an asyncio program
 - [handoff-across-cut-link](bug-handoff-across-cut-link.md): One cut link between two leaders blocked a handoff
@@ -226,6 +230,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [masked-matrix-payload](bug-masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
 - [mcp-unparsed-request](bug-mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [merger-cut-link](bug-merger-cut-link.md): One cut link stopped merging, and then appends, while `status` was healthy
+- [merger-stop-waits-for-archive](bug-merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
 - [metadata-gap-repeats-ids](bug-metadata-gap-repeats-ids.md): A restore with a gap in the metadata had an operation id twice
 - [new-ids-wait-for-an-upload](bug-new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events (open)
 - [new-story-false-loss](bug-new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
@@ -269,6 +274,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [restored-story-short-replay](bug-restored-story-short-replay.md): After a restore, a complete replay became a shorter complete one
 - [retention-change-in-slow-backup](bug-retention-change-in-slow-backup.md): A retention that is set or shortened during a backup left an operation id twice
 - [retried-slow-leader-freeze](bug-retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
+- [reused-address-keeps-node-live](bug-reused-address-keeps-node-live.md): A dead node counted as live if another one had its address
 - [revocation-announcement](bug-revocation-announcement.md): A node without etcd kept a revoked token
 - [s3-xml-depth](bug-s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
 - [second-restore-false-loss](bug-second-restore-false-loss.md): After a second restore, a new story turned an accepted range into a larger loss

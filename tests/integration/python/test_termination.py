@@ -191,7 +191,7 @@ def test_interrupt_bounds_a_close_in_a_finally_block(cluster, signal_keepers, st
 @pytest.mark.parametrize("handle", ["writer", "client"])
 def test_interrupt_bounds_every_close(cluster, signal_keepers, start_script, module, prefix, handler, handle):
     source = f"""
-        import asyncio, sys, storylog
+        import asyncio, sys, time, storylog
 
         async def run_writer():
             client = {prefix}{module}.connect()
@@ -203,7 +203,11 @@ def test_interrupt_bounds_every_close(cluster, signal_keepers, start_script, mod
             except KeyboardInterrupt:
                 {handler}
             finally:
-                {prefix}{handle}.close()
+                start_time = time.monotonic()
+                try:
+                    {prefix}{handle}.close()
+                finally:
+                    print(time.monotonic() - start_time)
 
         asyncio.run(run_writer())
     """
@@ -212,6 +216,7 @@ def test_interrupt_bounds_every_close(cluster, signal_keepers, start_script, mod
     signal_keepers(signal.SIGSTOP)
     print(file=process.stdin, flush=True)
     assert process.wait(60) == 1  # The writer's own timeout is 120 s.
+    assert float(process.stdout.readline()) < 5
     assert "storylog.errors." in process.stderr.read()
 
 
