@@ -293,6 +293,19 @@ TEST_F(ExpiryAgreementTest, LookupsContinueWithoutMetadataStoreAndOneCoordinator
   }
 }
 
+// See journal/bug-resumed-coordinator-expiry.md.
+TEST_F(ExpiryAgreementTest, KnownIssueHoldsAfterAPauseOfACoordinator) {
+  SimulatedProcess& process = *cluster_->get_host(coordinator_names_[1]).process;
+  process.pause();
+  simulator_.run_for(20s);
+  const Timestamp first_expiry = resolve_expiry(0);
+  start_outage();
+  process.resume();
+  simulator_.run_for(1s);
+  const Timestamp later_expiry = resolve_expiry(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(later_expiry, first_expiry), "later_expiry");
+}
+
 // See journal/bug-outdated-story-cache.md for both.
 TEST_F(OutdatedCacheTest, KnownIssueEventExpiresWithoutMetadataStore) {
   create_story_with_event(5s);
