@@ -134,6 +134,20 @@ TEST_P(ClaimLossTest, ClaimWithALostTakeAndASurvivingRenewalIsNotWonAgain) {
   expect_take_to_lose(ClaimState::kFinished);
 }
 
+TEST_P(ClaimLossTest, StatusWithALostTakeIsIncompleteUntilTheNextTake) {
+  lose_merged_files();
+  ASSERT_TRUE(update_claim(first, ClaimAction::kRenew, {.lease = 10min}));
+  call_coordinator(AcceptStoryLossRequest{kStory});
+  EXPECT_FALSE(get_status().complete);
+  EXPECT_FALSE(list_claims(std::nullopt)->at(0).complete);
+  EXPECT_FALSE(update_claim(second, ClaimAction::kRenew)->complete);
+
+  ASSERT_TRUE(update_claim(second, ClaimAction::kRelease));
+  EXPECT_TRUE(get_status().complete);
+  EXPECT_TRUE(take_claim(second, "second")->complete);
+  EXPECT_TRUE(get_status().complete);
+}
+
 TEST_P(ClaimLossTest, IdleShardsProtectALongClaimWhoseFinishSurvives) {
   renew_claim(30, 100ms);
   lose_merged_files();

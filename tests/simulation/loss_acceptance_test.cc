@@ -184,6 +184,38 @@ TEST_F(LossAcceptanceTest, UnpublishedLossOfOneShardGivesNoClaimTwoOwners) {
   EXPECT_GT(finished_count, 0);
 }
 
+TEST_F(LossAcceptanceTest, LongClaimWhoseFinishSurvivesInsideALostRangeIsNotWonAgain) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
+  const std::vector<ShardDescriptor> shards = list_shards();
+  for (const char* name : {"merger-0", "merger-1"}) simulator_.get_network().isolate_machine(name);
+  for (int index = 0; index < 2 * kClaimCount; ++index) {
+    const ClaimHolder holder{std::to_string(index), "first", 1};
+    ASSERT_TRUE(run_operation(session_, {kStory, holder, ClaimAction::kTake, {.lease = 5s}}));
+    for (int renewal_index = 0; renewal_index < 30; ++renewal_index, simulator_.run_for(20ms))
+      ASSERT_TRUE(run_operation(session_, {kStory, holder, ClaimAction::kRenew}));
+    ASSERT_TRUE(run_operation(session_, {kStory, holder, ClaimAction::kFinish}));
+  }
+  ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
+  simulator_.run_for(1min);  // The wait for the publication ends.
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+
+  std::optional<ClaimListResult> statuses;
+  const ClaimListing listing(session_, kStory, std::nullopt, 10s,
+                             [&](ClaimListResult listed) { statuses = std::move(listed); });
+  simulator_.run_until([&] { return statuses.has_value(); });
+  int finished_count = 0;
+  for (const ClaimStatus& status : *statuses.value()) {
+    const ClaimResult take = run_claim(status.operation_id, "second");
+    ASSERT_TRUE(take) << take.error().message;
+    const bool is_finished = status.state == ClaimState::kFinished;
+    EXPECT_NE(take->won, is_finished) << status.operation_id;
+    finished_count += is_finished ? 1 : 0;
+  }
+  EXPECT_GT(finished_count, 0);
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
+}
+
 TEST_F(LossAcceptanceTest, RecoveryWithoutMergedFilesFreesNoClaimAtAnIntactIdOwner) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));

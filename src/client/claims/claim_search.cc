@@ -51,6 +51,7 @@ void ClaimSearch::start_search() {
   entries_.clear();
   end_.reset();
   expired_through_ = {};
+  scanned_through_ = {};
   if (!request_.claim_ids) return start_read({.filter = {.kinds = {std::string(kClaimKind)}}});
   for (const std::string& claim_id : *request_.claim_ids) entries_[claim_id].view.claim_id = claim_id;
   start_lookup();
@@ -62,8 +63,29 @@ bool ClaimSearch::has_unprobed_expiry(const Entry& entry) const {
 
 std::optional<Timestamp> ClaimSearch::find_unprobed_loss(const Entry& entry) const {
   const Timestamp step_time = entry.view.newest ? entry.view.newest->timestamp : Timestamp();
-  const auto range_end = lost_range_ends_.upper_bound(std::max(step_time, entry.probed_loss));
-  return range_end == lost_range_ends_.end() ? std::nullopt : std::optional(*range_end);
+  const auto range = lost_starts_by_end_.upper_bound(std::max(step_time, entry.probed_loss));
+  return range == lost_starts_by_end_.end() ? std::nullopt : std::optional(range->first);
+}
+
+std::optional<TimeRange> ClaimSearch::find_unscanned_loss() const {
+  if (!request_.claim_ids || !end_ || lost_starts_by_end_.empty()) return std::nullopt;
+  Timestamp min_time = Timestamp::max();
+  for (const auto& [claim_id, entry] : entries_) {
+    const std::optional<ClaimStep>& newest = entry.view.newest;
+    if (newest && (newest->is_checkpoint || newest->action != ClaimAction::kFinish))
+      min_time = std::min(min_time, newest->timestamp);
+  }
+  std::optional<TimeRange> first_range;
+  for (const auto& [end, start] : lost_starts_by_end_) {
+    const TimeRange range{std::max({start, min_time, scanned_through_}), std::min(end, *end_)};
+    if (range.start < range.end && (!first_range || range.start < first_range->start)) first_range = range;
+  }
+  return first_range;
+}
+
+bool ClaimSearch::is_in_lost_range(Timestamp time) const {
+  return std::any_of(lost_starts_by_end_.upper_bound(time), lost_starts_by_end_.end(),
+                     [&](const auto& range) { return range.second <= time; });
 }
 
 bool ClaimSearch::is_resolved(const Entry& entry) const {
@@ -132,6 +154,7 @@ void ClaimSearch::start_lookup() {
     for (const StepNumber number : numbers) step_ids.push_back(format_step_id(claim_id, number));
   }
   if (!step_ids.empty()) return start_read({.operation_ids = std::move(step_ids)});
+  if (const std::optional<TimeRange> range = find_unscanned_loss()) return start_loss_scan(*range);
   for (auto& [claim_id, entry] : entries_) {
     entry.view.story_created_at = created_at_;
     // Not every search finds such a step, so none reports it.
@@ -141,6 +164,39 @@ void ClaimSearch::start_lookup() {
     if (entry.view.newest && entry.view.newest->unchanged_since) unchecked_views_.push_back(&entry.view);
   }
   check_conditions();
+}
+
+// The other shards' steps survive inside a lost range, and their numbers depend on the stamps of lost steps.
+void ClaimSearch::start_loss_scan(const TimeRange& range) {
+  const ReplayOptions options{.start = range.start,
+                              .end = range.end,
+                              .filter = {.kinds = {std::string(kClaimKind)}},
+                              .wait = 0ms,
+                              .timeout = std::max<Duration>(session_.get_time_until(deadline_), 1ms),
+                              .skip_lost = true};
+  reader_ = std::make_unique<RangeReader>(session_, std::vector{request_.story_path}, options);
+  read_scan_batch(range);
+}
+
+void ClaimSearch::read_scan_batch(const TimeRange& range) {
+  if (session_.get_time_until(deadline_) < 1ms) {
+    return finish_search(make_error(ErrorCode::kUnavailable,
+                                    "scanning the lost range [{}, {}) for the claim's events exceeded timeout={}",
+                                    range.start, range.end, request_.timeout));
+  }
+  reader_->read_batch([this, range](const Result<EventBatch>& batch) {
+    if (!batch) return handle_read_error(batch.error());
+    for (const Event& event : batch->events) {
+      std::optional<ClaimStep> step = decode_step(event);
+      if (!step) continue;
+      const auto entry = entries_.find(step->claim_id);
+      if (entry != entries_.end()) entry->second.view.add_step(std::move(*step));
+    }
+    if (!batch->verdict) return read_scan_batch(range);
+    if (!batch->verdict->overdue_keepers.empty()) return restart_search();
+    scanned_through_ = range.end;
+    start_lookup();
+  });
 }
 
 void ClaimSearch::start_read(ReplayOptions options) {
@@ -192,7 +248,12 @@ void ClaimSearch::handle_verdict(const Verdict& verdict) {
   // A keeper whose clock is behind may still stamp below the end.
   if (!end_) open_from_ = std::max(verdict.complete_through, verdict.end - 2 * kMaxStampLead);
   end_ = verdict.end;
-  for (const LostRange& range : verdict.lost_ranges) lost_range_ends_.insert(range.end);
+  for (const LostRange& range : verdict.lost_ranges) {
+    Timestamp& known_start = lost_starts_by_end_.try_emplace(range.end, range.end).first->second;
+    if (range.start >= known_start) continue;
+    known_start = range.start;
+    scanned_through_ = std::min(scanned_through_, range.start);
+  }
   const Timestamp retained_from = request_.start ? Timestamp() : verdict.start;
   session_.resolve_story({.path = request_.story_path}, request_.timeout,
                          scope_.bind([this, retained_from](const Result<StoryLayout>& layout) {
@@ -259,11 +320,13 @@ void ClaimSearch::handle_condition(ClaimView& view, const Result<ConditionCheck:
 ClaimSnapshot ClaimSearch::make_snapshot() {
   ClaimSnapshot snapshot{
       .time = end_.value_or(Timestamp()), .open_from = open_from_, .expired_through = expired_through_};
-  const Timestamp lost_through = lost_range_ends_.empty() ? Timestamp() : *lost_range_ends_.rbegin();
+  const Timestamp lost_through = lost_starts_by_end_.empty() ? Timestamp() : lost_starts_by_end_.rbegin()->first;
   for (auto& [claim_id, entry] : entries_) {
     ClaimView& view = entry.view;
     view.is_complete =
         view.newest ? lost_through <= view.newest->timestamp : lost_through == Timestamp() && !may_be_lost_story_;
+    if (const ClaimStep* step = view.find_effective_step(); step != nullptr && is_in_lost_range(step->take_timestamp))
+      view.lost_take_timestamp = step->take_timestamp;
     if (entry.condition_error) {
       view.is_complete = false;
       snapshot.condition_errors.emplace(claim_id, *entry.condition_error);

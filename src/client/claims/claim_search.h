@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -56,7 +55,12 @@ class ClaimSearch {
   bool is_resolved(const Entry& entry) const;
   std::vector<StepNumber> choose_numbers(Entry& entry);
   void add_following_numbers(const ClaimStep& step, std::vector<StepNumber>& numbers) const;
+  // Returns the next part of a lost range in which a found, unfinished claim may have a surviving step.
+  std::optional<TimeRange> find_unscanned_loss() const;
+  bool is_in_lost_range(Timestamp time) const;
   void start_lookup();
+  void start_loss_scan(const TimeRange& range);
+  void read_scan_batch(const TimeRange& range);
   void start_read(ReplayOptions options);
   void read_next_batch();
   void handle_batch(const EventBatch& batch);
@@ -77,9 +81,10 @@ class ClaimSearch {
   std::optional<Timestamp> end_;  // Fixed by the first read, so that a busy owner cannot prolong the search.
   Timestamp open_from_;
   Timestamp created_at_;
-  // The ends of the story's expired range and of its lost ranges, after each of which a claim may continue.
+  // A claim may continue after the story's expired range, and inside or after each lost range.
   Timestamp expired_through_;
-  std::set<Timestamp> lost_range_ends_;
+  std::map<Timestamp, Timestamp> lost_starts_by_end_;
+  Timestamp scanned_through_;       // No lost range needs a scan below it.
   bool may_be_lost_story_ = false;  // A recovery may have lost a story with this path, and its claims.
   std::unique_ptr<RangeReader> reader_;
   std::vector<ClaimView*> unchecked_views_;

@@ -36,6 +36,7 @@ ClaimStatus ClaimView::make_status(Timestamp now) const {
   status.run_id = step->run_id;
   const auto take = std::ranges::find(takes, step->take_timestamp, &ClaimStep::timestamp);
   if (take != takes.end()) status.payload = take->payload;
+  if (take == takes.end() && step->take_timestamp == lost_take_timestamp) status.complete = false;
   if (step->action == ClaimAction::kFinish) {
     status.state = ClaimState::kFinished;
     status.result = step->payload;

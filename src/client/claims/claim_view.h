@@ -18,6 +18,7 @@ struct ClaimView {
   bool is_stale = false;         // `newest` is a take whose condition failed.
   bool is_complete = true;       // No lost range follows `newest`.
   Timestamp story_created_at;    // The epoch until the claim has been read.
+  std::optional<Timestamp> lost_take_timestamp{};  // The stamp of a take that lies in a lost range.
 
   void add_step(ClaimStep step);
   // Returns the step that determines the state, or null. A checkpoint or a stale take leaves that to its `previous`.
