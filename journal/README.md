@@ -185,6 +185,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
 - [expired-read-discards-layouts](bug-expired-read-discards-layouts.md): Without coordinators, one expired read ended a client's use of its stories
 - [expiry-undone-by-set-retention](bug-expiry-undone-by-set-retention.md): A longer retention revived expired events, and a finished claim was won again
+- [finish-inside-lost-range](bug-finish-inside-lost-range.md): A claim whose finish survived inside a lost range was won again
 - [finished-recovery-keeps-tokens](bug-finished-recovery-keeps-tokens.md): `recover` without `--keep-tokens` succeeded although the tokens had been kept
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
 - [first-second-escapes-quota](bug-first-second-escapes-quota.md): Events from the second of a story's creation escaped the byte quota
@@ -222,6 +223,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [long-window-retains-log](bug-long-window-retains-log.md): A long window kept other stories' events in the WAL
 - [lookups-wait-for-a-rebuild](bug-lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index (open)
 - [lost-claim-continues-from-cache](bug-lost-claim-continues-from-cache.md): The owner of a lost claim evicted the new owner
+- [lost-claim-payload](bug-lost-claim-payload.md): A claim whose take was lost had no payload, but was complete
 - [lost-manifest](bug-lost-manifest.md): A lost manifest blocked its story for good
 - [lost-redirect](bug-lost-redirect.md): A rewritten file without its redirect was missing from listings
 - [lost-story-claim-listed-free](bug-lost-story-claim-listed-free.md): The claim of a lost story was listed as free and complete
@@ -272,6 +274,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [restore-retention](bug-restore-retention.md): A restore expired ranges by the wall clock and by an unconfirmed retention
 - [restore-revives-tokens](bug-restore-revives-tokens.md): A restore revived revoked tokens
 - [restored-story-short-replay](bug-restored-story-short-replay.md): After a restore, a complete replay became a shorter complete one
+- [resumed-coordinator-expiry](bug-resumed-coordinator-expiry.md): A resumed coordinator returns an event that has expired through another
 - [retention-change-in-slow-backup](bug-retention-change-in-slow-backup.md): A retention that is set or shortened during a backup left an operation id twice
 - [retried-slow-leader-freeze](bug-retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
 - [reused-address-keeps-node-live](bug-reused-address-keeps-node-live.md): A dead node counted as live if another one had its address
