@@ -10,7 +10,7 @@ in 70 s failed, as did replays, claims and creations.
 1. If its keeper has received no entry or heartbeat from any peer for 250 ms, it asks its followers for heartbeats, which use their own connections.
 2. If none arrives for 2.2 s while a follower acknowledges entries without interruption, and its event loop is not saturated, it hands over to that follower.
 3. It cannot answer probes, so it stays out of the epoch until its port is open. As a non-member it starts no failover while its heartbeats remain
-   overdue, or while it does not answer its own probe.
+   overdue, and [waits 1 s](bug-keeper-cannot-reach-own-address.md) if it does not answer its own probe.
 
 Clients and coordinators have no part in the decision, so none can cause a failover. One request from any peer prevents it, so one cut link moves nothing.
 The leadership returns only after the keeper has received entries for 5 s, so a lasting fault causes one failover.
@@ -26,3 +26,15 @@ The leadership returns only after the keeper has received entries for 5 s, so a 
 **Tests:** `CutLink.ALeaderWithoutIncomingConnectionsIsReplaced` and `UnreachableLeaderTest`. In the tester's script, none of 68 appends failed.
 
 **Untried:** two such keepers in one partition, which cannot be fenced, and a firewall that admits the keepers but no client.
+
+## Open: only new connections are blocked
+
+**Found** by an independent tester of this fix. 0.3.0 has it too. **Symptom:** with a firewall that drops only SYN packets, the leader stays, new clients cannot append,
+and `status` is healthy. **Cause:** entries and heartbeats on established connections count as proof that peers can connect.
+
+**Workaround.** Correct the rule, or restart the keeper, which closes those connections.
+
+**Why it is open.** No fix was attempted. Every follower would have to open new connections periodically, in plain use too, and a failed connection would have to outweigh
+requests that do arrive. A full accept queue on an overloaded machine also drops SYN packets, so a healthy leader would hand over, and the load would follow it.
+
+**Test:** `RefusedConnectionsTest.KnownIssueALeaderThatAcceptsNoNewConnectionIsReplaced`.

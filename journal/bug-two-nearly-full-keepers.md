@@ -13,7 +13,7 @@ apart, and it kept a single nearly full keeper of six from being replaced.
 **Fix.** A keeper that is out only for a share keeps its replicas, and gets no new ones. The balancer lists it as replaceable only if a replacement has room,
 and the other homes are live and have room. Otherwise it rejoins, copies only the entries that it missed, and refuses the holder as in 0.3.0.
 
-**Cost.** Such a keeper receives no trims, so it stays out until space is freed or `balancer.replace_after` has passed, even if the holder's events are merged meanwhile.
+**Cost.** Such a keeper receives no trims, so it stays out until space is freed, or `balancer.replace_after` or [2 minutes](bug-excluded-keeper-retains-deleted-events.md) have passed, even if the holder's events are merged meanwhile.
 
 | Condition | Effect |
 |---|---|

@@ -42,8 +42,10 @@ void ResourceMonitor::update_resource_level(size_t index_bytes, bool is_share_lo
   exhaustion_cause_ = std::move(cause);
   if (!exhaustion_cause_.empty() || !share_cause.empty()) exhaustion_hold_down_.record_condition(sample_time_);
   if (!share_cause.empty() || !exhaustion_hold_down_.is_active(sample_time_)) share_cause_ = share_cause;
-  if (!exhaustion_cause_.empty()) share_cause_.clear();
   if (resource_level_ != ResourceLevel::kExhausted) exhaustion_start_time_ = sample_time_;
+  // Without share_cause_, the keeper removes its replicas, which receive no deletions while it is excluded.
+  constexpr Duration kReplicaRetention = 2min;
+  if (!exhaustion_cause_.empty() || sample_time_ - exhaustion_start_time_ >= kReplicaRetention) share_cause_.clear();
   const bool is_low = is_share_low || index_bytes >= options_.index_bytes / 4 * 3 ||
                       (disk_space_ && disk_space_->available_bytes / 5 * 4 < get_disk_reserve_bytes());
   resource_level_ = is_low ? ResourceLevel::kLow : ResourceLevel::kNormal;

@@ -12,6 +12,14 @@ namespace {
 constexpr Duration kFetchTimeout = 1s;
 constexpr Duration kRetryDelay = 50ms;
 
+// Each new epoch would otherwise make an excluded keeper copy the entries that it has no room for.
+bool is_excluded(const ReplicaState& state) {
+  const PartitionRecord& record = state.key.get_record();
+  return state.context.resource_level == ResourceLevel::kExhausted && !is_loss_accepted(record) &&
+         find_member(get_active_epoch(record), state.get_node_name()) == nullptr &&
+         record.claimant != state.context.node.self.incarnation;
+}
+
 }  // namespace
 
 void fetch_entries(ReplicaState& state, const NodeEndpoint& source, Epoch epoch, LogIndex first_index,
@@ -56,7 +64,7 @@ void CatchUp::fetch_missing_entries() {
   if (std::exchange(missing_index_, first_index) != first_index) sources_without_entry_.clear();
   is_entry_missing_ =
       first_index <= std::max(state_.catch_up_index, state_.applied_index) || store.is_damaged(first_index);
-  if (!is_entry_missing_) return;
+  if (!is_entry_missing_ || is_excluded(state_)) return;
   const std::vector<NodeEndpoint> sources = list_sources();
   if (sources.empty()) return;
   const NodeEndpoint& source = sources[source_index_ % sources.size()];

@@ -109,7 +109,7 @@ void Reconfiguration::advance_steps() {
   if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > kStepTimeout) {
     return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
   }
-  if (step_ == Step::kProbe) return evaluate_probe();
+  if (step_ == Step::kProbe && !must_defer_to_peers()) return evaluate_probe();
   if (step_ == Step::kFetch) evaluate_fetch();
   if (step_ == Step::kSalvage) evaluate_salvage();
   if (step_ == Step::kCarryOver && leader_->get_quorum_index() >= epoch_.checkpoint_index) {
@@ -130,11 +130,31 @@ bool Reconfiguration::may_still_be_slow() const {
 }
 
 // Such a keeper receives no entries, so it always suspects the leader, and would precede the members in a failover.
+bool Reconfiguration::is_failover_by_non_member() const {
+  return cause_ == ReconfigurationCause::kLeaderSuspected &&
+         find_member(get_active_epoch(initial_version_.record), state_.get_node_name()) == nullptr;
+}
+
 bool Reconfiguration::may_be_unreachable() const {
-  const std::string& name = state_.get_node_name();
-  if (find_member(get_active_epoch(initial_version_.record), name) != nullptr) return false;
-  const auto is_silent_self = [&](const PeerProbe::Peer& peer) { return peer.node.name == name && !peer.reply; };
-  return (cause_ == ReconfigurationCause::kLeaderSuspected && state_.context.is_unreachable) ||
+  return state_.context.is_unreachable && is_failover_by_non_member();
+}
+
+// The delay is bounded, because no other keeper may be able to start an epoch. Behind a NAT without hairpinning, for
+// example, no keeper answers its own probe.
+bool Reconfiguration::must_defer_to_peers() const {
+  const ReplicationContext& context = state_.context;
+  if (!is_failover_by_non_member() || context.get_monotonic_time() - step_start_time_ >= kStepTimeout / 2) return false;
+  // In these two cases, evaluate_probe claims no epoch.
+  const auto has_leader = [this](const PeerProbe::Peer& peer) {
+    return peer.reply && confirms_leader(*peer.reply, state_);
+  };
+  if (state_.key.get_version().revision != initial_version_.revision ||
+      std::ranges::any_of(probe_.get_peers(), has_leader))
+    return false;
+  const auto is_silent_self = [this](const PeerProbe::Peer& peer) {
+    return peer.node.name == state_.get_node_name() && !peer.reply;
+  };
+  return (context.resource_level == ResourceLevel::kExhausted && !initial_version_.record.epochs.empty()) ||
          std::ranges::any_of(probe_.get_peers(), is_silent_self);
 }
 

@@ -58,8 +58,11 @@ class Reconfiguration {
   bool holds_last_claim() const;
 
   bool may_still_be_slow() const;
+  bool is_failover_by_non_member() const;
   // Returns whether this keeper is not a member, and may be unable to receive requests.
   bool may_be_unreachable() const;
+  // Returns whether this non-member still waits for a peer's claim, because it is exhausted or may be unreachable.
+  bool must_defer_to_peers() const;
   void handle_confirmed_leader(const ProbeReply& reply);
   void evaluate_probe();
   void hand_over_to_home(const std::vector<Candidate>& available);

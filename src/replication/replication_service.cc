@@ -44,8 +44,10 @@ class ReplicationService::Implementation {
     register_handlers(node.server);
     assignments_.emplace(node.runtime, node.metadata, make_assignment_prefix(node.self.name),
                          [this](const PartitionRecord* previous, const PartitionRecord* current) {
-                           Replica* replica =
-                               current != nullptr ? &get_replica(current->id) : find_replica(previous->id);
+                           // A removed replica stays removed until refresh_node_status sees room for its log.
+                           const bool needs_replica =
+                               current != nullptr && (previous == nullptr || !context_.must_remove_replicas);
+                           Replica* replica = needs_replica ? &get_replica(current->id) : find_replica(previous->id);
                            if (replica != nullptr) replica->get_state().key.invalidate_version();
                          });
     tick_timer_.emplace(node.runtime, FailureDetector::kCheckInterval, [this] { handle_tick(); });

@@ -218,16 +218,20 @@ class SmallKeeperDiskTest : public DegradedNodeTest {
  protected:
   using DegradedNodeTest::DegradedNodeTest;
 
-  // Leaves one keeper too little space for the unpublished events of the chronicle, and returns its name.
-  std::string limit_disk_for_chronicle(const std::string& chronicle) {
-    const std::string path = chronicle + "/window";
-    session_.call_coordinator(CreateStoryRequest{path, {.acceptance_window = 10min}}, 1s, [](const auto&) {});
-    simulator_.run_for(1s);
+  void append_large_events(const std::string& path) {
     std::string payload(256 * kKiB, 0);
     std::ranges::generate(payload, [this] { return session_.get_runtime().generate_random(); });
     StoryWriter writer(session_, path, {});
     for (int count = 0; count < 20; ++count) writer.append_event({.payload = payload}, [](const AppendResult&) {});
     simulator_.run_for(2s);
+  }
+
+  // Leaves one keeper too little space for the unpublished events of the chronicle, and returns its name.
+  std::string limit_disk_for_chronicle(const std::string& chronicle) {
+    const std::string path = chronicle + "/window";
+    session_.call_coordinator(CreateStoryRequest{path, {.acceptance_window = 10min}}, 1s, [](const auto&) {});
+    simulator_.run_for(1s);
+    append_large_events(path);
     const auto holder = std::ranges::max_element(cluster_.get_hosts(), {}, [](const Host& host) {
       return host.role == NodeRole::kKeeper ? host.machine.get_disk().get_used_bytes() : 0;
     });
@@ -328,6 +332,64 @@ TEST_P(TwoSmallDisksTest, BothKeepTheirReplicasAndRefuseOnlyTheHolder) {
     EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr(keeper + " refuses appends to holder")));
   simulator_.get_network().isolate_machine(peers.back());
   expect_appends_within(1s, 60s);
+}
+
+TEST_F(SmallDiskWithSpareTest, FullKeeperCreatesNoReplicaWhenAPeerFails) {
+  const std::vector<NodeEndpoint> homes = list_partitions().front().homes;
+  get_disk_faults(homes[0].name).max_available_bytes = 400 * kMiB;
+  simulator_.run_for(5s);
+  ASSERT_THAT(list_replicas(homes[0].name), IsEmpty());
+  simulator_.get_network().isolate_machine(homes[1].name);
+  expect_appends_within(1s, 15s);
+  EXPECT_THAT(list_replicas(homes[0].name), IsEmpty());
+}
+
+TEST_F(SmallDiskWithSpareTest, KeeperThatStaysOutForAShareRemovesItsOutdatedReplicas) {
+  scenario_.node_options.coordinator.replace_after = 30min;
+  for (const char* name : {"coordinator-0", "coordinator-1"}) cluster_.get_host(name).process->kill();
+  simulator_.run_for(15s);
+  const std::string keeper = limit_disk_for_chronicle("holder");
+  simulator_.run_for(100s);
+  ASSERT_THAT(operator_.fetch_problems(), Contains(HasSubstr(keeper + " is excluded")));
+  ASSERT_THAT(list_replicas(keeper), testing::Not(IsEmpty()));
+  for (int second = 0; second < 30 && !list_replicas(keeper).empty(); ++second) expect_appends_within(1s, 1s);
+  EXPECT_THAT(list_replicas(keeper), IsEmpty());
+  expect_appends_within(1s, 10s);
+}
+
+// One keeper is out for a holder's share, and has missed more of the holder's events than its disk has room for.
+struct ExcludedForShareTest : SmallDiskWithSpareTest {
+  void SetUp() override {
+    simulator_.run_for(2s);
+    for (int round = 0; round < 4; ++round) append_large_events("holder/window");
+    ASSERT_THAT(operator_.fetch_problems(), Contains(HasSubstr(keeper + " is excluded")));
+    max_used_bytes = get_used_bytes() + kMiB;
+    const std::vector<std::string> homes = list_holder_homes("holder");
+    for (const PartitionRecord& partition : list_partitions()) {
+      if (std::ranges::equal(partition.homes, homes, {}, &NodeEndpoint::name))
+        leader = partition.epochs.back().members.front().node.name;
+    }
+  }
+
+  uint64_t get_used_bytes() { return cluster_.get_host(keeper).machine.get_disk().get_used_bytes(); }
+
+  const std::string keeper = limit_disk_for_chronicle("holder");
+  std::string leader;
+  uint64_t max_used_bytes = 0;
+};
+
+TEST_F(ExcludedForShareTest, CopiesNoLogInAFailover) {
+  cluster_.get_host(leader).process->kill();
+  expect_appends_within(1s, 1500ms);
+  EXPECT_LE(get_used_bytes(), max_used_bytes);
+  EXPECT_FALSE(is_leader(keeper));
+}
+
+// See journal/bug-excluded-keeper-copies-logs.md.
+TEST_F(ExcludedForShareTest, KnownIssueKeepsItsReserveWhileAPeerIsDown) {
+  simulator_.get_network().isolate_machine(leader);
+  expect_appends_within(1s, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_used_bytes(), max_used_bytes), "max_used_bytes");
 }
 
 TEST_F(SmallDiskWithColocatedSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }

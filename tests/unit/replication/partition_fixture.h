@@ -45,6 +45,7 @@ class PartitionFixture : public testing::Test {
     const NodeContext context{process, server, process.get_metadata(), process.get_cluster_clock(), ClusterId{1},
                               self,    "/data"};
     nodes_.at(index).process = &process;
+    nodes_.at(index).server = &server;
     nodes_.at(index).keeper = &process.emplace<RecordingKeeper>(context, options_, applied_log_);
   }
 
@@ -103,6 +104,7 @@ class PartitionFixture : public testing::Test {
 
   struct Node {
     SimulatedProcess* process = nullptr;
+    RpcServer* server = nullptr;
     RecordingKeeper* keeper = nullptr;
     DiskId disk{1};
     std::optional<std::string> machine;  // By default, the keeper's name.

@@ -1,4 +1,6 @@
 // A leader commits over outgoing connections, so commits do not prove that it can receive requests.
+#include <gtest/gtest-spi.h>
+
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -69,7 +71,41 @@ TEST_P(UnreachableLeaderTest, ABusyLeaderIsNotReplaced) {
   expect_no_new_epoch();
 }
 
+TEST_P(UnreachableLeaderTest, DoesNotTakeOverAfterItsRestart) {
+  expect_replacement_of_blocked_leader();
+  get_machine(0).cut_power();
+  start_keeper(0);
+  expect_no_new_epoch();
+  get_machine(get_keeper(1).is_leading() ? 1 : 2).cut_power();
+  EXPECT_FALSE(simulator_.run_until([&] { return get_keeper(0).is_leading(); }, 5s));
+  expect_no_new_epoch();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, UnreachableLeaderTest, testing::Range(1, 9));
+
+class UnreachableOwnAddressTest : public PartitionFixture {
+ protected:
+  void SetUp() override { assign_homes({0, 1, 2}); }
+};
+
+// Behind a NAT without hairpinning, no keeper answers its own probe, so one such keeper must start the epoch.
+TEST_F(UnreachableOwnAddressTest, KeeperStartsTheFirstEpochIfNoPeerDoes) {
+  simulator_.get_network().block_incoming_connections(get_name(0));
+  for (const size_t index : {1, 2}) simulator_.get_network().cut_link(get_name(index), SimulatedMetadata::kMachineName);
+  for (const size_t index : homes_) start_keeper(index);
+  EXPECT_TRUE(simulator_.run_until([&] { return get_keeper(0).is_leading(); }, 3s));
+}
+
+using RefusedConnectionsTest = PartitionFixture;
+
+// See journal/bug-leader-without-incoming-connections.md.
+TEST_F(RefusedConnectionsTest, KnownIssueALeaderThatAcceptsNoNewConnectionIsReplaced) {
+  simulator_.run_for(2s);
+  // This closes the advertised port, and keeps the established connections.
+  ASSERT_TRUE(nodes_[0].server->listen(get_name(0) + ":2"));
+  simulator_.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(0).is_leading()), "is_leading");
+}
 
 }  // namespace
 }  // namespace storylog
