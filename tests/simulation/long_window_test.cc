@@ -243,6 +243,19 @@ TEST_F(LongWindowTest, LaterEventBeforeTheDeletionDoesNotDelayTheErasure) {
   EXPECT_THAT(*replay_ids({}), ElementsAre("later"));
 }
 
+TEST_F(LongWindowTest, FutureEventOfADeletedStoryIsErased) {
+  constexpr std::string_view kPayload = "a secret payload";
+  for (const uint32_t shard_count : {1, 3}) {
+    const StoryDescriptor story = create_story(kStory, 1h).story;
+    ASSERT_TRUE(append_event(kStory, {.payload = kPayload, .timestamp = story.created_at + 30min}));
+    if (shard_count > 1) call_coordinator(ReshardStoryRequest{kStory, shard_count});
+    ASSERT_THAT(list_files_with(kPayload), testing::Not(IsEmpty()));
+    call_coordinator(DeleteStoryRequest{story.path, story.id});
+    simulator_.run_for(5min);
+    EXPECT_THAT(list_files_with(kPayload), IsEmpty()) << "shard_count=" << shard_count;
+  }
+}
+
 // See journal/bug-later-event-before-deletion.md.
 TEST_F(LongWindowTest, KnownIssueLaterEventBeforeTwoDeletionsDoesNotDelayTheErasure) {
   constexpr std::string_view kPayload = "a secret payload";

@@ -30,7 +30,11 @@ Duration compute_merge_delay(const std::vector<ShardDescription>& shards, size_t
 }
 
 void StoryPlan::update_shard(const ShardDescription& shard, MonotonicTime now, Duration merge_delay) {
-  shards_[shard.shard.id] = {shard, now, merge_delay};
+  Shard& entry = shards_[shard.shard.id] = {shard, now, merge_delay};
+  // Only a failed build detects a deletion, so the build must not wait for a supplied timestamp in the future.
+  if (shard.end && shard.end->successors.empty())
+    entry.description.oldest_timestamp =
+        std::min(shard.oldest_timestamp, std::max(shard.min_stamp, shard.closed_through));
 }
 
 void StoryPlan::remove_stale_state(MonotonicTime now) {
