@@ -95,6 +95,33 @@ TEST_F(ReadLoad, ReadsOfAStalledArchiveDoNotBlockReadsOfMergedRanges) {
   }
 }
 
+// See journal/bug-archive-stall-blocks-last.md.
+TEST_F(ReadLoad, KnownIssueReadsOfAStalledArchiveBlockTheLastMergedEvent) {
+  constexpr int kStalledReadCount = 50;
+  options_.archive_after = 20s;
+  start_cluster();
+  append_events(8, 64 * kKiB, false);  // Too large for the segment cache.
+  wait_until_archived();
+  const Timestamp archived_through = get_catalog_record().merged_through;
+  append_events();
+  wait_until_merged();
+  find_owner().machine.get_disk().get_faults().hung_pool_name = "archive-read";
+  const auto read_last_event = [&](const EventFilter& filter, Timestamp end, const Callback<ReadTierReply>& callback) {
+    ReadTierRequest request{.filter = filter, .selection = {SelectionMode::kLast, 1}};
+    request.story = layout_.story.id;
+    request.end = end;
+    session_->get_rpc_client().call(layout_.mergers.front().address, request, 2s, callback);
+  };
+  const auto can_read_merged_event = [&] {
+    return wait_for_result<ReadTierReply>(std::bind_front(read_last_event, EventFilter(), end_)).has_value();
+  };
+  ASSERT_TRUE(can_read_merged_event());
+  for (int index = 0; index < kStalledReadCount; ++index)
+    read_last_event({.run_ids = {""}}, archived_through, [](const Result<ReadTierReply>& /*reply*/) {});
+  simulator_.run_for(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read_merged_event()), "can_read_merged_event");
+}
+
 TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesBothHoldersAndSurvivesTheFailureOfOne) {
   options_.merge_after = 3s;
   options_.archive_after = 1h;
