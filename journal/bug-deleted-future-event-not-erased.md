@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the fixes.
 
-**Symptom.** A story got one event with a supplied timestamp 30 minutes ahead, and was deleted. After 305 s, all three WALs still had the payload.
+**Symptom.** A story got one event with a supplied timestamp 30 minutes ahead, and was deleted. After 305 s, all three WALs still had the payload, also in 0.3.0.
 
 **Cause.** A merger detects the deletion of an unmerged story when its build fails. That build was not due before the oldest unmerged timestamp.
 

@@ -14,4 +14,4 @@
 
 **Test.** `MetadataOutage.AFileIsUploadedAtMostOnce`.
 
-**Untried.** An etcd that serves reads but refuses writes, as over its quota; by the code, uploads then still repeat.
+An etcd that serves reads but refuses writes needed [another fix](bug-uploads-repeat-with-full-etcd.md).

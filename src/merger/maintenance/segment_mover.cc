@@ -65,6 +65,22 @@ void SegmentMover::move_segments(SegmentMove move, Task on_copied, Catalog::Reco
                     [](const SegmentFileEntry& source) { return std::pair(source.story, source.extent.start); });
   const auto operation =
       std::make_shared<Operation>(Operation{std::move(move), std::move(on_copied), std::move(callback)});
+  has_publication_failed_ ? probe_catalog(operation) : fetch_sources(operation);
+}
+
+// Rewrites the records unchanged. While etcd refuses writes, each move would otherwise leave an unpublished copy.
+void SegmentMover::probe_catalog(const std::shared_ptr<Operation>& operation) {
+  const auto has_extents = [](StoryId /*story*/, const CatalogRecord& record) { return !record.extents.empty(); };
+  const auto on_updated = [this, operation](const CatalogRecords& records) {
+    has_publication_failed_ = records.empty();
+    if (!has_publication_failed_) return fetch_sources(operation);
+    operation->on_copied();
+    operation->callback({});
+  };
+  tiers_.catalog.update_records(list_stories(operation->move.sources), has_extents, on_updated);
+}
+
+void SegmentMover::fetch_sources(const std::shared_ptr<Operation>& operation) {
   operation->segments.resize(operation->move.sources.size());
   run_concurrent_loop(tiers_.runtime, operation->segments.size(), kFetchConcurrency,
                       std::bind_front(&SegmentMover::fetch_source, this, operation),
@@ -118,7 +134,10 @@ void SegmentMover::publish_copies(const SegmentFileTable& table, const Catalog::
     }
     return is_changed;
   };
-  tiers_.catalog.update_records(list_stories(table.entries), mutation, callback);
+  tiers_.catalog.update_records(list_stories(table.entries), mutation, [this, callback](const CatalogRecords& records) {
+    has_publication_failed_ = records.empty();
+    callback(records);
+  });
 }
 
 }  // namespace storylog

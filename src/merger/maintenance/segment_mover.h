@@ -29,12 +29,15 @@ class SegmentMover {
  private:
   struct Operation;
 
+  void probe_catalog(const std::shared_ptr<Operation>& operation);
+  void fetch_sources(const std::shared_ptr<Operation>& operation);
   void fetch_source(const std::shared_ptr<Operation>& operation, size_t index, const Task& on_done);
   void store_copies(const std::shared_ptr<Operation>& operation);
   void publish_copies(const SegmentFileTable& table, const Catalog::RecordsCallback& callback);
 
   Tiers& tiers_;
   std::unique_ptr<WorkerPool> copy_pool_;
+  bool has_publication_failed_ = false;
 };
 
 }  // namespace storylog

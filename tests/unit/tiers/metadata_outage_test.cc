@@ -1,4 +1,6 @@
 // Reads from the lower tiers while the metadata store is down.
+#include <gtest/gtest-spi.h>
+
 #include "merger/files/archive_objects.h"
 #include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"
@@ -15,6 +17,19 @@ class MetadataOutage : public TierCluster {
       if (merger != &survivor) simulator_.get_network().isolate_machine(merger->get_name());
     }
     simulator_.run_for(5s);
+  }
+
+  void fail_catalog_writes(int failure_count) {
+    SimulatedMetadata& metadata = simulator_.get_metadata();
+    const uint64_t& transaction_count = metadata.get_traffic().at("catalog").transaction_count;
+    // Requests fail only while a catalog transaction is in flight, so the reads that precede a retry succeed.
+    for (int index = 0; index < failure_count; ++index) {
+      uint64_t previous_count = transaction_count;
+      simulator_.run_until([&] { return transaction_count > previous_count; });
+      metadata.get_faults().error_probability = 1;
+      while (std::exchange(previous_count, transaction_count) < transaction_count) simulator_.run_for(5ms);
+      metadata.get_faults().error_probability = 0;
+    }
   }
 
   Host& find_other_merger() { return *list_mergers().at(list_mergers().front() == &find_owner() ? 1 : 0); }
@@ -70,6 +85,33 @@ TEST_F(MetadataOutage, AFileIsUploadedAtMostOnce) {
   simulator_.get_network().heal_all();
   wait_until_archived();
   expect_all_events(Tier::kArchive);
+}
+
+TEST_F(MetadataOutage, AFileIsUploadedAtMostOnceWhileCatalogWritesFail) {
+  options_.archive_after = 10s;
+  start_cluster();
+  append_events();
+  wait_until_merged();
+  const size_t max_object_count = count_archive_objects() + count_merged_files();
+  fail_catalog_writes(20);
+  EXPECT_FALSE(get_catalog_record().extents.back().is_archived());
+  EXPECT_LE(count_archive_objects(), max_object_count);
+  wait_until_archived();
+  expect_all_events(Tier::kArchive);
+}
+
+// See journal/bug-builds-repeat-with-full-etcd.md.
+TEST_F(MetadataOutage, KnownIssueBuildsRepeatWhileCatalogWritesFail) {
+  options_.archive_after = 1h;
+  start_cluster();
+  append_events();
+  wait_until_merged();
+  const size_t max_file_count = count_merged_files() + 2 * list_mergers().size();
+  append_events(1, kKiB, false);
+  fail_catalog_writes(300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count_merged_files(), max_file_count), "count_merged_files");
+  wait_until_merged();
+  expect_all_events();
 }
 
 TEST_F(MetadataOutage, AMirroredRecordProvesNoLoss) {
