@@ -16,4 +16,4 @@
 | One keeper down | It has rejoined, and no keeper removes a replica unless two other homes have the log |
 | etcd or the coordinators down | It is not replaced, so it removes its replicas. Its rejoin needs etcd |
 
-**Test.** `SmallDiskWithSpareTest.KeeperThatStaysOutForAShareRemovesItsOutdatedReplicas`. **Untried:** a rerun of the tester's script.
+**Test.** `SmallDiskWithSpareTest.KeeperThatStaysOutForAShareRemovesItsOutdatedReplicas`. In the tester's script, the payloads are erased within about 3 minutes.
