@@ -141,6 +141,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [archive-replay-after-restore](bug-archive-replay-after-restore.md): After a restore, `archive replay` of a chronicle is never complete (open)
 - [archive-replay-downtime](bug-archive-replay-downtime.md): `archive replay` counted downtime as retention
 - [archive-replay-verdicts](bug-archive-replay-verdicts.md): Wrong verdicts of `archive replay`
+- [archive-stall-blocks-last](bug-archive-stall-blocks-last.md): Open: reads of a stalled archive block `last` in a story with archived events
 - [archive-stall-blocks-merged-reads](bug-archive-stall-blocks-merged-reads.md): Reads of a stalled archive blocked reads of merged ranges
 - [asyncio-append-order](bug-asyncio-append-order.md): asyncio appends that waited for buffer space were overtaken
 - [asyncio-cancellation](bug-asyncio-cancellation.md): An asyncio cancellation withdrew buffered events after 1 s
@@ -149,6 +150,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [backup-of-several-buckets](bug-backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
+- [builds-repeat-with-full-etcd](bug-builds-repeat-with-full-etcd.md): Open: mergers repeat builds while etcd refuses writes
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
 - [check-accepts-other-host](bug-check-accepts-other-host.md): `server --check` accepted a certificate for another host
 - [checkpoint-makes-claim-stale](bug-checkpoint-makes-claim-stale.md): One claim's checkpoint made another claim stale
@@ -171,6 +173,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [default-follow-resumption](bug-default-follow-resumption.md): A follow with the default start could not resume from its own cursor
 - [delayed-acceptance](bug-delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
+- [deleted-future-event-not-erased](bug-deleted-future-event-not-erased.md): A deleted story's future event stayed in the WAL
 - [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Deleting a story with a future timestamp failed its chronicle's later reads
 - [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
 - [deleting-story-stores-id-again](bug-deleting-story-stores-id-again.md): A retry got a new timestamp while its story was being deleted
@@ -180,6 +183,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
 - [endless-lost-range](bug-endless-lost-range.md): After a restore, a connected client saw a lost range without an end
 - [equal-timestamps](bug-equal-timestamps.md): Many events at one timestamp made a merged story unreadable
+- [excluded-keeper-copies-logs](bug-excluded-keeper-copies-logs.md): After a peer's crash, an excluded keeper copied logs until its disk was full
+- [excluded-keeper-retains-deleted-events](bug-excluded-keeper-retains-deleted-events.md): A keeper that was out for a share retained deleted events
 - [exit-in-signal-handler](bug-exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
 - [exit-without-writer](bug-exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
 - [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
@@ -206,6 +211,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [interrupted-acceptance](bug-interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
 - [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
+- [keeper-cannot-reach-own-address](bug-keeper-cannot-reach-own-address.md): Keepers that could not connect to their own addresses started no partition
 - [keeper-failure-after-recovery](bug-keeper-failure-after-recovery.md): A keeper that fails between its report to a recovery and the first epoch stops its partitions
 - [last-attempt-hides-cause](bug-last-attempt-hides-cause.md): An unanswered last attempt hid the cause of a failed call
 - [last-coordinator-removed](bug-last-coordinator-removed.md): `node remove` removed the last coordinator
@@ -315,6 +321,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [unreported-single-copy](bug-unreported-single-copy.md): `status` was healthy while a published file had one copy
 - [upgraded-claim-two-owners](bug-upgraded-claim-two-owners.md): A lease of 0.3.0 had a second owner after the upgrade
 - [upload-memory](bug-upload-memory.md): HTTP read a body before it verified the token
+- [uploads-repeat-with-full-etcd](bug-uploads-repeat-with-full-etcd.md): Mergers repeated uploads while etcd refused writes
 - [uploads-repeat-without-etcd](bug-uploads-repeat-without-etcd.md): Mergers repeated uploads while etcd was down
 - [verify-after-restore](bug-verify-after-restore.md): Every backup failed its verification after a restore
 - [verify-ignores-metadata](bug-verify-ignores-metadata.md): `archive verify` passed a backup with lost metadata

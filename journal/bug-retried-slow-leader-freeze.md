@@ -16,3 +16,5 @@ affected, nor is the first attempt after a leader's crash. Without etcd, no epoc
 
 **Tests:** `FailoverTest.ReplacesLeaderThatCannotAnnounceItsEpochAfterOneTimeout` and `DoesNotRankACandidateBehindAnUnfinishedClaimant`.
 `LowBandwidthLeader.NoScheduleExceedsTheFreezeLimit` checks 12 of those seeds.
+
+An independent tester found that `NoScheduleExceedsTheFreezeLimit` also passes without the fix, so only the two cases of `FailoverTest` guard it.
