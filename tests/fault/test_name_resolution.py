@@ -98,6 +98,31 @@ def test_client_uses_second_address_when_first_drops_packets(network, name_serve
         assert has_dropped_packet()
 
 
+@pytest.mark.parametrize(
+    "timeout",
+    [
+        "45s",
+        pytest.param(
+            "1500ms",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-paused-coordinator-blocks-host-name.md"
+            ),
+        ),
+    ],
+)
+def test_client_uses_second_address_when_first_accepts_connections_without_replying(name_server, tmp_path, timeout):
+    name_server.addresses = ["127.0.0.2", "127.0.0.1"]
+    # As above, this keeps getaddrinfo from reordering the addresses.
+    subprocess.run(["ip", "address", "replace", "127.0.0.2/32", "dev", "lo"], check=True)
+    with run_cluster(tmp_path) as cluster:
+        port = int(get_port(cluster, "coordinator-0"))
+        # The kernel completes the handshake for this socket, as it does for a paused process.
+        with socket.create_server(("127.0.0.2", port)):
+            options = [f"--endpoint={HOST}:{port}", f"--timeout={timeout}"]
+            result = run_command(tmp_path, "append", "lab/story", "payload", *options)
+        assert result.returncode == 0, result.stdout
+
+
 @pytest.mark.parametrize("is_server_silent", [False, True])
 def test_node_reaches_second_address_of_etcd_or_names_failed_resolution(
     network, name_server, tmp_path, is_server_silent

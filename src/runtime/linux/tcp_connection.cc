@@ -39,6 +39,7 @@ void TcpConnection::write(std::string_view header, SharedBytes body) {
 }
 
 void TcpConnection::finish_connecting(Result<FileDescriptor> socket) {
+  if (socket) report_address_failure_ = connector_->make_failure_reporter();
   connector_.reset();
   if (!socket) return report_closure(socket.error().message);
   adopt_socket(std::move(*socket));
@@ -61,6 +62,7 @@ void TcpConnection::receive_bytes() {
   const ssize_t size_bytes = ::recv(socket_.get(), receive_buffer_.data(), receive_buffer_.size(), 0);
   if (size_bytes < 0 && errno == EAGAIN) return;
   if (size_bytes <= 0) return report_closure(size_bytes == 0 ? "closed by the peer" : describe_errno());
+  has_received_bytes_ = true;
   if (size_bytes == std::ssize(receive_buffer_)) loop_.skip_poll_delay();
   if (const auto handlers = handlers_; handlers->on_data) {
     handlers->on_data({receive_buffer_.data(), static_cast<size_t>(size_bytes)});
@@ -68,7 +70,10 @@ void TcpConnection::receive_bytes() {
 }
 
 void TcpConnection::flush_queue() {
-  if (send_queue_.get_size_bytes() > 0) loop_.count_socket_send();
+  if (send_queue_.get_size_bytes() > 0) {
+    has_sent_bytes_ = true;
+    loop_.count_socket_send();
+  }
   if (auto result = send_queue_.send_bytes(socket_); !result) return report_closure(result.error().message);
   // After this long without data to carry an ACK, Linux stops delaying ACKs, which costs a packet per exchange.
   constexpr Duration kDelayedAckTimeout = 40ms;
@@ -102,6 +107,9 @@ void TcpConnection::update_events() {
 }
 
 void TcpConnection::close_socket() {
+  // The kernel of a paused process accepts connections, so only a reply shows that the address works.
+  if (report_address_failure_ && has_sent_bytes_ && !has_received_bytes_) report_address_failure_();
+  report_address_failure_ = nullptr;
   if (std::exchange(has_priority_, false)) loop_.remove_priority(socket_);
   if (socket_) loop_.unwatch_descriptor(socket_, event_handler_);
   socket_ = {};

@@ -53,7 +53,10 @@ class TcpConnection final : public Connection {
   SendQueue send_queue_;
   bool is_reading_enabled_ = true;
   bool has_priority_ = false;
+  bool has_sent_bytes_ = false;
+  bool has_received_bytes_ = false;
   std::unique_ptr<TcpConnector> connector_;
+  Task report_address_failure_;  // Set while an outgoing connection is established.
 };
 
 }  // namespace storylog::io

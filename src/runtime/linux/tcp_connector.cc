@@ -29,6 +29,10 @@ std::string TcpConnector::describe_delay() const {
   return fmt::format(" (the host resolves to {})", fmt::join(hosts, ", "));
 }
 
+Task TcpConnector::make_failure_reporter() const {
+  return [resolver = resolver_, address = connected_address_]() mutable { resolver.mark_failed(address); };
+}
+
 void TcpConnector::finish_resolution() {
   resolution_scope_.cancel_callbacks();
   Result<std::vector<SocketAddress>> addresses = resolver_.get_addresses();
@@ -67,7 +71,10 @@ void TcpConnector::finish_attempt(AttemptIterator attempt) {
   loop_.unwatch_descriptor(attempt->socket, attempt->handler);
   Attempt finished = std::move(*attempt);
   attempts_.erase(attempt);
-  if (error_number == 0) return std::exchange(callback_, nullptr)(std::move(finished.socket));
+  if (error_number == 0) {
+    connected_address_ = finished.address;
+    return std::exchange(callback_, nullptr)(std::move(finished.socket));
+  }
   last_error_number_ = error_number;
   resolver_.mark_failed(finished.address);
   start_next_attempt();

@@ -19,6 +19,9 @@ class TcpConnector {
   // As Connection::describe_connect_delay.
   std::string describe_delay() const;
 
+  // Returns a task that makes later connections try the connected address last. Valid once `callback` has a socket.
+  Task make_failure_reporter() const;
+
  private:
   struct Attempt {
     SocketAddress address;
@@ -37,6 +40,7 @@ class TcpConnector {
   std::vector<SocketAddress> addresses_;  // Empty during the resolution.
   size_t next_address_index_ = 0;
   std::list<Attempt> attempts_;
+  SocketAddress connected_address_;
   int last_error_number_ = 0;
   LoopTimer timer_;
   CallbackScope resolution_scope_;

@@ -1,0 +1,22 @@
+# One paused coordinator blocked new clients whose endpoint was one name for all coordinators
+
+**Found by** an independent tester of the clients.
+
+**Symptom.** A host name had the addresses of three coordinators, and the first was paused. Each new client's append was `UNAVAILABLE`
+after its timeout of 20 s.
+
+**Cause.** Only a failure to connect changed the order of a name's addresses, and the kernel of a paused process accepts connections.
+
+**Fix.** An outgoing connection that ends after it has sent bytes and received none marks its address as failed, so the next connection
+tries that address last.
+
+**Cost.** None with numeric addresses, a name with one address, or a peer that replies. A marked address is still tried, so with one node,
+etcd or all coordinators down only the order changes. Split stories, windows and retentions are not involved.
+
+**Still open.** A client closes a silent connection after 2 to 3 s, so each new client waits that long, and a first call with a shorter
+timeout fails. Hedging would need one channel per address. An endpoint that lists the coordinators is hedged.
+
+**Test.** `test_client_uses_second_address_when_first_accepts_connections_without_replying`, whose case with a timeout of 1.5 s is
+expected to fail.
+
+**Untried.** TLS, and a paused member of etcd behind one name. Both use the same connection class.
