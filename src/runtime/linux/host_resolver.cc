@@ -1,5 +1,7 @@
 #include "runtime/linux/host_resolver.h"
 
+#include <resolv.h>
+
 #include <algorithm>
 #include <condition_variable>
 #include <map>
@@ -7,6 +9,7 @@
 
 #include "runtime/linux/background_thread.h"
 #include "runtime/linux/event_loop.h"
+#include "runtime/linux/fork_lock.h"
 
 namespace storylog::io {
 namespace {
@@ -14,6 +17,19 @@ namespace {
 constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kRefreshIntervalAfterFailure = 50ms;
 constexpr Duration kMaxRefreshWait = 20ms;
+
+// getaddrinfo takes locks that glibc does not reset in a forked child.
+Result<std::vector<SocketAddress>> resolve_with_fork_guard(const Address& address, bool* is_temporary_failure) {
+  const TimedForkGuard guard;
+  Result<std::vector<SocketAddress>> result = resolve_address(address, Resolution::kBlocking, is_temporary_failure);
+  // Unless nscount is 0, the thread's exit frees its resolver state, which takes one of those locks without the guard.
+  if (_res.nscount != 0) {
+    ::res_nclose(&_res);
+    _res.nscount = 0;
+    _res.options = 0;
+  }
+  return result;
+}
 
 }  // namespace
 
@@ -29,7 +45,7 @@ struct HostResolver::State {
 
   void run_lookup() {
     bool is_temporary_failure = false;
-    Result<std::vector<SocketAddress>> result = resolve_address(address, Resolution::kBlocking, &is_temporary_failure);
+    Result<std::vector<SocketAddress>> result = resolve_with_fork_guard(address, &is_temporary_failure);
     const std::lock_guard lock(mutex);
     if (!is_temporary_failure || !addresses) addresses = std::move(result);
     std::erase_if(failed_addresses, [this](const SocketAddress& failed) {
