@@ -58,6 +58,15 @@ class FollowOptions(ReadOptions, total=False):
     """Resumes after the event or progress mark that it came from."""
 
 
+def convert_filters_to_lists(options: ReplayOptions) -> ReplayOptions:
+    """Return a copy of `options` that several scans can use. The first scan would exhaust an iterator."""
+    converted_options = options.copy()
+    for name in ("kinds", "run_ids", "operation_ids"):
+        if options.get(name) is not None:
+            converted_options[name] = convert_text_list(options[name])
+    return converted_options
+
+
 def start_scan(
     source: _native.EventSource,
     start: Time | None,

@@ -28,6 +28,7 @@ from ._reading import (
     BaseEventSource,
     BufferedStream,
     ReplayOptions,
+    convert_filters_to_lists,
     make_replay_result,
 )
 from .errors import ExpiredError, merge_failed_events
@@ -92,6 +93,7 @@ class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | Progre
         self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]
     ) -> ReplayResult:
         """Return the events in [start, end) and the verdict."""
+        options = convert_filters_to_lists(options)
         stream = self.scan(start, end, **options)
         try:
             events = [event async for event in stream]

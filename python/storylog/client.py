@@ -24,6 +24,7 @@ from ._reading import (
     BaseEventSource,
     BufferedStream,
     ReplayOptions,
+    convert_filters_to_lists,
     make_replay_result,
 )
 from .admin import Admin
@@ -77,6 +78,7 @@ class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | Progre
         The options are `kinds`, `run_ids`, `last`, `latest`, `operation_ids`, `wait`, `tier`, `skip_expired`,
         `skip_lost` and `timeout`.
         """
+        options = convert_filters_to_lists(options)
         stream = self.scan(start, end, **options)
         try:
             events = list(stream)

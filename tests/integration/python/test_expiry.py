@@ -1,5 +1,6 @@
 """What reads and appends observe of expired and deleted events. The mergers discard them only minutes later."""
 
+import asyncio
 import os
 import signal
 import time
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import storylog
+import storylog.aio
 from support.http_client import HttpClient, make_story_url
 from support.waiting import wait_until
 
@@ -145,3 +147,35 @@ def test_replay_across_an_expiry_returns_an_id_once(client, chronicle_name):
         wait_for_expiry(client, path, timestamp)
         story.append("second", operation_id="reused")
         assert len(replay.result().events) <= 1
+
+
+@pytest.mark.parametrize("uses_asyncio", [False, True])
+@pytest.mark.parametrize("option_name", ["kinds", "run_ids", "operation_ids"])
+def test_restarted_replay_keeps_its_filter(shared_cluster, story, monkeypatch, option_name, uses_asyncio):
+    for name in ("selected", "other"):
+        story.append("x", kind=name, run_id=name, operation_id=name)
+    pending_errors = []
+    stream_class = storylog.aio.EventStream if uses_asyncio else storylog.EventStream
+    method_name = "__anext__" if uses_asyncio else "__next__"
+    read_event = getattr(stream_class, method_name)
+
+    def read_event_or_raise(stream):
+        if pending_errors:
+            raise pending_errors.pop()
+        return read_event(stream)
+
+    async def replay_with_asyncio(options):
+        async with storylog.aio.connect(shared_cluster.endpoint) as client:
+            return await client.story(story.path).replay(**options)
+
+    def replay_ids(values):
+        pending_errors.append(storylog.ExpiredError("events have expired during the replay"))
+        options = {option_name: values, "wait": 60, "timeout": 60}
+        result = asyncio.run(replay_with_asyncio(options)) if uses_asyncio else story.replay(**options)
+        assert not pending_errors
+        return [event.operation_id for event in result.events]
+
+    monkeypatch.setattr(stream_class, method_name, read_event_or_raise)
+    assert replay_ids(None) == ["selected", "other"]
+    assert replay_ids("selected") == ["selected"]
+    assert replay_ids(iter(["selected"])) == ["selected"]
