@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <memory>
 
 #include "core/coverage.h"
 
@@ -21,8 +22,8 @@ constexpr Duration kMinSliceDuration = 10s;
 ReadBudget& get_process_read_budget() {
   static ReadBudget budget;
   // The reads of the parent do not continue in a child.
-  [[maybe_unused]] static const int kRegistration = pthread_atfork(
-      nullptr, nullptr, [] { budget.granted_bytes = budget.queued_read_count = budget.fetching_read_count = 0; });
+  [[maybe_unused]] static const int kRegistration =
+      pthread_atfork(nullptr, nullptr, [] { std::construct_at(&budget); });
   return budget;
 }
 
