@@ -580,3 +580,12 @@ def test_events_stay_in_the_spool_until_their_partition_is_reopened(start_cluste
     with storylog.connect(cluster.endpoint) as client:
         events = client.story("lab/job").replay(kinds="outage", skip_lost=True, wait=60).events
     assert [event.payload for event in events] == [b"spooled"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client lists ended logs only for a new spool buffer")
+def test_a_second_writer_of_a_client_sends_the_events_of_ended_writers_first(leave_events, story, spool):
+    with story.writer(spool_directory=spool) as first_writer:  # The variable retains the buffer, as an outage does.
+        first_writer.append(0).result()
+    leave_events({story.path: make_events(1, 2)})
+    story.writer(spool_directory=spool).append(2).result()
+    assert read_values(story) == [0, 1, 2]
