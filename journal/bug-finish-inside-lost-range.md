@@ -23,5 +23,7 @@ With three million other events appended to both shards in the range, each call 
 
 **Test.** `LossAcceptanceTest.LongClaimWhoseFinishSurvivesInsideALostRangeIsNotWonAgain`.
 
-**Untried,** from reading the code. A claim of which the lookups find no step at all counts as lost, although a later step may survive. That takes steps 0 to 16
+**Open.** A claim of which the lookups find no step at all counts as lost, although a later step may survive. That takes steps 0 to 16
 and those near the expiry time all lost or expired. Only a scan for every new claim would find it, which a large range would make time out.
+`LossAcceptanceTest.KnownIssueClaimWithoutItsFirstStepsIsWonAgainAlthoughItsFinishSurvives` confirms it in the simulator. A split story loses its merged
+files and one shard's log. After `accept-loss`, 8 of the 14 claims that `list_claims` shows as finished are won again. The case with expired steps is untested.

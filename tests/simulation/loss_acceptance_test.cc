@@ -216,6 +216,46 @@ TEST_F(LossAcceptanceTest, LongClaimWhoseFinishSurvivesInsideALostRangeIsNotWonA
   EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
 }
 
+// See journal/bug-finish-inside-lost-range.md.
+TEST_F(LossAcceptanceTest, KnownIssueClaimWithoutItsFirstStepsIsWonAgainAlthoughItsFinishSurvives) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
+  const std::vector<ShardDescriptor> shards = list_shards();
+  const auto update_claims = [&](ClaimAction action, int step_count) {
+    for (int step_index = 0; step_index < step_count; ++step_index, simulator_.run_for(20ms)) {
+      for (int index = 0; index < 2 * kClaimCount; ++index)
+        ASSERT_TRUE(run_operation(session_, {kStory, {std::to_string(index), "first", 1}, action}));
+    }
+  };
+  update_claims(ClaimAction::kTake, 1);
+  update_claims(ClaimAction::kRenew, 20);
+  simulator_.run_for(30s);  // The keepers trim these steps.
+  for (const char* name : {"merger-0", "merger-1"}) simulator_.get_network().isolate_machine(name);
+  update_claims(ClaimAction::kRenew, 10);
+  update_claims(ClaimAction::kFinish, 1);
+  wipe_nodes({"merger-0", "merger-1"});
+  ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
+  simulator_.get_network().heal_all();
+  simulator_.run_for(1min);
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+
+  std::optional<ClaimListResult> statuses;
+  const ClaimListing listing(session_, kStory, std::nullopt, 10s,
+                             [&](ClaimListResult listed) { statuses = std::move(listed); });
+  simulator_.run_until([&] { return statuses.has_value(); });
+  ASSERT_TRUE(statuses.value()) << statuses.value().error().message;
+  int finished_count = 0;
+  int won_count = 0;
+  for (const ClaimStatus& status : *statuses.value()) {
+    if (status.state != ClaimState::kFinished) continue;
+    ++finished_count;
+    const ClaimResult take = run_claim(status.operation_id, "second");
+    if (take && take->won) ++won_count;
+  }
+  ASSERT_GT(finished_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(won_count, 0), "won_count");
+}
+
 TEST_F(LossAcceptanceTest, RecoveryWithoutMergedFilesFreesNoClaimAtAnIntactIdOwner) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
