@@ -10,6 +10,7 @@ import pytest
 
 import storylog
 from support.cli import run_storylog
+from support.waiting import wait_until
 
 
 def test_replay_returns_the_appended_event(story):
@@ -272,3 +273,13 @@ def test_error_of_a_with_block_lists_every_failed_event(client, story):
             story.writer().append("raised by the client", timestamp=1)
     payloads = [event.payload for event in caught.value.failed_events]
     assert payloads == [b"raised in the block", b"raised by the writer", b"raised by the client"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="follow waits for its first progress mark")
+def test_follow_from_now_returns_before_the_acceptance_window_has_passed(cluster):
+    # Closing the client ends the blocked call.
+    with ThreadPoolExecutor() as executor, storylog.connect(cluster.endpoint, timeout=60) as client:
+        client.admin().create_story("lab/runs", acceptance_window=3600)
+        pending_stream = executor.submit(client.story("lab/runs").follow, start="now")
+        wait_until(pending_stream.done, timeout_seconds=3)
+        pending_stream.result().close()
