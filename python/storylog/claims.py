@@ -44,7 +44,7 @@ class ClaimStatus:
     payload: bytes | None
     result: bytes | None
     complete: bool
-    """False if a lost range of the story may hide a later change."""
+    """False if a lost range of the story may hide a later change, or if a take's condition is undecided."""
 
 
 @dataclass(frozen=True)

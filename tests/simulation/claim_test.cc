@@ -196,6 +196,57 @@ TEST_F(ClaimTest, WinnerIsReportedAsTheOwnerAfterItsRangeHasExpired) {
   EXPECT_TRUE(loser->complete);
 }
 
+// The take is stored, and its range closes after the timeout of the other calls.
+struct PendingClaimTest : ClaimTest {
+  PendingClaimTest() {
+    call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 30s, .retention = 1h}});
+    view_time = append_event({});
+    EXPECT_TRUE(run_operation(second, {kStory, {"other", "second"}})->won);
+    const ClaimOptions options{.unchanged_since = view_time, .kinds = {"probe"}, .timeout = 1min};
+    const ClaimOperation operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [](auto) {});
+    simulator.run_for(1s);
+  }
+
+  Timestamp view_time;
+};
+
+TEST_F(PendingClaimTest, ListingReportsThePreviousStateAsIncomplete) {
+  const ClaimListResult statuses = list_claims(std::nullopt);
+  ASSERT_TRUE(statuses) << statuses.error().message;
+  EXPECT_EQ(statuses->at(0).owner, "second");
+  EXPECT_TRUE(statuses->at(0).complete);
+  for (const ClaimStatus& status : {statuses->at(1), get_status()}) {
+    EXPECT_EQ(status.state, ClaimState::kFree);
+    EXPECT_EQ(status.generation, 0);
+    EXPECT_FALSE(status.complete);
+  }
+  simulator.run_for(25s);  // The range now closes within the listing's timeout.
+  const ClaimStatus status = get_status();
+  EXPECT_EQ(status.owner, "first");
+  EXPECT_TRUE(status.complete);
+}
+
+TEST_F(PendingClaimTest, NoCallChangesTheClaimBeforeTheRangeCloses) {
+  for (int round = 0; round < 2; ++round) {  // The second round would use a cached view.
+    for (const ClaimResult& result : {take_claim(second, "second"), update_claim(second, ClaimAction::kFinish)}) {
+      ASSERT_FALSE(result);
+      EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+    }
+  }
+  append_event({.kind = "probe", .timestamp = view_time});
+  const Claim winner = *take_claim(second, "second");
+  EXPECT_TRUE(winner.won);
+  EXPECT_EQ(winner.generation, 1);
+}
+
+// See journal/bug-pending-claim-fails-listing.md.
+TEST_F(PendingClaimTest, KnownIssueTakeFailsBeforeItsTimeout) {
+  const Timestamp start_time = simulator.get_time();
+  const ClaimResult result = take_claim(second, "second", {.timeout = 10s});
+  const bool has_failed_early = !result && simulator.get_time() - start_time < 9s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_failed_early), "has_failed_early");
+}
+
 // The caller dies before it learns that its take is stale, and the take's range then expires.
 struct AbandonedClaimTest : ClaimTest {
   AbandonedClaimTest() {

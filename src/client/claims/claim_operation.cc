@@ -130,6 +130,10 @@ void ClaimOperation::retry_search() {
 }
 
 void ClaimOperation::handle_snapshot(client::ClaimSnapshot snapshot) {
+  // No step may follow a take whose outcome is pending.
+  for (const auto& [claim_id, error] : snapshot.condition_errors) {
+    if (error.code == ErrorCode::kUnavailable) return fail_claim(error);
+  }
   view_ = snapshot.views.front();
   view_time_ = snapshot.time;
   // No search finds an event with a supplied timestamp in the future.

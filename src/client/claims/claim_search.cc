@@ -307,6 +307,24 @@ void ClaimSearch::check_conditions() {
 }
 
 void ClaimSearch::handle_condition(ClaimView& view, const Result<ConditionCheck::Outcome>& outcome) {
+  if (!outcome && outcome.error().code == ErrorCode::kUnavailable) {
+    const auto on_layout = [this, &view, error = outcome.error()](const Result<StoryLayout>& layout) {
+      if (!callback_) return;  // Another check has failed the search.
+      if (!layout || layout->story.created_at != created_at_) return finish_search(error);
+      const Timestamp closes_at = view.newest.value().timestamp + layout->story.get_open_duration();
+      if (closes_at - end_.value() <= request_.timeout) return finish_search(error);
+      // The take had not won at `end_`, because its range was open. Until it has, the previous state holds.
+      view.is_stale = true;
+      entries_.at(view.claim_id).condition_error =
+          make_error(ErrorCode::kUnavailable,
+                     "claim {:?} has a take with unchanged_since whose range closes at {}, after timeout={}",
+                     view.claim_id, closes_at, request_.timeout);
+      condition_checks_.erase(view.claim_id);
+      check_conditions();
+    };
+    return session_.resolve_story({.path = request_.story_path},
+                                  std::max<Duration>(session_.get_time_until(deadline_), 1ms), scope_.bind(on_layout));
+  }
   if (!outcome && outcome.error().code != ErrorCode::kExpired && outcome.error().code != ErrorCode::kDataLoss)
     return finish_search(outcome.error());
   // A take whose range can no longer be read does not leave the claim free, because its call may have won.
@@ -331,7 +349,9 @@ ClaimSnapshot ClaimSearch::make_snapshot() {
       view.is_complete = false;
       snapshot.condition_errors.emplace(claim_id, *entry.condition_error);
     }
-    session_.get_read_state().claims.insert_view(request_.story_path, view);
+    // An update from the cache would decide the outcome of a pending take.
+    if (!entry.condition_error || entry.condition_error->code != ErrorCode::kUnavailable)
+      session_.get_read_state().claims.insert_view(request_.story_path, view);
     if (!request_.claim_ids && view.newest) snapshot.views.push_back(std::move(view));
   }
   if (!request_.claim_ids) return snapshot;

@@ -27,7 +27,7 @@ struct ClaimSnapshot {
   Timestamp time;
   Timestamp open_from;        // No step with a lower stamp is stored after the search began.
   Timestamp expired_through;  // No claim with a lower anchor time is reported. The epoch if no event has expired.
-  // By claim id, the kExpired or kDataLoss error of each newest take whose condition can no longer be evaluated.
+  // By claim id, why a newest take's condition has no outcome: kExpired, kDataLoss, or kUnavailable if it is pending.
   std::map<std::string, Error> condition_errors{};
 };
 
