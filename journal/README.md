@@ -195,11 +195,14 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
 - [first-second-escapes-quota](bug-first-second-escapes-quota.md): Events from the second of a story's creation escaped the byte quota
 - [follow-across-restore](bug-follow-across-restore.md): A follow took a story that a restore had lost for a deleted one
+- [follow-call-blocks-for-window](bug-follow-call-blocks-for-window.md): Python's `follow(start="now")` blocks for one acceptance window
 - [follow-expires-with-live-story](bug-follow-expires-with-live-story.md): A paused follow of a list ended although one of its stories always existed
 - [follow-omissions](bug-follow-omissions.md): A follow did not report what it had omitted
 - [follow-takes-loss-for-deletion](bug-follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
+- [fork-during-host-lookup](bug-fork-during-host-lookup.md): A child forked during its parent's host lookup could never connect
 - [fork-during-thread-start](bug-fork-during-thread-start.md): A child forked while a client started a thread could abort
+- [fork-inherits-selection-budget](bug-fork-inherits-selection-budget.md): A forked child stayed charged for its parent's `last` or `latest`
 - [full-archive-prevents-repair](bug-full-archive-prevents-repair.md): A full or hanging archive prevented repairs and drains
 - [full-disks-unnamed](bug-full-disks-unnamed.md): Errors did not name the full disks
 - [handled-interrupt-in-asyncio](bug-handled-interrupt-in-asyncio.md): One handled Ctrl-C shortened the later closes of an asyncio program
@@ -243,13 +246,16 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [new-ids-wait-for-an-upload](bug-new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events (open)
 - [new-story-false-loss](bug-new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
 - [newest-object-lost](bug-newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
+- [next-writer-skips-leftovers](bug-next-writer-skips-leftovers.md): A client's later writer of a story does not send what other writers have left
 - [node-removal-stops](bug-node-removal-stops.md): A `node remove` that timed out did not continue
 - [now-omits-deleting-story](bug-now-omits-deleting-story.md): A replay up to now omitted a story that was being deleted, without reporting it
 - [one-bad-certificate](bug-one-bad-certificate.md): One endpoint's bad certificate failed some connects
 - [one-full-keeper](bug-one-full-keeper.md): One keeper's disk stopped appends that the others could take
 - [outdated-mirror-wins-recovery](bug-outdated-mirror-wins-recovery.md): A directory that had missed a restore made a recovery refuse all current ones
 - [outdated-story-cache](bug-outdated-story-cache.md): A coordinator without etcd applied outdated retentions
+- [paused-coordinator-blocks-host-name](bug-paused-coordinator-blocks-host-name.md): One paused coordinator blocked new clients whose endpoint was one name for all coordinators
 - [payload-conversions](bug-payload-conversions.md): Python payloads lost values or units
+- [pending-claim-fails-listing](bug-pending-claim-fails-listing.md): One pending conditional claim failed the listing of all claims
 - [plan-overload](bug-plan-overload.md): Retries kept a slow merger overloaded with plans
 - [quota-gaps](bug-quota-gaps.md): Three ways around a quota
 - [readmitted-disk-counts-as-removed](bug-readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
@@ -269,6 +275,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [reopen-without-loss](bug-reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [repeated-recovery-keeps-tokens](bug-repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`
 - [repeated-registrations](bug-repeated-registrations.md): Repeated ids stalled the keepers of a split story
+- [replay-restart-drops-filter](bug-replay-restart-drops-filter.md): A restarted Python replay lost filters that were iterators
 - [resend-reorders-with-retention](bug-resend-reorders-with-retention.md): `resend` reordered an ordered writer's events in a story with a retention
 - [resend-repeats-expired-event](bug-resend-repeats-expired-event.md): `resend` stores an expired event again, after later ones (open)
 - [resend-unknown-outcome](bug-resend-unknown-outcome.md): `resend` forgot that an event might be stored
