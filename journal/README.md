@@ -270,7 +270,6 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [recreated-story-gap](bug-recreated-story-gap.md): A chronicle read returned a deleted story, and skipped its successor
 - [recreated-story-not-found](bug-recreated-story-not-found.md): A recreated story was `NOT_FOUND` while no coordinator answered
 - [rehearsal-on-backup](bug-rehearsal-on-backup.md): A rehearsal on the backup itself spoiled all later backups
-- [removed-spool-without-descriptors](bug-removed-spool-without-descriptors.md): With over 128 spools, a removed directory lost events
 - [renewal-needs-merger-after-accept-loss](bug-renewal-needs-merger-after-accept-loss.md): After `accept-loss`, owners could not renew while the mergers were down
 - [reopen-without-loss](bug-reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [repeated-recovery-keeps-tokens](bug-repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`

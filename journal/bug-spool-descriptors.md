@@ -8,16 +8,18 @@
 - **Cost.** A closed spool creates its files again for the next event.
 - **Tests.** `test_idle_writers_do_not_exhaust_the_descriptors` and `test_a_sent_spool_is_closed_with_its_last_writer`.
 
-## An outage with hundreds of stories
+## Still open: an outage with hundreds of stories
 
-- **Symptom.** At about 500 stories with unsent events, `append` failed with "Too many open files".
-- **Cause.** Each such spool held two descriptors, which carried its locks. The backlog of an ended writer held one more.
-- **Fix.** Above a quarter of the limit, a log moves its lock to a [hard link](../docs/internals/formats/spool.md#locks) of one locked file, and opens
-  its own files for each call. Below that, which is 128 spools at a limit of 1,024, nothing changes. The cluster's state and the story's settings play no part.
-- **Cost.** Such a log's `append` also opens and closes a file. The removal of its directory [lost its unsent events](bug-removed-spool-without-descriptors.md) at first.
-  A file system without hard links needs one descriptor for each log. A process of 0.3.0 takes such a writer for ended.
-- **Rejected.** A mapping can keep a lock without a descriptor, but on overlayfs it refers to the underlying file. NFS does not share locks on directories
-  between hosts. Releasing the log would leave its futures without results if another sender took it.
-- **Tests.** `test_finished_writers_do_not_exhaust_the_descriptors_during_an_outage`, `test_jobs_with_more_stories_than_descriptors_outlast_an_outage` and
-  `SpoolLogTest.LockLinksExcludeOtherSenders`.
-- **Untried.** NFS.
+Each spool with unsent events holds two descriptors, even without a writer. At the limit, `append` fails with "Too many open files" and
+returns its event. `test_finished_writers_do_not_exhaust_the_descriptors_during_an_outage` is expected to fail.
+
+The header's descriptor carries the lock that shows that the writer is running. Three designs were considered, and none was built:
+
+- A mapping can keep that lock without a descriptor, but on overlayfs it refers to the underlying file instead.
+- One descriptor of the directory can hold a lock for each log, but NFS does not share locks on directories between hosts.
+- The client can release the log and acquire it again once the cluster answers. That should work, but its pending futures need results
+  if another sender has sent the log in between.
+
+**A fourth design was built and undone.** Beyond a quarter of the descriptor limit, 03e2dec held the locks as hard links to one file, and opened a segment for each
+append. An independent tester showed that removing the directory then lost 6,000 of 30,300 events. 023ad09 added a mapping of the open segment. Another tester
+renamed the directory for 0.2 s, after which 3,612 of 6,600 events were lost although every flush succeeded. A clear error at the limit is the lesser bug.

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <pthread.h>
-#include <sys/resource.h>
 
 #include <mutex>
 #include <set>
@@ -49,14 +48,6 @@ LockFile::~LockFile() {
   const std::lock_guard lock(get_open_files().mutex);
   get_open_files().descriptors.erase(&file_);
   file_ = {};
-}
-
-bool LockFile::exceeds_descriptor_budget() {
-  constexpr size_t kLimitDivisor = 4;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  const std::lock_guard lock(get_open_files().mutex);
-  return get_open_files().descriptors.size() > limit.rlim_cur / kLimitDivisor;
 }
 
 Result<bool> LockFile::try_lock(SpoolLock lock) {

@@ -17,9 +17,6 @@ class LockFile {
   static Result<std::unique_ptr<LockFile>> open_file(const std::string& path, int flags);
   ~LockFile();
 
-  // Returns whether the process's LockFiles have more than a quarter of its descriptor limit.
-  static bool exceeds_descriptor_budget();
-
   int get_descriptor() const { return file_.get(); }
   // Returns false if another LockFile, of any process, has the lock.
   Result<bool> try_lock(SpoolLock lock);

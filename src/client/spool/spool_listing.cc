@@ -47,8 +47,7 @@ std::string get_header_path(const std::string& directory, std::string_view name)
 }
 
 // Opens a file of a log. Returns null if the log's writer is running.
-Result<std::unique_ptr<LockFile>> open_ended_file(const std::string& directory, std::string_view name) {
-  const std::string path = fmt::format("{}/{}", directory, name);
+Result<std::unique_ptr<LockFile>> open_ended_file(const std::string& path) {
   Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);
   if (!file) return file;
   // Otherwise any user of a shared directory could append with this process's token.
@@ -56,10 +55,7 @@ Result<std::unique_ptr<LockFile>> open_ended_file(const std::string& directory, 
   if (::fstat((*file)->get_descriptor(), &status) != 0) return make_errno_error("examine", path);
   if (status.st_uid != ::geteuid())
     return make_error(ErrorCode::kPermissionDenied, "only its owner, user {}, can send {}", status.st_uid, path);
-  Result<bool> is_running = (*file)->is_locked_elsewhere(SpoolLock::kWriter);
-  if (is_running && !*is_running)
-    is_running =
-        is_link_locked(fmt::format("{}/{}{}", directory, name.substr(0, kLogNameBytes), kSpoolWriterLinkSuffix));
+  const Result<bool> is_running = (*file)->is_locked_elsewhere(SpoolLock::kWriter);
   if (!is_running) return is_running.error();
   if (*is_running) file->reset();
   return file;
@@ -72,7 +68,7 @@ void remove_abandoned_header(const std::string& directory, const std::string& na
                                            parse_name_number(name, 2 * (kNumberDigitCount + 1)), kSpoolNewHeaderSuffix);
   if (name != own_name) return;
   const std::string path = fmt::format("{}/{}", directory, name);
-  if (const auto file = open_ended_file(directory, name); file && *file) ::unlink(path.c_str());
+  if (const auto file = open_ended_file(path); file && *file) ::unlink(path.c_str());
 }
 
 class SpoolLister {
@@ -128,7 +124,7 @@ class SpoolLister {
       if (suffix == kSpoolMarkerSuffix) ::unlink(fmt::format("{}/{}", directory_, name).c_str());
     }
     for (const auto& [log_name, segment_name] : last_orphans) {
-      if (!check_ended(open_ended_file(directory_, segment_name))) continue;
+      if (!check_ended(open_ended_file(fmt::format("{}/{}", directory_, segment_name)))) continue;
       if (check_ended(LockFile::open_file(get_header_path(directory_, log_name), O_CREAT))) log_names.insert(log_name);
     }
     return log_names;
@@ -144,7 +140,7 @@ class SpoolLister {
   void add_log(const std::string& name) {
     listing_.highest_sequence = std::max(listing_.highest_sequence, parse_name_number(name, kNumberDigitCount + 1));
     const std::string path = get_header_path(directory_, name);
-    const Result<std::unique_ptr<LockFile>> file = open_ended_file(directory_, name + std::string(kSpoolHeaderSuffix));
+    const Result<std::unique_ptr<LockFile>> file = open_ended_file(path);
     if (!check_ended(file)) return;
     const Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
     if (!header && header.error().code != ErrorCode::kDataLoss) return listing_.errors.push_back(header.error());

@@ -40,12 +40,6 @@ Result<void> sync_open_file(const LockFile& file, const std::string& path) {
   return {};
 }
 
-Result<std::shared_ptr<LockFile>> open_existing_file(const std::string& path) {
-  Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);
-  if (!file) return file.error();
-  return std::shared_ptr<LockFile>(std::move(*file));
-}
-
 }  // namespace
 
 std::string get_spool_name_prefix(std::string_view story_path) {
@@ -89,8 +83,6 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   if (!file) return file.error();
   const Result<bool> is_locked = (*file)->try_lock(SpoolLock::kSender);
   if (!is_locked) return is_locked.error();
-  const Result<bool> has_other_sender = is_link_locked(base_path_ + std::string(kSpoolSenderLinkSuffix));
-  if (!has_other_sender) return has_other_sender.error();
   if (::access(path.c_str(), F_OK) != 0) return Acquisition::kRemoved;
   const Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
   if (!header && header.error().code != ErrorCode::kDataLoss) return header.error();
@@ -102,7 +94,7 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
     end_offset_ = std::max({end_offset_.load(), header->sent_offset, header->synced_offset.value_or(0)});
     if (has_advanced) sent_offset_ = header->sent_offset;
   }
-  if (!*is_locked || *has_other_sender) return has_advanced ? Acquisition::kAdvancing : Acquisition::kBusy;
+  if (!*is_locked) return has_advanced ? Acquisition::kAdvancing : Acquisition::kBusy;
   header_file_ = std::move(*file);
   // A power loss leaves all files of a log that never needed a sync empty.
   if (!header && (get_unsent_bytes() > 0 || ::lseek(header_file_->get_descriptor(), 0, SEEK_END) != 0))
@@ -111,34 +103,7 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
     const std::string retained_path = get_file_path(start_offset, kSpoolRetainedSuffix);
     if (::access(retained_path.c_str(), F_OK) == 0) refusal_file_.add_retained_segment(retained_path, start_offset);
   }
-  close_files_if_over_budget();
   return Acquisition::kAcquired;
-}
-
-// The link exists before the header is unlocked, and others test the two locks in the opposite order.
-void SpoolLog::close_files_if_over_budget() {
-  if (!lock_link_) {
-    if (!link_pool_ || !LockFile::exceeds_descriptor_budget()) return;
-    Result<std::unique_ptr<LockLinkPool::Link>> link =
-        link_pool_->create_link(base_path_ + std::string(has_ended_ ? kSpoolSenderLinkSuffix : kSpoolWriterLinkSuffix));
-    if (!link) return;
-    lock_link_ = std::move(*link);
-    header_file_.reset();
-  }
-  if (open_segment_)
-    segment_mapping_ = SegmentMapping::map_file(get_file_path(segments_.rbegin()->first, kSpoolSegmentSuffix));
-  open_segment_.reset();
-}
-
-void SpoolLog::close_segment() {
-  open_segment_.reset();
-  segment_mapping_.reset();
-  is_segment_writable_ = false;
-}
-
-Result<std::shared_ptr<LockFile>> SpoolLog::open_header() const {
-  if (header_file_) return header_file_;
-  return open_existing_file(base_path_ + std::string(kSpoolHeaderSuffix));
 }
 
 Result<void> SpoolLog::check_header() const {
@@ -207,14 +172,12 @@ Result<void> SpoolLog::write_header() {
     const FrameRange& first_frame = segments_.begin()->second.unsaved_refusals.frames.front();
     header_.sent_offset = std::min(header_.sent_offset, first_frame.start_offset);
   }
-  const Result<std::shared_ptr<LockFile>> file = open_header();
-  if (!file) return file.error();
-  if (write_bytes((*file)->get_descriptor(), encode_spool_header(header_), 0)) return {};
+  if (write_bytes(header_file_->get_descriptor(), encode_spool_header(header_), 0)) return {};
   return make_errno_error("write to the spool", directory_);
 }
 
 Result<void> SpoolLog::create_segment() {
-  if (!is_locked()) {
+  if (!header_file_) {
     if (auto created = create_header(); !created) return created;
   }
   Result<std::unique_ptr<LockFile>> file =
@@ -223,33 +186,14 @@ Result<void> SpoolLog::create_segment() {
   // The lock shows that the writer is running even if its header file is removed.
   std::ignore = (*file)->try_lock(SpoolLock::kWriter);
   open_segment_ = std::move(*file);
-  is_segment_writable_ = true;
   segments_[end_offset_].end_offset = end_offset_;
-  close_files_if_over_budget();
   return {};
-}
-
-// Appends `frame_` to the last segment, which starts at `start_offset` and has `size_bytes`.
-Result<void> SpoolLog::write_frame(uint64_t start_offset, uint64_t size_bytes) {
-  const Result<std::shared_ptr<LockFile>> file =
-      open_segment_ ? open_segment_ : open_existing_file(get_file_path(start_offset, kSpoolSegmentSuffix));
-  if (segment_mapping_ && (segment_mapping_->has_copy() || (!file && file.error().code == ErrorCode::kNotFound))) {
-    std::string* copy = segment_mapping_->load_copy(size_bytes);
-    if (copy == nullptr) return make_errno_error("write to the spool", directory_);
-    copy->append(frame_);
-    return {};
-  }
-  if (!file) return file.error();
-  if (write_bytes((*file)->get_descriptor(), frame_, size_bytes)) return {};
-  const Error error = make_errno_error("write to the spool", directory_);
-  std::ignore = ::ftruncate((*file)->get_descriptor(), static_cast<off_t>(size_bytes));
-  return error;
 }
 
 Result<void> SpoolLog::append_event(const EventView& event) {
   const std::lock_guard lock(mutex_);
   std::string story_frame;
-  if (!is_segment_writable_) {
+  if (!open_segment_) {
     if (auto created = create_segment(); !created) return created;
     encode_story_frame({header_.story_path, header_.story}, end_offset_, story_frame);
   }
@@ -257,26 +201,17 @@ Result<void> SpoolLog::append_event(const EventView& event) {
   encode_spool_frame(event, segment.end_offset + story_frame.size(), frame_);
   frame_.insert(0, story_frame);
   const uint64_t size_bytes = segment.end_offset - start_offset;
-  if (auto written = write_frame(start_offset, size_bytes); !written) {
-    close_segment();  // Lets a full disk regain the segment's space.
+  if (!write_bytes(open_segment_->get_descriptor(), frame_, size_bytes)) {
+    const Error error = make_errno_error("write to the spool", directory_);
+    std::ignore = ::ftruncate(open_segment_->get_descriptor(), static_cast<off_t>(size_bytes));
+    open_segment_.reset();  // Lets a full disk regain the segment's space.
     std::ignore = remove_sent_segments();
-    return written;
+    return error;
   }
   segment.end_offset += frame_.size();
   end_offset_ = segment.end_offset;
-  if (size_bytes + frame_.size() >= kSpoolSegmentBytes) close_segment();
+  if (size_bytes + frame_.size() >= kSpoolSegmentBytes) open_segment_.reset();
   return {};
-}
-
-bool SpoolLog::read_removed_segment(uint64_t start_offset, uint64_t read_offset, std::string& bytes) {
-  const std::lock_guard lock(mutex_);
-  if (!segment_mapping_ || segments_.rbegin()->first != start_offset) {
-    bytes.clear();
-    return true;
-  }
-  const std::string* copy = segment_mapping_->load_copy(end_offset_ - start_offset);
-  if (copy != nullptr) copy->copy(bytes.data(), bytes.size(), read_offset - start_offset);
-  return copy != nullptr;
 }
 
 Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
@@ -291,17 +226,16 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
   const std::string path = get_file_path(start_offset, kSpoolSegmentSuffix);
   // The open segment stays readable even if the directory was removed.
   const std::shared_ptr<LockFile> open_file = std::next(segment) == segments_.end() ? open_segment_ : nullptr;
-  const bool has_copy = std::next(segment) == segments_.end() && segment_mapping_ && segment_mapping_->has_copy();
   lock.unlock();
 
   const uint64_t read_offset = std::clamp(start_offset, offset, end_offset);
   std::string bytes(std::min(end_offset - read_offset, kMaxSpoolSegmentBytes), '\0');
   const FileDescriptor file(open_file ? -1 : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   const int descriptor = open_file ? open_file->get_descriptor() : file.get();
-  if (!has_copy && descriptor >= 0 && read_bytes(descriptor, bytes, read_offset - start_offset)) {
+  if (descriptor >= 0 && read_bytes(descriptor, bytes, read_offset - start_offset)) {
     read_failure_count_ = 0;
-  } else if (has_copy || errno == ENOENT) {
-    if (!read_removed_segment(start_offset, read_offset, bytes)) return make_errno_error("read", path);
+  } else if (errno == ENOENT) {
+    bytes.clear();
   } else if (is_damage_errno(errno) && ++read_failure_count_ >= kMaxReadFailureCount) {
     read_intact_pages(descriptor, bytes, read_offset - start_offset);
   } else {
@@ -336,7 +270,7 @@ Result<void> SpoolLog::save_refusals(const Refusals& refusals) {
 
 void SpoolLog::save_story_id(StoryId story) {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(header_.story, story) != story && is_locked()) std::ignore = write_header();
+  if (std::exchange(header_.story, story) != story && header_file_) std::ignore = write_header();
 }
 
 void SpoolLog::save_sent_offset(uint64_t offset) {
@@ -348,7 +282,7 @@ void SpoolLog::save_sent_offset(uint64_t offset) {
 }
 
 Result<void> SpoolLog::remove_sent_segments() {
-  while (segments_.size() > (is_segment_writable_ ? 1U : 0U) && segments_.begin()->second.end_offset <= sent_offset_) {
+  while (segments_.size() > (open_segment_ ? 1U : 0U) && segments_.begin()->second.end_offset <= sent_offset_) {
     if (auto removed = remove_first_segment(); !removed) return removed;
   }
   return {};
@@ -387,7 +321,7 @@ Result<void> SpoolLog::sync_files() {
   const uint64_t first_offset = std::max(synced_offset_, sent_offset_.load());
   const uint64_t target_offset = end_offset_;
   if (first_offset >= target_offset) return {};
-  const uint64_t sequence = sequence_;
+  const std::shared_ptr<LockFile> header_file = header_file_;
   bool has_new_file = false;
   for (auto segment = find_segment(first_offset); segment != segments_.end() && segment->first < target_offset;) {
     has_new_file |= segment->first >= synced_offset_;
@@ -406,14 +340,12 @@ Result<void> SpoolLog::sync_files() {
   // The last frame of an ended writer may be torn, so its synced offset must not rise.
   if (has_ended_) return sync_path(get_header_path());
   lock.lock();
-  if (!is_locked() || sequence != sequence_) return {};
-  const Result<std::shared_ptr<LockFile>> header_file = open_header();
-  if (!header_file) return header_file.error();
+  if (!header_file || header_file != header_file_) return {};
   header_.synced_offset = std::max(header_.synced_offset.value_or(0), target_offset);
   if (auto written = write_header(); !written) return written;
   const std::string header_path = base_path_ + std::string(kSpoolHeaderSuffix);
   lock.unlock();
-  if (auto synced = sync_open_file(**header_file, header_path); !synced) return synced;
+  if (auto synced = sync_open_file(*header_file, header_path); !synced) return synced;
   lock.lock();
   synced_offset_ = std::max(synced_offset_, target_offset);
   return {};
@@ -422,8 +354,8 @@ Result<void> SpoolLog::sync_files() {
 bool SpoolLog::try_remove_files() {
   const std::lock_guard lock(mutex_);
   if (sent_offset_ < end_offset_) return false;
-  if (!is_locked()) return true;
-  close_segment();
+  if (!header_file_) return true;
+  open_segment_.reset();
   refusal_result_ = remove_sent_segments();
   if (refusal_result_) refusal_result_ = refusal_file_.save_retained_segments();
   segments_.clear();
@@ -431,21 +363,16 @@ bool SpoolLog::try_remove_files() {
   if (refusal_result_) {
     remove_file(base_path_ + std::string(kSpoolHeaderSuffix), !header_result_ || has_lost_all_segments_);
     if (marker_offset_) ::unlink(get_file_path(*marker_offset_, kSpoolMarkerSuffix).c_str());
-    // A killed writer or sender leaves its link.
-    for (const std::string_view suffix : {kSpoolWriterLinkSuffix, kSpoolSenderLinkSuffix})
-      ::unlink((base_path_ + std::string(suffix)).c_str());
   }
   marker_offset_.reset();
   header_file_.reset();
-  lock_link_.reset();
   return true;
 }
 
 void SpoolLog::release_locks() {
   const std::lock_guard lock(mutex_);
-  close_segment();
+  open_segment_.reset();
   header_file_.reset();
-  lock_link_.reset();
 }
 
 }  // namespace storylog::client

@@ -8,9 +8,7 @@
 #include <vector>
 
 #include "client/spool/lock_file.h"
-#include "client/spool/lock_link.h"
 #include "client/spool/refusal_file.h"
-#include "client/spool/segment_mapping.h"
 #include "client/spool/spool_format.h"
 
 namespace storylog::client {
@@ -20,8 +18,6 @@ constexpr std::string_view kSpoolNewHeaderSuffix = ".new";
 constexpr std::string_view kSpoolSegmentSuffix = ".events";
 constexpr std::string_view kSpoolMarkerSuffix = ".sent";
 constexpr std::string_view kSpoolRetainedSuffix = ".events.refused";
-constexpr std::string_view kSpoolWriterLinkSuffix = ".writer";
-constexpr std::string_view kSpoolSenderLinkSuffix = ".sender";
 
 // Returns the text with which the names of a story's spool files start.
 std::string get_spool_name_prefix(std::string_view story_path);
@@ -52,8 +48,6 @@ class SpoolLog {
   // The log of a writer that has ended. Call try_acquire before sending it.
   SpoolLog(std::string directory, const EndedLogFiles& files);
 
-  // Lets the log close its files while the process is short of descriptors. Must precede all other calls.
-  void set_link_pool(std::shared_ptr<LockLinkPool> pool) { link_pool_ = std::move(pool); }
   // Makes this object the only sender of an ended writer's log.
   Result<Acquisition> try_acquire();
   // Fails if try_acquire has found the header damaged. The events can be sent nevertheless.
@@ -93,21 +87,12 @@ class SpoolLog {
     Refusals unsaved_refusals;
   };
 
-  // Reads `bytes` at `read_offset` of the log, or clears them unless `segment_mapping_` retains the segment at
-  // `start_offset`. Returns false, and sets errno, on failure.
-  bool read_removed_segment(uint64_t start_offset, uint64_t read_offset, std::string& bytes);
-
   // These require `mutex_`.
   std::string get_file_path(uint64_t offset, std::string_view suffix) const;
   std::map<uint64_t, Segment>::iterator find_segment(uint64_t offset);
-  bool is_locked() const { return header_file_ || lock_link_; }
-  void close_files_if_over_budget();
-  void close_segment();
-  Result<std::shared_ptr<LockFile>> open_header() const;
   Result<void> create_header(int remaining_retry_count = 3);
   Result<void> write_header();
   Result<void> create_segment();
-  Result<void> write_frame(uint64_t start_offset, uint64_t size_bytes);
   Result<void> remove_sent_segments();
   Result<void> remove_first_segment();
   void move_marker(uint64_t offset);
@@ -121,13 +106,8 @@ class SpoolLog {
   std::string base_path_;  // Of the files, without a suffix.
   // Reads and syncs share the open files, so that they need neither `mutex_` nor a further descriptor.
   std::shared_ptr<LockFile> header_file_;
-  std::shared_ptr<LockFile> open_segment_;  // The last segment. Null unless it accepts events.
-  bool is_segment_writable_ = false;        // The last segment accepts events.
-  std::shared_ptr<LockLinkPool> link_pool_;
-  // Replaces the locks of both files, which are then open only during a call.
-  std::unique_ptr<LockLinkPool::Link> lock_link_;
-  std::unique_ptr<SegmentMapping> segment_mapping_;  // With `lock_link_`, replaces `open_segment_`.
-  std::map<uint64_t, Segment> segments_;             // By start offset.
+  std::shared_ptr<LockFile> open_segment_;  // The last segment, while it accepts events.
+  std::map<uint64_t, Segment> segments_;    // By start offset.
   std::optional<uint64_t> marker_offset_;
   Result<void> header_result_;   // After a failure, the header file is not written.
   Result<void> refusal_result_;  // Of the last try_remove_files.

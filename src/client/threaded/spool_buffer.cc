@@ -77,19 +77,15 @@ SpoolBuffer::SpoolBuffer(std::shared_ptr<client::ClientLoop> loop, std::string s
 
 SpoolBuffer::~SpoolBuffer() { loop_->release_object(id_); }
 
-Result<void> SpoolBuffer::open_directory(const std::shared_ptr<client::LockLinkPool>& link_pool) {
+Result<void> SpoolBuffer::open_directory() {
   Result<void> usable = validate_story_path(story_path_);
   if (usable) usable = client::create_spool_directory(directory_);
   Result<client::SpoolListing> listing = usable ? client::list_spool(directory_, story_path_) : usable.error();
   if (!listing) return open_result_ = listing.error();
   for (const Error& error : listing->errors) handle_skipped_data(error);
   log_ = std::make_shared<client::SpoolLog>(directory_, story_path_, listing->highest_sequence);
-  log_->set_link_pool(link_pool);
   if (listing->ended_logs.empty()) return {};
-  for (const auto& log : listing->ended_logs) {
-    log->set_link_pool(link_pool);
-    backlog_bytes_ += log->get_unsent_bytes();
-  }
+  for (const auto& log : listing->ended_logs) backlog_bytes_ += log->get_unsent_bytes();
   return loop_->post_task([this, self = shared_from_this(), logs = std::move(listing->ended_logs)] {
     // A killed writer has not synced its last events. Their sender reports what a failure here would show.
     for (const auto& log : logs) get_sync_pool(*loop_).submit_job([log] { std::ignore = log->sync_files(); }, {});

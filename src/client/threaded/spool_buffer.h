@@ -22,7 +22,7 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   ~SpoolBuffer() override;
 
   // Must precede all other calls. After a failure, check_open, add_event and take_failures return it.
-  Result<void> open_directory(const std::shared_ptr<client::LockLinkPool>& link_pool);
+  Result<void> open_directory();
 
   // Returns the reference for one writer. Once no writer has one, the files are closed as soon as they are sent.
   std::shared_ptr<EventBuffer> create_handle();

@@ -23,7 +23,7 @@ std::shared_ptr<EventBuffer> SpoolRegistry::open_spool(const std::shared_ptr<Cli
   if (auto buffer = buffers_[key].lock()) return buffer->create_handle();
   std::erase_if(buffers_, [](const auto& entry) { return entry.second.expired(); });
   auto buffer = std::make_shared<SpoolBuffer>(loop, story_path, path, options);
-  if (buffer->open_directory(link_pool_)) buffers_[key] = buffer;
+  if (buffer->open_directory()) buffers_[key] = buffer;
   return buffer->create_handle();
 }
 

@@ -5,7 +5,6 @@
 #include <mutex>
 #include <string>
 
-#include "client/spool/lock_link.h"
 #include "client/threaded/client_loop.h"
 #include "client/threaded/event_buffer.h"
 
@@ -26,7 +25,6 @@ class SpoolRegistry {
                                           const std::string& directory, const WriterOptions& options);
 
  private:
-  const std::shared_ptr<LockLinkPool> link_pool_ = std::make_shared<LockLinkPool>();
   std::mutex mutex_;
   std::map<std::pair<std::string, std::string>, std::weak_ptr<SpoolBuffer>> buffers_;  // By directory and story.
 };

@@ -1,5 +1,4 @@
 #include <gtest/gtest.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include "client/spool/spool_listing.h"
@@ -44,34 +43,6 @@ TEST(SpoolLogTest, AnUnreadablePageDamagesOnlyItsEvents) {
   EXPECT_GE(chunk->damaged_bytes, 4 * kKiB);
   EXPECT_GE(chunk->events.size(), kEventCount - 5);
   EXPECT_EQ(chunk->events.back().end_offset, log->get_end_offset());
-}
-
-TEST(SpoolLogTest, LockLinksExcludeOtherSenders) {
-  constexpr size_t kLogCount = 200;
-  const TemporaryDirectory directory;
-  for (size_t index = 0; index < kLogCount; ++index)
-    ASSERT_TRUE(SpoolLog(directory.get_path(), "lab/run", 0).append_event({kUnstamped, "id"}));
-  const SpoolListing listing = *list_spool(directory.get_path(), "");
-  const SpoolListing other_listing = *list_spool(directory.get_path(), "");
-  ASSERT_EQ(listing.ended_logs.size(), kLogCount);
-  const auto pool = std::make_shared<LockLinkPool>();
-  const auto expect_acquisitions = [&](const SpoolListing& logs, SpoolLog::Acquisition expected) {
-    for (const auto& log : logs.ended_logs) {
-      log->set_link_pool(pool);
-      const Result<SpoolLog::Acquisition> acquisition = log->try_acquire();
-      EXPECT_TRUE(acquisition && *acquisition == expected);
-    }
-  };
-  rlimit original_limit{};
-  ::getrlimit(RLIMIT_NOFILE, &original_limit);
-  const rlimit low_limit{kLogCount / 2, original_limit.rlim_max};
-  ::setrlimit(RLIMIT_NOFILE, &low_limit);
-
-  expect_acquisitions(listing, SpoolLog::Acquisition::kAcquired);
-  expect_acquisitions(other_listing, SpoolLog::Acquisition::kBusy);
-  for (const auto& log : listing.ended_logs) log->release_locks();
-  expect_acquisitions(other_listing, SpoolLog::Acquisition::kAcquired);
-  ::setrlimit(RLIMIT_NOFILE, &original_limit);
 }
 
 }  // namespace
