@@ -38,7 +38,8 @@ def train_model(story: storylog.Story, claim: storylog.Claim, learning_rate: flo
             claim.renew()
             checkpoint = {"step": step, "loss": loss + 1 / step}
             writer.append(checkpoint, kind="checkpoint", run_id=claim.run_id, operation_id=f"{claim.run_id}/{step}")
-        writer.append({"learning_rate": learning_rate, "loss": loss}, kind="evaluation", run_id=claim.run_id)
+        evaluation = {"learning_rate": learning_rate, "loss": loss}
+        writer.append(evaluation, kind="evaluation", run_id=claim.run_id, operation_id=f"{claim.run_id}/evaluation")
     claim.finish({"loss": loss})
 
 

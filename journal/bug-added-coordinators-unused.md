@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Test.** `CoordinatorAdditionTest.KeepersUseACoordinatorThatStartedAfterThem`.
+**Test.** `CoordinatorAdditionTest.NodesUseACoordinatorThatStartedAfterThem`.

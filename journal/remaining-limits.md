@@ -57,6 +57,7 @@ The files of the bugs have more.
 - **Restore.** An older backup, if the lost cluster's time was far ahead of the new clocks. An upgrade during an unfinished recovery of 0.3.0. An archive with
   several buckets. Stale metadata in backups while the archiving merger is cut off from etcd.
   After 0.3.0 had reopened or restored a story with a window of an hour, its claims still timed out after the upgrade, probably for the rest of that hour.
+  Once, `archive verify` missed a deleted object of a story with a retention of 40 s, although `archive replay` failed.
 - **Keepers.** A crash while a WAL file is rewritten. A stale quota file without coordinators.
   With `tiers.merge_after=1h`, a young story once refused appends for 15 s after `partition reopen` had returned.
 - **Clients.** The C++ client under sanitizers. `std::exit` in a handler that interrupts a read or the wait for a result. A supplied

@@ -1,7 +1,9 @@
 import os
+import runpy
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import storylog
 from support.cli import BUILD_DIRECTORY
@@ -17,6 +19,14 @@ def run_example(*command):
 def test_restarted_steering_agent_launches_nothing_twice(shared_cluster, story):
     arguments = [EXAMPLES_DIRECTORY / "steering_agent.py", "--endpoint", shared_cluster.endpoint, "--story", story.path]
     assert [run_example(sys.executable, *arguments).count("launching") for _ in range(2)] == [12, 0]
+
+
+def test_successor_of_a_steering_agent_repeats_no_evaluation(story):
+    agent = runpy.run_path(EXAMPLES_DIRECTORY / "steering_agent.py")
+    assert story.claim("launch/run-0", "killed", lease=1, payload={"learning_rate": 0.01}).won
+    agent["train_model"](story, Mock(run_id="run-0"), 0.01, 1)  # Stores everything except the finish.
+    agent["steer_search"](story, "successor")
+    assert len(story.replay(kinds=["evaluation"], run_ids=["run-0"]).events) == 1
 
 
 def test_cpp_example_appends_its_checkpoints_once(shared_cluster):
