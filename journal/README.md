@@ -183,6 +183,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [empty-range-without-rights](bug-empty-range-without-rights.md): A token without the read right got the verdict of an empty range
 - [endless-lost-range](bug-endless-lost-range.md): After a restore, a connected client saw a lost range without an end
 - [equal-timestamps](bug-equal-timestamps.md): Many events at one timestamp made a merged story unreadable
+- [example-evaluates-twice](bug-example-evaluates-twice.md): The example agent stored an evaluation twice
 - [excluded-keeper-copies-logs](bug-excluded-keeper-copies-logs.md): After a peer's crash, an excluded keeper copied logs until its disk was full
 - [excluded-keeper-retains-deleted-events](bug-excluded-keeper-retains-deleted-events.md): A keeper that was out for a share retained deleted events
 - [exit-in-signal-handler](bug-exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
