@@ -58,10 +58,18 @@ void MetadataImage::remove_abandoned_registry_segments(StoredFiles& files) {
     const StoryDescriptor& story = record.story;
     const bool was_restored = story.created_at < lost_through && record.unknown_ranges.size() < ranges.size();
     if (!was_restored || !is_registry_path(story.path) || !files.segments.contains(story.id)) continue;
-    const Timestamp merged_through = get_catalog_version(story.id).record->merged_through;
+    const CatalogRecordPointer catalog = get_catalog_version(story.id).record;
+    // A backup lacks the merged files, so a rebuild would replace a loss that is published in one.
+    const auto merged_loss = std::ranges::find_if(
+        catalog->extents, [](const Extent& extent) { return extent.is_lost && !extent.is_archived(); });
+    const Timestamp start = merged_loss == catalog->extents.end() ? catalog->merged_through : merged_loss->start;
     std::erase_if(files.segments.at(story.id), [&](const Extent& extent) {
-      return !extent.is_lost && extent.end > merged_through && std::max(extent.start, merged_through) < lost_through;
+      return !extent.is_lost && extent.end > start && std::max(extent.start, start) < lost_through;
     });
+    // A tail that follows the removed segments would report them as missing.
+    const auto tail = files.empty_tails.find(story.id);
+    if (tail != files.empty_tails.end() && start < tail->second.start && tail->second.start < lost_through)
+      files.empty_tails.erase(tail);
   }
 }
 

@@ -1,5 +1,6 @@
 // A backup never deletes an object, so it also has those that its cluster has discarded.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "merger/files/file_summary.h"
 #include "metadata/keys.h"
@@ -55,6 +56,15 @@ class BackupContentTest : public testing::Test {
   void publish_extents(const StoryDescriptor& story, const std::vector<Extent>& extents) {
     image_.put_catalog_record(story.id, image_.get_catalog_version(story.id),
                               {.merged_through = extents.back().end, .extents = extents});
+  }
+
+  // Returns a lost extent in a merged file, which no backup has.
+  static Extent make_merged_loss(int start_seconds, int end_seconds) {
+    Extent extent = make_lost_extent(make_time(start_seconds), make_time(end_seconds));
+    extent.file = {1000};
+    extent.bytes.size_bytes = extent.index_size_bytes = 1;
+    extent.holders = {DiskId{1}, DiskId{2}};
+    return extent;
   }
 
   MirrorObject store_metadata() {
@@ -137,6 +147,35 @@ TEST_F(BackupContentTest, RegistrySegmentThatARestoreAbandonedIsIgnoredBeforeIts
   publish_extents(registry_, {restored});
   store_segment(registry_, 15, 30);
   expect_story(registry_, {restored, make_lost_extent(make_time(15), make_time(50)), store_segment(registry_, 50, 60)});
+}
+
+TEST_F(BackupContentTest, RegistrySegmentThatARestoreAbandonedIsIgnoredBeforeTheLossIsArchived) {
+  record_restore(10, 50);
+  const Extent restored = store_segment(registry_, 0, 15);
+  publish_extents(registry_, {restored, make_merged_loss(15, 50)});
+  store_segment(registry_, 15, 30);
+  expect_story(registry_, {restored, make_lost_extent(make_time(15), make_time(50)), store_segment(registry_, 50, 60)});
+}
+
+TEST_F(BackupContentTest, OnlyAnEmptyTailThatFollowsAbandonedRegistrySegmentsIsIgnored) {
+  record_restore(10, 50);
+  publish_extents(registry_, {store_segment(registry_, 0, 15)});
+  for (const int start_seconds : {15, 30, 50}) {
+    StoredFiles files;
+    files.segments[registry_.id] = {store_segment(registry_, 15, 30)};
+    files.empty_tails[registry_.id].start = make_time(start_seconds);
+    image_.remove_abandoned_registry_segments(files);
+    EXPECT_EQ(files.empty_tails.empty(), start_seconds == 30) << start_seconds;
+  }
+}
+
+// See journal/bug-backup-revives-abandoned-deletion.md.
+TEST_F(BackupContentTest, KnownIssueAbandonedEventsReturnBeforeTheLossIsArchived) {
+  record_restore(10, 50);
+  publish_extents(story_, {store_segment(story_, 0, 15), make_merged_loss(15, 50)});
+  const Extent abandoned = store_segment(story_, 15, 30);
+  const std::vector<Extent> extents = restore_backup().get_catalog_version(story_.id).record->extents;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(extents, abandoned), 0), "abandoned");
 }
 
 TEST_F(BackupContentTest, RegistrySegmentInAnUnknownRangeIsUsedIfTheRecoveryHadDisks) {
