@@ -15,6 +15,11 @@ third batch. After a failed repair, the archive has priority for that file for 1
 **Other conditions.** Nothing changes while uploads succeed within 5 s, or without mergers on two machines. With a merger down, repairs still wait for
 `tiers.repair_after`. Without etcd, neither move is published, and without coordinators the last list of mergers applies. Split stories, windows and retentions use the same moves as before.
 
-**Test.** `RepairWithoutUploads.*`, with failing and with hanging uploads.
+**Test.** `RepairWithoutUploads.*`, with failing and with hanging uploads. Archive reads work in these tests, and no event is archived before the fault.
+
+**Open.** The fix covers repairs, and drains that need no archive read. An independent tester of the fixes found that a merger with id files of archived events
+still cannot be drained while archive reads hang. It keeps those files until their new holder has [rebuilt them](../docs/internals/id-index.md) from the archive, since
+removing them earlier would leave one copy. `node drain` is `UNAVAILABLE` at its timeout, and the drain finishes once the archive answers. A fix needs a transfer of id files
+between mergers. `Repair.KnownIssueDrainWaitsForHangingArchiveReads` shows it.
 
 **Untried.** A hanging NFS mount.

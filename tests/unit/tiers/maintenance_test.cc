@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "client/admin_operations.h"
@@ -88,6 +90,26 @@ TEST_P(RepairWithoutUploads, FinishesADrain) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, RepairWithoutUploads, testing::Bool());
+
+// The merger keeps its id files until their new holder has rebuilt them from the archive.
+TEST_F(Repair, KnownIssueDrainWaitsForHangingArchiveReads) {
+  start_cluster();
+  simulator_.run_for(10s);
+  append_events();
+  wait_until_confirmed();
+  simulator_.run_for(1min);
+  const ChangeNodeRequest request{find_owner().get_name(), NodeChange::kDrain};
+  const auto drain_merger = [&] {
+    return wait_for_result<void>([&](auto callback) { change_node(*session_, request, 60s, callback); });
+  };
+  for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().hung_pool_name = "archive-read";
+  const bool is_drained = drain_merger().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_drained), "is_drained");
+
+  for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().hung_pool_name = {};
+  EXPECT_TRUE(drain_merger());
+  expect_all_events();
+}
 
 TEST_F(Repair, ReadsTheOtherCopyOfADamagedFile) {
   interleave_events(true);
