@@ -6,7 +6,7 @@
 - **Fix.** Until the follow passes the time at which it began, its [cursors](../docs/internals/reads.md) have that time too. A resumed follow skips and lists the stories whose
   tombstones are no later, including the predecessors of a recreated story. A later deletion, or one whose time is unknown, is still `EXPIRED`. The comparison is as exact as the
   nodes' clocks. Cursors of earlier releases mean what they meant, and earlier releases ignore the field.
-- **Cost.** Such a resumption reads the registry through that time before its first event. In Python, such events are instances of a subclass of `Event`.
+- **Cost.** A deleted story holds back such a resumption until its tombstone is read. In Python, such events are instances of a subclass of `Event`.
 - **Other conditions.** It sends no new kind of request, so a failed node, etcd or the coordinators affect it as before. A story's acceptance window and retention play no part.
 - **Tests.** `ResumedFollowTest` and `test_event_cursors_keep_the_default_start`.
 

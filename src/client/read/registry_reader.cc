@@ -88,10 +88,14 @@ void RegistryReader::apply_record(const StoryRecord& record, Timestamp lost_thro
 
 void RegistryReader::advance_registry() {
   apply_entries();
-  // Until then, a later entry may show that a story was deleted before the range, or before a resumed follow began.
   const ReadParameters& parameters = context_.get_parameters();
-  if (registry_->get_frontier().timestamp > std::max(parameters.start.timestamp, parameters.deleted_through))
-    request_layouts();
+  const Timestamp frontier = registry_->get_frontier().timestamp;
+  if (frontier > parameters.deleted_through) {
+    awaits_tombstones_ = false;
+    for (const StoryId story : std::exchange(deferred_stories_, {})) unrequested_stories_.push_back(story);
+  }
+  // Until then, a later entry may show that a story was deleted before the range.
+  if (frontier > parameters.start.timestamp) request_layouts();
 }
 
 void RegistryReader::apply_entries() {
@@ -192,6 +196,10 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   if (!reply && reply.error().code != ErrorCode::kNotFound) return context_.fail_read(reply.error());
   context_.schedule_update();
   if (!reply) return handle_lost_story(story, false);
+  // The time of the tombstone decides whether a resumed follow skips a deleted story.
+  const bool may_be_deleted = !reply->layout || context_.is_story_unconfirmed(story);
+  if (awaits_tombstones_ && may_be_deleted && !deleted_stories_.contains(story))
+    return deferred_stories_.push_back(story);
   const auto pending = pending_stories_.extract(story);
   if (!pending) return;
   if (deleted_stories_.erase(story) > 0) reply->layout.reset();

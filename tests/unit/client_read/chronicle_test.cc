@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "client/read/read_position.h"
 #include "unit/client_read/read_fixture.h"
 
 namespace storylog {
@@ -145,6 +146,17 @@ TEST_F(ResumedFollowTest, SkipsAStoryThatWasDeletedBeforeTheFollowBegan) {
   expect_resumptions();
   EXPECT_EQ(resumed.get_error_code(), std::nullopt);
   EXPECT_EQ(resumed.final_events.size(), kEventCount - follow->marks.at(0).final_event_count);
+}
+
+TEST_F(ResumedFollowTest, ReturnsTheEventsBelowAnUnreadableRangeOfTheRegistry) {
+  const auto replay = run_replay({}, sources);  // The session caches the registry through the replay's end.
+  expect_complete(*replay, "c/");
+  model.create_story("c/new");
+  simulator.run_for(100ms);
+  model.trim_story("c/");
+  for (FakeNode& merger : cluster.mergers) merger.error = Error{ErrorCode::kUnavailable, "the archive is unreachable"};
+  const std::string cursor = encode_cursor({replay->final_events.at(0).timestamp}, simulator.get_time());
+  EXPECT_EQ(run_follow(cursor)->final_events, replay->final_events);
 }
 
 TEST_F(ResumedFollowTest, SkipsThePredecessorOfANamedStory) {
