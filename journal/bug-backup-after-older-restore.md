@@ -19,5 +19,5 @@ A story's creation time is that of its registry entry, which follows its record,
 
 **Tests.** The first four of `BackupContentTest`, of which two are controls.
 
-**Untried.** A backup that is taken [before the loss is archived](bug-backup-revives-abandoned-deletion.md) can still supply the replaced cluster's events of a surviving story in the lost range.
-So can a backup that the replaced cluster and the restored one both filled while they ran at the same time, once the restored one has run longer.
+**Untried.** A backup that the replaced cluster and the restored one both filled while they ran at the same time can supply the replaced cluster's events,
+once the restored one has run longer. A backup soon after the restore needed [another fix](bug-backup-revives-abandoned-deletion.md).

@@ -1,26 +1,31 @@
-# A backup soon after the restore of an older one revived an abandoned deletion
+# A backup soon after the restore of an older one kept abandoned deletions and events
 
-**Found by** an independent tester of [the previous fix](bug-backup-after-older-restore.md).
+**Found by** an independent tester of the [previous fix](bug-backup-after-older-restore.md).
 
-**Symptom.** A story was deleted and backed up, an older copy was restored, and the next backup went into the usual directory 15 s later. After its restore,
-the chronicle's replays were complete without the story's new events. In an idle cluster, `archive verify` also reported a lost registry range although no object was missing.
+**Symptom.** An older copy was restored to undo a deletion, and a backup into the usual directory followed within a minute. It passed `archive verify`,
+but had the deletion and the replaced cluster's events. After its restore, the chronicle's replay was complete without the story's new events.
+In other runs `archive verify` reported a lost registry range although no object was missing, which the previous fix had introduced.
 
-**Cause.** Abandoned registry segments were ignored only above the catalog's `merged_through`. The loss was already published, but in a merged file, which a backup lacks,
-so the rebuild filled its range with those segments. The verifier took the abandoned empty tail for evidence of the ignored segments.
+**Cause.** That fix ignored only registry segments, and only above the catalog's `merged_through`. Once the lost extent was published in a merged file, which a backup
+lacks, the abandoned segments filled its range. The replaced cluster's empty tail stayed too, and implied the ignored segments.
 
-**Fix.** They are ignored from the first loss that is not archived, and so is an empty tail that follows them.
+**Fix.** For every restored story, segments that are not marked as lost, and empty tails, are ignored from the catalog's first unarchived lost extent, or else from `merged_through`.
+Outside a registry, they must also end at or before the restored cluster's start, so none has an event that this cluster acknowledged.
+Nothing is ignored if a keeper reported a log to the restore, which `UnknownTimeRecord::has_surviving_log` records.
 
-**Cost.** None.
+**Cost.** One field.
 
-**Effects.** Only recoveries and readers of the archive run this code, for registries, and only if the last recovery had no disk. Plain use, outages, splits, windows and retentions are unchanged.
+**Other cases.** Only recoveries and readers of the archive run this code, and only if the last recovery was a restore. Plain use and outages of a node, etcd or the coordinators
+are unchanged. All shards of a split story lose their logs in a restore. With a long window, new events share a lost segment with the loss, and abandoned objects no longer
+displace that segment. If a retention expires the loss, a segment with new events ends after the restored cluster's start, and is used.
 
-**Tests.** `BackupContentTest.RegistrySegmentThatARestoreAbandonedIsIgnoredBeforeTheLossIsArchived` and `OnlyAnEmptyTailThatFollowsAbandonedRegistrySegmentsIsIgnored`.
+**Tests.** `BackupContentTest`, from `RegistrySegmentThatARestoreAbandonedIsIgnoredBeforeTheLossIsArchived` to `StoryCreatedAfterTheRestoreKeepsItsSegmentsInTheUnknownRange`.
 
-## Open: the abandoned events of other stories
+**Untried.** Abandoned objects can still be selected if the replaced cluster ran beyond the restored one's start, or if the backup lacks the lost extent's archived object.
 
-Until the loss is archived, about `tiers.archive_after` and 30 s after the restore, such a backup still supplies the replaced cluster's events in the lost range.
-An id that was stored again since can then appear twice. A backup into an empty directory has no abandoned objects.
+## Open: a recovery of etcd directly after the restore
 
-**Test.** `BackupContentTest.KnownIssueAbandonedEventsReturnBeforeTheLossIsArchived`.
+If etcd is recovered from the nodes' disks before the restore's loss is archived, a backup from that interval still supplies abandoned segments. The metadata does not
+record which unknown range is the restore's, and ignoring segments in another one would drop archived events. A backup into an empty directory has no abandoned objects.
 
-**Untried.** The same rule for all stories. It must keep the restored cluster's segments with supplied timestamps before the restore.
+**Test.** `BackupContentTest.KnownIssueAbandonedEventsReturnIfARecoveryFollowsTheRestoreBeforeTheLossIsArchived`.

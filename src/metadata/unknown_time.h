@@ -22,6 +22,7 @@ struct UnknownTimeRecord {
   // How many leading `ranges` were accepted before the last recovery: for all chronicles, and for single ones.
   uint64_t accepted_range_count = 0;
   std::map<std::string, uint64_t> accepted_range_counts_by_chronicle;
+  bool has_surviving_log = false;  // A keeper reported a log to the last such recovery.
 
   bool allows_claims(std::string_view chronicle) const {
     return is_accepted || std::ranges::count(accepted_chronicles, chronicle) > 0;
@@ -45,7 +46,7 @@ struct UnknownTimeRecord {
   }
 
   STORYLOG_FIELDS((1, ranges), (2, is_accepted), (3, accepted_chronicles), (4, accepted_range_count),
-                  (5, accepted_range_counts_by_chronicle))
+                  (5, accepted_range_counts_by_chronicle), (6, has_surviving_log))
 };
 
 }  // namespace storylog

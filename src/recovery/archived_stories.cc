@@ -65,7 +65,7 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
   ArchiveContent content{.damaged_tail_keys = std::move(tails->damaged_keys)};
   if (mirror->is_truncated) content.truncation = std::move(truncation);
   MetadataImage image(std::move(mirror->values));
-  image.remove_abandoned_registry_segments(*files);
+  image.remove_abandoned_ranges(*files);
   for (const StoryRecord& record : image.list_newer_stories(*files)) {
     image.put_record(make_story_key(record.story.path), record);
   }

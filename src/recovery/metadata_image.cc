@@ -48,27 +48,37 @@ void MetadataImage::put_catalog_record(StoryId story, const CatalogVersion& prev
   }
 }
 
-void MetadataImage::remove_abandoned_registry_segments(StoredFiles& files) {
+void MetadataImage::remove_abandoned_ranges(StoredFiles& files) {
   const ClusterRecord cluster = find_record<ClusterRecord>(kClusterKey).value_or(ClusterRecord{});
   if (!cluster.last_restore || cluster.last_restore != cluster.get_last_recovery()) return;
-  const auto ranges = find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
+  const UnknownTimeRecord unknown_time = find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{});
+  // A keeper that the restored mirror did not name may have supplied events of the range.
+  if (unknown_time.has_surviving_log) return;
+  const std::vector<TimeRange>& ranges = unknown_time.ranges;
   if (ranges.empty() || ranges.back().end == Timestamp::max()) return;
-  const Timestamp lost_through = ranges.back().end - kSaveInterval;  // With the margin of get_known_through.
+  const Timestamp restored_at = ranges.back().end;
+  const Timestamp lost_through = restored_at - kSaveInterval;  // With the margin of get_known_through.
   for (const StoryRecord& record : list_records<StoryRecord>(kStoryPrefix)) {
     const StoryDescriptor& story = record.story;
     const bool was_restored = story.created_at < lost_through && record.unknown_ranges.size() < ranges.size();
-    if (!was_restored || !is_registry_path(story.path) || !files.segments.contains(story.id)) continue;
-    const CatalogRecordPointer catalog = get_catalog_version(story.id).record;
-    // A backup lacks the merged files, so a rebuild would replace a loss that is published in one.
-    const auto merged_loss = std::ranges::find_if(
-        catalog->extents, [](const Extent& extent) { return extent.is_lost && !extent.is_archived(); });
-    const Timestamp start = merged_loss == catalog->extents.end() ? catalog->merged_through : merged_loss->start;
-    std::erase_if(files.segments.at(story.id), [&](const Extent& extent) {
-      return !extent.is_lost && extent.end > start && std::max(extent.start, start) < lost_through;
-    });
-    // A tail that follows the removed segments would report them as missing.
+    if (!was_restored) continue;
+    // The restore published only archived extents, so the lost range starts at or before `lost_from`.
+    const CatalogVersion catalog = get_catalog_version(story.id);
+    const std::vector<Extent>& extents = catalog.record->extents;
+    const auto merged_loss =
+        std::ranges::find_if(extents, [](const Extent& extent) { return extent.is_lost && !extent.is_archived(); });
+    const Timestamp lost_from = merged_loss != extents.end() ? merged_loss->start : catalog.record->merged_through;
+    // A range that ends after `restored_at` may have new events once the loss has expired. A registry never expires.
+    const auto is_abandoned = [&](Timestamp start, Timestamp end) {
+      return end > lost_from &&
+             (end <= restored_at || (is_registry_path(story.path) && std::max(start, lost_from) < lost_through));
+    };
+    if (const auto segments = files.segments.find(story.id); segments != files.segments.end()) {
+      std::erase_if(segments->second,
+                    [&](const Extent& extent) { return !extent.is_lost && is_abandoned(extent.start, extent.end); });
+    }
     const auto tail = files.empty_tails.find(story.id);
-    if (tail != files.empty_tails.end() && start < tail->second.start && tail->second.start < lost_through)
+    if (tail != files.empty_tails.end() && is_abandoned(tail->second.start, tail->second.end))
       files.empty_tails.erase(tail);
   }
 }

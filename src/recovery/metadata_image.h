@@ -55,9 +55,9 @@ class MetadataImage {
   CatalogVersion get_catalog_version(StoryId story);
   void put_catalog_record(StoryId story, const CatalogVersion& previous, CatalogRecord record);
 
-  // Removes the registry segments in the range that the last restore has lost, as far as that loss is not
-  // archived yet. They were written by the replaced cluster, so their creations and deletions do not apply.
-  void remove_abandoned_registry_segments(StoredFiles& files);
+  // Removes the segments and empty tails in the range that the last restore has lost, as far as the image's catalog has
+  // not archived that loss yet. The replaced cluster wrote them, so their events, creations and deletions do not apply.
+  void remove_abandoned_ranges(StoredFiles& files);
 
   // Returns the records of the stories that `files` describe and the image lacks, or has as still being created: they
   // were created after the image was taken. A record that is new has no shards. A story that was deleted, or

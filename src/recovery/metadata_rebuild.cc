@@ -47,7 +47,7 @@ class MetadataRebuild {
   Result<RecoveryOutput> rebuild_keys(ObjectStore* archive) {
     ClusterRecord cluster = make_cluster_record();
     cluster.outdated_disks = clear_outdated_reports();
-    image_.remove_abandoned_registry_segments(input_.files);  // Must precede add_unknown_range.
+    image_.remove_abandoned_ranges(input_.files);  // Must precede add_unknown_range.
     const bool may_be_outdated = !has_every_coordinator_mirror() && may_lack_both_copies();
     const LogState logs = may_be_outdated ? LogState::kMaybeTrimmed : LogState::kUntrimmed;
     if (may_be_outdated) {
@@ -137,6 +137,8 @@ class MetadataRebuild {
   void add_unknown_range() {
     UnknownTimeRecord record = image_.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{});
     record.add_range(image_.get_known_through());
+    record.has_surviving_log =
+        std::ranges::any_of(input_.reports, [](const auto& report) { return !report.second.epochs.empty(); });
     STORYLOG_LOG(kWarning, "changes of stories and tokens after {} may be lost", record.ranges.back().start);
     image_.put_record(kUnknownTimeKey, record);
   }

@@ -39,12 +39,17 @@ class BackupContentTest : public testing::Test {
     return draft.table.entries.back().extent;
   }
 
-  Extent store_segment(const StoryDescriptor& story, int start_seconds, int end_seconds) {
+  Extent store_segment(const StoryDescriptor& story, int start_seconds, int end_seconds, bool is_lost = false) {
     const std::vector<EventView> events = {{.timestamp = make_time(start_seconds), .operation_id = "id"}};
     SegmentFileDraft draft{.table = {.stories = {story}}};
     draft.add_segment(
         encode_segment(story.id, make_time(start_seconds), make_time(end_seconds), events, build_id_section(events)));
+    draft.table.entries.back().extent.is_lost = is_lost;
     return store_file(std::move(draft), {++file_count_});
+  }
+
+  void store_empty_tail(const StoryDescriptor& story, int start_seconds, int end_seconds) {
+    replace_empty_tails(store_, {.tails = {{story.id, {story.id, make_time(start_seconds), make_time(end_seconds)}}}});
   }
 
   Extent store_manifest(const std::vector<Extent>& extents) {
@@ -78,8 +83,9 @@ class BackupContentTest : public testing::Test {
     image_.put_record(kUnknownTimeKey, UnknownTimeRecord{{{make_time(start_seconds), make_time(end_seconds)}}});
   }
 
-  MetadataImage restore_backup() {
+  MetadataImage restore_backup(const std::vector<NodeReport>& reports = {}) {
     RecoveryInput input{.cluster = {.pending_recovery = RecoveryId{9}}, .mirror = store_metadata()};
+    for (const NodeReport& report : reports) input.reports[make_report_key(report.name, report.disk)] = report;
     // The requests of a recovery finish in any order.
     for (size_t index = kArchiveDirectoryCount; index-- > 0;) {
       const auto tables = read_archive_tables(store_, index);
@@ -157,31 +163,118 @@ TEST_F(BackupContentTest, RegistrySegmentThatARestoreAbandonedIsIgnoredBeforeThe
   expect_story(registry_, {restored, make_lost_extent(make_time(15), make_time(50)), store_segment(registry_, 50, 60)});
 }
 
-TEST_F(BackupContentTest, OnlyAnEmptyTailThatFollowsAbandonedRegistrySegmentsIsIgnored) {
+TEST_F(BackupContentTest, OnlyAnEmptyTailInTheLostRangeIsIgnored) {
   record_restore(10, 50);
   publish_extents(registry_, {store_segment(registry_, 0, 15)});
-  for (const int start_seconds : {15, 30, 50}) {
+  for (const int start_seconds : {5, 15, 30, 50}) {
     StoredFiles files;
     files.segments[registry_.id] = {store_segment(registry_, 15, 30)};
-    files.empty_tails[registry_.id].start = make_time(start_seconds);
-    image_.remove_abandoned_registry_segments(files);
-    EXPECT_EQ(files.empty_tails.empty(), start_seconds == 30) << start_seconds;
+    files.empty_tails[registry_.id] = {registry_.id, make_time(start_seconds), make_time(start_seconds + 10)};
+    image_.remove_abandoned_ranges(files);
+    EXPECT_EQ(files.empty_tails.empty(), start_seconds == 15 || start_seconds == 30) << start_seconds;
   }
 }
 
-// See journal/bug-backup-revives-abandoned-deletion.md.
-TEST_F(BackupContentTest, KnownIssueAbandonedEventsReturnBeforeTheLossIsArchived) {
+TEST_F(BackupContentTest, AbandonedEventsAreIgnoredBeforeTheLossIsArchived) {
   record_restore(10, 50);
   publish_extents(story_, {store_segment(story_, 0, 15), make_merged_loss(15, 50)});
   const Extent abandoned = store_segment(story_, 15, 30);
   const std::vector<Extent> extents = restore_backup().get_catalog_version(story_.id).record->extents;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(extents, abandoned), 0), "abandoned");
+  EXPECT_EQ(std::ranges::count(extents, abandoned), 0);
 }
 
 TEST_F(BackupContentTest, RegistrySegmentInAnUnknownRangeIsUsedIfTheRecoveryHadDisks) {
   record_restore(10, 50);
   image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
   expect_story(registry_, {store_segment(registry_, 0, 30)});
+}
+
+TEST_F(BackupContentTest, AbandonedSegmentIsIgnoredWhileItsLostExtentIsNotArchived) {
+  record_restore(10, 50);
+  for (const StoryDescriptor& story : {registry_, story_}) {
+    const Extent restored = store_segment(story, 0, 15);
+    store_segment(story, 15, 49);
+    store_segment(story, 49, 50);
+    publish_extents(story, {restored});
+    expect_story(story, {restored});
+    publish_extents(story, {restored, make_merged_loss(15, 51)});
+    expect_story(story, {restored, make_lost_extent(make_time(15), make_time(51)), store_segment(story, 51, 60)});
+  }
+}
+
+TEST_F(BackupContentTest, AbandonedEmptyTailImpliesNoLostObject) {
+  record_restore(10, 50);
+  for (const StoryDescriptor& story : {registry_, story_}) {
+    const Extent restored = store_segment(story, 0, 15);
+    store_segment(story, 15, 30);
+    store_empty_tail(story, 30, 40);
+    publish_extents(story, {restored});
+    EXPECT_THAT(list_lost_keys(), IsEmpty());
+    publish_extents(story, {restored, make_merged_loss(15, 51)});
+    EXPECT_THAT(list_lost_keys(), IsEmpty());
+  }
+}
+
+TEST_F(BackupContentTest, EmptyTailOfTheRestoredClusterRevealsALostObject) {
+  record_restore(10, 50);
+  publish_extents(story_, {store_segment(story_, 0, 15)});
+  store_segment(story_, 15, 51, /*is_lost=*/true);
+  const Extent live = store_segment(story_, 51, 60);
+  store_empty_tail(story_, 60, 70);
+  EXPECT_THAT(list_lost_keys(), IsEmpty());
+  delete_object_and_summary(live);
+  EXPECT_THAT(list_lost_keys(), ElementsAre(""));
+}
+
+TEST_F(BackupContentTest, AbandonedObjectsDoNotReplaceALostSegmentWithNewEvents) {
+  record_restore(10, 50);
+  const Extent restored = store_segment(story_, 0, 15);
+  publish_extents(story_, {restored});
+  const std::vector extents = {restored, store_segment(story_, 15, 60, /*is_lost=*/true),
+                               store_segment(story_, 60, 70)};
+  store_empty_tail(story_, 15, 20);
+  expect_story(story_, extents);
+  store_segment(story_, 15, 30);
+  store_empty_tail(story_, 30, 40);
+  expect_story(story_, extents);
+}
+
+TEST_F(BackupContentTest, SegmentThatEndsAfterTheRestoreIsUsed) {
+  record_restore(10, 50);
+  const Extent restored = store_segment(story_, 0, 15);
+  publish_extents(story_, {restored});
+  expect_story(story_, {restored, store_segment(story_, 15, 51)});
+}
+
+TEST_F(BackupContentTest, SegmentInAnUnknownRangeIsUsedIfAnUnregisteredKeeperHadALog) {
+  const PartitionRecord partition{.id = {1}, .epochs = {{.number = {1}}}};
+  image_ = restore_backup({{.name = "keeper", .disk = {1}, .epochs = {partition}}});
+  UnknownTimeRecord unknown_time = image_.find_record<UnknownTimeRecord>(kUnknownTimeKey).value();
+  unknown_time.ranges.back().end = make_time(150);
+  record_restore(97, 150);
+  image_.put_record(kUnknownTimeKey, unknown_time);
+  expect_story(story_, {store_segment(story_, 0, 120)});
+}
+
+TEST_F(BackupContentTest, StoryCreatedAfterTheRestoreKeepsItsSegmentsInTheUnknownRange) {
+  record_restore(10, 50);
+  const StoryDescriptor story{.id = {3}, .path = "c/new", .created_at = make_time(51)};
+  image_.put_record(make_story_key(story.path), StoryRecord{.story = story,
+                                                            .state = StoryState::kActive,
+                                                            .shards = {{{2}, {1}}},
+                                                            .unknown_ranges = {{make_time(10), make_time(50)}}});
+  image_.put_record(make_story_path_key(story.id), StoryPathRecord{story.path});
+  expect_story(story, {store_segment(story, 0, 40)});
+}
+
+// See journal/bug-backup-revives-abandoned-deletion.md.
+TEST_F(BackupContentTest, KnownIssueAbandonedEventsReturnIfARecoveryFollowsTheRestoreBeforeTheLossIsArchived) {
+  record_restore(10, 50);
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}, {8}}, .last_restore = {7}});
+  publish_extents(story_, {store_segment(story_, 0, 15), make_merged_loss(15, 50)});
+  const Extent abandoned = store_segment(story_, 15, 30);
+  const std::vector<Extent> extents = restore_backup().get_catalog_version(story_.id).record->extents;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(extents, abandoned), 0), "abandoned");
 }
 
 TEST_F(BackupContentTest, UnpublishedCopyDoesNotHideADamagedObject) {
