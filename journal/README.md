@@ -149,6 +149,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [backup-after-older-restore](bug-backup-after-older-restore.md): After the restore of an older backup, later backups revived an abandoned story
 - [backup-of-several-buckets](bug-backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
+- [backup-revives-abandoned-deletion](bug-backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one revived an abandoned deletion
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
 - [builds-repeat-with-full-etcd](bug-builds-repeat-with-full-etcd.md): Open: mergers repeat builds while etcd refuses writes
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
@@ -288,6 +289,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [restore-revives-tokens](bug-restore-revives-tokens.md): A restore revived revoked tokens
 - [restored-story-short-replay](bug-restored-story-short-replay.md): After a restore, a complete replay became a shorter complete one
 - [resumed-coordinator-expiry](bug-resumed-coordinator-expiry.md): A resumed coordinator returns an event that has expired through another
+- [resumed-follow-fails-before-loss](bug-resumed-follow-fails-before-loss.md): A resumed follow failed with `DATA_LOSS` before its intact events
 - [retention-change-in-slow-backup](bug-retention-change-in-slow-backup.md): A retention that is set or shortened during a backup left an operation id twice
 - [retried-slow-leader-freeze](bug-retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
 - [reused-address-keeps-node-live](bug-reused-address-keeps-node-live.md): A dead node counted as live if another one had its address

@@ -13,3 +13,5 @@
 **Other conditions.** The copy uses no node. With one location, the metadata now precedes the summaries.
 
 **Test.** `test_documented_copy_of_two_locations_is_consistent_while_both_grow`.
+
+The restore loop at first had only the exit status of its last bucket, which an independent tester found. It now stops at the first failure.

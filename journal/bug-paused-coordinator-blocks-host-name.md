@@ -19,4 +19,5 @@ timeout fails. Hedging would need one channel per address. An endpoint that list
 **Test.** `test_client_uses_second_address_when_first_accepts_connections_without_replying`, whose case with a timeout of 1.5 s is
 expected to fail.
 
-**Untried.** TLS, and a paused member of etcd behind one name. Both use the same connection class.
+**etcd behind one name.** An independent tester paused the first member while the second was cut off from its peers. The coordinators moved to the second, and stayed
+there after the quorum had returned; 0.3.0 stays with the first. The fix is kept, because that takes two faults and a configuration that `status` reports as unhealthy.
