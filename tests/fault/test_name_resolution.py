@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import socket
 import socketserver
+import ssl
 import struct
 import subprocess
 import threading
@@ -11,7 +12,7 @@ import threading
 import pytest
 
 from fault.network import get_port
-from support.cli import STORYLOG_BINARY
+from support.cli import STORYLOG_BINARY, run_storylog
 from support.cluster import run_cluster
 from support.waiting import wait_until
 
@@ -46,6 +47,12 @@ class AccessDeniedHandler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Length", len(body))
         self.end_headers()
         self.wfile.write(body)
+
+
+class TlsHandshakeHandler(socketserver.BaseRequestHandler):
+    def handle(self):
+        with contextlib.suppress(OSError):
+            self.server.tls_context.wrap_socket(self.request, server_side=True).close()
 
 
 @contextlib.contextmanager
@@ -121,6 +128,36 @@ def test_client_uses_second_address_when_first_accepts_connections_without_reply
             options = [f"--endpoint={HOST}:{port}", f"--timeout={timeout}"]
             result = run_command(tmp_path, "append", "lab/story", "payload", *options)
         assert result.returncode == 0, result.stdout
+
+
+def test_client_uses_second_address_when_first_has_a_bad_certificate(name_server, tmp_path, request):
+    name_server.addresses = ["127.0.0.2", "127.0.0.1"]
+    # As above, this keeps getaddrinfo from reordering the addresses.
+    subprocess.run(["ip", "address", "replace", "127.0.0.2/32", "dev", "lo"], check=True)
+    files = run_storylog("certificates", "create", "--directory", tmp_path / "other-ca", "--node", "localhost").record
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls_context.load_cert_chain(files["certificate_file"], files["key_file"])
+    with run_cluster(tmp_path / "cluster", is_secure=True) as cluster:
+        port = int(get_port(cluster, "coordinator-0"))
+        status = cluster.run_local_command("status").record
+        options = [f"--ca-file={status['ca_file']}", f"--token-file={status['token_file']}", "--timeout=45s"]
+
+        def append_event(endpoint):
+            # The cluster's certificate names localhost. Without /etc/hosts, name_server resolves that name.
+            command = ["unshare", "--mount", "sh", "-c", 'mount --bind /dev/null /etc/hosts && exec "$@"', "sh"]
+            command += make_command(tmp_path, "append", "lab/story", "payload", f"--endpoint={endpoint}", *options)
+            return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=COMMAND_TIMEOUT_SECONDS)
+
+        with serve_in_thread(socketserver.ThreadingTCPServer(("127.0.0.2", port), TlsHandshakeHandler)) as server:
+            server.tls_context = tls_context
+            result = append_event(f"localhost:{port}")
+            assert result.returncode == 0 or "UNAUTHENTICATED" in result.stdout, result.stdout
+            append_event(f"127.0.0.2:{port},127.0.0.1:{port}").check_returncode()
+        append_event(f"localhost:{port}").check_returncode()
+
+    reason = "journal/bug-bad-certificate-blocks-host-name.md"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert result.returncode == 0, result.stdout
 
 
 @pytest.mark.parametrize("is_server_silent", [False, True])

@@ -52,11 +52,12 @@ void SimulatedNetwork::heal_all() {
   cut_links_.clear();
   isolated_machines_.clear();
   blocked_servers_.clear();
+  self_blocked_machines_.clear();
 }
 
 bool SimulatedNetwork::is_reachable(const std::string& source, const std::string& target) const {
   if (unpowered_machines_.contains(target)) return false;
-  if (source == target) return true;
+  if (source == target) return !self_blocked_machines_.contains(source);
   return !isolated_machines_.contains(source) && !isolated_machines_.contains(target) &&
          (cut_links_.empty() || !cut_links_.contains({source, target}));
 }

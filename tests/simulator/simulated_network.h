@@ -47,6 +47,8 @@ class SimulatedNetwork {
   void reconnect_machine(const std::string& machine) { isolated_machines_.erase(machine); }
   // Drops the packets to the listening ports of `machine`. The connections that it opens to other machines still work.
   void block_incoming_connections(const std::string& machine) { blocked_servers_.insert(machine); }
+  // Drops the packets from `machine` to its own address, as a NAT without hairpinning does.
+  void block_self_connections(const std::string& machine) { self_blocked_machines_.insert(machine); }
   void heal_all();
   bool is_reachable(const std::string& source, const std::string& target) const;
 
@@ -94,6 +96,7 @@ class SimulatedNetwork {
   std::set<std::pair<std::string, std::string>> cut_links_;
   std::set<std::string> isolated_machines_;
   std::set<std::string> blocked_servers_;
+  std::set<std::string> self_blocked_machines_;
   std::set<std::string> unpowered_machines_;
   std::map<Address, Binding> bindings_;
   std::vector<std::weak_ptr<SimulatedStream>> streams_;

@@ -180,6 +180,32 @@ TEST_F(ResumedFollowTest, KnownIssueMakeCursorLacksTheDefaultStart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow->get_error_code(), std::nullopt), "get_error_code");
 }
 
+// See journal/bug-follow-reports-loss-early.md.
+TEST_F(ChronicleTest, KnownIssueFollowReturnsTheEventsBelowALostRangeOfTheRegistry) {
+  append_events(20);
+  simulator.run_for(100ms);
+  const std::vector<ModelEvent> intact_events = model.list_events("c/s");
+  const TimeRange lost_range{simulator.get_time(), simulator.get_time() + 100ms};
+  simulator.run_for(200ms);
+  model.create_story("c/new");  // Its entry extends the registry's trimmed range beyond lost_range.
+  simulator.run_for(100ms);
+  model.trim_story("c/");
+  for (FakeNode& merger : cluster.mergers) merger.error = Error{ErrorCode::kDataLoss, "the registry is lost"};
+  cluster.coordinator.server->register_handler<ListStoryRecordsRequest>(
+      [&](const ListStoryRecordsRequest& /*request*/, const Responder<ListStoryRecordsReply>& responder) {
+        responder.send_reply({.records = {{.story = model.find_layout("c/s")->story}}, .unknown_ranges = {lost_range}});
+      });
+
+  const auto skipping_follow = start_read(FollowOptions{.skip_lost = true}, {"c"});
+  const auto follow = start_read(FollowOptions{.page_bytes = 1}, {"c"});
+  simulator.run_for(5s);
+  ASSERT_EQ(skipping_follow->get_error_code(), std::nullopt);
+  ASSERT_EQ(skipping_follow->final_events, intact_events);
+  ASSERT_EQ(follow->get_error_code(), ErrorCode::kDataLoss);
+  ASSERT_EQ(follow->error.value().lost_ranges.at(0).start, lost_range.start);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow->final_events, intact_events), "intact_events");
+}
+
 TEST_F(ChronicleTest, RefetchesEventsThatExceedTheMemoryBudget) {
   constexpr size_t kStoryCount = 100;
   for (size_t index = 0; index < kStoryCount; ++index) model.create_story(fmt::format("c/{}", index));

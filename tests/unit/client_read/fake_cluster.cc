@@ -25,6 +25,7 @@ RpcServer& FakeCluster::start_node(FakeNode& node, const std::string& name) {
   node.endpoint = {name, name + ":7000"};
   node.process = &simulator_.start_process(name);
   auto& server = node.process->emplace<RpcServer>(*node.process);
+  node.server = &server;
   STORYLOG_CHECK(server.listen(node.endpoint.address).has_value());
   server.register_handler<GetRouteRequest>(
       [this](const GetRouteRequest& request, const Responder<PartitionRoute>& responder) {

@@ -12,6 +12,7 @@ namespace storylog {
 struct FakeNode {
   NodeEndpoint endpoint;
   SimulatedProcess* process = nullptr;
+  RpcServer* server = nullptr;
   Duration lag{};              // How far a keeper's replicas are behind the log.
   std::optional<Error> error;  // The reply to every read.
   Duration page_interval{};

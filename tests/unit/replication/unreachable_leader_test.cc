@@ -96,6 +96,26 @@ TEST_F(UnreachableOwnAddressTest, KeeperStartsTheFirstEpochIfNoPeerDoes) {
   EXPECT_TRUE(simulator_.run_until([&] { return get_keeper(0).is_leading(); }, 3s));
 }
 
+// See journal/bug-no-failover-behind-nat.md.
+TEST_F(UnreachableOwnAddressTest, KnownIssueADeadLeaderIsReplaced) {
+  for (const size_t index : homes_) {
+    simulator_.get_network().block_self_connections(get_name(index));
+    start_keeper(index);
+  }
+  const auto is_leading = [&](size_t index) { return get_keeper(index).is_leading(); };
+  simulator_.run_for(10s);
+  ASSERT_EQ(std::ranges::count_if(homes_, is_leading), 1);
+  ASSERT_TRUE(has_home_members(get_record()));
+
+  const size_t leader_index = *std::ranges::find_if(homes_, is_leading);
+  get_machine(leader_index).cut_power();
+  const auto has_successor = [&] { return is_leading((leader_index + 1) % 3) || is_leading((leader_index + 2) % 3); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulator_.run_until(has_successor, 30s)), "has_successor");
+
+  simulator_.get_network().heal_all();
+  EXPECT_TRUE(simulator_.run_until(has_successor, 30s));
+}
+
 using RefusedConnectionsTest = PartitionFixture;
 
 // See journal/bug-leader-without-incoming-connections.md.
