@@ -149,7 +149,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [backup-after-older-restore](bug-backup-after-older-restore.md): After the restore of an older backup, later backups revived an abandoned story
 - [backup-of-several-buckets](bug-backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
-- [backup-revives-abandoned-deletion](bug-backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one revived an abandoned deletion
+- [backup-revives-abandoned-deletion](bug-backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
+- [bad-certificate-blocks-host-name](bug-bad-certificate-blocks-host-name.md): A bad certificate at a host name's first address fails every new client (open)
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
 - [builds-repeat-with-full-etcd](bug-builds-repeat-with-full-etcd.md): Open: mergers repeat builds while etcd refuses writes
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
@@ -200,6 +201,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [follow-call-blocks-for-window](bug-follow-call-blocks-for-window.md): Python's `follow(start="now")` blocks for one acceptance window
 - [follow-expires-with-live-story](bug-follow-expires-with-live-story.md): A paused follow of a list ended although one of its stories always existed
 - [follow-omissions](bug-follow-omissions.md): A follow did not report what it had omitted
+- [follow-reports-loss-early](bug-follow-reports-loss-early.md): A chronicle's follow reports `DATA_LOSS` before the intact events below the lost range (open)
 - [follow-takes-loss-for-deletion](bug-follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
 - [fork-during-host-lookup](bug-fork-during-host-lookup.md): A child forked during its parent's host lookup could never connect
@@ -249,6 +251,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [new-story-false-loss](bug-new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
 - [newest-object-lost](bug-newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
 - [next-writer-skips-leftovers](bug-next-writer-skips-leftovers.md): A client's later writer of a story does not send what other writers have left
+- [no-failover-behind-nat](bug-no-failover-behind-nat.md): Behind a NAT without hairpinning, a dead leader is not replaced (open)
 - [node-removal-stops](bug-node-removal-stops.md): A `node remove` that timed out did not continue
 - [now-omits-deleting-story](bug-now-omits-deleting-story.md): A replay up to now omitted a story that was being deleted, without reporting it
 - [one-bad-certificate](bug-one-bad-certificate.md): One endpoint's bad certificate failed some connects

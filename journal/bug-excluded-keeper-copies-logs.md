@@ -33,3 +33,5 @@ whose default is 512 MiB, and filled a disk with a reserve of 32 MiB. With 300 M
 **A failed attempt** kept it replaceable while a peer is down. With four keepers it still rejoined. **Untried:** it could ask for the size of the missed entries before it rejoins.
 
 **Test.** `ExcludedForShareTest.KnownIssueKeepsItsReserveWhileAPeerIsDown`.
+
+An independent tester found a second trigger, new in 3d06c91: without a replacement, the keeper rejoins after two minutes. It used up a reserve of 32 MiB (3 of 3), and no append failed.
