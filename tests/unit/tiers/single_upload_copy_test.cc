@@ -1,4 +1,6 @@
 // Uploads while mergers on two machines are not available.
+#include <gtest/gtest-spi.h>
+
 #include "client/admin_operations.h"
 #include "simulation/harness/metadata_loss.h"
 #include "unit/tiers/archive_cluster.h"
@@ -123,6 +125,35 @@ TEST_F(SingleUploadCopy, StatusReportsAPublishedFileAfterTheRemovalOfTheOtherMer
   EXPECT_THAT(fetch_problems(), lacks_second_copy);
   simulator_.run_for(3min);
   EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
+}
+
+TEST_F(SingleUploadCopy, KnownIssueStatusReportsAnUnpublishedFileAfterARebootOfTheOnlyMergerMachine) {
+  scenario_.merger_count = 2;
+  scenario_.machine_names = {{"merger-0", "a"}, {"merger-1", "a"}};
+  options_.archive_grace = 2min;
+  start_cluster();
+  simulator_.run_for(150s);
+  ASSERT_EQ(count_upload_copies(), 0);
+  append_events();
+  ASSERT_TRUE(simulator_.run_until([&] { return count_upload_copies() > 0; }));
+  const auto lacks_second_copy = testing::Contains(testing::HasSubstr("lack a second one"));
+  ASSERT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
+  // Either merger may hold the copy, so each is the first to start once.
+  for (const Host* first_merger : list_mergers()) {
+    for (Host* merger : list_mergers()) {
+      merger->process->kill();
+      ++merger->boot_count;
+      merger->restart_time = simulator_.get_time() + (merger == first_merger ? 10s : 15s);
+    }
+    simulator_.run_for(25s);
+  }
+  ASSERT_GT(count_upload_copies(), 0);
+  ASSERT_THAT(get_catalog_record().extents, testing::IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy)), "lack a second one");
+  simulator_.run_for(options_.archive_grace);
+  wait_until_confirmed();
+  EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
+  expect_all_events();
 }
 
 TEST_F(SingleUploadCopy, PublishesASingleCopyAfterItsGracePeriodOrOnceASecondMergerReturns) {
