@@ -304,6 +304,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
 - [simulated-operator-omits-accept-jump](bug-simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulation-cpu-limit](bug-simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
+- [single-upload-copy-reported-after-reboot](bug-single-upload-copy-reported-after-reboot.md): The status reports unpublished upload copies after a reboot of the only merger machine (open)
 - [skipped-story-stops-follow-after-restore](bug-skipped-story-stops-follow-after-restore.md): A story that a follow had skipped as deleted stopped it after a restore
 - [slow-backup-repeats-ids](bug-slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [spool-backlog-not-synced](bug-spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived

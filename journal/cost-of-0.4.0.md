@@ -1,7 +1,7 @@
 # What the fixes of 0.4.0 cost on the data path
 
-01fac01 (0.3.0) and 00c9f1c alternated three times on an otherwise idle 32-core AMD EPYC virtual machine. [Performance](../docs/performance.md#version-040)
-has the main figures. The only intended cost is the [second fsync](bug-log-end-evidence.md) for each batch of a log.
+01fac01 (0.3.0) and 00c9f1c alternated three times on an otherwise idle 32-core AMD EPYC virtual machine.
+The only intended cost is the [second fsync](bug-log-end-evidence.md) for each batch of a log.
 
 ```sh
 K='--keepers 14 --processes 15 --follower-processes 1'
@@ -19,3 +19,15 @@ bench/run_scenarios.py \
 
 A lone append pays the fsync in full, about 0.8 ms at p99. Under load, the latencies of the two versions overlap. The median peak rate fell by 7%,
 which is within the range of 01fac01 only because of its slow first run. Claims, spools and reads of stories with a retention were not measured.
+
+## With commit marks
+
+The same commands compared 01fac01 with 56ff693, whose leaders also write a commit mark to etcd every 10 s. The table in Performance has these runs.
+
+| Thousand events per server CPU-second | 01fac01 | 56ff693 |
+|---|---|---|
+| 50,000 events/s | 26, 25, 28 | 25, 25, 23 |
+| 150,000 events/s | 16, 17, 18 | 17, 17, 17 |
+| Batching writers | 49, 93, 97 | 84, 97, 92 |
+
+The median peak rate was 1% lower this time, so the earlier 7% (1,251 against 1,159 thousand events/s) may be noise.
