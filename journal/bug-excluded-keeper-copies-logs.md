@@ -35,3 +35,17 @@ whose default is 512 MiB, and filled a disk with a reserve of 32 MiB. With 300 M
 **Test.** `ExcludedForShareTest.KnownIssueKeepsItsReserveWhileAPeerIsDown`.
 
 An independent tester found a second trigger, new in 3d06c91: without a replacement, the keeper rejoins after two minutes. It used up a reserve of 32 MiB (3 of 3), and no append failed.
+
+## Open: a replaced keeper rejoins a partition without any node failure
+
+**Found** by an independent tester of the fixes. It is older than 3d06c91. 0.3.0 does not have it, and kept 38 MiB free.
+
+**Symptom.** One of four keepers was out for a share, with a reserve of 32 MiB and the default `balancer.replace_after`. After 45 s it removed its three replicas, and 2 s
+later it copied one partition again. In one run it had 0 bytes free for 160 s and could not sync its WAL. In another it had 2 MB free for 5 minutes.
+Of a reserve of 256 MiB, it used 32 MiB. No append failed.
+
+**Probable cause,** not traced: the removal ends its exclusion, and the balancer (`partition_planner.cc`) gives the empty keeper a partition whose log does not fit.
+
+**Untried.** Compare the size of the log with the keeper's free space above its reserve before it gets the partition.
+
+**Test.** None for this trigger.

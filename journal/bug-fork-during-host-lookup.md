@@ -22,3 +22,17 @@ mock of `getaddrinfo`. The race at the thread's exit is too rare for a test, so 
 checks its precondition.
 
 **Untried.** Lookups by other libraries of the process have the same race.
+
+## Open: children share the socket of a slow lookup
+
+**Found by** an independent tester of the fix. It breaks P41. 0.3.0 has it too (6 of 24 children).
+
+**Symptom.** With a name server that takes 0.6 s, 10 of 66 children took more than 3 s. In another run, 4 of 36 appends failed after 8 s, as did one of a parent.
+With a name server that takes 0.1 s, none of 480 children stalled.
+
+**Cause.** The name server received the queries of several processes from one UDP port, so they consume each other's replies. The child's lookup thread apparently
+reuses the stack of the parent's lookup thread, and with it the `_res` that holds the open socket.
+
+**Untried.** Clear `_res` before `getaddrinfo` in `resolve_with_fork_guard`. With a preloaded library that did so, none of 114 children stalled.
+
+**Test.** None for the socket. `HostResolverTest.KnownIssueChildInheritsTheStateOfASlowLookup` shows its precondition.

@@ -1,4 +1,5 @@
 // Counts the work that requests cause in a simulated etcd member.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -27,6 +28,7 @@ struct FakeMember {
       : timer(runtime, kTickInterval, [this] { advance_password_checks(); }) {
     listener = *runtime.get_network().listen(address, [this](std::unique_ptr<Connection> accepted) {
       Connection* connection = connections.emplace_back(std::move(accepted)).get();
+      if (isolates_new_connections) isolated_connections.insert(connection);
       const auto on_data = [this, connection, request = std::make_shared<std::string>()](std::string_view bytes) {
         if (request->append(bytes).ends_with('}')) handle_request(*connection, std::exchange(*request, {}));
       };
@@ -40,6 +42,8 @@ struct FakeMember {
   }
 
   void handle_request(Connection& connection, const std::string& request) {
+    if (isolated_connections.contains(&connection))
+      return send_reply(connection, 503, {{"code", 14}, {"message", "etcdserver: no leader"}});
     if (request.find(etcd::kAuthenticationTarget) != std::string::npos) {
       ++password_check_count;
       return password_checks.push_back({&connection});
@@ -73,6 +77,8 @@ struct FakeMember {
 
   std::set<std::string> keys;
   std::string token;  // Empty without authentication.
+  bool isolates_new_connections = false;
+  std::set<Connection*> isolated_connections;  // They reach a member of the same host name that has no leader.
   size_t range_request_count = 0;
   size_t visited_key_count = 0;
   size_t password_check_count = 0;
@@ -169,6 +175,21 @@ TEST_F(GatewayLoadTest, ReplacesATokenOnWhichANewEtcdBlocks) {
   read_until_success(store);
   EXPECT_TRUE(simulator_.run_until([&] { return success_count_ == 2; }, 15s));
   EXPECT_EQ(member_.password_check_count, 2);
+}
+
+// See journal/bug-paused-coordinator-blocks-host-name.md.
+TEST_F(GatewayLoadTest, KnownIssueClientReusesItsConnectionToAnIsolatedMember) {
+  member_.isolates_new_connections = true;
+  std::optional<bool> has_succeeded;
+  start_client().get_key("key",
+                         [&](const Result<std::optional<KeyValue>>& entry) { has_succeeded = entry.has_value(); });
+  simulator_.run_for(500ms);
+  ASSERT_FALSE(has_succeeded.has_value());
+  member_.isolates_new_connections = false;
+  ASSERT_TRUE(simulator_.run_until([&] { return has_succeeded.has_value(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(has_succeeded, true), "has_succeeded");
+  read_until_success(start_client());
+  EXPECT_TRUE(simulator_.run_until([&] { return success_count_ == 1; }, 1s));
 }
 
 }  // namespace
