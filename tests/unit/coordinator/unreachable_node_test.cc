@@ -1,0 +1,88 @@
+// Administrative requests while a running keeper or merger does not answer the coordinators.
+#include <gtest/gtest-spi.h>
+
+#include "metadata/keys.h"
+#include "replication/membership.h"
+#include "unit/coordinator/cluster_fixture.h"
+
+namespace storylog {
+namespace {
+
+constexpr const char* kStory = "lab/sweep";
+
+// The leader of kStory reaches every node except the coordinators. See journal/bug-cut-keeper-blocks-administration.md.
+class CutOffLeaderTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    start_cluster(3, 3);
+    ASSERT_THAT(append_event(kStory, "first"), Succeeds());
+    simulator_.run_for(5s);
+    const PartitionId partition = read_story_record(kStory).shards.at(0).partition;
+    const KeyValue entry = simulator_.get_metadata().get_key(make_partition_key(partition)).value_or(KeyValue{});
+    const Result<PartitionRecord> record = deserialize_versioned<PartitionRecord>(entry.value);
+    ASSERT_THAT(record, Succeeds());
+    const std::string& leader_name = get_active_epoch(*record).members.front().node.name;
+    for (const simulation::Host& host : cluster_->get_hosts()) {
+      if (host.role != NodeRole::kCoordinator) continue;
+      simulator_.get_network().cut_link(host.get_name(), leader_name);
+      simulator_.get_network().cut_link(leader_name, host.get_name());
+    }
+    simulator_.run_for(5s);
+    ASSERT_THAT(append_event(kStory, "second"), Succeeds());
+    expect_operation_ids(kStory, {"first", "second"});
+  }
+};
+
+TEST_F(CutOffLeaderTest, KnownIssueReshardSucceeds) {
+  const ReshardStoryRequest request{kStory, 2};
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call_coordinator(request), Succeeds()), "request to a coordinator failed");
+  simulator_.get_network().heal_all();
+  EXPECT_THAT(call_coordinator(request), Succeeds());
+}
+
+TEST_F(CutOffLeaderTest, KnownIssueRetentionChangeSucceeds) {
+  const SetRetentionRequest request{kStory, 1h};
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call_coordinator(request), Succeeds()), "request to a coordinator failed");
+  simulator_.get_network().heal_all();
+  EXPECT_THAT(call_coordinator(request), Succeeds());
+}
+
+TEST_F(CutOffLeaderTest, KnownIssueDeletionSucceeds) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(delete_story(kStory), Succeeds()), "delete_story");
+  simulator_.get_network().heal_all();
+  EXPECT_TRUE(wait_until([&] { return read_story_record(kStory).state == StoryState::kDeleted; }));
+}
+
+class PausedMergerTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    scenario_.merger_count = 2;
+    start_cluster(3, 3);
+    // The story id selects the merger that is asked for the watermarks, so several stories cover both mergers.
+    for (int index = 0; index < 12; ++index)
+      ASSERT_THAT(append_event(fmt::format("{}-{}", kStory, index), "first"), Succeeds());
+    simulator_.run_for(2s);
+    ASSERT_THAT(fetch_status(2s), Succeeds());
+    cluster_->get_host("merger-0").process->pause();
+  }
+
+  Result<ClusterStatus> fetch_status(Duration timeout) {
+    const CallbackScope scope;
+    return wait_for_callback<ClusterStatus>(
+        [&](auto callback) { fetch_cluster_status(*session_, scope, 0s, timeout, callback); });
+  }
+};
+
+TEST_F(PausedMergerTest, StatusWithALongTimeoutNamesTheMerger) {
+  const Result<ClusterStatus> status = fetch_status(kTimeout);
+  ASSERT_THAT(status, Succeeds());
+  EXPECT_THAT(status->problems, testing::Contains(testing::HasSubstr("merger-0")));
+}
+
+// See journal/bug-status-discards-slow-reply.md.
+TEST_F(PausedMergerTest, KnownIssueStatusSucceedsWithinTwoSeconds) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch_status(2s), Succeeds()), "request to a coordinator failed");
+}
+
+}  // namespace
+}  // namespace storylog

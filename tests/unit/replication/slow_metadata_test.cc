@@ -1,0 +1,37 @@
+// Failovers while every transaction of the metadata store is slow, but succeeds.
+#include <gtest/gtest-spi.h>
+
+#include "unit/replication/partition_fixture.h"
+
+namespace storylog {
+namespace {
+
+class SlowMetadataTest : public PartitionFixture {
+ protected:
+  void set_transaction_delay(Duration delay) { simulator_.get_metadata().get_faults().transaction_delay = delay; }
+
+  bool wait_for_successor() {
+    return simulator_.run_until(
+        [&] { return get_keeper(1).is_leading() || get_keeper(2).is_leading() || get_keeper(3).is_leading(); }, 30s);
+  }
+};
+
+TEST_F(SlowMetadataTest, ADeadLeaderIsReplacedIfTransactionsMeetTheStepTimeout) {
+  set_transaction_delay(500ms);
+  get_machine(0).cut_power();
+  EXPECT_TRUE(wait_for_successor());
+}
+
+// See journal/bug-slow-etcd-stalls-failover.md.
+TEST_F(SlowMetadataTest, KnownIssueADeadLeaderIsReplacedIfTransactionsExceedTheStepTimeout) {
+  // Above kStepTimeout of a reconfiguration (2 s), and below kRequestTimeout of the etcd client (3 s).
+  set_transaction_delay(2500ms);
+  get_machine(0).cut_power();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_successor()), "wait_for_successor");
+
+  set_transaction_delay(0s);
+  EXPECT_TRUE(wait_for_successor());
+}
+
+}  // namespace
+}  // namespace storylog
