@@ -148,6 +148,19 @@ TEST_P(ClaimLossTest, StatusWithALostTakeIsIncompleteUntilTheNextTake) {
   EXPECT_TRUE(get_status().complete);
 }
 
+TEST_P(ClaimLossTest, StatusWithAnIntactTakeIsCompleteAfterAnUpdateThatFollowsTheLoss) {
+  renew_claim(2, 0ms);
+  lose_all_logs();
+  reconnect_owner();
+  EXPECT_FALSE(get_status().complete);
+
+  const ClaimResult renewal = update_claim(first, ClaimAction::kRenew, {.lease = 10min});
+  ASSERT_TRUE(renewal) << renewal.error().message;
+  EXPECT_TRUE(renewal->complete);
+  EXPECT_EQ(get_status().state, ClaimState::kHeld);
+  EXPECT_TRUE(get_status().complete);
+}
+
 TEST_P(ClaimLossTest, IdleShardsProtectALongClaimWhoseFinishSurvives) {
   renew_claim(30, 100ms);
   lose_merged_files();
