@@ -256,6 +256,56 @@ TEST_F(LossAcceptanceTest, KnownIssueClaimWithoutItsFirstStepsIsWonAgainAlthough
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(won_count, 0), "won_count");
 }
 
+// See journal/bug-loss-scans-time-out-renewals.md.
+TEST_F(LossAcceptanceTest, KnownIssueConcurrentRenewalsTimeOutInTheirScansOfALostRange) {
+  constexpr size_t kRenewalCount = 64;
+  const auto make_request = [](size_t index, ClaimAction action) {
+    return ClaimRequest{kStory, {std::to_string(index), "first", 1}, action, {.lease = 1h}};
+  };
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
+  const std::vector<ShardDescriptor> shards = list_shards();
+  for (size_t index = 0; index < kRenewalCount; ++index)
+    ASSERT_TRUE(run_operation(session_, make_request(index, ClaimAction::kTake)));
+  simulator_.run_for(1min);  // These takes are merged, so they precede the lost range.
+  for (const char* name : {"merger-0", "merger-1"}) simulator_.get_network().isolate_machine(name);
+  for (size_t index = kRenewalCount; index < 1000; ++index)
+    ASSERT_TRUE(run_operation(session_, make_request(index, ClaimAction::kTake)));
+  ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
+  simulator_.get_network().heal_all();
+  simulator_.run_for(1min);
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  // Decoding takes no simulated time, so a bandwidth limit gives each scan its cost.
+  for (const char* name : {"merger-0", "merger-1"})
+    simulator_.get_network().set_link_faults(name, {.sent_bytes_per_second = 100'000});
+
+  // Each call has a new session, so every renewal searches for its claim.
+  const auto count_failed_renewals = [&](const std::string& process_name) {
+    Session& session =
+        claim_sessions_.emplace_back(simulator_.start_process(process_name), cluster_.get_coordinators());
+    size_t finished_count = 0;
+    size_t failed_count = 0;
+    std::list<ClaimOperation> operations;
+    for (size_t index = 0; index < kRenewalCount; ++index) {
+      operations.emplace_back(session, make_request(index, ClaimAction::kRenew), [&](const ClaimResult& result) {
+        ++finished_count;
+        if (result) return;
+        EXPECT_EQ(result.error().code, ErrorCode::kUnavailable) << result.error().message;
+        ++failed_count;
+      });
+    }
+    EXPECT_TRUE(simulator_.run_until([&] { return finished_count == kRenewalCount; }));
+    return failed_count;
+  };
+  const size_t failed_count = count_failed_renewals("agent-0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
+
+  simulator_.run_for(2min);  // The mergers' send queues drain.
+  for (size_t index = 0; index < kRenewalCount; ++index)
+    ASSERT_TRUE(run_operation(session_, make_request(index, ClaimAction::kRenew)));
+  EXPECT_EQ(count_failed_renewals("agent-1"), 0) << "a claim with a step after the lost range needs no scan";
+}
+
 TEST_F(LossAcceptanceTest, RecoveryWithoutMergedFilesFreesNoClaimAtAnIntactIdOwner) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));

@@ -159,6 +159,28 @@ TEST_F(ResumedFollowTest, ReturnsTheEventsBelowAnUnreadableRangeOfTheRegistry) {
   EXPECT_EQ(run_follow(cursor)->final_events, replay->final_events);
 }
 
+// See journal/bug-deferred-story-ignores-tombstone.md.
+TEST_F(ResumedFollowTest, KnownIssueDeferredStoryBlocksEventsAfterItsTombstoneIsRead) {
+  // The tombstone is many pages after the creation, so the layout reply precedes it.
+  for (int index = 0; index < 20; ++index, simulator.run_for(1ms)) model.create_story(fmt::format("c/{}", index));
+  model.delete_story("c/old");
+  simulator.run_for(100ms);
+  cluster.stall_log();  // The registry's frontier stays between the tombstone and the cursor's deleted_through.
+  simulator.run_for(100ms);
+  const std::vector<ModelEvent> expected_events = model.list_events("c/s");
+  const std::string cursor = encode_cursor({expected_events.at(0).timestamp}, simulator.get_time());
+
+  const auto follow = run_follow(cursor);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow->final_events, expected_events), "final_events");
+  // The first follow has cached the tombstone, so this one applies it before any layout reply.
+  EXPECT_EQ(run_follow(cursor)->final_events, expected_events);
+
+  cluster.resume_log();
+  simulator.run_for(2s);
+  EXPECT_EQ(follow->get_error_code(), std::nullopt);
+  EXPECT_EQ(follow->final_events, expected_events);
+}
+
 TEST_F(ResumedFollowTest, SkipsThePredecessorOfANamedStory) {
   sources = {"c/s", "c/old"};
   recreate_story();

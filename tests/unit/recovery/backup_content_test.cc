@@ -277,6 +277,27 @@ TEST_F(BackupContentTest, KnownIssueAbandonedEventsReturnIfARecoveryFollowsTheRe
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(extents, abandoned), 0), "abandoned");
 }
 
+// See journal/bug-verify-rejects-previous-release-backup.md.
+TEST_F(BackupContentTest, KnownIssueAbandonedSegmentIsUsedWithoutLastRestore) {
+  record_restore(10, 50);
+  publish_extents(story_, {store_segment(story_, 0, 15)});
+  const Extent abandoned = store_segment(story_, 15, 30);
+  store_segment(story_, 15, 51, /*is_lost=*/true);
+  store_segment(story_, 51, 60);
+  store_empty_tail(story_, 60, 70);
+  const auto count_abandoned_extents = [&] {
+    const CatalogVersion catalog = restore_backup().get_catalog_version(story_.id);
+    return std::ranges::count(catalog.record->extents, abandoned);
+  };
+  EXPECT_THAT(list_lost_keys(), IsEmpty());
+  EXPECT_EQ(count_abandoned_extents(), 0);
+
+  // Release 0.3.0 records no last_restore.
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_lost_keys(), IsEmpty()), "list_lost_keys");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_abandoned_extents(), 0), "count_abandoned_extents");
+}
+
 TEST_F(BackupContentTest, UnpublishedCopyDoesNotHideADamagedObject) {
   const Extent published = store_segment(story_, 0, 10);
   store_segment(story_, 0, 10);
