@@ -18,3 +18,7 @@ continues, and four of the waits for a repair take 49 to 100 simulated seconds e
 seconds, because the status reports no problem only 119 and 115 s after its two fault phases.
 
 Seed 640001242 on acd1d89 exceeded the limit on a saturated machine, and passes in 95 s of CPU time on a less busy one.
+
+**Seed 730002327 on 6472fbc** still makes progress when it reaches the limit, after 274 simulated seconds and with about 5 GB of memory.
+Its first wait for a repair lasts from second 14 to second 248, under thousands of appends per second. That matches twice the default `archive_grace`:
+the archive loses power at second 7, and a missing object is uploaded again at second 127. The seed was not run to its end, so its history is unchecked.

@@ -1,6 +1,7 @@
 #include "simulation/harness/history_checker.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace storylog::simulation {
 namespace {
@@ -48,6 +49,19 @@ TEST_F(HistoryCheckerTest, DetectsLostEventWithoutFinalReplay) {
 TEST_F(HistoryCheckerTest, DetectsRetryWithOtherTimestamp) {
   history.appends.emplace_back(history.appends[0]).timestamp = make_timestamp(4);
   expect_violation("exactly once");
+}
+
+TEST_F(HistoryCheckerTest, KnownIssueAcceptsAnExpiredIdThatALaggingKeeperStoresAgain) {
+  history.retentions["c/s"] = std::chrono::seconds(8);
+  const AppendCall original = history.appends[0];
+  AppendCall& reuse = history.appends.emplace_back(original);
+  reuse.content.payload_hash = 3;
+  reuse.timestamp = reuse.return_time = original.timestamp + std::chrono::seconds(2);
+  expect_violation("exactly once");
+
+  // The call returns after the original has expired, and the keeper's clock is 8 s behind.
+  reuse.return_time = original.timestamp + std::chrono::seconds(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(check_history(history), testing::IsEmpty()), "exactly once");
 }
 
 TEST_F(HistoryCheckerTest, DetectsMisorderedRead) {
