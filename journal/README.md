@@ -155,6 +155,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [builds-repeat-with-full-etcd](bug-builds-repeat-with-full-etcd.md): Open: mergers repeat builds while etcd refuses writes
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
 - [check-accepts-other-host](bug-check-accepts-other-host.md): `server --check` accepted a certificate for another host
+- [checker-misses-expiry-on-lagging-keeper](bug-checker-misses-expiry-on-lagging-keeper.md): The simulation's checker reports the reuse of an expired id as a duplicate (open)
 - [checkpoint-makes-claim-stale](bug-checkpoint-makes-claim-stale.md): One claim's checkpoint made another claim stale
 - [child-thread-exit](bug-child-thread-exit.md): A forked child lost the events of a thread that connected late
 - [chronicle-deletion-stops](bug-chronicle-deletion-stops.md): `chronicle delete` did not continue after a timeout
@@ -172,8 +173,10 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [corrupt-gzip-stream](bug-corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
 - [creation-stalls-on-cut-link](bug-creation-stalls-on-cut-link.md): One cut link between a coordinator and a leader stalled the creation of stories
 - [cut-coordinator-hides-mergers](bug-cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
+- [cut-keeper-blocks-administration](bug-cut-keeper-blocks-administration.md): A leader that no coordinator reaches blocks changes to its stories (open)
 - [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [default-follow-resumption](bug-default-follow-resumption.md): A follow with the default start could not resume from its own cursor
+- [deferred-story-ignores-tombstone](bug-deferred-story-ignores-tombstone.md): A deleted story blocks a resumed follow although its tombstone was read (open)
 - [delayed-acceptance](bug-delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
 - [deleted-future-event-not-erased](bug-deleted-future-event-not-erased.md): A deleted story's future event stayed in the WAL
 - [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Deleting a story with a future timestamp failed its chronicle's later reads
@@ -204,6 +207,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [follow-reports-loss-early](bug-follow-reports-loss-early.md): A chronicle's follow reports `DATA_LOSS` before the intact events below the lost range (open)
 - [follow-takes-loss-for-deletion](bug-follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
+- [fork-during-first-connect](bug-fork-during-first-connect.md): A child forked during its parent's first connect hangs (open)
 - [fork-during-host-lookup](bug-fork-during-host-lookup.md): A child forked during its parent's host lookup could never connect
 - [fork-during-thread-start](bug-fork-during-thread-start.md): A child forked while a client started a thread could abort
 - [fork-inherits-selection-budget](bug-fork-inherits-selection-budget.md): A forked child stayed charged for its parent's `last` or `latest`
@@ -235,6 +239,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [long-window-prevents-cleanup](bug-long-window-prevents-cleanup.md): A steadily written story with a long window prevented two cleanups
 - [long-window-retains-log](bug-long-window-retains-log.md): A long window kept other stories' events in the WAL
 - [lookups-wait-for-a-rebuild](bug-lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index (open)
+- [loss-scans-time-out-renewals](bug-loss-scans-time-out-renewals.md): Concurrent renewals time out in their scans of a lost range (open)
 - [lost-claim-continues-from-cache](bug-lost-claim-continues-from-cache.md): The owner of a lost claim evicted the new owner
 - [lost-claim-payload](bug-lost-claim-payload.md): A claim whose take was lost had no payload, but was complete
 - [lost-manifest](bug-lost-manifest.md): A lost manifest blocked its story for good
@@ -307,6 +312,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [single-upload-copy-reported-after-reboot](bug-single-upload-copy-reported-after-reboot.md): The status reports unpublished upload copies after a reboot of the only merger machine (open)
 - [skipped-story-stops-follow-after-restore](bug-skipped-story-stops-follow-after-restore.md): A story that a follow had skipped as deleted stopped it after a restore
 - [slow-backup-repeats-ids](bug-slow-backup-repeats-ids.md): A slow backup had an operation id twice
+- [slow-etcd-stalls-failover](bug-slow-etcd-stalls-failover.md): A slow etcd stalls a failover (open)
 - [spool-backlog-not-synced](bug-spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-descriptors](bug-spool-descriptors.md): Finished spooling writers exhausted the job's file descriptors
 - [spool-false-data-loss](bug-spool-false-data-loss.md): After a power loss, `spool flush` reported `DATA_LOSS` for stored events
@@ -315,8 +321,10 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [spool-lost-end](bug-spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
 - [spool-recreated-story](bug-spool-recreated-story.md): A spool's events could fill a recreated story
 - [spool-refuses-before-reopen](bug-spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
+- [spool-timeout-counts-ticks](bug-spool-timeout-counts-ticks.md): A starved job's spooled exit takes longer than 3 s (open)
 - [stale-archive-metadata](bug-stale-archive-metadata.md): One merger's fault froze the archive's metadata
 - [stale-retention-horizon](bug-stale-retention-horizon.md): A cached retention kept appends from being retried
+- [status-discards-slow-reply](bug-status-discards-slow-reply.md): `status --timeout 2s` fails just after a merger is paused (open)
 - [status-forgets-lost-object](bug-status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
 - [story-count-quota-exceeded](bug-story-count-quota-exceeded.md): Concurrent `story create` calls exceeded the story quota
 - [streamed-append-status](bug-streamed-append-status.md): The status of a streamed append claimed more than was stored
@@ -339,3 +347,4 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [verify-after-restore](bug-verify-after-restore.md): Every backup failed its verification after a restore
 - [verify-ignores-metadata](bug-verify-ignores-metadata.md): `archive verify` passed a backup with lost metadata
 - [verify-passes-damaged-object](bug-verify-passes-damaged-object.md): An unpublished copy hid a damaged object from `archive verify`
+- [verify-rejects-previous-release-backup](bug-verify-rejects-previous-release-backup.md): A backup's abandoned objects are not ignored if release 0.3.0 did the restore (open)
