@@ -1,21 +1,25 @@
-# A client's later writer of a story does not send what other writers have left
+# A client's later writer of a story did not send what other writers had left
 
-**Found by** an independent tester of the clients. 0.3.0 has it too. **Open.**
+**Found by** an independent tester of the clients. 0.3.0 has it too.
 
 **Symptom.** During one outage, a supervisor spooled `launch` and closed its writer, its job spooled `result` and exited, and the supervisor
 opened a new writer for `exit`. The story then had `launch` and `exit`. `result` stayed in the spool, and `spool flush` stored it after `exit`.
-No event is lost.
+No event was lost.
 
-**Cause.** A client's writers of one story and directory share a `SpoolBuffer`, and only `open_directory` lists ended logs. The buffer lives while
-it has unsent events, or while the application refers to an earlier writer, even a closed one.
+**Cause.** A client's writers of one story and directory share a `SpoolBuffer`, which listed the ended logs only when it was created.
 
-**Why it is open.** No fix was implemented, because each small one breaks another order:
+**Fix.** Each new writer lists the directory. If it finds new ended logs, the buffer continues in a successor log, whose name sorts after theirs, and sends
+its earlier log, the ended logs and the successor in that order. So does a later sender, if the process ends first. Offsets continue across a buffer's logs,
+so its futures and flushes are unaffected, and the format is unchanged. Each log keeps its locks and its open segment until it is sent.
 
-- Listing again and adding the logs to the backlog sends `result` before `launch`, since a backlog precedes the buffer's whole log.
-- A new buffer takes the earlier log for that of a running writer, so `exit` can overtake `launch`.
-- Closing the earlier log first breaks its writers, which may still append after Python's `close`.
+Adding the logs to the backlog would have sent `result` before `launch`. A second buffer would have let `exit` overtake `launch`.
 
-A fix must end the buffer's log when it finds new ended logs, continue in a log with a higher sequence number, and keep the futures and flushes of
-both. All of these now use offsets in one log.
+**Cost.** In plain use, each `writer` call with a spool lists the directory. Once it has found a backlog, the later events of the client's earlier writers wait for
+that backlog too, which needs a coordinator if its log has a story id, and counts towards `max_spool_bytes`. With one node or etcd down, it is sent as a new client's is.
+Split stories, windows and retentions are not involved.
 
-**Test.** `test_a_second_writer_of_a_client_sends_the_events_of_ended_writers_first` is expected to fail.
+**Still open.** Each unsent successor holds [two descriptors](bug-spool-descriptors.md). A process therefore queues at most one for every eight descriptors
+of its limit, 128 with a limit of 1,024. Beyond that, a writer leaves the ended logs to a later writer, as before, because appends would otherwise fail.
+
+**Tests.** `test_a_second_writer_of_a_client_sends_the_events_of_ended_writers_first`, `test_writers_of_a_client_and_ended_writers_alternate_in_order`, and
+`test_alternating_writers_of_a_killed_job_lose_no_event_at_a_low_descriptor_limit`, whose check of the order beyond that limit is expected to fail.

@@ -76,6 +76,14 @@ SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
   }
 }
 
+std::shared_ptr<SpoolLog> SpoolLog::create_successor(uint64_t previous_sequence) const {
+  const std::lock_guard lock(mutex_);
+  auto successor = std::make_shared<SpoolLog>(directory_, header_.story_path, std::max(sequence_, previous_sequence));
+  successor->header_.story = header_.story;
+  successor->sent_offset_ = successor->end_offset_ = end_offset_.load();
+  return successor;
+}
+
 Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   const std::string path = get_header_path();
   Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);

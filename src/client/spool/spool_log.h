@@ -48,6 +48,10 @@ class SpoolLog {
   // The log of a writer that has ended. Call try_acquire before sending it.
   SpoolLog(std::string directory, const EndedLogFiles& files);
 
+  // Returns a log without files whose offsets continue those of this one, to which no event may be appended afterwards.
+  // Its name sorts after this log's, and after `previous_sequence`.
+  std::shared_ptr<SpoolLog> create_successor(uint64_t previous_sequence) const;
+
   // Makes this object the only sender of an ended writer's log.
   Result<Acquisition> try_acquire();
   // Fails if try_acquire has found the header damaged. The events can be sent nevertheless.

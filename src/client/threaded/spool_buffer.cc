@@ -5,8 +5,8 @@
 #include <random>
 
 #include "client/spool/spool_io.h"
-#include "client/spool/spool_listing.h"
 #include "client/write/append_outcome.h"
+#include "core/logging.h"
 #include "core/names.h"
 
 namespace storylog {
@@ -29,13 +29,33 @@ WriterId generate_writer_id() {
 }
 
 std::atomic<size_t> active_buffer_count = 0;  // Of all clients.
+std::atomic<size_t> queued_log_count = 0;     // Of all clients.
+
+size_t get_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
 
 // An active buffer has up to two descriptors, and idle ones may keep an eighth of the process's limit.
 bool can_keep_idle_buffer() {
   constexpr size_t kLimitDivisor = 16;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  return active_buffer_count <= limit.rlim_cur / kLimitDivisor;
+  return active_buffer_count <= get_descriptor_limit() / kLimitDivisor;
+}
+
+// A queued log has up to two descriptors, and all of them may keep a quarter of the process's limit.
+bool can_queue_log() {
+  constexpr size_t kLimitDivisor = 8;
+  return queued_log_count < get_descriptor_limit() / kLimitDivisor;
+}
+
+// Syncs all of `logs`, and returns the first failure.
+Result<void> sync_logs(const std::vector<std::shared_ptr<client::SpoolLog>>& logs) {
+  Result<void> result;
+  for (const auto& log : logs) {
+    if (Result<void> synced = log->sync_files(); result) result = std::move(synced);
+  }
+  return result;
 }
 
 // The threads on which a client syncs its spools in the background, so that a slow disk does not block its loop.
@@ -83,16 +103,50 @@ Result<void> SpoolBuffer::open_directory() {
   Result<client::SpoolListing> listing = usable ? client::list_spool(directory_, story_path_) : usable.error();
   if (!listing) return open_result_ = listing.error();
   for (const Error& error : listing->errors) handle_skipped_data(error);
-  log_ = std::make_shared<client::SpoolLog>(directory_, story_path_, listing->highest_sequence);
-  if (listing->ended_logs.empty()) return {};
-  for (const auto& log : listing->ended_logs) backlog_bytes_ += log->get_unsent_bytes();
-  return loop_->post_task([this, self = shared_from_this(), logs = std::move(listing->ended_logs)] {
+  last_log_ = log_ = std::make_shared<client::SpoolLog>(directory_, story_path_, listing->highest_sequence);
+  return queue_backlog(*listing);
+}
+
+void SpoolBuffer::refresh_backlog() {
+  // An append creates a removed directory again, and reports an unusable one or a closed client.
+  if (const auto listing = client::list_spool(directory_, story_path_)) std::ignore = queue_backlog(*listing);
+}
+
+Result<void> SpoolBuffer::queue_backlog(const client::SpoolListing& listing) {
+  const std::lock_guard lock(mutex_);
+  QueuedLog queued;
+  std::set<std::string> paths;
+  for (const auto& log : listing.ended_logs) {
+    paths.insert(log->get_header_path());
+    if (listed_log_paths_.contains(log->get_header_path())) continue;
+    queued.backlog.push_back(log);
+    queued.backlog_bytes += log->get_unsent_bytes();
+  }
+  if (queued.backlog.empty()) return {};
+  // The backlog is left to a later writer, since appends would otherwise fail for lack of descriptors.
+  if (last_log_->get_unsent_bytes() > 0 && !can_queue_log()) return {};
+  queued.log = last_log_->create_successor(listing.highest_sequence);
+  Result<void> posted = loop_->post_task([this, self = shared_from_this(), queued] {
     // A killed writer has not synced its last events. Their sender reports what a failure here would show.
-    for (const auto& log : logs) get_sync_pool(*loop_).submit_job([log] { std::ignore = log->sync_files(); }, {});
-    backlog_sender_ = std::make_unique<client::BacklogSender>(loop_->get_session(), logs, /*is_forced=*/false,
-                                                              static_cast<SpoolObserver&>(*this));
+    for (const auto& log : queued.backlog)
+      get_sync_pool(*loop_).submit_job([log] { std::ignore = log->sync_files(); }, {});
+    queued_logs_.push_back(queued);
+    update_backlog_bytes();
+    start_next_log();
     activate_buffer();
   });
+  if (!posted) return posted;
+  ++queued_log_count;
+  backlog_bytes_ += queued.backlog_bytes;
+  last_log_ = queued.log;
+  listed_log_paths_ = std::move(paths);
+  return {};
+}
+
+bool SpoolBuffer::is_full() const {
+  const uint64_t end_offset = end_offset_;
+  // An event can be sent before write_event raises end_offset_.
+  return backlog_bytes_ + end_offset - std::min(sent_offset_.load(), end_offset) > options_.max_spool_bytes;
 }
 
 std::shared_ptr<EventBuffer> SpoolBuffer::create_handle() {
@@ -115,7 +169,7 @@ Result<void> SpoolBuffer::write_event(const NewEvent& event, ResultReceiver& rec
   if (auto usable = loop_->check_process(); !usable) return usable;
   if (auto valid = client::validate_append(event, options_.timeout); !valid) return valid;
   const std::lock_guard lock(mutex_);
-  if (!log_) return open_result_;
+  if (!last_log_) return open_result_;
   if (has_timed_out_ && is_full()) {
     return make_error(ErrorCode::kOverloaded, "the spool {} has exceeded max_spool_bytes={} for {}", directory_,
                       options_.max_spool_bytes, options_.timeout);
@@ -138,9 +192,10 @@ Result<void> SpoolBuffer::write_event(const NewEvent& event, ResultReceiver& rec
                                  : format_generated_id({std::chrono::system_clock::now() + clock_offset_.load(),
                                                         writer_id_, generated_id_count_++});
   view.operation_id = operation_id;
-  if (auto appended = log_->append_event(view); !appended) return appended;
+  if (auto appended = last_log_->append_event(view); !appended) return appended;
+  end_offset_ = last_log_->get_end_offset();
   if (std::holds_alternative<AppendCallback>(receiver)) ++pending_callback_count_;
-  pending_results_.push_back({log_->get_end_offset(), std::move(operation_id), std::move(receiver)});
+  pending_results_.push_back({end_offset_, std::move(operation_id), std::move(receiver)});
   if (pending_results_.size() > 2 * retained_result_count_ + kMinDiscardCount) discard_unobserved_results();
   return {};
 }
@@ -206,13 +261,59 @@ void SpoolBuffer::activate_buffer() {
 
 void SpoolBuffer::send_events() {
   Session& session = loop_->get_session();
-  if (backlog_sender_ && !backlog_sender_->is_finished()) return;
+  if (is_sending_backlog()) return;
   if (!sender_) sender_ = std::make_unique<client::LogSender>(session, *log_, static_cast<SpoolObserver&>(*this));
   sender_->send_events();
 }
 
+bool SpoolBuffer::can_start_next_log() const {
+  return !queued_logs_.empty() && !is_sending_backlog() && log_->get_unsent_bytes() == 0;
+}
+
+// Destroys the senders, so none of them may be its caller.
+void SpoolBuffer::start_next_log() {
+  if (!can_start_next_log()) return;
+  const bool is_closed = try_close_log();
+  STORYLOG_CHECK(is_closed);
+  propagate_story_id();
+  log_ = queued_logs_.front().log;
+  backlog_sender_ = std::make_unique<client::BacklogSender>(loop_->get_session(), queued_logs_.front().backlog,
+                                                            /*is_forced=*/false, static_cast<SpoolObserver&>(*this));
+  queued_logs_.pop_front();
+  --queued_log_count;
+}
+
+// If every event of `log_` is sent, removes its files and destroys the senders. Returns whether it did.
+bool SpoolBuffer::try_close_log() {
+  if (!log_->try_remove_files()) return false;
+  if (const Result<void> saved = log_->check_refusals(); !saved) print_notice(fmt::format("{}", saved.error()));
+  sender_.reset();
+  backlog_sender_.reset();
+  return true;
+}
+
+void SpoolBuffer::update_backlog_bytes() {
+  uint64_t size_bytes = backlog_sender_ ? backlog_sender_->get_unsent_bytes() : 0;
+  for (const QueuedLog& queued : queued_logs_) size_bytes += queued.backlog_bytes;
+  const std::lock_guard lock(mutex_);  // Otherwise queue_backlog could add a backlog that size_bytes includes.
+  backlog_bytes_ = size_bytes;
+}
+
+// Without the story's id, a later sender would send a queued log to a story that was deleted and created again.
+void SpoolBuffer::propagate_story_id() {
+  for (const QueuedLog& queued : queued_logs_) queued.log->save_story_id(log_->get_story_id());
+}
+
+SpoolBuffer::LogList SpoolBuffer::list_own_logs() const {
+  LogList logs = {log_};
+  for (const QueuedLog& queued : queued_logs_) logs.push_back(queued.log);
+  return logs;
+}
+
+// Includes a backlog that was queued at `offset`.
 bool SpoolBuffer::has_sent_through(uint64_t offset) const {
-  return (!backlog_sender_ || backlog_sender_->is_finished()) && log_->get_sent_offset() >= offset;
+  if (is_sending_backlog() || log_->get_sent_offset() < offset) return false;
+  return queued_logs_.empty() || offset < log_->get_end_offset();
 }
 
 void SpoolBuffer::add_flush_waiter(Task task) {
@@ -223,7 +324,7 @@ void SpoolBuffer::add_flush_waiter(Task task) {
     const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
     timeout = std::min(timeout, (now - *abandoned_flush_time_) / kFlushTimeDivisor);
   }
-  flush_waiters_.push_back({log_->get_end_offset(), timeout, std::move(task)});
+  flush_waiters_.push_back({end_offset_, timeout, std::move(task)});
   run_waiters();
 }
 
@@ -241,26 +342,24 @@ void SpoolBuffer::end_write() {
 }
 
 void SpoolBuffer::deactivate_if_sent() {
-  if (!active_self_ || !has_sent_through(0) || !log_->try_remove_files()) return;
+  if (!active_self_ || is_sending_backlog() || !queued_logs_.empty() || !try_close_log()) return;
   const std::shared_ptr<SpoolBuffer> self = std::move(active_self_);
   --active_buffer_count;
-  if (const Result<void> saved = log_->check_refusals(); !saved) print_notice(fmt::format("{}", saved.error()));
-  sender_.reset();
-  backlog_sender_.reset();
   check_timer_.reset();
   if (write_) loop_->end_write(std::exchange(write_, std::nullopt).value());
 }
 
 void SpoolBuffer::check_progress() {
   check_timer_->start(kCheckInterval, [this] { check_progress(); });
-  if (has_sent_through(log_->get_end_offset())) {
+  if (has_sent_through(end_offset_)) {
     idle_time_ += kCheckInterval;
     if (idle_time_ >= kIdleTimeout || handle_count_ == 0) deactivate_if_sent();
     return;
   }
+  propagate_story_id();
   sync_delayed_events();
   stalled_time_ += kCheckInterval;
-  if (stalled_time_ >= kSyncInterval) delayed_offset_ = log_->get_end_offset();
+  if (stalled_time_ >= kSyncInterval) delayed_offset_ = end_offset_;
   if (stalled_time_ >= kOutageTimeout)
     stalled_time_ % kSyncInterval == 0s ? confirm_outage() : resolve_spooled_results(/*includes_futures=*/false);
   if (is_full()) {
@@ -280,9 +379,9 @@ void SpoolBuffer::sync_delayed_events() {
   const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
   if (is_syncing_ || now < next_sync_time_) return;
   next_sync_time_ = now + kSyncInterval;
-  if (log_->get_sent_offset() >= std::exchange(previous_end_offset_, log_->get_end_offset())) return;
+  if (log_->get_sent_offset() >= std::exchange(previous_end_offset_, end_offset_.load())) return;
   is_syncing_ = true;
-  get_sync_pool(*loop_).compute_result([log = log_] { return log->sync_files(); },
+  get_sync_pool(*loop_).compute_result([logs = list_own_logs()] { return sync_logs(logs); },
                                        [weak_self = weak_from_this()](const Result<void>& synced) {
                                          if (const auto self = weak_self.lock()) self->finish_sync(synced);
                                        });
@@ -314,7 +413,7 @@ void SpoolBuffer::confirm_outage() {
     print_notice(fmt::format("the cluster is not acknowledging the events of story {:?}; they wait in the spool {}",
                              story_path_, directory_));
   }
-  if (const Result<void> synced = log_->sync_files(); !synced)
+  if (const Result<void> synced = sync_logs(list_own_logs()); !synced)
     handle_retry({ErrorCode::kDataLoss, synced.error().message});
   resolve_spooled_results(/*includes_futures=*/false);
 }
@@ -340,7 +439,11 @@ void SpoolBuffer::handle_close() {
   sender_.reset();
   backlog_sender_.reset();
   check_timer_.reset();
-  if (!log_->try_remove_files()) log_->release_locks();
+  propagate_story_id();
+  for (const auto& log : list_own_logs()) {
+    if (!log->try_remove_files()) log->release_locks();
+  }
+  queued_log_count -= std::exchange(queued_logs_, {}).size();
   has_timed_out_ = true;  // No append may wait for capacity any more.
   resolve_spooled_results(/*includes_futures=*/true);
   for (const FlushWaiter& waiter : std::exchange(flush_waiters_, {})) waiter.task();
@@ -354,6 +457,7 @@ void SpoolBuffer::handle_result(const client::SpoolLog& log, const client::Spool
                              get_error_name(result.error().code), result.error().message, log.get_refusal_path()));
   }
   if (&log != log_.get()) return;
+  sent_offset_ = log_->get_sent_offset();
   has_new_acknowledgement_ |= result.has_value();
   const std::optional<ResultReceiver> receiver = take_receiver(event.end_offset);
   if (!result && !(receiver && std::holds_alternative<AppendCallback>(*receiver))) {
@@ -387,7 +491,8 @@ void SpoolBuffer::handle_progress() {
   has_timed_out_ = false;
   is_outage_reported_ = false;
   abandoned_flush_time_.reset();
-  if (backlog_sender_) backlog_bytes_ = backlog_sender_->get_unsent_bytes();
+  sent_offset_ = log_->get_sent_offset();
+  update_backlog_bytes();
   {
     const std::lock_guard lock(mutex_);
     blocking_error_.reset();
@@ -399,8 +504,9 @@ void SpoolBuffer::handle_progress() {
   take_receiver(log_->get_sent_offset() + 1);  // No event ends there, so this only fails the damaged ones.
   for (FlushWaiter& waiter : flush_waiters_) waiter.remaining_time = kOutageTimeout;
   run_waiters();
-  // It is posted because it destroys the sender that calls this function.
-  if (has_sent_through(log_->get_end_offset()) && !can_keep_idle_buffer())
+  // These are posted because they destroy the sender that calls this function.
+  if (can_start_next_log()) session.get_runtime().post_task([self = shared_from_this()] { self->start_next_log(); });
+  if (has_sent_through(end_offset_) && !can_keep_idle_buffer())
     session.get_runtime().post_task([self = shared_from_this()] { self->deactivate_if_sent(); });
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/spool/backlog_sender.h"
+#include "client/spool/spool_listing.h"
 #include "client/threaded/client_loop.h"
 #include "client/threaded/event_buffer.h"
 
@@ -13,6 +14,9 @@ namespace storylog {
 
 // Application threads append events to a spool log, and the client's loop sends them from there, after the backlog of
 // the story's ended writers. Thread-safe.
+//
+// If a later writer finds a new backlog, the buffer continues in a successor log, so that this backlog lies between the
+// earlier and the later events, both for its sender and on the disk. Offsets continue across these logs.
 //
 // The buffer is active while it has files or a backlog. It then has senders and a timer, and keeps itself alive.
 class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_this<SpoolBuffer>, client::SpoolObserver {
@@ -23,6 +27,8 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
 
   // Must precede all other calls. After a failure, check_open, add_event and take_failures return it.
   Result<void> open_directory();
+  // Makes later events wait for the logs of the writers that have ended since the directory was last listed.
+  void refresh_backlog();
 
   // Returns the reference for one writer. Once no writer has one, the files are closed as soon as they are sent.
   std::shared_ptr<EventBuffer> create_handle();
@@ -51,13 +57,28 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
     Task task;
   };
 
-  bool is_full() const { return log_ && backlog_bytes_ + log_->get_unsent_bytes() > options_.max_spool_bytes; }
+  using LogList = std::vector<std::shared_ptr<client::SpoolLog>>;
+
+  struct QueuedLog {
+    LogList backlog;  // It is sent before `log`.
+    uint64_t backlog_bytes = 0;
+    std::shared_ptr<client::SpoolLog> log;
+  };
+
+  bool is_full() const;
+  Result<void> queue_backlog(const client::SpoolListing& listing);
   Result<void> write_event(const NewEvent& event, ResultReceiver& receiver);
   void discard_unobserved_results();
 
   // These functions are for the loop's thread.
   void activate_buffer();
   void send_events();
+  bool can_start_next_log() const;
+  void start_next_log();
+  bool try_close_log();
+  void update_backlog_bytes();
+  void propagate_story_id();
+  LogList list_own_logs() const;
   void add_flush_waiter(Task task);
   void end_write();
   void deactivate_if_sent();
@@ -69,6 +90,7 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   void resolve_spooled_results(bool includes_futures);
   std::optional<ResultReceiver> take_receiver(uint64_t end_offset);
   void handle_close();
+  bool is_sending_backlog() const { return backlog_sender_ && !backlog_sender_->is_finished(); }
   bool has_sent_through(uint64_t offset) const;
   AppendError make_spooled_error(std::string operation_id) const;
 
@@ -84,15 +106,18 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   const WriterOptions options_;
   const WriterId writer_id_;
   Result<void> open_result_;
-  std::shared_ptr<client::SpoolLog> log_;  // Null unless open_directory has succeeded.
 
   std::atomic<size_t> handle_count_ = 0;
   std::atomic<uint64_t> backlog_bytes_ = 0;
+  std::atomic<uint64_t> sent_offset_ = 0;           // Of `log_`.
+  std::atomic<uint64_t> end_offset_ = 0;            // Of `last_log_`.
   std::atomic<size_t> failure_bytes_ = 0;           // Of this buffer's events in the failure log.
   std::atomic<bool> has_timed_out_ = false;         // The spool has been full, without progress, for the timeout.
   std::atomic<Duration> clock_offset_{Duration()};  // Cluster time minus wall time.
 
   std::mutex mutex_;
+  std::shared_ptr<client::SpoolLog> last_log_;  // Receives the events. Null if the directory is unusable.
+  std::set<std::string> listed_log_paths_;      // Of the ended logs in the last queued listing.
   std::deque<PendingResult> pending_results_;
   size_t retained_result_count_ = 0;  // By the last discard_unobserved_results.
   size_t pending_callback_count_ = 0;
@@ -102,6 +127,8 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   std::optional<Error> damage_error_;    // Of this buffer's own log. take_failures returns it once.
 
   // Only the loop uses these.
+  std::shared_ptr<client::SpoolLog> log_;  // The oldest of this buffer's logs.
+  std::deque<QueuedLog> queued_logs_;      // Its successors.
   std::shared_ptr<SpoolBuffer> active_self_;
   std::unique_ptr<client::BacklogSender> backlog_sender_;
   std::unique_ptr<client::LogSender> sender_;  // Exists only after the backlog is sent.

@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "client/threaded/process_exit.h"
 #include "client/threaded/spool_buffer.h"
 
 namespace storylog::client {
@@ -19,8 +20,12 @@ std::shared_ptr<EventBuffer> SpoolRegistry::open_spool(const std::shared_ptr<Cli
   std::error_code error;
   const std::string path = std::filesystem::absolute(directory, error);
   const std::pair key((std::filesystem::path(path) / "").lexically_normal().string(), story_path);
+  const SignalDeferral deferral;
   const std::lock_guard lock(mutex_);
-  if (auto buffer = buffers_[key].lock()) return buffer->create_handle();
+  if (auto buffer = buffers_[key].lock()) {
+    buffer->refresh_backlog();
+    return buffer->create_handle();
+  }
   std::erase_if(buffers_, [](const auto& entry) { return entry.second.expired(); });
   auto buffer = std::make_shared<SpoolBuffer>(loop, story_path, path, options);
   if (buffer->open_directory()) buffers_[key] = buffer;

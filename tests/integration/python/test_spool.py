@@ -524,10 +524,67 @@ def test_events_stay_in_the_spool_until_their_partition_is_reopened(start_cluste
     assert [event.payload for event in events] == [b"spooled"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client lists ended logs only for a new spool buffer")
 def test_a_second_writer_of_a_client_sends_the_events_of_ended_writers_first(leave_events, story, spool):
     with story.writer(spool_directory=spool) as first_writer:  # The variable retains the buffer, as an outage does.
         first_writer.append(0).result()
     leave_events({story.path: make_events(1, 2)})
     story.writer(spool_directory=spool).append(2).result()
     assert read_values(story) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("outlasts_outage", [True, False])
+def test_writers_of_a_client_and_ended_writers_alternate_in_order(cluster, leave_events, spool, outlasts_outage):
+    with storylog.connect(cluster.endpoint) as client:
+        story = client.story("lab/run")
+        first_writer = story.writer(spool_directory=spool)
+        first_writer.append(0).result()
+        cluster.stop_nodes()
+        futures = [first_writer.append(1)]
+        leave_events({story.path: make_events(2, 3)})
+        futures += [story.writer(spool_directory=spool).append(3), first_writer.append(4)]
+        leave_events({story.path: make_events(5, 6)})
+        story.writer(spool_directory=spool)
+        leave_events({story.path: make_events(6, 7)})
+        futures.append(story.writer(spool_directory=spool).append(7))
+        if not outlasts_outage:
+            client.close(timeout=0)
+        cluster.run_local_command("start")
+        if outlasts_outage:
+            timestamps = [future.result().timestamp for future in futures]
+            assert timestamps == sorted(timestamps)
+    with storylog.connect(cluster.endpoint) as client:
+        assert client.flush_spool(spool, timeout=60).stored_count == (0 if outlasts_outage else 7)
+        assert read_values(client.story("lab/run")) == list(range(8))
+    assert not list(spool.iterdir())
+
+
+@pytest.mark.parametrize("writer_count", [10, 80])
+def test_alternating_writers_of_a_killed_job_lose_no_event_at_a_low_descriptor_limit(
+    start_job, unreachable_endpoint, story, spool, flush_spool, request, writer_count
+):
+    # Connecting during an outage takes 1 s, so the other writers' clients connect concurrently.
+    with ThreadPoolExecutor(writer_count) as pool:
+        clients = list(pool.map(storylog.connect, [unreachable_endpoint] * writer_count))
+    body = f"""
+        import resource
+        resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+        story = storylog.connect().story({story.path!r})
+        for line in sys.stdin:
+            story.writer().append(int(line))
+            print(flush=True)
+    """
+    job = start_job(unreachable_endpoint, body)
+    for index, client in enumerate(clients):
+        print(2 * index, file=job.stdin, flush=True)
+        assert job.stdout.readline(), job.stderr.read()
+        client.story(story.path).writer(spool_directory=spool).append(2 * index + 1)
+        client.close(timeout=0)
+    job.kill()
+    job.wait()
+    flush_spool("--timeout=2m")
+    values = read_values(story)
+    assert sorted(values) == list(range(2 * writer_count))
+    if writer_count > 16:
+        reason = "journal/bug-next-writer-skips-leftovers.md"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert values == sorted(values)
