@@ -15,6 +15,9 @@ namespace {
 using client::print_notice;
 
 constexpr Duration kCheckInterval = 100ms;
+// A longer interval between two checks counts only this much, so that a pause of the process is not taken for an
+// outage.
+constexpr Duration kMaxCountedInterval = 500ms;
 // Well above a failover. A flush that sees no result for this long leaves its events in the spool.
 constexpr Duration kOutageTimeout = 3s;
 // Later flushes of the same outage wait for this fraction of the time since the previous one.
@@ -47,6 +50,14 @@ bool can_keep_idle_buffer() {
 bool can_queue_log() {
   constexpr size_t kLimitDivisor = 8;
   return queued_log_count < get_descriptor_limit() / kLimitDivisor;
+}
+
+// Adds `interval` to the `duration` of a condition, which may have begun late in its first interval. Returns whether
+// `duration` has reached another multiple of kSyncInterval.
+bool extend_duration(Duration& duration, Duration interval) {
+  const Duration previous_duration = duration;
+  duration += duration == 0s ? kCheckInterval : interval;
+  return duration / kSyncInterval > previous_duration / kSyncInterval;
 }
 
 // Syncs all of `logs`, and returns the first failure.
@@ -245,6 +256,7 @@ void SpoolBuffer::activate_buffer() {
     active_self_ = shared_from_this();
     ++active_buffer_count;
     loop_->get_or_create_object<CloseHook>(id_, weak_from_this());
+    check_time_ = session.get_runtime().get_monotonic_time();
     check_timer_ = session.get_runtime().create_timer();
     check_timer_->start(kCheckInterval, [this] { check_progress(); });
   }
@@ -324,7 +336,7 @@ void SpoolBuffer::add_flush_waiter(Task task) {
     const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
     timeout = std::min(timeout, (now - *abandoned_flush_time_) / kFlushTimeDivisor);
   }
-  flush_waiters_.push_back({end_offset_, timeout, std::move(task)});
+  flush_waiters_.push_back({end_offset_, get_running_time() + timeout, std::move(task)});
   run_waiters();
 }
 
@@ -349,28 +361,37 @@ void SpoolBuffer::deactivate_if_sent() {
   if (write_) loop_->end_write(std::exchange(write_, std::nullopt).value());
 }
 
+// Returns for how long the buffer has been active, without long pauses of the process.
+Duration SpoolBuffer::get_running_time() const {
+  const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
+  return running_time_ + std::min<Duration>(now - check_time_, kMaxCountedInterval);
+}
+
 void SpoolBuffer::check_progress() {
+  const Duration interval = get_running_time() - running_time_;
+  running_time_ += interval;
+  check_time_ = loop_->get_session().get_runtime().get_monotonic_time();
   check_timer_->start(kCheckInterval, [this] { check_progress(); });
   if (has_sent_through(end_offset_)) {
-    idle_time_ += kCheckInterval;
+    extend_duration(idle_time_, interval);
     if (idle_time_ >= kIdleTimeout || handle_count_ == 0) deactivate_if_sent();
     return;
   }
   propagate_story_id();
   sync_delayed_events();
-  stalled_time_ += kCheckInterval;
+  const bool is_sync_due = extend_duration(stalled_time_, interval);
   if (stalled_time_ >= kSyncInterval) delayed_offset_ = end_offset_;
   if (stalled_time_ >= kOutageTimeout)
-    stalled_time_ % kSyncInterval == 0s ? confirm_outage() : resolve_spooled_results(/*includes_futures=*/false);
+    is_sync_due ? confirm_outage() : resolve_spooled_results(/*includes_futures=*/false);
   if (is_full()) {
-    full_time_ += kCheckInterval;
+    const bool is_reported = full_time_ >= kSyncInterval;
+    extend_duration(full_time_, interval);
     has_timed_out_ = full_time_ >= options_.timeout;
-    if (full_time_ == kSyncInterval) {
+    if (!is_reported && full_time_ >= kSyncInterval) {
       print_notice(fmt::format("the spool {} exceeds max_spool_bytes={}, so appends to story {:?} wait for up to {}",
                                directory_, options_.max_spool_bytes, story_path_, options_.timeout));
     }
   }
-  for (FlushWaiter& waiter : flush_waiters_) waiter.remaining_time -= kCheckInterval;
   run_waiters();
 }
 
@@ -397,7 +418,7 @@ void SpoolBuffer::run_waiters() {
   Runtime& runtime = loop_->get_session().get_runtime();
   std::erase_if(flush_waiters_, [&](const FlushWaiter& waiter) {
     if (!has_sent_through(waiter.end_offset)) {
-      if (waiter.remaining_time >= kCheckInterval) return false;
+      if (waiter.deadline - get_running_time() >= kCheckInterval) return false;
       confirm_outage();
       abandoned_flush_time_ = runtime.get_monotonic_time();
     }
@@ -502,7 +523,7 @@ void SpoolBuffer::handle_progress() {
     clock_offset_ = session.estimate_cluster_time() - std::chrono::system_clock::now();
   if (!sender_) send_events();
   take_receiver(log_->get_sent_offset() + 1);  // No event ends there, so this only fails the damaged ones.
-  for (FlushWaiter& waiter : flush_waiters_) waiter.remaining_time = kOutageTimeout;
+  for (FlushWaiter& waiter : flush_waiters_) waiter.deadline = get_running_time() + kOutageTimeout;
   run_waiters();
   // These are posted because they destroy the sender that calls this function.
   if (can_start_next_log()) session.get_runtime().post_task([self = shared_from_this()] { self->start_next_log(); });

@@ -53,7 +53,7 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
 
   struct FlushWaiter {
     uint64_t end_offset = 0;
-    Duration remaining_time{};  // Until it stops waiting, unless there is progress.
+    Duration deadline{};  // The running time at which it stops waiting, unless there is progress.
     Task task;
   };
 
@@ -82,6 +82,7 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   void add_flush_waiter(Task task);
   void end_write();
   void deactivate_if_sent();
+  Duration get_running_time() const;
   void check_progress();
   void sync_delayed_events();
   void finish_sync(const Result<void>& result);
@@ -136,7 +137,9 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   std::optional<client::ClientLoop::PendingWrite> write_;
   std::list<FlushWaiter> flush_waiters_;
   std::vector<Task> capacity_waiters_;
-  // These count timer intervals, so that a pause of the process is not taken for an outage.
+  MonotonicTime check_time_;  // Of the last check_progress, or of the activation.
+  Duration running_time_{};   // At check_time_.
+  // These are intervals of the running time.
   Duration idle_time_{};
   Duration stalled_time_{};
   Duration full_time_{};

@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "support/temporary_directory.h"
+#include "unreachable_client.h"
+
+namespace storylog {
+namespace {
+
+class SpoolBufferTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(writer_.append({.payload = "payload"})); }
+  void TearDown() override { std::ignore = client_.close(0s); }
+
+  // Starts a flush, and blocks the client's loop for `pause_duration` in each iteration until the flush has ended or
+  // the number of pauses is `max_pause_count`. Returns that number.
+  int count_pauses_during_flush(Duration pause_duration, int max_pause_count) {
+    pause_loop_ = [=, this] {
+      if (is_flushed_ || pause_count_ == max_pause_count) return final_pause_count_.set_value(pause_count_);
+      ++pause_count_;
+      std::this_thread::sleep_for(pause_duration);
+      thread_->get_loop()->get_session().schedule_task(1ms, pause_loop_);
+    };
+    EXPECT_TRUE(thread_->get_loop()->post_task([this] {
+      writer_.notify_when_flushed([this] { is_flushed_ = true; });
+      EXPECT_TRUE(thread_->get_loop()->post_task(pause_loop_));
+    }));
+    return final_pause_count_.get_future().get();
+  }
+
+  const TemporaryDirectory directory_;
+  const std::shared_ptr<ClientThread> thread_ = create_unreachable_client_thread({.flush_on_signal = false});
+  const Client client_{thread_};
+  const Writer writer_ = client_.story("lab/run").writer({.spool_directory = directory_.get_path()});
+  Task pause_loop_;
+  int pause_count_ = 0;
+  bool is_flushed_ = false;
+  std::promise<int> final_pause_count_;
+};
+
+// Ten pauses take 3 s. A slower machine needs fewer.
+TEST_F(SpoolBufferTest, FlushTimeoutIncludesTheDelaysOfTheLoop) {
+  EXPECT_LE(count_pauses_during_flush(300ms, 100), 11);
+}
+
+TEST_F(SpoolBufferTest, ALongPauseDoesNotEndAFlush) { EXPECT_EQ(count_pauses_during_flush(3s, 2), 2); }
+
+}  // namespace
+}  // namespace storylog
