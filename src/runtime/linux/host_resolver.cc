@@ -21,6 +21,9 @@ constexpr Duration kMaxRefreshWait = 20ms;
 // getaddrinfo takes locks that glibc does not reset in a forked child.
 Result<std::vector<SocketAddress>> resolve_with_fork_guard(const Address& address, bool* is_temporary_failure) {
   const TimedForkGuard guard;
+  // In a forked child, a new thread can reuse the stack of a parent's thread, and with it the _res that holds the
+  // socket of a running lookup. Both processes would then receive each other's replies.
+  _res = {};
   Result<std::vector<SocketAddress>> result = resolve_address(address, Resolution::kBlocking, is_temporary_failure);
   // Unless nscount is 0, the thread's exit frees its resolver state, which takes one of those locks without the guard.
   if (_res.nscount != 0) {

@@ -16,6 +16,7 @@
 namespace {
 
 std::atomic<bool> is_lookup_blocked = false;
+std::atomic<bool> has_inherited_state = false;  // Of the last lookup of "blocked.test".
 
 }  // namespace
 
@@ -24,6 +25,7 @@ std::atomic<bool> is_lookup_blocked = false;
 extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** entries) {
   if (host == nullptr || std::string_view(host) != "blocked.test" || (hints->ai_flags & AI_NUMERICHOST) != 0)
     return reinterpret_cast<decltype(&getaddrinfo)>(::dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints, entries);
+  has_inherited_state = (_res.options & RES_INIT) != 0;
   ::res_init();  // As the real function does. It sends no query.
   is_lookup_blocked = true;
   while (is_lookup_blocked) std::this_thread::sleep_for(std::chrono::milliseconds(1));
@@ -33,13 +35,15 @@ extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo
 namespace storylog::io {
 namespace {
 
-// Returns whether the child was forked while getaddrinfo was running.
-bool fork_during_blocked_lookup() {
+bool is_lookup_running() { return is_lookup_blocked; }
+
+// Returns the result of `check_child` in the child.
+bool fork_during_blocked_lookup(bool (*check_child)() = is_lookup_running) {
   HostResolver resolver("blocked.test:1");
   resolver.refresh_addresses();
   while (!is_lookup_blocked) std::this_thread::sleep_for(1ms);
   const pid_t process_id = ::fork();
-  if (process_id == 0) ::_exit(is_lookup_blocked ? 1 : 0);
+  if (process_id == 0) ::_exit(check_child() ? 1 : 0);
   int status = 0;
   EXPECT_EQ(::waitpid(process_id, &status, 0), process_id);
   std::atomic<bool> has_finished = false;
@@ -64,6 +68,21 @@ TEST(HostResolverTest, LookupThreadHasNoResolverStateAtExit) {
   is_lookup_blocked = false;
   while (name_server_count < 0) std::this_thread::sleep_for(1ms);
   EXPECT_EQ(name_server_count, 0);
+}
+
+// The child's lookup thread reuses the stack of the parent's, whose _res has the socket of a running lookup.
+TEST(HostResolverTest, ChildDoesNotUseTheResolverStateOfItsParent) {
+#ifdef __has_feature
+#if __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "ThreadSanitizer cannot start a thread in the child of a process with several threads";
+#endif
+#endif
+  EXPECT_FALSE(fork_during_blocked_lookup([] {
+    is_lookup_blocked = false;
+    HostResolver("blocked.test:1").refresh_addresses();
+    while (!is_lookup_blocked) std::this_thread::sleep_for(1ms);
+    return has_inherited_state.load();
+  }));
 }
 
 // See journal/bug-fork-during-host-lookup.md.
