@@ -30,12 +30,19 @@ Error make_range_error(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, "time {:?} is outside the years 1970 to 2261", text);
 }
 
-Result<Timestamp> parse_rfc3339(std::string_view text) {
-  constexpr size_t kMaxLength = 35;
+const std::regex& get_rfc3339_pattern() {
   static const std::regex kPattern(R"((\d{4})-(\d\d)-(\d\d)[Tt ]([01]\d|2[0-3]):([0-5]\d):([0-5]\d|60)(?:\.(\d{1,9}))?)"
                                    R"((?:[Zz]|([+-])([01]\d|2[0-3]):([0-5]\d)))");
+  return kPattern;
+}
+
+// A child that is forked during the function's first call would wait forever for the guard of its static.
+[[maybe_unused]] const std::regex& initial_pattern = get_rfc3339_pattern();
+
+Result<Timestamp> parse_rfc3339(std::string_view text) {
+  constexpr size_t kMaxLength = 35;
   std::match_results<std::string_view::const_iterator> match;
-  if (text.size() > kMaxLength || !std::regex_match(text.begin(), text.end(), match, kPattern)) {
+  if (text.size() > kMaxLength || !std::regex_match(text.begin(), text.end(), match, get_rfc3339_pattern())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "time {:?} is neither RFC 3339 with an offset (2027-01-08T01:02:03Z) nor integer nanoseconds",
                       text);

@@ -17,15 +17,13 @@ constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kStallDuration = 250ms;
 constexpr Duration kMinSliceDuration = 10s;
 
+constinit ReadBudget process_budget;
+// The reads of the parent do not continue in a child.
+[[maybe_unused]] const int kRegistration = pthread_atfork(nullptr, nullptr, [] { std::construct_at(&process_budget); });
+
 }  // namespace
 
-ReadBudget& get_process_read_budget() {
-  static ReadBudget budget;
-  // The reads of the parent do not continue in a child.
-  [[maybe_unused]] static const int kRegistration =
-      pthread_atfork(nullptr, nullptr, [] { std::construct_at(&budget); });
-  return budget;
-}
+ReadBudget& get_process_read_budget() { return process_budget; }
 
 ReadAllowance::ReadAllowance(Runtime& runtime, ReadBudget& budget, Queue& queue, ReadUsage& usage, Task on_change)
     : runtime_(runtime),

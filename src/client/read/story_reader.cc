@@ -10,10 +10,10 @@ namespace storylog {
 namespace {
 
 constexpr Duration kMinReopeningInterval = 500ms;
+const EventFilter kMatchAll;
+const EventSelection kSelectAll;
 
 StorySelection select_story(const ReadParameters& parameters, StoryLayout layout, StoryRole role, StoryIndex index) {
-  static const EventFilter kMatchAll;
-  static const EventSelection kSelectAll;
   STORYLOG_CHECK((role == StoryRole::kRegistry) == (index == 0));
   if (role == StoryRole::kRegistry) return {std::move(layout), kMatchAll, kSelectAll, std::nullopt};
   return {std::move(layout), parameters.filter, parameters.selection, parameters.tier, index, parameters.skips_lost};

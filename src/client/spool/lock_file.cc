@@ -28,6 +28,9 @@ OpenFiles& get_open_files() {
   return *kFiles;
 }
 
+// A child that is forked during the function's first call would wait forever for the guards of its statics.
+[[maybe_unused]] const OpenFiles& initial_open_files = get_open_files();
+
 struct flock describe_lock(SpoolLock lock) {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(lock), .l_len = 1};
 }

@@ -10,11 +10,10 @@ namespace storylog::client {
 namespace {
 
 // Distinguishes a forked child from its parent, without the system call that getpid would cost each append.
-uint64_t get_fork_count() {
-  static std::atomic<uint64_t> fork_count = 0;
-  [[maybe_unused]] static const int kRegistration = pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
-  return fork_count.load(std::memory_order_relaxed);
-}
+std::atomic<uint64_t> fork_count = 0;
+[[maybe_unused]] const int kRegistration = pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
+
+uint64_t get_fork_count() { return fork_count.load(std::memory_order_relaxed); }
 
 }  // namespace
 
