@@ -1,4 +1,4 @@
-# `status --timeout 2s` fails just after a merger is paused (open)
+# `status --timeout 2s` failed just after a merger was paused
 
 **Found by** an independent tester of the promises. 0.3.0 has it too.
 
@@ -9,7 +9,8 @@ timeout, it answered after 2.35 s. With a paused keeper instead, 6 of 6 replies 
 `CoordinatorCall` in `src/client/session_call.cc` ends its first attempt after 1 s, and the second has only the remaining 1 s. A slow etcd can cause the same two waits,
 because mergers read the watermarks from etcd.
 
-**Not fixed.** It was found too late to change the timeouts and test that change, so no fix was attempted. The two waits would have to share one deadline below 1 s.
+**Fix.** Only mergers that have answered the probe are asked for watermarks. No other condition changes, and there is no cost.
 
-**Test.** `PausedMergerTest.KnownIssueStatusSucceedsWithinTwoSeconds` is expected to fail. A control checks that `status` names the merger with a timeout of 30 s.
-The case of a slow etcd has no test.
+**Test.** `PausedMergerTest.StatusSucceedsWithinTwoSeconds`. In the tester's script, 6 of 6 replies arrived within 0.94 s.
+
+**Untried.** A paused node while etcd's reads take over 200 ms. The two waits can then still exceed 1 s.

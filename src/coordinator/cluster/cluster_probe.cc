@@ -101,6 +101,9 @@ class ClusterProbe {
       if (!node.status.is_live) continue;
       for (const std::string& problem : apply_report(node))
         result.problems.push_back(fmt::format("node {} {}", name, problem));
+      const auto report = reports_.find(node.status.node.incarnation);
+      if (node.status.node.role == NodeRole::kMerger && report != reports_.end() && report->second.health)
+        result.responsive_mergers.push_back(report->second.address);
     }
     callback_(std::move(result));
   }

@@ -10,6 +10,7 @@ struct ProbeResult {
   ClusterView view;                   // With the reports that the nodes sent during the probe.
   std::vector<std::string> problems;  // Those that nodes report, and all missing evidence.
   bool has_metadata = false;          // etcd answered.
+  std::vector<Address> responsive_mergers;
 };
 
 // Lists the node and partition records in etcd, and asks every live node for its report and its health checks.

@@ -15,12 +15,8 @@ constexpr Duration kWatermarkTimeout = 500ms;
 constexpr Duration kMinProbeInterval = 10ms;
 constexpr Duration kProbeIntervalPerNode = 250us;
 
-void add_watermarks(CoordinatorContext& context, ClusterStatus status,
+void add_watermarks(CoordinatorContext& context, const std::vector<Address>& mergers, ClusterStatus status,
                     const std::function<void(const ClusterStatus&)>& callback) {
-  std::vector<Address> mergers;
-  for (const NodeStatus& merger : context.cluster.get_mergers()) {
-    if (merger.is_live) mergers.push_back(merger.node.address);
-  }
   const auto result = std::make_shared<ClusterStatus>(std::move(status));
   const auto read_watermarks = [&context, mergers, result](size_t index, const Task& on_done) {
     StoryProgress& progress = result->stories[index];
@@ -59,8 +55,8 @@ void StatusService::start_probe() {
         for (const Responder<ClusterStatus>& responder : responders) responder.send_reply(status);
       };
   probe_cluster(context_, [this, send_replies](const ProbeResult& probe) {
-    // Mergers read the watermarks from etcd.
-    probe.has_metadata ? add_watermarks(context_, compute_status(probe), send_replies)
+    // Mergers read the watermarks from etcd. A second wait for a silent merger would exceed the client's first attempt.
+    probe.has_metadata ? add_watermarks(context_, probe.responsive_mergers, compute_status(probe), send_replies)
                        : send_replies(compute_status(probe));
   });
 }

@@ -79,10 +79,7 @@ TEST_F(PausedMergerTest, StatusWithALongTimeoutNamesTheMerger) {
   EXPECT_THAT(status->problems, testing::Contains(testing::HasSubstr("merger-0")));
 }
 
-// See journal/bug-status-discards-slow-reply.md.
-TEST_F(PausedMergerTest, KnownIssueStatusSucceedsWithinTwoSeconds) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch_status(2s), Succeeds()), "request to a coordinator failed");
-}
+TEST_F(PausedMergerTest, StatusSucceedsWithinTwoSeconds) { EXPECT_THAT(fetch_status(2s), Succeeds()); }
 
 }  // namespace
 }  // namespace storylog
