@@ -5,11 +5,16 @@
 **Symptom.** Every etcd write succeeded, after 1.65 s at the median and 5.8 s at most. A killed keeper stopped appends for 12.6 and 29.2 s (0.3.0: 25.0 s),
 and a restart of all keepers for 20.6 and 26.0 s. With writes of 10 ms, the stalls were 0.2 and 0.5 s. No loss was observed.
 
-**Cause.** `kStepTimeout` in `src/replication/reconfiguration.cc` is a fixed 2 s, also for the steps that wait for etcd. A candidate abandons a claim that would
+**Cause.** `kStepTimeout` in `src/replication/reconfiguration.cc` was a fixed 2 s, also for the steps that wait for etcd. A candidate abandons a claim that would
 succeed, and repeats it with the same timeout. That was the reason for 39 of 45 abandoned epochs ("step 1 timed out").
 
-**Not fixed.** It was found too late to change the failover and test that change, so no fix was attempted. The timeout of the steps that wait for etcd would have to
-grow after each expiry, and other candidates would have to wait as long before they supersede the claim.
+**Partial fix.** The claim, the fence (which can read the commit mark) and the activation have 6 s. Timeouts decide only when an attempt ends, never which entries survive.
+The etcd client hedges its requests, so a dead member delays nothing further.
 
-**Test.** `SlowMetadataTest.KnownIssueADeadLeaderIsReplacedIfTransactionsExceedTheStepTimeout` is expected to fail: with transactions of 2.5 s, no successor leads within 30 s.
-It also checks that a successor leads once the delay ends. A control with transactions of 500 ms passes. The restart of all keepers has no test.
+**Cost.** A candidate that loses etcd between its claim and its activation delays the other candidates for 6 s instead of 2 s.
+
+**Still open.** With the fix, the tester's script measured stalls of 8 to 10 s in the two runs whose slowest write took under 4.1 s, and 15 to over 30 s in the two whose slowest took 6.6 and 11.4 s.
+The etcd client cancels every request after 3 s. A longer timeout there would delay the detection of an outage in every component, so it was not changed.
+A timeout of the activation that grows with the claim's duration was tried, and failed because a fast claim often precedes a slow activation.
+
+**Tests.** `SlowMetadataTest`: transactions of 2.5 s pass only with the fix, and those of 7 s are expected to fail. The restart of all keepers has no test.

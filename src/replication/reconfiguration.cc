@@ -14,6 +14,8 @@ namespace storylog {
 namespace {
 
 constexpr Duration kStepTimeout = 2s;
+// Covers a transaction that exceeds the etcd client's timeout, and the read that then finds its outcome.
+constexpr Duration kMetadataStepTimeout = 6s;
 // A candidate that is further behind catches up first, so that it does not keep the partition fenced meanwhile.
 constexpr LogIndex kMaxCandidateLag = 256;
 
@@ -105,8 +107,10 @@ void Reconfiguration::advance_steps() {
   }
   if (step_ == Step::kActivate && get_active_epoch(state_.key.get_record()).number == epoch_.number)
     return enter_step(Step::kFinished);
+  const bool uses_metadata = step_ == Step::kClaim || step_ == Step::kFence || step_ == Step::kActivate;
+  const Duration timeout = uses_metadata ? kMetadataStepTimeout : kStepTimeout;
   // A salvage copies the whole log on this keeper's disk, and cannot wait for a peer.
-  if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > kStepTimeout) {
+  if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout) {
     return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
   }
   if (step_ == Step::kProbe && !must_defer_to_peers()) return evaluate_probe();

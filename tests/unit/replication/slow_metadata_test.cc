@@ -22,10 +22,16 @@ TEST_F(SlowMetadataTest, ADeadLeaderIsReplacedIfTransactionsMeetTheStepTimeout) 
   EXPECT_TRUE(wait_for_successor());
 }
 
-// See journal/bug-slow-etcd-stalls-failover.md.
-TEST_F(SlowMetadataTest, KnownIssueADeadLeaderIsReplacedIfTransactionsExceedTheStepTimeout) {
+TEST_F(SlowMetadataTest, ADeadLeaderIsReplacedIfTransactionsExceedTheStepTimeout) {
   // Above kStepTimeout of a reconfiguration (2 s), and below kRequestTimeout of the etcd client (3 s).
   set_transaction_delay(2500ms);
+  get_machine(0).cut_power();
+  EXPECT_TRUE(wait_for_successor());
+}
+
+// See journal/bug-slow-etcd-stalls-failover.md.
+TEST_F(SlowMetadataTest, KnownIssueADeadLeaderIsReplacedIfTransactionsExceedTheMetadataStepTimeout) {
+  set_transaction_delay(7s);
   get_machine(0).cut_power();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_successor()), "wait_for_successor");
 
