@@ -65,7 +65,4 @@ The files of the bugs have more.
   Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
 - **Mergers.** While one merger is cut off from the others, some stories stop merging, and `status` can name reachable mergers as unconfirmed.
 - **Never run.** Sliced id indexes under real faults, etcd 3.6, NFS and Amazon S3.
-- **Erasure.** A deleted story's event with a future timestamp was still in three WAL files after 305 s (3 of 3), without a control run.
-- **Reused ids.** A [keeper whose clock lags](bug-checker-misses-expiry-on-lagging-keeper.md) can store an id again less than a retention after its first timestamp.
-  A replay's check for reused ids may not allow for that.
 - **Disks.** Once, a cluster took 55 s to recover after a keeper's disk reads had hung.

@@ -11,16 +11,22 @@ constexpr Duration kStatusTimeout = 500ms;
 
 void ExpiryChecker::check_expiry(StoryId story, Timestamp timestamp, Callback<ExpiryStatus> callback) {
   fetch_status(
-      cached_queue_, story, [=, this, callback = std::move(callback)](const std::optional<StoryStatus>& cached) {
+      cached_queue_, story,
+      [=, this, callback = std::move(callback)](const std::optional<StoryStatus>& cached,
+                                                Timestamp /*confirmed_time*/) {
         if (cached && cached->expired_through == Timestamp())
           return callback(ExpiryStatus{.min_retention = cached->retention.value_or(Duration::max())});
         if (!cached || cached->expired_through <= timestamp) return callback(ExpiryStatus());
-        fetch_status(current_queue_, story, [=](const std::optional<StoryStatus>& current) {
+        fetch_status(current_queue_, story, [=](const std::optional<StoryStatus>& current, Timestamp confirmed_time) {
           if (!current)
             return callback(Error{ErrorCode::kUnavailable, "no coordinator confirms that its event has expired"});
           if (current->expired_through <= timestamp) return callback(ExpiryStatus());
           STORYLOG_COVER("ids.original_expired");
-          callback(ExpiryStatus{current->expired_through});
+          // The retention bounds the result if the coordinator's clock has jumped ahead.
+          const Duration age =
+              std::min(confirmed_time - current->expired_through, current->retention.value_or(Duration::max()));
+          callback(
+              ExpiryStatus{.expired_through = current->expired_through, .expiry_time = current->expired_through + age});
         });
       });
 }
@@ -47,7 +53,8 @@ void ExpiryChecker::send_request(Queue& queue) {
       }
     }
     for (const auto& [story, callbacks] : waiters) {
-      for (const StatusCallback& callback : callbacks) callback(statuses[story]);
+      for (const StatusCallback& callback : callbacks)
+        callback(statuses[story], reply ? reply->confirmed_time : Timestamp());
     }
     queue.has_request = false;
     send_request(queue);

@@ -20,7 +20,7 @@ class ExpiryChecker {
   void check_expiry(StoryId story, Timestamp timestamp, Callback<ExpiryStatus> callback);
 
  private:
-  using StatusCallback = std::function<void(const std::optional<StoryStatus>&)>;
+  using StatusCallback = std::function<void(const std::optional<StoryStatus>&, Timestamp confirmed_time)>;
   using Waiters = std::map<StoryId, std::vector<StatusCallback>>;
 
   struct Queue {
