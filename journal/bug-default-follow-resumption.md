@@ -14,5 +14,6 @@
 
 - A cursor below the retention cutoff of any followed story is still `EXPIRED`. The cutoff advances with the clock, and a client cannot tell whether the range that has expired
   since the follow began had events. Skipping it could be a silent gap. A fix needs the servers to keep the timestamp of each story's last expired event.
-  `test_follow_resumes_below_events_that_had_expired_before_it_began` is expected to fail.
+  `test_follow_resumes_below_events_that_had_expired_before_it_began` is expected to fail. Reading the range regardless of the retention was rejected without a trial. It works only until
+  the mergers collect that range, after a minute. It also needs each story's cutoff at the follow's start, which the cursor's time does not give after a downtime or `set-retention`.
 - In C++, `make_cursor` has only an event or a time, so only `EventBatch::cursor` has the field. `KnownIssueMakeCursorLacksTheDefaultStart` shows it.

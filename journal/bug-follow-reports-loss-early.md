@@ -1,11 +1,26 @@
-# A chronicle's follow reports `DATA_LOSS` before the intact events below the lost range (open)
+# A follow reported `DATA_LOSS` before the intact events below the lost range
 
 **Found** during the fix of [a resumed follow's early failure](bug-resumed-follow-fails-before-loss.md), which an independent tester of the fixes reported.
 
-**Symptom.** After a restore, a chronicle's follow can fail with `DATA_LOSS` before it has returned the events below the lost range. `skip_lost` returns them.
+**Symptom.** After a restore, a chronicle's follow could fail with `DATA_LOSS` before it had returned the events below the lost range. So could a follow of
+several stories, of which one had a lost range.
 
-**Cause.** The registry is read ahead of the stories. `ReadContext::report_lost_range` fails the read as soon as the registry's lost range is found, whatever the position of the stories.
+**Cause.** Each source reads ahead, and failed the read as soon as it found a loss, whatever the position of the others.
 
-**Not fixed.** The read would have to defer the error until its `complete_through` reaches the start of the lost range. That is untried.
+**Fix.** `ReadContext::fail_read_at` holds a follow back at the start of the earliest known loss, and fails it once the events below are returned.
+A source that has found a loss fetches again if its buffer is evicted; without that, the follow hung. Replays still fail at once.
 
-**Test.** `ChronicleTest.KnownIssueFollowReturnsTheEventsBelowALostRangeOfTheRegistry` is expected to fail. It also checks the error's range, and that `skip_lost` returns the events.
+**Cost.** The error comes later, and another error can precede it.
+
+| Situation | Effect |
+|---|---|
+| Plain use, `skip_lost`, a start inside the lost range | None |
+| A node, etcd or the coordinators are down | The follow waits or fails as it would without the loss, until it has the earlier events |
+| A split story | The other shards' earlier events are returned too |
+| A long window | The error waits until every followed story has closed up to the loss |
+| A retention | If the earlier events expire first, the follow is `EXPIRED` |
+
+**Tests.** `ChronicleTest.FollowReturnsTheEventsBelowALostRangeOfTheRegistry` and the three of `LostStoryRangeTest`. All fail without the fix.
+After a real restore, 20 of 20 follows returned their 100 intact events first.
+
+**Untried.** A loss in one shard of a split story.

@@ -10,5 +10,5 @@
   unreachable keepers have holds it back until they return. With the coordinators down, it waits for the
   registry as before. Splits, acceptance windows and retentions play no part.
 - **Test.** `ResumedFollowTest.ReturnsTheEventsBelowAnUnreadableRangeOfTheRegistry`.
-- **Remaining.** As with any other cursor, the registry's lost range fails the read when it is found, which is sometimes [before the earlier events have been returned](bug-follow-reports-loss-early.md). `skip_lost` returns them.
+- **Related.** With any cursor, the same early failure was [a race](bug-follow-reports-loss-early.md).
 - **Untried.** A resumption while a coordinator still serves the layout of a story whose tombstone precedes the first follow. It may open that story and end with `EXPIRED`.

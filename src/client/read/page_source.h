@@ -26,6 +26,14 @@ class PageSource : protected HedgedCall::Handler {
 
   void schedule_update() { context_.schedule_story_update(story_.index); }
 
+  // Returns whether the buffer was discarded. A follow needs its events even if this source has found a loss after
+  // them.
+  bool evict_buffer() {
+    if (!buffer_.evict_if_over_budget()) return false;
+    if (!buffer_.is_registry()) has_failed_ = false;
+    return true;
+  }
+
   // Returns false if the read is at its limit of concurrent requests. The story is then updated once a slot is free.
   bool acquire_request_slot() {
     if (!context_.get_usage().has_request_slot()) {
@@ -60,6 +68,7 @@ class PageSource : protected HedgedCall::Handler {
   const StorySelection& story_;
   PageBuffer buffer_;
   HedgedCall call_;
+  bool has_failed_ = false;
   CallbackScope scope_;
 
  private:

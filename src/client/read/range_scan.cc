@@ -86,6 +86,7 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
     if (!error) watcher.advance_registry();
   }
   for (const StoryId story : context_.take_ended_stories()) apply_tombstone(story);
+  if (!error) context_.check_deferred_error();
   if (!error) context_.check_remaining_sources();
   if (error) return takes_batch ? std::optional<Result<EventBatch>>(*error) : std::nullopt;
 

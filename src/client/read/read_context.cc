@@ -65,11 +65,26 @@ void ReadContext::fail_read(Error error) {
   schedule_update();
 }
 
+void ReadContext::fail_read_at(Timestamp timestamp, Error error) {
+  if (!is_follow() || timestamp <= parameters_.start.timestamp) return fail_read(std::move(error));
+  if (error_source_ && error_source_->get_floor() <= timestamp) return;
+  error_source_.emplace(tracker_, "", /*is_registry=*/true, StoryPosition{}, parameters_.end).set_floor(timestamp);
+  deferred_error_ = std::move(error);
+  schedule_update();
+}
+
+void ReadContext::check_deferred_error() {
+  if (!error_source_) return;
+  const Timestamp returned_through =
+      std::min(tracker_.get_frontier().timestamp, tracker_.get_oldest_buffered().value_or(Timestamp::max()));
+  if (returned_through >= error_source_->get_floor()) fail_read(deferred_error_);
+}
+
 void ReadContext::report_lost_range(const std::string& story_path, const TimeRange& range) {
   if (std::max(range.start, parameters_.start.timestamp) >= std::min(range.end, parameters_.end)) return;
   const std::string source(is_registry_path(story_path) ? get_chronicle_name(story_path) : story_path);
   if (parameters_.skips_lost) return tracker_.add_lost_range({source, range.start, range.end});
-  fail_read(add_error_context(make_lost_range_error(range, source), "cannot read " + story_path));
+  fail_read_at(range.start, add_error_context(make_lost_range_error(range, source), "cannot read " + story_path));
 }
 
 bool ReadContext::is_after_follow_start(Timestamp timestamp) const {

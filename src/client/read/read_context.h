@@ -116,6 +116,10 @@ class ReadContext {
 
   // Ends the read. Only the first error is kept.
   void fail_read(Error error);
+  // Like fail_read, but a follow first returns its events below `timestamp`, which all sources must be able to reach.
+  void fail_read_at(Timestamp timestamp, Error error);
+  // Ends a follow that has returned the events below the lowest `timestamp` of fail_read_at.
+  void check_deferred_error();
   // Returns whether the read is a follow that was called before `timestamp`.
   bool is_after_follow_start(Timestamp timestamp) const;
   // Call it before reading a chronicle's story. The default start then skips no later story with the same path.
@@ -172,6 +176,8 @@ class ReadContext {
   Task on_update_;
   VerdictTracker tracker_;
   std::optional<Error> error_;
+  std::optional<VerdictTracker::Source> error_source_;  // Its floor is the timestamp of `deferred_error_`.
+  Error deferred_error_;
   ReadUsage usage_;
   ReadAllowance allowance_;
   FollowPacer pacer_;

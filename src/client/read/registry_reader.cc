@@ -123,6 +123,7 @@ void RegistryReader::apply_entry(const CachedChronicle::Entry& entry) {
     pending_stories_.erase(entry.content.story);
   } else if (pending_stories_.contains(entry.content.story) && !context_.is_after_follow_start(entry.timestamp)) {
     deleted_stories_.insert(entry.content.story);
+    if (deferred_stories_.erase(entry.content.story) > 0) unrequested_stories_.push_back(entry.content.story);
   }
 }
 
@@ -198,8 +199,10 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   if (!reply) return handle_lost_story(story, false);
   // The time of the tombstone decides whether a resumed follow skips a deleted story.
   const bool may_be_deleted = !reply->layout || context_.is_story_unconfirmed(story);
-  if (awaits_tombstones_ && may_be_deleted && !deleted_stories_.contains(story))
-    return deferred_stories_.push_back(story);
+  if (awaits_tombstones_ && may_be_deleted && !deleted_stories_.contains(story)) {
+    deferred_stories_.insert(story);
+    return;
+  }
   const auto pending = pending_stories_.extract(story);
   if (!pending) return;
   if (deleted_stories_.erase(story) > 0) reply->layout.reset();

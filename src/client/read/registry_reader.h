@@ -5,7 +5,6 @@
 #include <map>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "client/read/chronicle_cache.h"
 #include "client/read/story_reader.h"
@@ -67,7 +66,7 @@ class RegistryReader {
   std::map<StoryId, VerdictTracker::Source> pending_stories_;  // The floor of each is its creation time.
   std::deque<StoryId> unrequested_stories_;
   std::set<StoryId> requested_stories_;
-  std::vector<StoryId> deferred_stories_;  // Requested again once `awaits_tombstones_` is false.
+  std::set<StoryId> deferred_stories_;  // Requested again at their tombstones, or once `awaits_tombstones_` is false.
   std::shared_ptr<CachedChronicle> cache_;
   std::deque<CachedChronicle::Entry> uncached_entries_;
   bool awaits_tombstones_ = true;     // Entries through ReadParameters::deleted_through are yet to be applied.

@@ -63,7 +63,7 @@ void ShardSource::handle_position_change() {
 }
 
 void ShardSource::request_page() {
-  if (phase_ != Phase::kAbandoned && buffer_.evict_if_over_budget()) handle_position_change();
+  if (phase_ != Phase::kAbandoned && evict_buffer()) handle_position_change();
   if (buffer_.has_fetched_all()) return end_subscription();
   if (has_failed_ || phase_ == Phase::kBarrier || !buffer_.should_fetch()) return;
   if (phase_ == Phase::kFinal && is_caught_up_) {

@@ -91,10 +91,9 @@ class ShardSource final : public PageSource, private SubscriptionTable::Subscrib
   ShardDescriptor shard_;
   PartitionFeed& feed_;
   Phase phase_ = Phase::kFinal;
-  bool is_caught_up_;         // The last page reached closed_through.
-  Duration open_duration_;    // Of the last page. It predicts when a time closes, and never shows that it has.
-  bool is_decoding_ = false;  // The last attempt's page has arrived.
-  bool has_failed_ = false;
+  bool is_caught_up_;           // The last page reached closed_through.
+  Duration open_duration_;      // Of the last page. It predicts when a time closes, and never shows that it has.
+  bool is_decoding_ = false;    // The last attempt's page has arrived.
   bool can_subscribe_ = false;  // It has had a page since the last release, and so knows the shard's neighbours.
   bool is_reported_unknown_ = false;
   uint64_t subscription_id_ = 0;  // Zero while there is none.

@@ -184,7 +184,8 @@ void StoryReader::handle_trim(Timestamp trimmed_through) {
 
 void StoryReader::handle_lost_range(const TimeRange& range) {
   if (on_data_loss_) return on_data_loss_(range.end);
-  context_.fail_read(add_error_context(make_lost_range_error(range, get_path()), "cannot read story " + get_path()));
+  context_.fail_read_at(range.start,
+                        add_error_context(make_lost_range_error(range, get_path()), "cannot read story " + get_path()));
 }
 
 void StoryReader::handle_expiration(const Error& error) {
@@ -194,7 +195,8 @@ void StoryReader::handle_expiration(const Error& error) {
 }
 
 void StoryReader::handle_data_loss(const Error& error) {
-  on_data_loss_ ? on_data_loss_(trimmed_through_) : context_.fail_read(error);
+  if (on_data_loss_) return on_data_loss_(trimmed_through_);
+  context_.fail_read_at(tier_source_->get_buffer().get_fetch_position().timestamp, error);
 }
 
 void StoryReader::fetch_layout(Callback<StoryLayout> callback) {

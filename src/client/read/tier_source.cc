@@ -23,7 +23,7 @@ TierSource::TierSource(ReadContext& context, const StorySelection& story, Observ
     : PageSource(context, story, std::move(position), end), observer_(observer) {}
 
 void TierSource::request_page() {
-  if (buffer_.evict_if_over_budget()) {
+  if (evict_buffer()) {
     read_ahead_.reset();
     end_request();
   }

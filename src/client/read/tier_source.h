@@ -35,8 +35,7 @@ class TierSource final : public PageSource {
 
   Observer& observer_;
   std::optional<SliceReadAhead> read_ahead_;  // Continues at the fetch position.
-  bool has_failed_ = false;
-  bool has_failed_attempt_ = false;  // In the current call, for a cause other than load.
+  bool has_failed_attempt_ = false;           // In the current call, for a cause other than load.
 };
 
 }  // namespace storylog

@@ -159,8 +159,7 @@ TEST_F(ResumedFollowTest, ReturnsTheEventsBelowAnUnreadableRangeOfTheRegistry) {
   EXPECT_EQ(run_follow(cursor)->final_events, replay->final_events);
 }
 
-// See journal/bug-deferred-story-ignores-tombstone.md.
-TEST_F(ResumedFollowTest, KnownIssueDeferredStoryBlocksEventsAfterItsTombstoneIsRead) {
+TEST_F(ResumedFollowTest, DeletedStoryBlocksNoEventAfterItsTombstoneIsRead) {
   // The tombstone is many pages after the creation, so the layout reply precedes it.
   for (int index = 0; index < 20; ++index, simulator.run_for(1ms)) model.create_story(fmt::format("c/{}", index));
   model.delete_story("c/old");
@@ -171,7 +170,7 @@ TEST_F(ResumedFollowTest, KnownIssueDeferredStoryBlocksEventsAfterItsTombstoneIs
   const std::string cursor = encode_cursor({expected_events.at(0).timestamp}, simulator.get_time());
 
   const auto follow = run_follow(cursor);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow->final_events, expected_events), "final_events");
+  EXPECT_EQ(follow->final_events, expected_events);
   // The first follow has cached the tombstone, so this one applies it before any layout reply.
   EXPECT_EQ(run_follow(cursor)->final_events, expected_events);
 
@@ -202,8 +201,7 @@ TEST_F(ResumedFollowTest, KnownIssueMakeCursorLacksTheDefaultStart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow->get_error_code(), std::nullopt), "get_error_code");
 }
 
-// See journal/bug-follow-reports-loss-early.md.
-TEST_F(ChronicleTest, KnownIssueFollowReturnsTheEventsBelowALostRangeOfTheRegistry) {
+TEST_F(ChronicleTest, FollowReturnsTheEventsBelowALostRangeOfTheRegistry) {
   append_events(20);
   simulator.run_for(100ms);
   const std::vector<ModelEvent> intact_events = model.list_events("c/s");
@@ -225,7 +223,89 @@ TEST_F(ChronicleTest, KnownIssueFollowReturnsTheEventsBelowALostRangeOfTheRegist
   ASSERT_EQ(skipping_follow->final_events, intact_events);
   ASSERT_EQ(follow->get_error_code(), ErrorCode::kDataLoss);
   ASSERT_EQ(follow->error.value().lost_ranges.at(0).start, lost_range.start);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow->final_events, intact_events), "intact_events");
+  EXPECT_EQ(follow->final_events, intact_events);
+  EXPECT_LE(follow->marks.back().complete_through, lost_range.start);
+}
+
+// The story "c/lost" has a lost range, and the earlier events of "c/s" take many more pages than its own.
+class LostStoryRangeTest : public ReadTest {
+ protected:
+  LostStoryRangeTest() {
+    model.create_story("c/lost");
+    append_events(1, "c/lost");
+    append_events(50);
+  }
+
+  void lose_range() {
+    simulator.run_for(100ms);
+    lost_range = {simulator.get_time(), simulator.get_time() + 100ms};
+    append_events(200);
+    simulator.run_for(100ms);
+  }
+
+  void lose_range_on_keepers() {
+    lose_range();
+    for (FakeNode& keeper : cluster.keepers) {
+      keeper.server->register_handler<ReadShardRequest>(
+          [this](ReadShardRequest request, const Responder<ReadShardReply>& responder) {
+            const bool is_lost = request.shard == model.find_layout("c/lost")->shards.at(0).id;
+            if (is_lost) request.end = lost_range.start;
+            std::string records;
+            ReadShardReply reply = model.read_shard(request, simulator.get_time(), records);
+            reply.cluster_time = simulator.get_time();
+            if (is_lost) reply.lost_range = lost_range;
+            responder.send_reply(reply, SharedBytes(std::move(records)));
+          });
+    }
+  }
+
+  void expect_intact_events_before_error(const std::vector<std::string>& sources, uint32_t page_bytes = 1) {
+    const auto follow = start_read(FollowOptions{.page_bytes = page_bytes}, sources);
+    follow->batch_delay = 20ms;
+    ASSERT_TRUE(simulator.run_until([&] { return follow->is_finished(); }, 30s));
+    EXPECT_EQ(follow->get_error_code(), ErrorCode::kDataLoss);
+    EXPECT_EQ(follow->final_events, model.list_events("c/", {}, lost_range.start));
+  }
+
+  TimeRange lost_range;
+};
+
+TEST_F(LostStoryRangeTest, FollowReturnsEarlierEventsBeforeALossOnTheKeepers) {
+  lose_range_on_keepers();
+  expect_intact_events_before_error({"c"});
+  expect_intact_events_before_error({"c/s", "c/lost"});
+}
+
+TEST_F(LostStoryRangeTest, FollowReturnsEarlierEventsBeforeALossOnTheMergers) {
+  lose_range();
+  append_events(1, "c/lost");
+  simulator.run_for(100ms);
+  model.trim_story("c/lost");
+  for (FakeNode& merger : cluster.mergers) {
+    merger.server->register_handler<ReadTierRequest>(
+        [this](ReadTierRequest request, const Responder<ReadTierReply>& responder) {
+          if (request.position.timestamp >= lost_range.start)
+            return responder.send_error(make_lost_range_error(lost_range, "c/lost"));
+          request.end = lost_range.start;
+          std::string records;
+          const Result<ReadTierReply> reply = model.read_tier(request, records);
+          responder.send_reply(*reply, SharedBytes(std::move(records)));
+        });
+  }
+  expect_intact_events_before_error({"c"});
+}
+
+TEST_F(LostStoryRangeTest, FollowRefetchesEvictedEventsBelowTheLoss) {
+  for (size_t index = 0; index < 100; ++index) {
+    const std::string path = fmt::format("c/{}", index);
+    model.create_story(path);
+    simulator.run_for(1ms);
+    model.append_event(path, "large", std::string(kMaxPayloadBytes, 'x'));
+  }
+  append_events(5, "c/lost");
+  model.replace_shards("c/s", 0, 1, 1, 3s);  // Holds back the merge while the other stories are fetched.
+  lose_range_on_keepers();
+  expect_intact_events_before_error({"c"}, kMiB);
 }
 
 TEST_F(ChronicleTest, RefetchesEventsThatExceedTheMemoryBudget) {
