@@ -60,7 +60,8 @@ No fix keeps all three of these documented properties:
 Take two histories. In the first, `A` wins an id, its events expire, another `A` wins it, and a job of the former `A` finishes it from a new
 process. In the second, the earlier win was of another id, and the job is that of the new `A`. By 3, the cluster's state at the second take
 is the same in both, so by 1, both takes return generation 1. The two finishes are then the same request to the same state, and by 2 the second
-must succeed. So the first succeeds too. Giving up 1 costs least, for example with a first generation that is derived from the time,
+must succeed. So the first succeeds too, and a refusal of it would also refuse every rightful job in a story with expired events.
+Giving up 1 costs least, for example with a first generation that is derived from the time,
 but it changes the results of programs that follow the manual of 0.3.0.
 
 Shortening the retention below a running lease ends that claim early; its owner gets `LEASE_LOST` once another call has won.

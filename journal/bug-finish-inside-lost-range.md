@@ -11,7 +11,7 @@ the range, and after step 16, a step's number depends on its predecessor's stamp
 **Fix.** If the lookups end at a step that is not a finish, the search scans the lost ranges after that step for events of kind `claim`.
 
 **Cost.** Such a search takes time in proportion to the surviving events of those ranges, until the claim's next step is stored. If that exceeds its `timeout`,
-it fails with `UNAVAILABLE`. New claims, finished claims and claims with a step after the loss need no scan. The ids of one `list_claims` call share one.
+it fails with `UNAVAILABLE`. Finished claims and claims with a step after the loss need no scan. The ids of one `list_claims` call share one.
 With three million other events appended to both shards in the range, each call took at most 0.3 s.
 
 | Case | Effect |
@@ -23,7 +23,4 @@ With three million other events appended to both shards in the range, each call 
 
 **Test.** `LossAcceptanceTest.LongClaimWhoseFinishSurvivesInsideALostRangeIsNotWonAgain`.
 
-**Open.** A claim of which the lookups find no step at all counts as lost, although a later step may survive. That takes steps 0 to 16
-and those near the expiry time all lost or expired. Only a scan for every new claim would find it, which a large range would make time out.
-`LossAcceptanceTest.KnownIssueClaimWithoutItsFirstStepsIsWonAgainAlthoughItsFinishSurvives` confirms it in the simulator. A split story loses its merged
-files and one shard's log. After `accept-loss`, 8 of the 14 claims that `list_claims` shows as finished are won again. The case with expired steps is untested.
+Later fixes cover [a claim of which the lookups find no step](bug-claim-without-first-steps.md), and [share the scan](bug-loss-scans-time-out-renewals.md).

@@ -22,7 +22,4 @@ state with `complete` false. That view is not cached, because an update from the
 
 **Test.** `PendingClaimTest.ListingReportsThePreviousStateAsIncomplete` and `NoCallChangesTheClaimBeforeTheRangeCloses`.
 
-**Open.** A take or an update of the same claim needs the outcome, which does not exist within its timeout. It still fails at once with `UNAVAILABLE`,
-and the message now has the closing time. `PendingClaimTest.KnownIssueTakeFailsBeforeItsTimeout` shows it.
-
-**Untried.** Delaying that error until the timeout, which would make no call succeed.
+A take or an update of the same claim [waits for the outcome](bug-pending-claim-fails-takes.md).

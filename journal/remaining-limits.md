@@ -44,6 +44,7 @@ A tester who had written none of them gave the verdicts.
 |---|---|
 | The campaign's claim retention, the step count of long claims, `latest` before a lost range | Restored with the fixes of those bugs |
 | The limit for appends after a loss includes the archive's grace period | It was too wide with mergers on several machines. It now applies only to mergers on one machine |
+| Six leases in five tests of `ClaimTest` went from 1 h to 19 s | As strict. Their retention of 20 s now refuses 1 h. Each lease is renewed, finished or checked within 18 s, so none ends, and the assertions are unchanged. The retention still expires the same steps |
 | Drains are suspended during some repairs | Acceptable. It hides that repeated drains can starve a catch-up, which affects only liveness |
 | Writer order exempts a retry that follows lost events | Strict enough: it needs damage beyond the fault model, and a read that proves the loss |
 | The tick test repeats its load until a lower bound is met | It could hide a mostly broken tick, on which no promise depends. One run of the load must now meet the bound |

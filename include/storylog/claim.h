@@ -29,7 +29,9 @@ struct ClaimStatus {
   std::string run_id;                  // Of the winning call.
   std::optional<std::string> payload;  // Of the winning call, while the story retains its event.
   std::optional<std::string> result;   // Of the call that finished the claim.
-  bool complete = true;                // False if a lost range of the story may hide a later change.
+  // False if a lost range of the story may hide a later change or the payload, or if the outcome of a take with
+  // `unchanged_since` is pending or can no longer be read.
+  bool complete = true;
 };
 
 struct Claim : ClaimStatus {

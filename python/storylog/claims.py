@@ -44,7 +44,8 @@ class ClaimStatus:
     payload: bytes | None
     result: bytes | None
     complete: bool
-    """False if a lost range of the story may hide a later change, or if a take's condition is undecided."""
+    """False if a lost range of the story may hide a later change or the payload, or if the outcome of a take with
+    `unchanged_since` is pending or can no longer be read."""
 
 
 @dataclass(frozen=True)

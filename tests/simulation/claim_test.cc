@@ -228,7 +228,8 @@ TEST_F(PendingClaimTest, ListingReportsThePreviousStateAsIncomplete) {
 
 TEST_F(PendingClaimTest, NoCallChangesTheClaimBeforeTheRangeCloses) {
   for (int round = 0; round < 2; ++round) {  // The second round would use a cached view.
-    for (const ClaimResult& result : {take_claim(second, "second"), update_claim(second, ClaimAction::kFinish)}) {
+    for (const ClaimResult& result :
+         {take_claim(second, "second", {.timeout = 3s}), update_claim(second, ClaimAction::kFinish, {.timeout = 3s})}) {
       ASSERT_FALSE(result);
       EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
     }
@@ -239,12 +240,23 @@ TEST_F(PendingClaimTest, NoCallChangesTheClaimBeforeTheRangeCloses) {
   EXPECT_EQ(winner.generation, 1);
 }
 
-// See journal/bug-pending-claim-fails-listing.md.
-TEST_F(PendingClaimTest, KnownIssueTakeFailsBeforeItsTimeout) {
+TEST_F(PendingClaimTest, TakeFailsAtItsTimeout) {
   const Timestamp start_time = simulator.get_time();
   const ClaimResult result = take_claim(second, "second", {.timeout = 10s});
-  const bool has_failed_early = !result && simulator.get_time() - start_time < 9s;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_failed_early), "has_failed_early");
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("after timeout=10s"));
+  EXPECT_GE(simulator.get_time() - start_time, 9900ms);
+  EXPECT_LE(simulator.get_time() - start_time, 10100ms);
+}
+
+TEST_F(PendingClaimTest, WaitingTakeWinsOnceThePendingOneIsStale) {
+  const ClaimResult result = run_operation(start_session(), {kStory, {claim_id, "second"}}, [&] {
+    simulator.run_for(3s);
+    append_event({.kind = "probe", .timestamp = view_time});
+  });
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_TRUE(result->won);
+  EXPECT_EQ(result->generation, 1);
 }
 
 // The caller dies before it learns that its take is stale, and the take's range then expires.

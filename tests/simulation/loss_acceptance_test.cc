@@ -1,6 +1,5 @@
 // An operator's acceptance applies to the losses before it, and to no later one.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/claims/claim_operation.h"
 #include "client/loss_operations.h"
@@ -216,94 +215,218 @@ TEST_F(LossAcceptanceTest, LongClaimWhoseFinishSurvivesInsideALostRangeIsNotWonA
   EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
 }
 
-// See journal/bug-finish-inside-lost-range.md.
-TEST_F(LossAcceptanceTest, KnownIssueClaimWithoutItsFirstStepsIsWonAgainAlthoughItsFinishSurvives) {
-  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
-  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
-  const std::vector<ShardDescriptor> shards = list_shards();
-  const auto update_claims = [&](ClaimAction action, int step_count) {
+// The first 21 steps of each claim are merged, and its last 11 are only in the logs of the story's two shards.
+class SurvivingStepTest : public LossAcceptanceTest {
+ protected:
+  void store_claims(ClaimAction last_action, const CreateStoryRequest& creation = {kStory}) {
+    ASSERT_TRUE(call_coordinator(creation));
+    ASSERT_NO_FATAL_FAILURE(split_across_keepers());
+    shards_ = list_shards();
+    update_claims(ClaimAction::kTake, 1);
+    update_claims(ClaimAction::kRenew, 20);
+    simulator_.run_for(30s);  // The keepers trim these steps.
+    for (const char* name : {"merger-0", "merger-1"}) simulator_.get_network().isolate_machine(name);
+    isolated_at_ = simulator_.get_time();
+    simulator_.run_for(1min);
+    update_claims(ClaimAction::kRenew, 10);
+    update_claims(last_action, 1);
+  }
+
+  void update_claims(ClaimAction action, int step_count) {
     for (int step_index = 0; step_index < step_count; ++step_index, simulator_.run_for(20ms)) {
       for (int index = 0; index < 2 * kClaimCount; ++index)
         ASSERT_TRUE(run_operation(session_, {kStory, {std::to_string(index), "first", 1}, action}));
     }
-  };
-  update_claims(ClaimAction::kTake, 1);
-  update_claims(ClaimAction::kRenew, 20);
-  simulator_.run_for(30s);  // The keepers trim these steps.
-  for (const char* name : {"merger-0", "merger-1"}) simulator_.get_network().isolate_machine(name);
-  update_claims(ClaimAction::kRenew, 10);
-  update_claims(ClaimAction::kFinish, 1);
-  wipe_nodes({"merger-0", "merger-1"});
-  ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
-  simulator_.get_network().heal_all();
-  simulator_.run_for(1min);
-  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
-
-  std::optional<ClaimListResult> statuses;
-  const ClaimListing listing(session_, kStory, std::nullopt, 10s,
-                             [&](ClaimListResult listed) { statuses = std::move(listed); });
-  simulator_.run_until([&] { return statuses.has_value(); });
-  ASSERT_TRUE(statuses.value()) << statuses.value().error().message;
-  int finished_count = 0;
-  int won_count = 0;
-  for (const ClaimStatus& status : *statuses.value()) {
-    if (status.state != ClaimState::kFinished) continue;
-    ++finished_count;
-    const ClaimResult take = run_claim(status.operation_id, "second");
-    if (take && take->won) ++won_count;
   }
-  ASSERT_GT(finished_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(won_count, 0), "won_count");
+
+  void accept_loss_of_log() {
+    ASSERT_NO_FATAL_FAILURE(lose_log(shards_[1].partition, shards_[0].partition));
+    simulator_.get_network().heal_all();
+    simulator_.run_for(1min);
+    ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  }
+
+  void expect_no_second_winner(ClaimState surviving_state) {
+    std::optional<ClaimListResult> statuses;
+    const ClaimListing listing(session_, kStory, std::nullopt, 10s,
+                               [&](ClaimListResult listed) { statuses = std::move(listed); });
+    simulator_.run_until([&] { return statuses.has_value(); });
+    ASSERT_TRUE(statuses.value()) << statuses.value().error().message;
+    ASSERT_GT(std::ranges::count(*statuses.value(), surviving_state, &ClaimStatus::state), 0);
+    for (const ClaimStatus& status : *statuses.value()) {
+      for (const ClaimResult& take : {run_operation(shared_session_, {kStory, {status.operation_id, "second"}}),
+                                      run_claim(status.operation_id, "second")}) {
+        ASSERT_TRUE(take) << take.error().message;
+        EXPECT_FALSE(take->won) << status.operation_id;
+        EXPECT_EQ(take->state, status.state) << status.operation_id;
+      }
+    }
+  }
+
+  std::vector<ShardDescriptor> shards_;
+  Timestamp isolated_at_;
+  Session shared_session_{simulator_.start_process("shared-agent"), cluster_.get_coordinators()};
+};
+
+TEST_F(SurvivingStepTest, FinishedClaimWithLostFirstStepsIsNotWonAgain) {
+  ASSERT_NO_FATAL_FAILURE(store_claims(ClaimAction::kFinish));
+  wipe_nodes({"merger-0", "merger-1"});
+  ASSERT_NO_FATAL_FAILURE(accept_loss_of_log());
+  expect_no_second_winner(ClaimState::kFinished);
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
 }
 
-// See journal/bug-loss-scans-time-out-renewals.md.
-TEST_F(LossAcceptanceTest, KnownIssueConcurrentRenewalsTimeOutInTheirScansOfALostRange) {
-  constexpr size_t kRenewalCount = 64;
-  const auto make_request = [](size_t index, ClaimAction action) {
-    return ClaimRequest{kStory, {std::to_string(index), "first", 1}, action, {.lease = 1h}};
-  };
-  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
-  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
-  const std::vector<ShardDescriptor> shards = list_shards();
-  for (size_t index = 0; index < kRenewalCount; ++index)
-    ASSERT_TRUE(run_operation(session_, make_request(index, ClaimAction::kTake)));
-  simulator_.run_for(1min);  // These takes are merged, so they precede the lost range.
-  for (const char* name : {"merger-0", "merger-1"}) simulator_.get_network().isolate_machine(name);
-  for (size_t index = kRenewalCount; index < 1000; ++index)
-    ASSERT_TRUE(run_operation(session_, make_request(index, ClaimAction::kTake)));
-  ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
-  simulator_.get_network().heal_all();
-  simulator_.run_for(1min);
-  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
-  // Decoding takes no simulated time, so a bandwidth limit gives each scan its cost.
-  for (const char* name : {"merger-0", "merger-1"})
-    simulator_.get_network().set_link_faults(name, {.sent_bytes_per_second = 100'000});
+TEST_F(SurvivingStepTest, HeldClaimWithLostFirstStepsKeepsItsOwner) {
+  ASSERT_NO_FATAL_FAILURE(store_claims(ClaimAction::kRenew));
+  wipe_nodes({"merger-0", "merger-1"});
+  ASSERT_NO_FATAL_FAILURE(accept_loss_of_log());
+  expect_no_second_winner(ClaimState::kHeld);
+  update_claims(ClaimAction::kFinish, 1);
+  expect_no_second_winner(ClaimState::kFinished);
+}
 
-  // Each call has a new session, so every renewal searches for its claim.
-  const auto count_failed_renewals = [&](const std::string& process_name) {
-    Session& session =
-        claim_sessions_.emplace_back(simulator_.start_process(process_name), cluster_.get_coordinators());
-    size_t finished_count = 0;
-    size_t failed_count = 0;
-    std::list<ClaimOperation> operations;
-    for (size_t index = 0; index < kRenewalCount; ++index) {
-      operations.emplace_back(session, make_request(index, ClaimAction::kRenew), [&](const ClaimResult& result) {
-        ++finished_count;
-        if (result) return;
-        EXPECT_EQ(result.error().code, ErrorCode::kUnavailable) << result.error().message;
-        ++failed_count;
-      });
+TEST_F(SurvivingStepTest, FinishedClaimWithExpiredFirstStepsIsNotWonAgain) {
+  ASSERT_NO_FATAL_FAILURE(store_claims(ClaimAction::kFinish));
+  ASSERT_NO_FATAL_FAILURE(accept_loss_of_log());
+  // The expiry advances inside the lost range.
+  ASSERT_TRUE(call_coordinator(SetRetentionRequest{kStory, simulator_.get_time() - isolated_at_ - 10s}));
+  for (int round = 0; round < 3; ++round, simulator_.run_for(5s)) expect_no_second_winner(ClaimState::kFinished);
+  EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
+  simulator_.run_for(2min);
+  EXPECT_TRUE(run_operation(shared_session_, {kStory, {"0", "second"}})->won);
+}
+
+TEST_F(SurvivingStepTest, ConcurrentTakesInsideAnOpenLostRangeHaveOneWinner) {
+  ASSERT_NO_FATAL_FAILURE(store_claims(ClaimAction::kRenew, {kStory, {.acceptance_window = 5min}}));
+  ASSERT_NO_FATAL_FAILURE(accept_loss_of_log());
+  expect_no_second_winner(ClaimState::kHeld);
+  constexpr size_t kTakeCount = 400;
+  constexpr size_t kTakesPerClaim = 4;
+  size_t finished_count = 0;
+  size_t won_count = 0;
+  std::list<ClaimOperation> operations;
+  for (size_t index = 0; index < kTakeCount; ++index, simulator_.run_for(1ms)) {
+    const ClaimRequest request{kStory, {fmt::format("new-{}", index / kTakesPerClaim), "second"}};
+    operations.emplace_back(index % 3 == 0 ? session_ : shared_session_, request, [&](const ClaimResult& result) {
+      ++finished_count;
+      ASSERT_TRUE(result) << result.error().message;
+      won_count += result->won ? 1 : 0;
+    });
+  }
+  ASSERT_TRUE(simulator_.run_until([&] { return finished_count == kTakeCount; }));
+  EXPECT_EQ(won_count, kTakeCount / kTakesPerClaim);
+  update_claims(ClaimAction::kFinish, 1);
+  expect_no_second_winner(ClaimState::kFinished);
+}
+
+// The story has kHeldCount claims before a lost range with many other claims.
+class LargeLostRangeTest : public LossAcceptanceTest {
+ protected:
+  static constexpr size_t kHeldCount = 64;
+
+  static ClaimRequest make_request(size_t index, ClaimAction action) {
+    return {kStory, {std::to_string(index), "first", 1}, action, {.lease = 1h}};
+  }
+
+  void SetUp() override {
+    ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+    ASSERT_NO_FATAL_FAILURE(split_across_keepers());
+    for (size_t index = 0; index < kHeldCount; ++index)
+      ASSERT_TRUE(run_operation(session_, make_request(index, ClaimAction::kTake)));
+    simulator_.run_for(1min);  // These takes are merged, so they precede the lost range.
+  }
+
+  void create_lost_range(size_t payload_bytes, uint64_t merger_bytes_per_second) {
+    const std::vector<ShardDescriptor> shards = list_shards();
+    for (const char* name : {"merger-0", "merger-1"}) simulator_.get_network().isolate_machine(name);
+    for (size_t index = kHeldCount; index < 1000; ++index) {
+      ClaimRequest request = make_request(index, ClaimAction::kTake);
+      std::string payload(payload_bytes, 0);
+      for (char& byte : payload) byte = static_cast<char>(session_.get_runtime().generate_random());
+      if (!payload.empty()) request.options.payload = payload;
+      ASSERT_TRUE(run_operation(session_, request));
     }
-    EXPECT_TRUE(simulator_.run_until([&] { return finished_count == kRenewalCount; }));
-    return failed_count;
-  };
-  const size_t failed_count = count_failed_renewals("agent-0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
+    ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
+    simulator_.get_network().heal_all();
+    simulator_.run_for(1min);
+    ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+    // Decoding takes no simulated time, so a bandwidth limit gives each scan its cost.
+    for (const char* name : {"merger-0", "merger-1"})
+      simulator_.get_network().set_link_faults(name, {.sent_bytes_per_second = merger_bytes_per_second});
+  }
 
-  simulator_.run_for(2min);  // The mergers' send queues drain.
-  for (size_t index = 0; index < kRenewalCount; ++index)
-    ASSERT_TRUE(run_operation(session_, make_request(index, ClaimAction::kRenew)));
-  EXPECT_EQ(count_failed_renewals("agent-1"), 0) << "a claim with a step after the lost range needs no scan";
+  // It has no cached view, so every renewal searches for its claim.
+  Session agent_session_{simulator_.start_process("agent"), cluster_.get_coordinators()};
+};
+
+TEST_F(LargeLostRangeTest, ConcurrentRenewalsAndTakesShareOneScan) {
+  ASSERT_NO_FATAL_FAILURE(create_lost_range(0, 100'000));
+  for (const ClaimAction action : {ClaimAction::kRenew, ClaimAction::kTake}) {
+    size_t finished_count = 0;
+    std::list<ClaimOperation> operations;
+    for (size_t index = 0; index < kHeldCount; ++index) {
+      operations.emplace_back(agent_session_, make_request(action == ClaimAction::kTake ? 1000 + index : index, action),
+                              [&](const ClaimResult& result) {
+                                ++finished_count;
+                                ASSERT_TRUE(result) << result.error().message;
+                                EXPECT_TRUE(result->won);
+                              });
+    }
+    ASSERT_TRUE(simulator_.run_until([&] { return finished_count == kHeldCount; }));
+    simulator_.run_for(2min);  // The session discards the scan's result.
+  }
+
+  ClaimRequest renewal = make_request(0, ClaimAction::kRenew);
+  renewal.options.timeout = 200ms;
+  EXPECT_TRUE(run_operation(session_, renewal)) << "a claim with a step after the lost range needs no scan";
+}
+
+TEST_F(LargeLostRangeTest, ScanContinuesAfterATimeout) {
+  ASSERT_NO_FATAL_FAILURE(create_lost_range(32 * kKiB, 2'000'000));
+  ClaimRequest request = make_request(0, ClaimAction::kRenew);
+  request.options.timeout = 3s;
+  int timeout_count = 0;
+  for (; timeout_count < 20; ++timeout_count, simulator_.run_for(3s)) {
+    const ClaimResult result = run_operation(agent_session_, request);
+    if (result) break;
+    EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+    EXPECT_THAT(result.error().message, testing::HasSubstr("scanning the lost range"));
+  }
+  EXPECT_GT(timeout_count, 0);
+  EXPECT_LT(timeout_count, 20);
+}
+
+TEST_F(LargeLostRangeTest, LookupSucceedsIfAnIndexedStepIsLostToo) {
+  ASSERT_NO_FATAL_FAILURE(create_lost_range(32 * kKiB, 2'000'000));
+  const auto count_held_claims = [this] {
+    std::vector<std::string> claim_ids;
+    for (size_t index = kHeldCount; index < 2 * kHeldCount; ++index) claim_ids.push_back(std::to_string(index));
+    std::optional<ClaimListResult> statuses;
+    const ClaimListing listing(agent_session_, kStory, claim_ids, 30s,
+                               [&](ClaimListResult listed) { statuses = std::move(listed); });
+    simulator_.run_until([&] { return statuses.has_value(); });
+    return std::ranges::count(*statuses.value(), ClaimState::kHeld, &ClaimStatus::state);
+  };
+  EXPECT_GT(count_held_claims(), 0);
+  wipe_nodes({"merger-0", "merger-1"});
+  simulator_.run_for(10s);
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  EXPECT_EQ(count_held_claims(), 0);
+}
+
+TEST_F(LargeLostRangeTest, TimeoutOfTheCallThatStartedTheScanFailsNoOtherCall) {
+  ASSERT_NO_FATAL_FAILURE(create_lost_range(32 * kKiB, 2'000'000));
+  ClaimRequest request = make_request(0, ClaimAction::kRenew);
+  request.options.timeout = 300ms;
+  std::optional<ClaimResult> first_result;
+  const ClaimOperation operation(agent_session_, request,
+                                 [&](ClaimResult result) { first_result.emplace(std::move(result)); });
+  simulator_.run_for(100ms);
+  request = make_request(1, ClaimAction::kRenew);
+  request.options.timeout = 50s;
+  const ClaimResult second_result = run_operation(agent_session_, request);
+  EXPECT_TRUE(second_result) << second_result.error().message;
+  EXPECT_FALSE(first_result.value());
 }
 
 TEST_F(LossAcceptanceTest, RecoveryWithoutMergedFilesFreesNoClaimAtAnIntactIdOwner) {

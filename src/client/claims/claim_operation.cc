@@ -17,6 +17,7 @@ constexpr Duration kMaxLease = std::chrono::days(100 * 365);
 // The step's event holds it even if every byte needs a six-byte escape.
 constexpr size_t kMaxClaimPayloadBytes = 128 * kKiB;
 constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kPendingTakePollInterval = 500ms;
 constexpr Duration kLayoutTimeout = 500ms;
 // Stands for a record that was read from the metadata store during this call.
 constexpr uint64_t kCurrentChangeCount = UINT64_MAX;
@@ -108,11 +109,16 @@ void ClaimOperation::start_operation() {
   start_search(0, find_take_time(view_));
 }
 
-void ClaimOperation::start_search(client::StepNumber stored_number, std::optional<Timestamp> start) {
+void ClaimOperation::start_search(client::StepNumber stored_number, std::optional<Timestamp> start,
+                                  std::optional<Duration> timeout) {
   phase_ = Phase::kReading;
   if (is_cancelled_) return fail_claim({ErrorCode::kUnavailable, "the claim was cancelled"});
-  const client::ClaimSearchRequest request{request_.story_path, std::vector{view_.claim_id}, request_.options.timeout,
-                                           stored_number, start};
+  const client::ClaimSearchRequest request{request_.story_path,
+                                           std::vector{view_.claim_id},
+                                           timeout.value_or(request_.options.timeout),
+                                           stored_number,
+                                           start,
+                                           lost_through_};
   search_ = std::make_unique<client::ClaimSearch>(session_, request, [this](Result<client::ClaimSnapshot> snapshot) {
     snapshot ? handle_snapshot(std::move(*snapshot)) : fail_claim(snapshot.error());
   });
@@ -129,13 +135,27 @@ void ClaimOperation::retry_search() {
   session_.schedule_task(kRetryDelay, scope_.bind([this] { start_search(0, std::nullopt); }));
 }
 
+// The take's range closes after the deadline, but a matching event can make it stale at any time.
+void ClaimOperation::wait_for_pending_take(const Error& error) {
+  if (!pending_take_error_) pending_take_error_ = error;
+  const Duration remaining_time = session_.get_time_until(deadline_);
+  if (remaining_time < 2 * kPendingTakePollInterval) {
+    session_.schedule_task(remaining_time, scope_.bind([this] { fail_claim(pending_take_error_.value()); }));
+    return;
+  }
+  const Duration timeout = remaining_time - kPendingTakePollInterval;
+  session_.schedule_task(kPendingTakePollInterval,
+                         scope_.bind([this, timeout] { start_search(0, std::nullopt, timeout); }));
+}
+
 void ClaimOperation::handle_snapshot(client::ClaimSnapshot snapshot) {
   // No step may follow a take whose outcome is pending.
   for (const auto& [claim_id, error] : snapshot.condition_errors) {
-    if (error.code == ErrorCode::kUnavailable) return fail_claim(error);
+    if (error.code == ErrorCode::kUnavailable) return wait_for_pending_take(error);
   }
   view_ = snapshot.views.front();
   view_time_ = snapshot.time;
+  max_intact_from_ = snapshot.max_intact_from;
   // No search finds an event with a supplied timestamp in the future.
   if (view_time_ != Timestamp() && conflict_timestamp_ > view_time_ + kMaxStampLead) {
     const client::StepNumber next_number = view_.newest ? view_.newest->compute_next_number() : 0;
@@ -307,7 +327,7 @@ void ClaimOperation::send_step(const ClaimStep& step) {
   // After a loss, a free id does not prove that the step extends the claim: the view's step may be lost and the claim
   // won again, or a step with this id may be lost while later ones survive. One search decides that for each loss. The
   // keeper's bound may lie in the future, and so above `view_time_`.
-  const Timestamp intact_from = std::max(known_through, lost_through_);
+  const Timestamp intact_from = std::max(std::min(known_through, max_intact_from_), lost_through_);
   // Any other step with this number was stored from `required_ids_from` on.
   writer_ = std::make_unique<StoryWriter>(
       session_, request_.story_path,

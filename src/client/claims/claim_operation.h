@@ -36,8 +36,10 @@ class ClaimOperation {
 
   Result<void> validate_request() const;
   void start_operation();
-  void start_search(client::StepNumber stored_number, std::optional<Timestamp> start);
+  void start_search(client::StepNumber stored_number, std::optional<Timestamp> start,
+                    std::optional<Duration> timeout = std::nullopt);
   void retry_search();
+  void wait_for_pending_take(const Error& error);
   void handle_snapshot(client::ClaimSnapshot snapshot);
   void resolve_story(std::function<void(const StoryLayout&)> on_layout);
   void decide_take();
@@ -71,11 +73,13 @@ class ClaimOperation {
   bool may_have_lost_step_ = false;               // An unanswered attempt may have stored a step in a lost range.
   std::optional<uint64_t> checked_change_count_;  // See AppendRequest.
   Timestamp lost_through_;  // The end of the last loss that a keeper reported before the latest search.
+  Timestamp max_intact_from_ = Timestamp::max();  // See ClaimSnapshot.
   MonotonicTime deadline_;
   client::ClaimView view_;
   Timestamp view_time_;  // See ClaimSnapshot::time. The epoch until the claim has been read.
   std::optional<Timestamp> conflict_timestamp_;
   client::StepNumber conflict_number_ = 0;
+  std::optional<Error> pending_take_error_;  // Of the first search, whose message has the timeout of the call.
   std::optional<client::ClaimSnapshot> unfenced_snapshot_;  // It has no step, but some may have expired.
   std::unique_ptr<client::ClaimSearch> search_;
   std::unique_ptr<client::ClaimFence> fence_;

@@ -38,6 +38,8 @@ ClaimSearch::ClaimSearch(Session& session, ClaimSearchRequest request, Callback<
   }));
 }
 
+ClaimSearch::~ClaimSearch() { release_step_index(); }
+
 Result<void> ClaimSearch::validate_request() const {
   if (auto valid = validate_story_path(request_.story_path); !valid) return valid;
   if (!request_.claim_ids) return validate_append({}, request_.timeout);
@@ -51,7 +53,8 @@ void ClaimSearch::start_search() {
   entries_.clear();
   end_.reset();
   expired_through_ = {};
-  scanned_through_ = {};
+  scanned_times_ = {};
+  release_step_index();
   if (!request_.claim_ids) return start_read({.filter = {.kinds = {std::string(kClaimKind)}}});
   for (const std::string& claim_id : *request_.claim_ids) entries_[claim_id].view.claim_id = claim_id;
   start_lookup();
@@ -67,20 +70,31 @@ std::optional<Timestamp> ClaimSearch::find_unprobed_loss(const Entry& entry) con
   return range == lost_starts_by_end_.end() ? std::nullopt : std::optional(range->first);
 }
 
-std::optional<TimeRange> ClaimSearch::find_unscanned_loss() const {
-  if (!request_.claim_ids || !end_ || lost_starts_by_end_.empty()) return std::nullopt;
+std::vector<TimeRange> ClaimSearch::list_unscanned_losses() const {
+  if (!request_.claim_ids || !end_ || lost_starts_by_end_.empty()) return {};
   Timestamp min_time = Timestamp::max();
   for (const auto& [claim_id, entry] : entries_) {
     const std::optional<ClaimStep>& newest = entry.view.newest;
-    if (newest && (newest->is_checkpoint || newest->action != ClaimAction::kFinish))
-      min_time = std::min(min_time, newest->timestamp);
+    if (!newest || newest->is_checkpoint || newest->action != ClaimAction::kFinish)
+      min_time = std::min(min_time, newest ? newest->timestamp : Timestamp());
   }
-  std::optional<TimeRange> first_range;
+  std::vector<TimeRange> ranges;
   for (const auto& [end, start] : lost_starts_by_end_) {
-    const TimeRange range{std::max({start, min_time, scanned_through_}), std::min(end, *end_)};
-    if (range.start < range.end && (!first_range || range.start < first_range->start)) first_range = range;
+    const TimeRange range{std::max({start, min_time, expired_through_}), std::min(end, *end_)};
+    if (range.start < range.end && !scanned_times_.contains_range(range.start, range.end)) ranges.push_back(range);
   }
-  return first_range;
+  return ranges;
+}
+
+std::vector<StepNumber> ClaimSearch::list_indexed_numbers(const Entry& entry) const {
+  const SurvivingStepIndex::Entry* indexed = step_index_ ? step_index_->find_entry(entry.view.claim_id) : nullptr;
+  if (indexed == nullptr) return {};
+  std::vector<StepNumber> numbers;
+  for (const auto& [number, timestamp] : {indexed->chain_start, indexed->newest}) {
+    if (timestamp >= expired_through_ && timestamp < end_ && !has_step_from(entry.view, timestamp))
+      numbers.push_back(number);
+  }
+  return numbers;
 }
 
 bool ClaimSearch::is_in_lost_range(Timestamp time) const {
@@ -93,13 +107,14 @@ bool ClaimSearch::is_resolved(const Entry& entry) const {
   const auto is_probed = [&](StepNumber number) { return std::ranges::binary_search(entry.probed_numbers, number); };
   const std::optional<ClaimStep>& newest = entry.view.newest;
   if (has_unprobed_expiry(entry) || find_unprobed_loss(entry)) return false;
+  if (!std::ranges::all_of(list_indexed_numbers(entry), is_probed)) return false;
   if (!newest) return is_probed(0);
   if (newest->previous && !is_probed(newest->previous->take_number)) return false;
   return is_probed(newest->compute_next_number()) && is_probed(newest->take_number);
 }
 
 std::vector<StepNumber> ClaimSearch::choose_numbers(Entry& entry) {
-  std::vector<StepNumber> numbers;
+  std::vector<StepNumber> numbers = list_indexed_numbers(entry);
   if (entry.view.newest) {
     add_following_numbers(*entry.view.newest, numbers);
   } else if (entry.probed_numbers.empty()) {
@@ -154,7 +169,8 @@ void ClaimSearch::start_lookup() {
     for (const StepNumber number : numbers) step_ids.push_back(format_step_id(claim_id, number));
   }
   if (!step_ids.empty()) return start_read({.operation_ids = std::move(step_ids)});
-  if (const std::optional<TimeRange> range = find_unscanned_loss()) return start_loss_scan(*range);
+  if (const std::vector<TimeRange> ranges = list_unscanned_losses(); !ranges.empty()) return start_loss_scan(ranges);
+  if (step_index_ && !verify_indexed_steps()) return restart_search();
   for (auto& [claim_id, entry] : entries_) {
     entry.view.story_created_at = created_at_;
     // Not every search finds such a step, so none reports it.
@@ -166,37 +182,49 @@ void ClaimSearch::start_lookup() {
   check_conditions();
 }
 
-// The other shards' steps survive inside a lost range, and their numbers depend on the stamps of lost steps.
-void ClaimSearch::start_loss_scan(const TimeRange& range) {
-  const ReplayOptions options{.start = range.start,
-                              .end = range.end,
-                              .filter = {.kinds = {std::string(kClaimKind)}},
-                              .wait = 0ms,
-                              .timeout = std::max<Duration>(session_.get_time_until(deadline_), 1ms),
-                              .skip_lost = true};
-  reader_ = std::make_unique<RangeReader>(session_, std::vector{request_.story_path}, options);
-  read_scan_batch(range);
+void ClaimSearch::start_loss_scan(const std::vector<TimeRange>& ranges) {
+  if (!step_index_) {
+    ClaimCache& cache = session_.get_read_state().claims;
+    step_index_ = cache.find_step_index(request_.story_path);
+    if (!step_index_ || !step_index_->is_reusable(created_at_, request_.lost_through)) {
+      step_index_ = std::make_shared<SurvivingStepIndex>(session_, request_.story_path, created_at_,
+                                                         std::max(end_.value(), request_.lost_through));
+      cache.insert_step_index(request_.story_path, step_index_);
+    }
+  }
+  for (const TimeRange& range : ranges) scanned_times_.add_range(range.start, range.end);
+  if (std::ranges::all_of(ranges, [this](const TimeRange& range) { return step_index_->has_scanned(range); }))
+    return update_expiry({});
+  timer_->start(session_.get_time_until(deadline_), [this, start = ranges.front().start, end = ranges.back().end] {
+    scope_.cancel_callbacks();
+    finish_search(make_error(ErrorCode::kUnavailable,
+                             "scanning the lost ranges in [{}, {}) for the claim's events exceeded timeout={}", start,
+                             end, request_.timeout));
+  });
+  const auto on_scanned = [this](const Result<void>& scanned) {
+    timer_->cancel();
+    // The scan omits the steps that have expired since the last lookup.
+    scanned ? update_expiry({}) : handle_read_error(scanned.error());
+  };
+  scan_request_id_ = step_index_->request_scan({ranges, open_from_, request_.timeout, scope_.bind(on_scanned)});
 }
 
-void ClaimSearch::read_scan_batch(const TimeRange& range) {
-  if (session_.get_time_until(deadline_) < 1ms) {
-    return finish_search(make_error(ErrorCode::kUnavailable,
-                                    "scanning the lost range [{}, {}) for the claim's events exceeded timeout={}",
-                                    range.start, range.end, request_.timeout));
-  }
-  reader_->read_batch([this, range](const Result<EventBatch>& batch) {
-    if (!batch) return handle_read_error(batch.error());
-    for (const Event& event : batch->events) {
-      std::optional<ClaimStep> step = decode_step(event);
-      if (!step) continue;
-      const auto entry = entries_.find(step->claim_id);
-      if (entry != entries_.end()) entry->second.view.add_step(std::move(*step));
+void ClaimSearch::release_step_index() {
+  if (step_index_) std::exchange(step_index_, nullptr)->cancel_scan(std::exchange(scan_request_id_, 0));
+}
+
+bool ClaimSearch::verify_indexed_steps() {
+  for (const auto& [claim_id, entry] : entries_) {
+    if (!list_indexed_numbers(entry).empty()) {
+      // Unless the lookups began after the step, it was lost since the scan, and an earlier one may survive.
+      if (!request_.start) step_index_->prevent_reuse();
+      return false;
     }
-    if (!batch->verdict) return read_scan_batch(range);
-    if (!batch->verdict->overdue_keepers.empty()) return restart_search();
-    scanned_through_ = range.end;
-    start_lookup();
-  });
+    // The scan of a later search has replaced the steps below `end_`.
+    const SurvivingStepIndex::Entry* indexed = step_index_->find_entry(claim_id);
+    if (indexed != nullptr && indexed->min_timestamp < end_ && indexed->chain_start.timestamp >= end_) return false;
+  }
+  return true;
 }
 
 void ClaimSearch::start_read(ReplayOptions options) {
@@ -250,11 +278,12 @@ void ClaimSearch::handle_verdict(const Verdict& verdict) {
   end_ = verdict.end;
   for (const LostRange& range : verdict.lost_ranges) {
     Timestamp& known_start = lost_starts_by_end_.try_emplace(range.end, range.end).first->second;
-    if (range.start >= known_start) continue;
-    known_start = range.start;
-    scanned_through_ = std::min(scanned_through_, range.start);
+    known_start = std::min(known_start, range.start);
   }
-  const Timestamp retained_from = request_.start ? Timestamp() : verdict.start;
+  update_expiry(request_.start ? Timestamp() : verdict.start);
+}
+
+void ClaimSearch::update_expiry(Timestamp retained_from) {
   session_.resolve_story({.path = request_.story_path}, request_.timeout,
                          scope_.bind([this, retained_from](const Result<StoryLayout>& layout) {
                            if (!layout) return handle_read_error(layout.error());
@@ -338,6 +367,7 @@ void ClaimSearch::handle_condition(ClaimView& view, const Result<ConditionCheck:
 ClaimSnapshot ClaimSearch::make_snapshot() {
   ClaimSnapshot snapshot{
       .time = end_.value_or(Timestamp()), .open_from = open_from_, .expired_through = expired_through_};
+  if (step_index_) snapshot.max_intact_from = step_index_->get_intact_from();
   const Timestamp lost_through = lost_starts_by_end_.empty() ? Timestamp() : lost_starts_by_end_.rbegin()->first;
   for (auto& [claim_id, entry] : entries_) {
     ClaimView& view = entry.view;
@@ -361,6 +391,7 @@ ClaimSnapshot ClaimSearch::make_snapshot() {
 
 void ClaimSearch::finish_search(Result<ClaimSnapshot> result) {
   reader_.reset();
+  release_step_index();
   condition_checks_.clear();
   std::exchange(callback_, {})(std::move(result));
 }

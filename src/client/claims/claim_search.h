@@ -8,6 +8,7 @@
 
 #include "client/claims/claim_view.h"
 #include "client/claims/condition_check.h"
+#include "client/claims/surviving_step_index.h"
 
 namespace storylog {
 namespace client {
@@ -18,6 +19,7 @@ struct ClaimSearchRequest {
   Duration timeout = 10s;
   StepNumber stored_number = 0;      // A step that is known to be stored, which shortens the search.
   std::optional<Timestamp> start{};  // If known, a time at or before the take of the newest step.
+  Timestamp lost_through{};          // The end of the last loss that a keeper has reported.
 };
 
 struct ClaimSnapshot {
@@ -29,6 +31,7 @@ struct ClaimSnapshot {
   Timestamp expired_through;  // No claim with a lower anchor time is reported. The epoch if no event has expired.
   // By claim id, why a newest take's condition has no outcome: kExpired, kDataLoss, or kUnavailable if it is pending.
   std::map<std::string, Error> condition_errors{};
+  Timestamp max_intact_from = Timestamp::max();  // That of the SurvivingStepIndex, which may be older than `time`.
 };
 
 // Finds the newest step of claims, with a number of lookups that is logarithmic in their step count, and evaluates its
@@ -36,6 +39,7 @@ struct ClaimSnapshot {
 class ClaimSearch {
  public:
   ClaimSearch(Session& session, ClaimSearchRequest request, Callback<ClaimSnapshot> callback);
+  ~ClaimSearch();
 
  private:
   struct Entry {
@@ -55,16 +59,21 @@ class ClaimSearch {
   bool is_resolved(const Entry& entry) const;
   std::vector<StepNumber> choose_numbers(Entry& entry);
   void add_following_numbers(const ClaimStep& step, std::vector<StepNumber>& numbers) const;
-  // Returns the next part of a lost range in which a found, unfinished claim may have a surviving step.
-  std::optional<TimeRange> find_unscanned_loss() const;
+  // Returns the unscanned parts of the lost ranges in which a claim without a known finish may have a surviving step.
+  std::vector<TimeRange> list_unscanned_losses() const;
+  // Returns the claim's indexed steps below `end_` that are retained, and newer than those that lookups have found.
+  std::vector<StepNumber> list_indexed_numbers(const Entry& entry) const;
   bool is_in_lost_range(Timestamp time) const;
   void start_lookup();
-  void start_loss_scan(const TimeRange& range);
-  void read_scan_batch(const TimeRange& range);
+  void start_loss_scan(const std::vector<TimeRange>& ranges);
+  void release_step_index();
+  // Returns whether the lookups have found the newest indexed step below `end_` of every claim.
+  bool verify_indexed_steps();
   void start_read(ReplayOptions options);
   void read_next_batch();
   void handle_batch(const EventBatch& batch);
   void handle_verdict(const Verdict& verdict);
+  void update_expiry(Timestamp retained_from);
   void handle_read_error(const Error& error);
   void check_missing_story();
   void restart_search();
@@ -84,7 +93,9 @@ class ClaimSearch {
   // A claim may continue after the story's expired range, and inside or after each lost range.
   Timestamp expired_through_;
   std::map<Timestamp, Timestamp> lost_starts_by_end_;
-  Timestamp scanned_through_;       // No lost range needs a scan below it.
+  TimeSet scanned_times_;
+  std::shared_ptr<SurvivingStepIndex> step_index_;
+  uint64_t scan_request_id_ = 0;
   bool may_be_lost_story_ = false;  // A recovery may have lost a story with this path, and its claims.
   std::unique_ptr<RangeReader> reader_;
   std::vector<ClaimView*> unchecked_views_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -9,6 +10,8 @@
 #include "core/lru_cache.h"
 
 namespace storylog::client {
+
+class SurvivingStepIndex;
 
 // What a client knows of one claim. Its newest step alone determines its state.
 struct ClaimView {
@@ -38,10 +41,20 @@ class ClaimCache {
   }
   void insert_view(const std::string& story_path, const ClaimView& view);
 
+  std::shared_ptr<SurvivingStepIndex> find_step_index(const std::string& story_path) {
+    const auto* index = step_indexes_.find(story_path);
+    return index == nullptr ? nullptr : *index;
+  }
+  void insert_step_index(const std::string& story_path, std::shared_ptr<SurvivingStepIndex> index) {
+    step_indexes_.insert(story_path, std::move(index));
+  }
+
  private:
+  static constexpr size_t kMaxStepIndexCount = 64;
   static constexpr size_t kCapacityBytes = size_t{16} << 20;
 
   LruCache<std::pair<std::string, std::string>, ClaimView> views_{kCapacityBytes};
+  LruCache<std::string, std::shared_ptr<SurvivingStepIndex>> step_indexes_{kMaxStepIndexCount};
 };
 
 }  // namespace storylog::client
