@@ -12,7 +12,8 @@ The scan skips events that expire meanwhile, since a restart could never catch u
 that a take's fence covers the skipped steps.
 
 **Cost.** In a story with a retained loss, a session's first new claim reads the surviving claim events of the lost ranges. Each CLI call is a new session. If
-that exceeds its `timeout`, the call fails with `UNAVAILABLE`, and stores nothing.
+that exceeds its `timeout`, the call fails with `UNAVAILABLE`, and stores nothing. With 156,000 renewals in the range, the first claim took 0.43 s and 0.32 s of CPU
+time, and each later one about 3 ms of CPU time.
 
 | Case | Effect |
 |---|---|
@@ -23,5 +24,6 @@ that exceeds its `timeout`, the call fails with `UNAVAILABLE`, and stores nothin
 
 **Tests.** In `SurvivingStepTest`, `FinishedClaimWithLostFirstStepsIsNotWonAgain`, `HeldClaimWithLostFirstStepsKeepsItsOwner` and
 `FinishedClaimWithExpiredFirstStepsIsNotWonAgain` fail without the fix. `ConcurrentTakesInsideAnOpenLostRangeHaveOneWinner` covers a long window.
+With real processes, release 0.3.0 gave 11 of 11 finished claims a second result, and the fix 0 of 16.
 
 **Untried.** A story with thousands of lost ranges, which are scanned one after another.
