@@ -162,6 +162,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [chronicle-omits-unknown-range](bug-chronicle-omits-unknown-range.md): A chronicle's replay was complete in a range that its story reported as lost
 - [chronicles-exhaust-index](bug-chronicles-exhaust-index.md): Four busy chronicles exhausted the keepers' index
 - [claim-two-results](bug-claim-two-results.md): Two owners and two results when a claim's events expire
+- [claim-without-first-steps](bug-claim-without-first-steps.md): A claim without its first 17 steps was won again although later ones survived
 - [client-input-edges](bug-client-input-edges.md): Matrices, unparsable MCP requests, generations and spool leftovers
 - [close-after-interrupt](bug-close-after-interrupt.md): After Ctrl-C, `close` in a `finally` block waited for the writer's timeout
 - [cold-start-by-a-minority](bug-cold-start-by-a-minority.md): A minority with wrong clocks set the cluster time after 45 s
@@ -176,7 +177,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [cut-keeper-blocks-administration](bug-cut-keeper-blocks-administration.md): A leader that no coordinator reaches blocks changes to its stories (open)
 - [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [default-follow-resumption](bug-default-follow-resumption.md): A follow with the default start could not resume from its own cursor
-- [deferred-story-ignores-tombstone](bug-deferred-story-ignores-tombstone.md): A deleted story blocks a resumed follow although its tombstone was read (open)
+- [deferred-story-ignores-tombstone](bug-deferred-story-ignores-tombstone.md): A deleted story blocked a resumed follow although its tombstone was read
 - [delayed-acceptance](bug-delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
 - [deleted-future-event-not-erased](bug-deleted-future-event-not-erased.md): A deleted story's future event stayed in the WAL
 - [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Deleting a story with a future timestamp failed its chronicle's later reads
@@ -204,10 +205,10 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [follow-call-blocks-for-window](bug-follow-call-blocks-for-window.md): Python's `follow(start="now")` blocks for one acceptance window
 - [follow-expires-with-live-story](bug-follow-expires-with-live-story.md): A paused follow of a list ended although one of its stories always existed
 - [follow-omissions](bug-follow-omissions.md): A follow did not report what it had omitted
-- [follow-reports-loss-early](bug-follow-reports-loss-early.md): A chronicle's follow reports `DATA_LOSS` before the intact events below the lost range (open)
+- [follow-reports-loss-early](bug-follow-reports-loss-early.md): A follow reported `DATA_LOSS` before the intact events below the lost range
 - [follow-takes-loss-for-deletion](bug-follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
 - [foreign-events-in-claims](bug-foreign-events-in-claims.md): Other events that disturbed a claim
-- [fork-during-first-connect](bug-fork-during-first-connect.md): A child forked during its parent's first connect hangs (open)
+- [fork-during-first-connect](bug-fork-during-first-connect.md): A child forked during its parent's first connect hung
 - [fork-during-host-lookup](bug-fork-during-host-lookup.md): A child forked during its parent's host lookup could never connect
 - [fork-during-thread-start](bug-fork-during-thread-start.md): A child forked while a client started a thread could abort
 - [fork-inherits-selection-budget](bug-fork-inherits-selection-budget.md): A forked child stayed charged for its parent's `last` or `latest`
@@ -218,6 +219,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [hidden-rejection-cause](bug-hidden-rejection-cause.md): A keeper without a replica hid the cause of a failed call
 - [id-read-after-accepted-loss](bug-id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
 - [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
+- [id-twice-with-lagging-clock](bug-id-twice-with-lagging-clock.md): A replay had an operation id twice if its keeper's clock lagged, or its range was about to close
 - [id-twice-with-outdated-layout](bug-id-twice-with-outdated-layout.md): A replay with an outdated layout had an operation id twice
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [interrupted-acceptance](bug-interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
@@ -239,7 +241,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [long-window-prevents-cleanup](bug-long-window-prevents-cleanup.md): A steadily written story with a long window prevented two cleanups
 - [long-window-retains-log](bug-long-window-retains-log.md): A long window kept other stories' events in the WAL
 - [lookups-wait-for-a-rebuild](bug-lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index (open)
-- [loss-scans-time-out-renewals](bug-loss-scans-time-out-renewals.md): Concurrent renewals time out in their scans of a lost range (open)
+- [loss-scans-time-out-renewals](bug-loss-scans-time-out-renewals.md): Concurrent renewals timed out in their scans of a lost range
 - [lost-claim-continues-from-cache](bug-lost-claim-continues-from-cache.md): The owner of a lost claim evicted the new owner
 - [lost-claim-payload](bug-lost-claim-payload.md): A claim whose take was lost had no payload, but was complete
 - [lost-manifest](bug-lost-manifest.md): A lost manifest blocked its story for good
@@ -255,7 +257,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [new-ids-wait-for-an-upload](bug-new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events (open)
 - [new-story-false-loss](bug-new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
 - [newest-object-lost](bug-newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
-- [next-writer-skips-leftovers](bug-next-writer-skips-leftovers.md): A client's later writer of a story does not send what other writers have left
+- [next-writer-skips-leftovers](bug-next-writer-skips-leftovers.md): A client's later writer of a story did not send what other writers had left
 - [no-failover-behind-nat](bug-no-failover-behind-nat.md): Behind a NAT without hairpinning, a dead leader is not replaced (open)
 - [node-removal-stops](bug-node-removal-stops.md): A `node remove` that timed out did not continue
 - [now-omits-deleting-story](bug-now-omits-deleting-story.md): A replay up to now omitted a story that was being deleted, without reporting it
@@ -266,6 +268,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [paused-coordinator-blocks-host-name](bug-paused-coordinator-blocks-host-name.md): One paused coordinator blocked new clients whose endpoint was one name for all coordinators
 - [payload-conversions](bug-payload-conversions.md): Python payloads lost values or units
 - [pending-claim-fails-listing](bug-pending-claim-fails-listing.md): One pending conditional claim failed the listing of all claims
+- [pending-claim-fails-takes](bug-pending-claim-fails-takes.md): Takes failed at once while a conditional claim was pending
 - [plan-overload](bug-plan-overload.md): Retries kept a slow merger overloaded with plans
 - [quota-gaps](bug-quota-gaps.md): Three ways around a quota
 - [readmitted-disk-counts-as-removed](bug-readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
@@ -321,10 +324,10 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [spool-lost-end](bug-spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
 - [spool-recreated-story](bug-spool-recreated-story.md): A spool's events could fill a recreated story
 - [spool-refuses-before-reopen](bug-spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
-- [spool-timeout-counts-ticks](bug-spool-timeout-counts-ticks.md): A starved job's spooled exit takes longer than 3 s (open)
+- [spool-timeout-counts-ticks](bug-spool-timeout-counts-ticks.md): A starved job's spooled exit took longer than 3 s
 - [stale-archive-metadata](bug-stale-archive-metadata.md): One merger's fault froze the archive's metadata
 - [stale-retention-horizon](bug-stale-retention-horizon.md): A cached retention kept appends from being retried
-- [status-discards-slow-reply](bug-status-discards-slow-reply.md): `status --timeout 2s` fails just after a merger is paused (open)
+- [status-discards-slow-reply](bug-status-discards-slow-reply.md): `status --timeout 2s` failed just after a merger was paused
 - [status-forgets-lost-object](bug-status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
 - [story-count-quota-exceeded](bug-story-count-quota-exceeded.md): Concurrent `story create` calls exceeded the story quota
 - [streamed-append-status](bug-streamed-append-status.md): The status of a streamed append claimed more than was stored
