@@ -13,11 +13,7 @@ tries that address last.
 **Cost.** None with numeric addresses, a name with one address, or a peer that replies. A marked address is still tried, so with one node,
 etcd or all coordinators down only the order changes. Split stories, windows and retentions are not involved.
 
-**Still open.** A client closes a silent connection after 2 to 3 s, so each new client waits that long, and a first call with a shorter
-timeout fails. Hedging would need one channel per address. An endpoint that lists the coordinators is hedged.
-
-**Test.** `test_client_uses_second_address_when_first_accepts_connections_without_replying`, whose case with a timeout of 1.5 s is
-expected to fail.
+**Test.** `test_client_uses_second_address_when_first_accepts_connections_without_replying`.
 
 **etcd behind one name.** An independent tester paused the first member while the second was cut off from its peers. The coordinators moved to the second, and stayed
 there after the quorum had returned; 0.3.0 stays with the first. The fix is kept, because that takes two faults and a configuration that `status` reports as unhealthy.

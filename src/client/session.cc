@@ -97,7 +97,12 @@ void Session::list_mergers(Duration timeout, Callback<ListMergersReply> callback
 
 const std::vector<NodeEndpoint>& Session::get_coordinators() {
   if (discover_coordinators_) add_coordinators(discover_coordinators_());
-  return coordinators_;
+  if (coordinators_.size() > 1) return coordinators_;
+  // One host name may stand for several coordinators, whose own addresses no reply has listed yet.
+  aliased_coordinators_ = coordinators_;
+  for (const Address& alias : runtime_.get_network().list_aliases(coordinators_.front().address))
+    aliased_coordinators_.push_back({alias, alias});
+  return aliased_coordinators_;
 }
 
 void Session::add_coordinators(const std::vector<Address>& addresses) {

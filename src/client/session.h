@@ -123,7 +123,8 @@ class Session {
   Runtime& runtime_;
   RpcClient rpc_client_;
   client::TaskScheduler scheduler_;
-  std::vector<NodeEndpoint> coordinators_;  // Their names are their addresses.
+  std::vector<NodeEndpoint> coordinators_;          // Their names are their addresses.
+  std::vector<NodeEndpoint> aliased_coordinators_;  // The only element of `coordinators_`, and its aliases.
   std::function<std::vector<Address>()> discover_coordinators_;
   NodeHealth coordinator_health_;
   client::RouteTable routes_;

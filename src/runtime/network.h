@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/bytes.h"
 #include "core/fields.h"
@@ -82,6 +83,10 @@ class Network {
 
   // Returns at once. Writes are queued until the connection is established.
   virtual std::unique_ptr<Connection> connect(const Address& address) = 0;
+
+  // Returns one alias for each IP address after the first that the last lookup of `address` has found. `connect` takes
+  // an alias for `address`, but tries that IP address first.
+  virtual std::vector<Address> list_aliases(const Address& /*address*/) const { return {}; }
 
   // Returns whether accepting a connection takes the peer far more CPU time than answering a request.
   virtual bool has_costly_handshake() const { return false; }

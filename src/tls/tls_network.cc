@@ -1,6 +1,7 @@
 #include "tls/tls_network.h"
 
 #include "core/format.h"
+#include "runtime/linux/address_alias.h"
 #include "runtime/linux/socket_address.h"
 #include "tls/node_certificate.h"
 #include "tls/tls_connection.h"
@@ -23,12 +24,15 @@ class TlsNetwork final : public Network {
   }
 
   std::unique_ptr<Connection> connect(const Address& address) override {
-    const Result<io::HostAndPort> parts = io::split_address(address);  // The transport reports a failure.
+    // The transport reports a failure.
+    const Result<io::HostAndPort> parts = io::split_address(io::parse_alias(address).address);
     auto connection =
         std::make_unique<tls::TlsConnection>(state_, transport_.connect(address), parts ? parts->host : address);
     connection->write(preamble_, {});
     return connection;
   }
+
+  std::vector<Address> list_aliases(const Address& address) const override { return transport_.list_aliases(address); }
 
   bool has_costly_handshake() const override { return true; }
 

@@ -105,19 +105,7 @@ def test_client_uses_second_address_when_first_drops_packets(network, name_serve
         assert has_dropped_packet()
 
 
-@pytest.mark.parametrize(
-    "timeout",
-    [
-        "45s",
-        pytest.param(
-            "1500ms",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-paused-coordinator-blocks-host-name.md"
-            ),
-        ),
-    ],
-)
-def test_client_uses_second_address_when_first_accepts_connections_without_replying(name_server, tmp_path, timeout):
+def test_client_uses_second_address_when_first_accepts_connections_without_replying(name_server, tmp_path):
     name_server.addresses = ["127.0.0.2", "127.0.0.1"]
     # As above, this keeps getaddrinfo from reordering the addresses.
     subprocess.run(["ip", "address", "replace", "127.0.0.2/32", "dev", "lo"], check=True)
@@ -125,12 +113,14 @@ def test_client_uses_second_address_when_first_accepts_connections_without_reply
         port = int(get_port(cluster, "coordinator-0"))
         # The kernel completes the handshake for this socket, as it does for a paused process.
         with socket.create_server(("127.0.0.2", port)):
-            options = [f"--endpoint={HOST}:{port}", f"--timeout={timeout}"]
-            result = run_command(tmp_path, "append", "lab/story", "payload", *options)
-        assert result.returncode == 0, result.stdout
+            arguments = ["append", "lab/story", "payload", f"--endpoint={HOST}:{port}"]
+            result = run_command(tmp_path, *arguments, "--timeout=45s")
+            assert result.returncode == 0, result.stdout
+            # A client closes a silent connection only after 2 s, so this needs a second connection.
+            wait_until(lambda: run_command(tmp_path, *arguments, "--timeout=1500ms").returncode == 0)
 
 
-def test_client_uses_second_address_when_first_has_a_bad_certificate(name_server, tmp_path, request):
+def test_client_uses_second_address_when_first_has_a_bad_certificate(name_server, tmp_path):
     name_server.addresses = ["127.0.0.2", "127.0.0.1"]
     # As above, this keeps getaddrinfo from reordering the addresses.
     subprocess.run(["ip", "address", "replace", "127.0.0.2/32", "dev", "lo"], check=True)
@@ -151,13 +141,11 @@ def test_client_uses_second_address_when_first_has_a_bad_certificate(name_server
         with serve_in_thread(socketserver.ThreadingTCPServer(("127.0.0.2", port), TlsHandshakeHandler)) as server:
             server.tls_context = tls_context
             result = append_event(f"localhost:{port}")
-            assert result.returncode == 0 or "UNAUTHENTICATED" in result.stdout, result.stdout
+            assert result.returncode == 0, result.stdout
             append_event(f"127.0.0.2:{port},127.0.0.1:{port}").check_returncode()
         append_event(f"localhost:{port}").check_returncode()
-
-    reason = "journal/bug-bad-certificate-blocks-host-name.md"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert result.returncode == 0, result.stdout
+        options[0] = f"--ca-file={files['ca_file']}"
+        assert "UNAUTHENTICATED" in append_event(f"localhost:{port}").stdout
 
 
 @pytest.mark.parametrize("is_server_silent", [False, True])

@@ -22,8 +22,8 @@ void TcpConnection::adopt_socket(FileDescriptor socket) {
   loop_.watch_descriptor(socket_, EPOLLIN, event_handler_);
 }
 
-void TcpConnection::connect_to_host(HostResolver resolver) {
-  connector_ = std::make_unique<TcpConnector>(loop_, std::move(resolver),
+void TcpConnection::connect_to_host(HostResolver resolver, size_t first_index) {
+  connector_ = std::make_unique<TcpConnector>(loop_, std::move(resolver), first_index,
                                               std::bind_front(&TcpConnection::finish_connecting, this));
 }
 

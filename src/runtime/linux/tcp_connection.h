@@ -17,8 +17,8 @@ class TcpConnection final : public Connection {
 
   // Starts as an accepted connection.
   void adopt_socket(FileDescriptor socket);
-  // Starts as an outgoing connection.
-  void connect_to_host(HostResolver resolver);
+  // Starts as an outgoing connection. The arguments are those of TcpConnector.
+  void connect_to_host(HostResolver resolver, size_t first_index);
 
   void set_handlers(Handlers handlers) override;
   void write(std::string_view header, SharedBytes body) override;

@@ -1,5 +1,7 @@
 #include "runtime/linux/tcp_connector.h"
 
+#include <algorithm>
+
 namespace storylog::io {
 namespace {
 
@@ -7,8 +9,13 @@ constexpr Duration kAttemptDelay = 50ms;
 
 }  // namespace
 
-TcpConnector::TcpConnector(EventLoop& loop, HostResolver resolver, Callback<FileDescriptor> callback)
-    : loop_(loop), resolver_(std::move(resolver)), callback_(std::move(callback)), timer_(loop) {
+TcpConnector::TcpConnector(EventLoop& loop, HostResolver resolver, size_t first_index,
+                           Callback<FileDescriptor> callback)
+    : loop_(loop),
+      resolver_(std::move(resolver)),
+      first_index_(first_index),
+      callback_(std::move(callback)),
+      timer_(loop) {
   const Task on_resolved = resolution_scope_.bind([this] { finish_resolution(); });
   const Duration wait =
       resolver_.refresh_addresses(this, [&loop, on_resolved] { loop.post_from_any_thread(on_resolved); });
@@ -38,6 +45,8 @@ void TcpConnector::finish_resolution() {
   Result<std::vector<SocketAddress>> addresses = resolver_.get_addresses();
   if (!addresses) return std::exchange(callback_, nullptr)(addresses.error());
   addresses_ = std::move(*addresses);
+  const auto first_address = addresses_.begin() + static_cast<ptrdiff_t>(first_index_ % addresses_.size());
+  std::rotate(addresses_.begin(), first_address, addresses_.end());
   start_next_attempt();
 }
 

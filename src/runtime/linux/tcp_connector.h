@@ -13,7 +13,8 @@ namespace storylog::io {
 // against the next one. It has no timeout; destruction cancels it. `callback` must destroy it.
 class TcpConnector {
  public:
-  TcpConnector(EventLoop& loop, HostResolver resolver, Callback<FileDescriptor> callback);
+  // Tries the resolver's addresses in cyclic order, starting at `first_index`.
+  TcpConnector(EventLoop& loop, HostResolver resolver, size_t first_index, Callback<FileDescriptor> callback);
   ~TcpConnector();
 
   // As Connection::describe_connect_delay.
@@ -36,6 +37,7 @@ class TcpConnector {
 
   EventLoop& loop_;
   HostResolver resolver_;
+  const size_t first_index_;
   Callback<FileDescriptor> callback_;
   std::vector<SocketAddress> addresses_;  // Empty during the resolution.
   size_t next_address_index_ = 0;

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "core/logging.h"
+#include "runtime/linux/address_alias.h"
 #include "runtime/linux/tcp_connection.h"
 
 namespace storylog::io {
@@ -89,8 +90,19 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, Acc
 
 std::unique_ptr<Connection> TcpNetwork::connect(const Address& address) {
   auto connection = std::make_unique<TcpConnection>(loop_, receive_buffer_);
-  connection->connect_to_host(resolvers_.try_emplace(address, address).first->second);
+  const AddressAlias alias = parse_alias(address);
+  connection->connect_to_host(resolvers_.try_emplace(alias.address, alias.address).first->second, alias.first_index);
   return connection;
+}
+
+std::vector<Address> TcpNetwork::list_aliases(const Address& address) const {
+  const auto resolver = resolvers_.find(address);
+  if (resolver == resolvers_.end()) return {};
+  const Result<std::vector<SocketAddress>> addresses = resolver->second.get_addresses();
+  std::vector<Address> aliases;
+  for (size_t index = 1; addresses && index < addresses->size(); ++index)
+    aliases.push_back(format_alias({address, index}));
+  return aliases;
 }
 
 }  // namespace storylog::io

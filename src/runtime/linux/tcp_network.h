@@ -15,6 +15,7 @@ class TcpNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler on_accept) override;
   std::unique_ptr<Connection> connect(const Address& address) override;
+  std::vector<Address> list_aliases(const Address& address) const override;
 
  private:
   EventLoop& loop_;
