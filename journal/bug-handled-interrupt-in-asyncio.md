@@ -23,3 +23,6 @@ asyncio does not show which `CancelledError` is due to the signal.
 - If a task replaces the cancellation with `sys.exit` or another exception, `close` waits for the events. That case of the second test is expected to fail.
 - As in 0.3.0, after a handled Ctrl-C, an older client can take a later cancellation for that Ctrl-C. It then closes after 1 s, and reports the failed events.
   That case of the first test is expected to fail.
+
+Two rules were considered and not built. Accepting a `SystemExit` with a `CancelledError` in its context would again fail the events of a program that calls `sys.exit(0)`
+after a handled Ctrl-C. Comparing `Task.cancelling()` with the interrupt count would miss a real Ctrl-C whenever something else cancels the main task too.
