@@ -15,7 +15,7 @@ Nothing is ignored if a keeper reported a log to the restore, which `UnknownTime
 
 **Cost.** One field.
 
-**Other cases.** Only recoveries and readers of the archive run this code, and only if the last recovery was a restore. Plain use and outages of a node, etcd or the coordinators
+**Other cases.** Only recoveries and readers of the archive run this code, and only after a restore. Plain use and outages of a node, etcd or the coordinators
 are unchanged. All shards of a split story lose their logs in a restore. With a long window, new events share a lost segment with the loss, and abandoned objects no longer
 displace that segment. If a retention expires the loss, a segment with new events ends after the restored cluster's start, and is used.
 
@@ -23,9 +23,13 @@ displace that segment. If a retention expires the loss, a segment with new event
 
 **Untried.** Abandoned objects can still be selected if the replaced cluster ran beyond the restored one's start, or if the backup lacks the lost extent's archived object.
 
-## Open: a recovery of etcd directly after the restore
+## A recovery of etcd directly after the restore
 
-If etcd is recovered from the nodes' disks before the restore's loss is archived, a backup from that interval still supplies abandoned segments. The metadata does not
-record which unknown range is the restore's, and ignoring segments in another one would drop archived events. A backup into an empty directory has no abandoned objects.
+**Symptom.** If etcd was recovered from the nodes' disks before the restore's loss was archived, a backup from that interval still supplied abandoned segments.
 
-**Test.** `BackupContentTest.KnownIssueAbandonedEventsReturnIfARecoveryFollowsTheRestoreBeforeTheLossIsArchived`.
+**Cause.** The rule above applied only if the last recovery was the restore, because the metadata did not record which unknown range is the restore's.
+
+**Fix.** Each recovery records that in `UnknownTimeRecord::restored_range_count`, and the rule applies to that range. A later range keeps its segments.
+The cost is one field, and the other cases are as above.
+
+**Tests.** `BackupContentTest.AbandonedEventsAreIgnoredIfARecoveryFollowsTheRestoreBeforeTheLossIsArchived` and `OnlyTheRestoresUnknownRangeIsIgnoredIfALaterRecoveryAddsAnother`.

@@ -6,6 +6,7 @@
 #include "client/read/read_planner.h"
 #include "core/names.h"
 #include "core/serialization.h"
+#include "merger/catalog/catalog_edits.h"
 
 namespace storylog {
 namespace {
@@ -28,6 +29,7 @@ class ArchivePlanner {
     for (const std::string& path : paths_) {
       if (auto added = add_story(stories_.at(path), /*is_named=*/true); !added) return added.error();
       if (!is_registry_path(path)) continue;
+      if (auto reported = report_unknown_members(path); !reported) return reported.error();
       for (auto story = stories_.upper_bound(path); story != stories_.end() && story->first.starts_with(path);
            ++story) {
         for (const TimeRange& range : list_unknown_ranges_before_creation(story->second.record)) {
@@ -43,7 +45,10 @@ class ArchivePlanner {
   Result<void> load_stories(Timestamp wall_time) {
     Result<ArchiveContent> content = load_archive_content(store_, wall_time, {paths_.begin(), paths_.end()});
     if (!content) return content.error();
+    known_through_ = content->known_through;
+    unknown_ranges_ = std::move(content->unknown_ranges);
     for (ArchivedStory& story : content->stories) {
+      recorded_stories_.insert(story.record.story.id);
       const std::string path = story.record.story.path;
       stories_[path] = std::move(story);
     }
@@ -61,13 +66,39 @@ class ArchivePlanner {
   Result<void> apply_registry(ArchivedStory& registry) {
     CatalogRecord& catalog = registry.catalog;
     Timestamp applied_through = std::min(catalog.expired_through, catalog.merged_through);
-    ArchiveScan scan(store_, applied_through, catalog.merged_through);
-    scan.add_story(registry, applied_through, {}, catalog.merged_through);
+    while (true) {
+      const Result<void> applied = apply_registry_entries(registry, applied_through);
+      if (applied) break;
+      if (applied.error().code != ErrorCode::kDataLoss) return applied;
+      // The snapshot replaces the lost entries only if it was taken after all of them.
+      const std::vector<LostRange>& ranges = applied.error().lost_ranges;
+      if (ranges.empty() || ranges.front().end <= applied_through || ranges.front().end > known_through_) break;
+      replaced_ranges_[registry.record.story.path].push_back(
+          {std::max(applied_through, ranges.front().start), ranges.front().end});
+      applied_through = ranges.front().end;
+    }
+    for (auto& [path, story] : stories_) {
+      if (!path.starts_with(registry.record.story.path)) continue;
+      // A replaced range may have the registration, so the story can have events from the start of that range on.
+      const auto replaced = replaced_ranges_.find(registry.record.story.path);
+      if (story.record.state == StoryState::kCreating && replaced != replaced_ranges_.end())
+        applied_through = std::min(applied_through, replaced->second.front().start);
+    }
+    for (auto& [path, story] : stories_) {
+      if (path.starts_with(registry.record.story.path)) end_lost_story(story, applied_through);
+    }
+    catalog.merged_through = applied_through;
+    catalog.extents = {{.end = applied_through, .empty_through = applied_through}};
+    return {};
+  }
+
+  // Advances `applied_through` to the end of the registry, or to its next lost range.
+  Result<void> apply_registry_entries(const ArchivedStory& registry, Timestamp& applied_through) {
+    ArchiveScan scan(store_, applied_through, registry.catalog.merged_through);
+    scan.add_story(registry, applied_through, {}, registry.catalog.merged_through);
     for (Result<EventBatch> batch = EventBatch(); !batch->verdict;) {
       batch = scan.read_batch();
-      if (!batch && batch.error().code != ErrorCode::kDataLoss) return batch.error();
-      // The snapshot still names the stories, but nothing proves that it has all of the later ones.
-      if (!batch) break;
+      if (!batch) return batch.error();
       for (const Event& event : batch->events) {
         const Result<RegistryEntry> entry = deserialize_versioned<RegistryEntry>(event.payload);
         if (!entry) return entry.error();
@@ -75,8 +106,48 @@ class ArchivePlanner {
       }
       applied_through = batch->complete_through;
     }
-    catalog.merged_through = applied_through;
-    catalog.extents = {{.end = applied_through, .empty_through = applied_through}};
+    return {};
+  }
+
+  // Returns the lifetime of a registered story that a recovery has lost, which ends with that recovery's unknown range.
+  std::optional<TimeRange> find_lost_lifetime(StoryId story, const TimeRange& lifetime) const {
+    if (recorded_stories_.contains(story) || lifetime.end != Timestamp::max()) return std::nullopt;
+    for (const TimeRange& range : unknown_ranges_) {
+      if (range.contains(lifetime.start) && lifetime.start < known_through_)
+        return TimeRange{lifetime.start, range.end};
+    }
+    return std::nullopt;
+  }
+
+  // Such a story has no catalog, so it would never be complete beyond its creation.
+  void end_lost_story(ArchivedStory& story, Timestamp registered_through) const {
+    const StoryDescriptor& descriptor = story.record.story;
+    if (recorded_stories_.contains(descriptor.id)) return;
+    const auto lifetime = find_lost_lifetime(descriptor.id, lifetimes_.at(descriptor.path).at(descriptor.id));
+    if (!lifetime || lifetime->end >= registered_through) return;
+    story.catalog = {
+        .merged_through = registered_through,
+        .extents = {make_lost_extent(lifetime->start, lifetime->end),
+                    {.start = lifetime->end, .end = registered_through, .empty_through = registered_through}}};
+  }
+
+  // Reports the ranges in which the chronicle of `registry_path` may have had stories that a recovery has lost.
+  Result<void> report_unknown_members(const std::string& registry_path) {
+    for (const auto& [path, lifetimes] : lifetimes_) {
+      if (!path.starts_with(registry_path)) continue;
+      for (const auto& [story, registered] : lifetimes) {
+        const std::optional<TimeRange> lifetime = find_lost_lifetime(story, registered);
+        if (auto reported = lifetime ? report_lost_range(path, *lifetime) : Result<void>(); !reported) return reported;
+      }
+    }
+    if (!replaced_ranges_.contains(registry_path)) return {};
+    for (const TimeRange& replaced : replaced_ranges_.at(registry_path)) {
+      for (const TimeRange& range : unknown_ranges_) {
+        if (range.start >= replaced.end) continue;
+        auto reported = report_lost_range(registry_path, {std::max(range.start, replaced.start), range.end});
+        if (!reported) return reported;
+      }
+    }
     return {};
   }
 
@@ -150,7 +221,9 @@ class ArchivePlanner {
     const StoryRecord& record = story.record;
     const std::string& path = record.story.path;
     const Timestamp expired_through = get_expired_through(story);
-    if (!is_named && record.story.created_at >= end_ && !has_registered_story_in_range(path)) return {};
+    if (!is_named && record.story.created_at >= end_ && !has_registered_story_in_range(path) &&
+        !may_lack_predecessor(record))
+      return {};
     if (record.state >= StoryState::kDeleting || story.catalog.is_deleted()) {
       if (is_named) return skip_story(path, "was deleted", options_.skip_expired);
       const bool is_earlier = record.state == StoryState::kDeleted && record.deleted_at <= start_;
@@ -187,6 +260,16 @@ class ArchivePlanner {
            });
   }
 
+  // Returns whether a replaced range may have both entries of an earlier story with the path that the replay overlaps.
+  bool may_lack_predecessor(const StoryRecord& record) const {
+    const auto replaced = replaced_ranges_.find(std::string(get_chronicle_name(record.story.path)) + '/');
+    // Above the creation, `expired_through` is a retention's cutoff, and no longer the time of a deletion.
+    if (replaced == replaced_ranges_.end() || record.expired_through > record.story.created_at) return false;
+    return start_ < record.expired_through && std::ranges::any_of(replaced->second, [&](const TimeRange& range) {
+             return range.start < std::min(end_, record.expired_through) && range.end > start_;
+           });
+  }
+
   Result<void> skip_story(const std::string& path, const std::string& cause, bool may_skip) {
     scan_->add_skipped_story(path);
     return may_skip ? Result<void>() : make_expiry_error(path, cause);
@@ -206,6 +289,11 @@ class ArchivePlanner {
   const std::vector<std::string> paths_;
   std::map<std::string, ArchivedStory> stories_;                   // By path.
   std::map<std::string, std::map<StoryId, TimeRange>> lifetimes_;  // By path, from the registries.
+  std::set<StoryId> recorded_stories_;  // Those that the snapshot or their own segments name.
+  // By registry path, the lost ranges whose entries the snapshot replaces.
+  std::map<std::string, std::vector<TimeRange>> replaced_ranges_;
+  std::vector<TimeRange> unknown_ranges_;
+  Timestamp known_through_;
   Timestamp start_;
   Timestamp end_;
   std::unique_ptr<ArchiveScan> scan_;

@@ -23,6 +23,9 @@ struct UnknownTimeRecord {
   uint64_t accepted_range_count = 0;
   std::map<std::string, uint64_t> accepted_range_counts_by_chronicle;
   bool has_surviving_log = false;  // A keeper reported a log to the last such recovery.
+  // The count of `ranges` through that of the last restore which found no log. Each recovery sets it for the earlier
+  // ones.
+  uint64_t restored_range_count = 0;
 
   bool allows_claims(std::string_view chronicle) const {
     return is_accepted || std::ranges::count(accepted_chronicles, chronicle) > 0;
@@ -46,7 +49,7 @@ struct UnknownTimeRecord {
   }
 
   STORYLOG_FIELDS((1, ranges), (2, is_accepted), (3, accepted_chronicles), (4, accepted_range_count),
-                  (5, accepted_range_counts_by_chronicle), (6, has_surviving_log))
+                  (5, accepted_range_counts_by_chronicle), (6, has_surviving_log), (17, restored_range_count))
 };
 
 }  // namespace storylog

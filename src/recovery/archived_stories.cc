@@ -7,6 +7,7 @@
 #include "merger/catalog/catalog_rebuild.h"
 #include "merger/files/archive_objects.h"
 #include "metadata/keys.h"
+#include "metadata/unknown_time.h"
 #include "recovery/archived_metadata.h"
 #include "recovery/metadata_image.h"
 #include "recovery/proven_expiry.h"
@@ -65,6 +66,8 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
   ArchiveContent content{.damaged_tail_keys = std::move(tails->damaged_keys)};
   if (mirror->is_truncated) content.truncation = std::move(truncation);
   MetadataImage image(std::move(mirror->values));
+  content.known_through = image.get_known_through();
+  content.unknown_ranges = image.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
   image.remove_abandoned_ranges(*files);
   for (const StoryRecord& record : image.list_newer_stories(*files)) {
     image.put_record(make_story_key(record.story.path), record);

@@ -32,6 +32,8 @@ struct ArchiveContent {
   std::vector<ArchivedStory> stories;  // One for each path, in their order, with registries and deleted stories.
   std::optional<MirrorTruncation> truncation;
   std::vector<std::string> damaged_tail_keys;
+  Timestamp known_through;                // See MetadataImage::get_known_through.
+  std::vector<TimeRange> unknown_ranges;  // Of the UnknownTimeRecord.
 };
 
 // Reads an archive without a cluster, which may also be running. Blocks, and reads the table of every object on several

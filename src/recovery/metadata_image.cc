@@ -7,6 +7,20 @@
 #include "metadata/unknown_time.h"
 
 namespace storylog {
+namespace {
+
+// Returns the start of the contiguous lost segments among `extents` that reach `end`, or `end` if there is none.
+Timestamp find_loss_start(std::vector<Extent> extents, Timestamp end) {
+  std::erase_if(extents, [](const Extent& extent) { return !extent.is_lost || !extent.file || extent.level > 0; });
+  std::ranges::sort(extents, std::greater(), &Extent::end);
+  Timestamp start = end;
+  for (const Extent& extent : extents) {
+    if (extent.end >= start) start = std::min(start, extent.start);
+  }
+  return start;
+}
+
+}  // namespace
 
 KeyListing MetadataImage::list_keys(const std::string& prefix) const {
   KeyListing listing;
@@ -48,13 +62,23 @@ void MetadataImage::put_catalog_record(StoryId story, const CatalogVersion& prev
   }
 }
 
-void MetadataImage::remove_abandoned_ranges(StoredFiles& files) {
+uint64_t MetadataImage::count_restored_ranges() {
   const ClusterRecord cluster = find_record<ClusterRecord>(kClusterKey).value_or(ClusterRecord{});
-  if (!cluster.last_restore || cluster.last_restore != cluster.get_last_recovery()) return;
   const UnknownTimeRecord unknown_time = find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{});
+  const uint64_t range_count = unknown_time.ranges.size();
+  const bool is_last_range_restored =
+      cluster.last_restore && (cluster.last_restore == cluster.get_last_recovery() || range_count == 1);
   // A keeper that the restored mirror did not name may have supplied events of the range.
-  if (unknown_time.has_surviving_log) return;
-  const std::vector<TimeRange>& ranges = unknown_time.ranges;
+  if (is_last_range_restored && !unknown_time.has_surviving_log) return range_count;
+  return std::min(unknown_time.restored_range_count, range_count);
+}
+
+void MetadataImage::remove_abandoned_ranges(StoredFiles& files) {
+  const UnknownTimeRecord unknown_time = find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{});
+  const uint64_t restored_count = count_restored_ranges();
+  if (restored_count == 0 && unknown_time.has_surviving_log) return;
+  std::span<const TimeRange> ranges = unknown_time.ranges;
+  if (restored_count > 0) ranges = ranges.first(restored_count);
   if (ranges.empty() || ranges.back().end == Timestamp::max()) return;
   const Timestamp restored_at = ranges.back().end;
   const Timestamp lost_through = restored_at - kSaveInterval;  // With the margin of get_known_through.
@@ -67,7 +91,16 @@ void MetadataImage::remove_abandoned_ranges(StoredFiles& files) {
     const std::vector<Extent>& extents = catalog.record->extents;
     const auto merged_loss =
         std::ranges::find_if(extents, [](const Extent& extent) { return extent.is_lost && !extent.is_archived(); });
-    const Timestamp lost_from = merged_loss != extents.end() ? merged_loss->start : catalog.record->merged_through;
+    Timestamp lost_from = merged_loss != extents.end() ? merged_loss->start : catalog.record->merged_through;
+    if (restored_count == 0) {
+      // Release 0.3.0 does not record a restore, so only the story's lost segments prove that no log had the range.
+      std::vector<Extent> known_extents = extents;
+      if (const auto segments = files.segments.find(story.id); segments != files.segments.end())
+        known_extents.insert(known_extents.end(), segments->second.begin(), segments->second.end());
+      const Timestamp loss_start = find_loss_start(std::move(known_extents), lost_through);
+      if (loss_start == lost_through) continue;
+      lost_from = std::max(lost_from, loss_start);
+    }
     // A range that ends after `restored_at` may have new events once the loss has expired. A registry never expires.
     const auto is_abandoned = [&](Timestamp start, Timestamp end) {
       return end > lost_from &&

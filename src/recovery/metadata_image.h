@@ -55,6 +55,8 @@ class MetadataImage {
   CatalogVersion get_catalog_version(StoryId story);
   void put_catalog_record(StoryId story, const CatalogVersion& previous, CatalogRecord record);
 
+  // Returns UnknownTimeRecord::restored_range_count, with the last recovery included.
+  uint64_t count_restored_ranges();
   // Removes the segments and empty tails in the range that the last restore has lost, as far as the image's catalog has
   // not archived that loss yet. The replaced cluster wrote them, so their events, creations and deletions do not apply.
   void remove_abandoned_ranges(StoredFiles& files);

@@ -48,6 +48,7 @@ class MetadataRebuild {
     ClusterRecord cluster = make_cluster_record();
     cluster.outdated_disks = clear_outdated_reports();
     image_.remove_abandoned_ranges(input_.files);  // Must precede add_unknown_range.
+    record_restored_ranges();
     const bool may_be_outdated = !has_every_coordinator_mirror() && may_lack_both_copies();
     const LogState logs = may_be_outdated ? LogState::kMaybeTrimmed : LogState::kUntrimmed;
     if (may_be_outdated) {
@@ -134,11 +135,22 @@ class MetadataRebuild {
            std::ranges::none_of(input_.reports, [](const auto& report) { return report.second.mirror.has_value(); });
   }
 
+  // The new ClusterRecord no longer shows whether the previous recovery was a restore.
+  void record_restored_ranges() {
+    std::optional<UnknownTimeRecord> record = image_.find_record<UnknownTimeRecord>(kUnknownTimeKey);
+    if (!record) return;
+    record->restored_range_count = image_.count_restored_ranges();
+    image_.put_record(kUnknownTimeKey, *record);
+  }
+
   void add_unknown_range() {
     UnknownTimeRecord record = image_.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{});
     record.add_range(image_.get_known_through());
     record.has_surviving_log =
         std::ranges::any_of(input_.reports, [](const auto& report) { return !report.second.epochs.empty(); });
+    // add_range may have reused the restore's range.
+    if (record.has_surviving_log)
+      record.restored_range_count = std::min<uint64_t>(record.restored_range_count, record.ranges.size() - 1);
     STORYLOG_LOG(kWarning, "changes of stories and tokens after {} may be lost", record.ranges.back().start);
     image_.put_record(kUnknownTimeKey, record);
   }

@@ -332,7 +332,7 @@ def test_newest_object_that_is_lost_with_its_summary_fails_verification(start_cl
     verify_archive(backup, 1)
 
 
-def test_archive_replay_of_a_chronicle_is_complete_after_a_restore(start_cluster, request):
+def test_archive_replay_of_a_chronicle_is_complete_after_a_restore(start_cluster):
     cluster = start_cluster(settings=FAST_SETTINGS)
     archive = cluster.directory / "archive"
     with storylog.connect(cluster.endpoint, timeout=60) as client:
@@ -343,5 +343,5 @@ def test_archive_replay_of_a_chronicle_is_complete_after_a_restore(start_cluster
         timestamp = append_events(client, "c/new")[-1][0]
     bounds = [f"--start={timestamp}", f"--end={timestamp + 1}"]
     wait_until(lambda: replay_archive(archive, "c/old", "c/new", *bounds).exit_status == 0)
-    request.applymarker(pytest.mark.xfail(reason="it stops at the registry's lost range", raises=AssertionError))
-    wait_until(lambda: replay_archive(archive, "c", *bounds).exit_status == 0, timeout_seconds=20)
+    wait_until(lambda: replay_archive(archive, "c", *bounds).exit_status == 0)
+    assert replay_archive(archive, "c", bounds[1]).record["error"] == "DATA_LOSS"

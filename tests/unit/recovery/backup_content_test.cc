@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "archive_reader/archive_replay.h"
 #include "merger/files/file_summary.h"
 #include "metadata/keys.h"
 #include "metadata/unknown_time.h"
@@ -39,8 +40,10 @@ class BackupContentTest : public testing::Test {
     return draft.table.entries.back().extent;
   }
 
-  Extent store_segment(const StoryDescriptor& story, int start_seconds, int end_seconds, bool is_lost = false) {
-    const std::vector<EventView> events = {{.timestamp = make_time(start_seconds), .operation_id = "id"}};
+  Extent store_segment(const StoryDescriptor& story, int start_seconds, int end_seconds, bool is_lost = false,
+                       std::string_view payload = {}) {
+    std::vector<EventView> events = {{.timestamp = make_time(start_seconds), .operation_id = "id"}};
+    events[0].payload = payload;
     SegmentFileDraft draft{.table = {.stories = {story}}};
     draft.add_segment(
         encode_segment(story.id, make_time(start_seconds), make_time(end_seconds), events, build_id_section(events)));
@@ -267,35 +270,143 @@ TEST_F(BackupContentTest, StoryCreatedAfterTheRestoreKeepsItsSegmentsInTheUnknow
   expect_story(story, {store_segment(story, 0, 40)});
 }
 
-// See journal/bug-backup-revives-abandoned-deletion.md.
-TEST_F(BackupContentTest, KnownIssueAbandonedEventsReturnIfARecoveryFollowsTheRestoreBeforeTheLossIsArchived) {
+TEST_F(BackupContentTest, AbandonedEventsAreIgnoredIfARecoveryFollowsTheRestoreBeforeTheLossIsArchived) {
   record_restore(10, 50);
   image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}, {8}}, .last_restore = {7}});
   publish_extents(story_, {store_segment(story_, 0, 15), make_merged_loss(15, 50)});
   const Extent abandoned = store_segment(story_, 15, 30);
   const std::vector<Extent> extents = restore_backup().get_catalog_version(story_.id).record->extents;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(extents, abandoned), 0), "abandoned");
+  EXPECT_EQ(std::ranges::count(extents, abandoned), 0);
+}
+
+TEST_F(BackupContentTest, OnlyTheRestoresUnknownRangeIsIgnoredIfALaterRecoveryAddsAnother) {
+  const Extent restored = store_segment(story_, 0, 100);
+  publish_extents(story_, {restored});
+  const PartitionRecord partition{.id = {1}, .epochs = {{.number = {1}}}};
+  const NodeReport report{.name = "keeper", .disk = {1}, .epochs = {partition}};
+  for (const int end_seconds : {150, 200}) {
+    image_ = restore_backup(end_seconds == 150 ? std::vector<NodeReport>() : std::vector{report});
+    UnknownTimeRecord unknown_time = image_.find_record<UnknownTimeRecord>(kUnknownTimeKey).value();
+    unknown_time.ranges.back().end = make_time(end_seconds);
+    record_restore(97, end_seconds);
+    image_.put_record(kUnknownTimeKey, unknown_time);
+  }
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}, {8}}, .last_restore = {7}});
+  store_segment(story_, 100, 120);
+  expect_story(story_, {restored, make_lost_extent(make_time(100), make_time(151)), store_segment(story_, 151, 170)});
+}
+
+// Release 0.3.0 records no last_restore.
+TEST_F(BackupContentTest, LostExtentIdentifiesAbandonedSegmentsWithoutLastRestore) {
+  record_restore(10, 50);
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
+  const Extent restored = store_segment(story_, 0, 15);
+  store_segment(story_, 15, 30);
+  publish_extents(story_, {restored, make_merged_loss(15, 51)});
+  const Extent live = store_segment(story_, 51, 60);
+  expect_story(story_, {restored, make_lost_extent(make_time(15), make_time(51)), live});
+
+  publish_extents(story_, {restored});
+  expect_story(story_, {restored, store_segment(story_, 15, 40, /*is_lost=*/true),
+                        store_segment(story_, 40, 51, /*is_lost=*/true), live});
+  store_empty_tail(story_, 60, 70);
+  EXPECT_THAT(list_lost_keys(), IsEmpty());
+}
+
+TEST_F(BackupContentTest, SegmentBelowTheLostExtentIsUsedWithoutLastRestore) {
+  record_restore(10, 50);
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
+  expect_story(story_, {store_segment(story_, 0, 15, /*is_lost=*/true), store_segment(story_, 15, 30),
+                        store_segment(story_, 30, 51, /*is_lost=*/true), store_segment(story_, 51, 60)});
 }
 
 // See journal/bug-verify-rejects-previous-release-backup.md.
-TEST_F(BackupContentTest, KnownIssueAbandonedSegmentIsUsedWithoutLastRestore) {
+TEST_F(BackupContentTest, KnownIssueAbandonedSegmentIsUsedWithoutLastRestoreAndLostExtent) {
   record_restore(10, 50);
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
   publish_extents(story_, {store_segment(story_, 0, 15)});
   const Extent abandoned = store_segment(story_, 15, 30);
-  store_segment(story_, 15, 51, /*is_lost=*/true);
-  store_segment(story_, 51, 60);
-  store_empty_tail(story_, 60, 70);
-  const auto count_abandoned_extents = [&] {
-    const CatalogVersion catalog = restore_backup().get_catalog_version(story_.id);
-    return std::ranges::count(catalog.record->extents, abandoned);
-  };
-  EXPECT_THAT(list_lost_keys(), IsEmpty());
-  EXPECT_EQ(count_abandoned_extents(), 0);
+  const std::vector<Extent> extents = restore_backup().get_catalog_version(story_.id).record->extents;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(extents, abandoned), 0), "abandoned");
+}
 
-  // Release 0.3.0 records no last_restore.
-  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_lost_keys(), IsEmpty()), "list_lost_keys");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_abandoned_extents(), 0), "count_abandoned_extents");
+// The registry and the story are archived through 200 s, and the metadata through 97 s.
+class LostRegistryRangeTest : public BackupContentTest {
+ protected:
+  LostRegistryRangeTest() {
+    publish_extents(story_, {store_segment(story_, 0, 60), store_segment(story_, 60, 200)});
+    lose_registry_range(15, 51);
+  }
+
+  static Extent make_empty_extent(int start_seconds, int end_seconds) {
+    return {.start = make_time(start_seconds), .end = make_time(end_seconds), .empty_through = make_time(end_seconds)};
+  }
+
+  void lose_registry_range(int start_seconds, int end_seconds) {
+    publish_extents(registry_, {make_empty_extent(0, start_seconds),
+                                make_lost_extent(make_time(start_seconds), make_time(end_seconds)),
+                                make_empty_extent(end_seconds, 200)});
+  }
+
+  // Returns "complete", "incomplete" or the name of the error.
+  std::string replay_chronicle(int start_seconds, int end_seconds) {
+    store_metadata();
+    const Timestamp now = make_time(200);  // Absolute bounds this close to the epoch are invalid.
+    const Result<std::unique_ptr<ArchiveScan>> scan = start_archive_replay(
+        store_, {"c"}, {.start = Now{make_time(start_seconds) - now}}, Now{make_time(end_seconds) - now}, now);
+    Result<EventBatch> batch = scan ? Result<EventBatch>(EventBatch()) : scan.error();
+    while (batch && !batch->verdict) batch = (*scan)->read_batch();
+    if (!batch) return std::string(get_error_name(batch.error().code));
+    return batch->verdict->complete ? "complete" : "incomplete";
+  }
+};
+
+TEST_F(LostRegistryRangeTest, MetadataReplacesTheLostEntries) { EXPECT_EQ(replay_chronicle(2, 150), "complete"); }
+
+TEST_F(LostRegistryRangeTest, OnlyTheUnknownRangeIsLostAfterARestore) {
+  record_restore(10, 50);
+  EXPECT_EQ(replay_chronicle(2, 15), "complete");
+  EXPECT_EQ(replay_chronicle(2, 16), "DATA_LOSS");
+  EXPECT_EQ(replay_chronicle(49, 150), "DATA_LOSS");
+  EXPECT_EQ(replay_chronicle(50, 150), "complete");
+  EXPECT_EQ(replay_chronicle(50, 201), "incomplete");
+}
+
+TEST_F(LostRegistryRangeTest, ReplayIsIncompleteIfTheMetadataPrecedesTheEndOfTheRange) {
+  lose_registry_range(15, 98);
+  EXPECT_EQ(replay_chronicle(100, 150), "incomplete");
+}
+
+TEST_F(LostRegistryRangeTest, ReplayIsIncompleteIfTheRangeMayHaveAnUnfinishedCreation) {
+  image_.put_record(make_story_key("c/new"), StoryRecord{.story = {{3}, "c/new"}, .state = StoryState::kCreating});
+  EXPECT_EQ(replay_chronicle(100, 150), "incomplete");
+}
+
+TEST_F(LostRegistryRangeTest, PredecessorThatWasCreatedAndDeletedInTheRangeHasExpired) {
+  image_.put_record(make_story_key("c/new"),
+                    StoryRecord{.story = {.id = {3}, .path = "c/new", .created_at = make_time(45)},
+                                .state = StoryState::kActive,
+                                .expired_through = make_time(30)});
+  EXPECT_EQ(replay_chronicle(2, 15), "complete");
+  EXPECT_EQ(replay_chronicle(2, 40), "EXPIRED");
+  EXPECT_EQ(replay_chronicle(30, 40), "complete");
+}
+
+TEST_F(LostRegistryRangeTest, RegisteredStoryThatARestoreHasLostEndsWithTheUnknownRange) {
+  record_restore(10, 50);
+  const std::string entry = serialize_versioned(RegistryEntry{{3}, "c/lost"});
+  publish_extents(registry_, {make_empty_extent(0, 12), store_segment(registry_, 12, 15, /*is_lost=*/false, entry),
+                              make_lost_extent(make_time(15), make_time(51)), make_empty_extent(51, 200)});
+  for (const bool is_recreated : {false, true}) {
+    if (is_recreated) {
+      const StoryDescriptor story{.id = {4}, .path = "c/lost", .created_at = make_time(60)};
+      image_.put_record(make_story_key(story.path), StoryRecord{.story = story, .state = StoryState::kActive});
+      publish_extents(story, {make_empty_extent(0, 200)});
+    }
+    EXPECT_EQ(replay_chronicle(2, 12), "complete");
+    EXPECT_EQ(replay_chronicle(2, 13), "DATA_LOSS");
+    EXPECT_EQ(replay_chronicle(50, 150), "complete");
+  }
 }
 
 TEST_F(BackupContentTest, UnpublishedCopyDoesNotHideADamagedObject) {
