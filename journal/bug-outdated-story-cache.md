@@ -33,13 +33,17 @@ three cases: all coordinators or etcd are down; it is cut off and the retention 
 expired. In the first two, it must return the event, because reads continue without coordinators and without etcd, and nothing
 expires early. Omitting the event would be the bug above. Failing would stop every read and claim of every story in each such
 outage, since any story may have been given a retention. The exposure ends when the mergers record the expiry.
-`KnownIssueClientWithoutCoordinatorReadsExpiredEvent` shows it.
+`KnownIssueClientWithoutCoordinatorReadsExpiredEvent` shows it. The argument covers a client whose keepers and mergers are cut off with it. If they still reach a coordinator,
+as in that test, they could relay the client's lookup. That is untried.
 
 For the same reason, no event expires while etcd is down, which breaks the promise of 0.3.0 (`KnownIssueEventExpiresWithoutMetadataStore`).
 The coordinators that reach each other but not etcd receive the same messages in two histories:
 
 1. etcd is down. The event must not be returned once its retention has passed.
 2. They are cut off, and `set-retention` has removed the retention through another coordinator, perhaps one that was added since. The event must not be omitted.
+
+The second history needs no message to or from the coordinators that are cut off, so no protocol among them can detect it, even if all that they know answer.
+`RetentionRemovedThroughANewCoordinatorExpiresNothing` runs it, and the command succeeds.
 
 An error in both breaks "reads continue without etcd". So a fix has to exclude the second history. These ways were analysed, and none was built:
 
@@ -48,6 +52,11 @@ An error in both breaks "reads continue without etcd". So a fix has to exclude t
 | Expire by the clock, as 0.3.0 does | It is the bug above: complete replays lack retained events, and finished claims are free |
 | Expire once all known coordinators, or a majority, report no change | They do not know a coordinator that was added meanwhile, which is what an operator does when the old ones are cut off |
 | An extension waits for every registered coordinator | It is sound. But one dead coordinator then blocks the command that saves events from their deletion, which trades a late expiry for lost data |
+| An extension waits for any one earlier coordinator, and expiry needs the replies of all | If all earlier ones are dead, the operator must remove them. A removed coordinator that is only cut off does not learn that, and expires retained events |
+| An extension is first committed in the story's shards, which coordinators ask during an outage | It is sound. But a partition without a leader then blocks the extension, while the mergers delete the story's events |
 | Coordinators hold leases on the retentions | An extension has to wait for the lease, and expiry still stops when the lease ends |
 
-The events expire as soon as one of the connected coordinators reaches etcd again. No id is freed meanwhile, so no reader sees one twice.
+Every sound option makes an extension wait for a node other than etcd and the coordinator that handles it. Each also needs a durable record of the running time outside etcd:
+if the cluster restarts during the outage, the outage becomes a [gap](running-time.md), and the events that had expired in it would return.
+
+The events expire as soon as one of the connected coordinators has saved the time in etcd again. No id is freed meanwhile, so no reader sees one twice.

@@ -23,17 +23,7 @@ void add_gap(std::vector<TimeGap>& gaps, const TimeGap& gap) {
   gaps.erase(gaps.begin() + static_cast<ptrdiff_t>(index) - 1);
 }
 
-Timestamp skip_gap(const TimeGap& gap, Timestamp start, Timestamp end) {
-  end = std::min(gap.end, end);
-  return gap.start < end && start < end ? start - (end - gap.start) : start;
-}
-
 }  // namespace
-
-Timestamp SavedTimeRecord::skip_gaps(Timestamp start, Timestamp end) const {
-  std::for_each(gaps.rbegin(), gaps.rend(), [&](const TimeGap& gap) { start = skip_gap(gap, start, end); });
-  return std::max(start, Timestamp());
-}
 
 SavedTime::SavedTime(Runtime& runtime, MetadataStore& metadata)
     : runtime_(runtime),
@@ -64,10 +54,15 @@ void SavedTime::save_start_time(Timestamp time, Callback<void> callback) {
   });
 }
 
-Timestamp SavedTime::subtract_running_time(Timestamp time, Duration duration) const {
+RunningTime SavedTime::get_running_time_until(Timestamp time, bool includes_unsaved_time) const {
   if (!stored_.record) return {};
+  if (!includes_unsaved_time) time = std::min(time, get_time() + kMaxSaveDelay);
   const std::optional<TimeGap> gap = find_new_gap(*stored_.record, time);
-  return stored_.record->skip_gaps(gap ? skip_gap(*gap, time - duration, time) : time - duration, time);
+  return {gap ? gap->start : time, stored_.record->gaps};
+}
+
+Timestamp SavedTime::subtract_running_time(Timestamp time, Duration duration) const {
+  return get_running_time_until(time, /*includes_unsaved_time=*/true).subtract_duration(duration);
 }
 
 std::optional<TimeGap> SavedTime::find_new_gap(const SavedTimeRecord& record, Timestamp time) const {

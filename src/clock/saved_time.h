@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/running_time.h"
 #include "metadata/records.h"
 #include "runtime/periodic_timer.h"
 
@@ -19,22 +20,13 @@ constexpr Duration kSaveInterval = 3s;
 // Bounds the age of the saved time while the cluster runs.
 constexpr Duration kMaxSaveDelay = 5s;
 
-// A range that the cluster time skipped.
-struct TimeGap {
-  Timestamp start;
-  Timestamp end;
-
-  STORYLOG_FIELDS((1, start), (2, end))
-};
-
 struct SavedTimeRecord {
   static constexpr uint8_t kFormatVersion = 1;
 
   Timestamp time;
   std::vector<TimeGap> gaps;  // Sorted, disjoint and not above `time`.
 
-  // Lowers `start` by the gaps between it and `end`, so that the cluster has run for the original length since.
-  Timestamp skip_gaps(Timestamp start, Timestamp end) const;
+  Timestamp skip_gaps(Timestamp start, Timestamp end) const { return storylog::skip_gaps(gaps, start, end); }
 
   STORYLOG_FIELDS((1, time), (2, gaps))
 };
@@ -53,6 +45,8 @@ class SavedTime {
   // Like save_time, but fails if the saved time is no longer get_time(), which shows that another node runs.
   void save_start_time(Timestamp time, Callback<void> callback);
 
+  // See ClusterClock::get_running_time. The result ends at or before `time`.
+  RunningTime get_running_time_until(Timestamp time, bool includes_unsaved_time) const;
   // Returns the cluster time since which the cluster has run for `duration` at `time`, or at least the epoch.
   Timestamp subtract_running_time(Timestamp time, Duration duration) const;
 

@@ -74,6 +74,10 @@ Timestamp SynchronizedClock::subtract_running_time(Duration duration) {
   return saved_time_.subtract_running_time(get_confirmed_time(), duration);
 }
 
+RunningTime SynchronizedClock::get_running_time(bool includes_unsaved_time) {
+  return saved_time_.get_running_time_until(get_confirmed_time(), includes_unsaved_time);
+}
+
 Duration SynchronizedClock::get_error_bound() {
   const MonotonicTime now = runtime_.get_monotonic_time();
   return reference_error_ + compute_max_drift(now - reference_time_) +

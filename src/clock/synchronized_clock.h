@@ -40,6 +40,7 @@ class SynchronizedClock final : public ClusterClock {
   Timestamp get_time() override;
   Timestamp get_confirmed_time() override;
   Timestamp subtract_running_time(Duration duration) override;
+  RunningTime get_running_time(bool includes_unsaved_time) override;
   Duration get_error_bound() override;
   Duration get_max_offset() const override { return options_.max_offset; }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/fields.h"
+#include "core/running_time.h"
 #include "rpc/message.h"
 #include "schema/story.h"
 
@@ -34,11 +35,14 @@ struct ListStoryChangesReply {
   std::vector<StoryVersion> versions;
   std::optional<std::string> next_key;  // Absent in the last page.
   Revision revision;                    // The sender's cache has every change through it.
-  // The sender's last confirmation: its cluster time, and how long before the arrival of the request it began.
-  Timestamp confirmed_time;
+  // How long before the arrival of the request the sender's last confirmation began.
   std::optional<Duration> confirmation_age;
+  RunningTime running_time;  // Up to which the sender applies retentions.
+  // The same age for its last confirmation whose running time did not lag behind the cluster time.
+  std::optional<Duration> running_time_age;
 
-  STORYLOG_FIELDS((1, versions), (2, next_key), (3, revision), (4, confirmed_time), (5, confirmation_age))
+  STORYLOG_FIELDS((1, versions), (2, next_key), (3, revision), (5, confirmation_age), (6, running_time),
+                  (7, running_time_age))
 };
 
 // Returns one page of the cached records that have changed after `known_revision`.

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "coordinator/stories/story_record.h"
 #include "core/coverage.h"
 #include "metadata/keys.h"
+#include "metadata/retention.h"
 
 namespace storylog {
 namespace {
@@ -18,6 +18,10 @@ constexpr Duration kConfirmationTimeout = 250ms;
 // Exceeds the hedge delay of a lookup, so that a client prefers a coordinator which this one cannot reach.
 constexpr Duration kPartitionDelay = 50ms;
 constexpr Duration kWaiterPollInterval = 10ms;
+// After an outage or a pause, a coordinator may save as a gap what another has measured as running time. So that time
+// counts only once it is saved, or once the metadata store has answered reads for this long, since it may refuse
+// writes.
+constexpr Duration kUnsavedTimeDelay = 10s;
 constexpr size_t kMaxPageRecordCount = 500;
 constexpr size_t kMaxExaminedRecordCount = 50'000;
 
@@ -45,12 +49,17 @@ Timestamp CacheConfirmer::get_expired_through(const StoryRecord& record) const {
   if (cached == nullptr) return record.expired_through;
   if (!cached->retention || cached->pending_retention || !confirmation_)
     return std::max(record.expired_through, cached->expired_through);
-  const Duration age = std::max<Duration>(node_.clock.get_confirmed_time() - confirmation_->cluster_time, 0s);
-  return std::max(record.expired_through, storylog::get_expired_through(*cached, node_.clock, age));
+  return std::max(record.expired_through, compute_cutoff(*cached));
+}
+
+Timestamp CacheConfirmer::compute_cutoff(const StoryRecord& record) const {
+  if (!confirmation_) return record.expired_through;
+  return apply_retention(record, std::bind_front(&RunningTime::subtract_duration, &confirmation_->running_time));
 }
 
 void CacheConfirmer::wait_for_confirmation(Duration max_age, Task on_done) {
-  if (is_confirmed(max_age)) return on_done();
+  if (max_age <= kMaxExpiryAge ? is_running_time_current_since(get_time() - max_age) : is_confirmed(max_age))
+    return on_done();
   request_confirmation();
   const bool reaches_all_peers = std::ranges::all_of(cluster_.get_coordinators(), &NodeStatus::is_live);
   const MonotonicTime now = get_time();
@@ -58,7 +67,7 @@ void CacheConfirmer::wait_for_confirmation(Duration max_age, Task on_done) {
       std::max(request_time_.value_or(now) + kConfirmationTimeout, now + (reaches_all_peers ? 0ms : kPartitionDelay));
   Waiter waiter{now - max_age, deadline, max_age <= kMaxExpiryAge ? std::optional(now) : std::nullopt,
                 std::move(on_done)};
-  if (deadline <= now && !is_awaiting_peers(waiter)) return waiter.on_done();
+  if (is_due(waiter)) return waiter.on_done();
   if (waiter.min_peer_request_time && is_store_overdue()) ask_peers();
   waiters_.push_back(std::move(waiter));
   if (!waiter_timer_->is_pending()) waiter_timer_->start(kWaiterPollInterval, [this] { resume_waiters(); });
@@ -66,28 +75,40 @@ void CacheConfirmer::wait_for_confirmation(Duration max_age, Task on_done) {
 
 bool CacheConfirmer::is_store_overdue() const { return request_time_ && get_time() - *request_time_ >= kPeerDelay; }
 
-bool CacheConfirmer::is_awaiting_peers(const Waiter& waiter) const {
-  if (!waiter.min_peer_request_time) return false;
+bool CacheConfirmer::is_due(const Waiter& waiter) const {
+  MonotonicTime deadline = waiter.deadline;
+  if (is_confirmed_since(waiter.min_start_time)) {
+    if (!waiter.min_peer_request_time || is_running_time_current_since(waiter.min_start_time)) return true;
+    if (lag_start_time_) deadline = std::min(deadline, *lag_start_time_ + kConfirmationTimeout);
+  }
+  return get_time() >= deadline && !is_awaiting_peers(waiter);
+}
+
+bool CacheConfirmer::is_awaiting_peer(const Waiter& waiter, const NodeStatus& peer) const {
+  if (!waiter.min_peer_request_time || !peer.is_live || peer.node.name == node_.self.name) return false;
   const MonotonicTime min_time = *waiter.min_peer_request_time;
   if (get_time() >= min_time + kConfirmationTimeout) return false;
-  return std::ranges::any_of(cluster_.get_coordinators(), [&](const NodeStatus& peer) {
-    if (!peer.is_live || peer.node.name == node_.self.name) return false;
-    const auto request_time = finished_request_times_.find(peer.node.address);
-    return request_time == finished_request_times_.end() || request_time->second < min_time;
-  });
+  const auto request_time = finished_request_times_.find(peer.node.address);
+  return request_time == finished_request_times_.end() || request_time->second < min_time;
+}
+
+bool CacheConfirmer::is_awaiting_peers(const Waiter& waiter) const {
+  return std::ranges::any_of(cluster_.get_coordinators(),
+                             [&](const NodeStatus& peer) { return is_awaiting_peer(waiter, peer); });
 }
 
 void CacheConfirmer::resume_waiters() {
   std::list<Waiter> due_waiters;
-  const MonotonicTime now = get_time();
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     const auto waiter = next++;
-    if (is_confirmed_since(waiter->min_start_time) || (now >= waiter->deadline && !is_awaiting_peers(*waiter)))
-      due_waiters.splice(due_waiters.end(), waiters_, waiter);
+    if (is_due(*waiter)) due_waiters.splice(due_waiters.end(), waiters_, waiter);
   }
   if (!waiters_.empty()) {
     // The last confirmation may have begun before the remaining calls.
     request_confirmation();
+    for (const NodeStatus& peer : cluster_.get_coordinators()) {
+      if (lag_start_time_ && is_awaiting_peer(waiters_.back(), peer)) ask_peer(peer.node.address);
+    }
     waiter_timer_->start(kWaiterPollInterval, [this] { resume_waiters(); });
   }
   for (const Waiter& waiter : due_waiters) waiter.on_done();
@@ -101,10 +122,27 @@ void CacheConfirmer::request_confirmation() {
 
 void CacheConfirmer::read_store() {
   if (std::exchange(is_reading_store_, true)) return;
-  const Confirmation confirmation{get_time(), node_.clock.get_confirmed_time()};
-  barrier_.wait_for_creations([this, confirmation](const Result<bool>& is_current) {
+  confirm_through_store([this] {
     is_reading_store_ = false;
-    if (is_current && *is_current) record_confirmation(confirmation);
+    // The confirmation may have begun before the remaining calls.
+    if (!waiters_.empty()) read_store();
+  });
+}
+
+void CacheConfirmer::confirm_through_store(Task on_done) {
+  const auto is_store_uninterrupted = [this] { return last_store_reply_time_ >= get_time() - kMaxAge; };
+  Confirmation confirmation{get_time()};
+  const Timestamp cluster_time = node_.clock.get_time();
+  confirmation.running_time = node_.clock.get_running_time(
+      /*includes_unsaved_time=*/is_store_uninterrupted() && get_time() >= first_store_reply_time_ + kUnsavedTimeDelay);
+  if (confirmation.running_time.end >= cluster_time) confirmation.running_time_current_at = confirmation.start_time;
+  barrier_.wait_for_creations([=, this, on_done = std::move(on_done)](const Result<bool>& is_current) {
+    if (is_current && *is_current) {
+      if (!is_store_uninterrupted()) first_store_reply_time_ = get_time();
+      last_store_reply_time_ = get_time();
+      record_confirmation(confirmation);
+    }
+    on_done();
   });
 }
 
@@ -126,7 +164,13 @@ void CacheConfirmer::request_changes(const Address& peer, const ListStoryChanges
     for (const StoryVersion& version : reply->versions) stories_.observe_story(version.record, version.revision);
     if (!state) {
       state = {reply->revision};
-      if (reply->confirmation_age) state->confirmation = {send_time - *reply->confirmation_age, reply->confirmed_time};
+      if (reply->confirmation_age) {
+        Confirmation confirmation{send_time - *reply->confirmation_age, reply->running_time};
+        // The peer's clock may be ahead.
+        confirmation.running_time.end = std::clamp(confirmation.running_time.end, Timestamp(), node_.clock.get_time());
+        if (reply->running_time_age) confirmation.running_time_current_at = send_time - *reply->running_time_age;
+        state->confirmation = std::move(confirmation);
+      }
     }
     if (reply->next_key)
       return request_changes(peer, {request.metadata_generation, request.known_revision, *reply->next_key}, state);
@@ -151,12 +195,19 @@ void CacheConfirmer::finish_peer_request(const Address& peer) {
 }
 
 void CacheConfirmer::record_confirmation(const Confirmation& confirmation) {
-  if (confirmation_ && confirmation_->start_time >= confirmation.start_time) {
-    // The `start_time` of another coordinator's confirmation is only a lower bound.
-    confirmation_->cluster_time = std::max(confirmation_->cluster_time, confirmation.cluster_time);
-    return;
+  Confirmation& latest = confirmation_ ? *confirmation_ : confirmation_.emplace(Confirmation{MonotonicTime::min()});
+  const bool is_more_current = confirmation.running_time_current_at > latest.running_time_current_at;
+  // The `start_time` of another coordinator's confirmation is only a lower bound.
+  const bool is_later = confirmation.start_time > latest.start_time;
+  if (confirmation.running_time.end > latest.running_time.end) latest.running_time = confirmation.running_time;
+  if (is_more_current) latest.running_time_current_at = confirmation.running_time_current_at;
+  if (is_later) latest.start_time = confirmation.start_time;
+  if (is_running_time_current_since(latest.start_time)) {
+    lag_start_time_.reset();
+  } else if (!lag_start_time_) {
+    lag_start_time_ = get_time();
   }
-  confirmation_ = confirmation;
+  if (!is_later && !is_more_current) return;
   if (request_time_ && confirmation.start_time >= *request_time_ - kMaxExpiryAge) {
     request_time_.reset();
     peer_timer_->cancel();
@@ -201,18 +252,16 @@ void CacheConfirmer::list_changes(const ListStoryChangesRequest& request,
   if (!request.start_key.empty() || is_store_overdue()) return send_reply();
   // At the start of an outage, the sender needs the last confirmation before its lookups time out.
   session_.schedule_task(kPeerDelay, scope_.bind(send_reply));
-  const Confirmation confirmation{arrival_time, node_.clock.get_confirmed_time()};
-  barrier_.wait_for_creations([=, this](const Result<bool>& is_current) {
-    if (is_current && *is_current) record_confirmation(confirmation);
-    send_reply();
-  });
+  confirm_through_store(send_reply);
 }
 
 ListStoryChangesReply CacheConfirmer::make_changes_reply(const ListStoryChangesRequest& request,
                                                          MonotonicTime arrival_time) const {
   ListStoryChangesReply reply{.revision = get_revision()};
   if (confirmation_) {
-    reply.confirmed_time = confirmation_->cluster_time;
+    reply.running_time = confirmation_->running_time;
+    if (const std::optional<MonotonicTime> time = confirmation_->running_time_current_at)
+      reply.running_time_age = std::max<Duration>(arrival_time - *time, 0s);
     reply.confirmation_age = std::max<Duration>(arrival_time - confirmation_->start_time, 0s);
   }
   if (reply.revision <= request.known_revision) return reply;

@@ -20,7 +20,8 @@ namespace storylog {
 // answer, from another coordinator, which also supplies the missing records.
 //
 // Retention is applied only up to the last confirmation, because it may have been extended since, and not at all while
-// an extension is pending.
+// an extension is pending. A confirmation includes the running time at its start, so every coordinator that adopts it
+// computes the same cutoffs.
 class CacheConfirmer {
  public:
   // For an answer that depends on a retention. It is about the difference between two nodes' clocks.
@@ -44,6 +45,8 @@ class CacheConfirmer {
 
   // Returns the time below which reads of the story of `record` are kExpired, as of the last confirmation.
   Timestamp get_expired_through(const StoryRecord& record) const;
+  // Returns the cutoff of `record.retention` at the last confirmation, even if an extension is pending.
+  Timestamp compute_cutoff(const StoryRecord& record) const;
 
   // Sends the cached record of `path` to the other coordinators, whose watches may lag. Waits for the live ones.
   void announce_story(const std::string& path, const Task& on_done);
@@ -51,7 +54,10 @@ class CacheConfirmer {
  private:
   struct Confirmation {
     MonotonicTime start_time;
-    Timestamp cluster_time;  // The confirmed time of the cluster clock at `start_time`.
+    RunningTime running_time;
+    // The `start_time` of the last confirmation whose `running_time` reached the cluster time. It lags after a pause of
+    // the process or an outage of the metadata store, until the clock has saved or read the time again.
+    std::optional<MonotonicTime> running_time_current_at;
   };
   struct Waiter {
     MonotonicTime min_start_time;
@@ -68,10 +74,16 @@ class CacheConfirmer {
   MonotonicTime get_time() const { return node_.runtime.get_monotonic_time(); }
   bool is_confirmed_since(MonotonicTime time) const { return confirmation_ && confirmation_->start_time >= time; }
   Revision get_revision() const { return std::max(stories_.get_records().get_revision(), peer_revision_); }
+  bool is_running_time_current_since(MonotonicTime time) const {
+    return confirmation_ && confirmation_->running_time_current_at >= time;
+  }
   bool is_store_overdue() const;
+  bool is_due(const Waiter& waiter) const;
+  bool is_awaiting_peer(const Waiter& waiter, const NodeStatus& peer) const;
   bool is_awaiting_peers(const Waiter& waiter) const;
   void request_confirmation();
   void read_store();
+  void confirm_through_store(Task on_done);
   void ask_peers();
   void ask_peer(const Address& peer);
   void request_changes(const Address& peer, const ListStoryChangesRequest& request, std::optional<PeerState> state);
@@ -91,6 +103,10 @@ class CacheConfirmer {
   std::optional<MonotonicTime> request_time_;  // Of the oldest request for a confirmation that has had no success.
   Revision peer_revision_;                     // Other coordinators have supplied every change through it.
   bool is_reading_store_ = false;
+  std::optional<MonotonicTime> lag_start_time_;  // Since when the running time of all confirmations has lagged.
+  // When the metadata store supplied the last confirmation, and the first of an uninterrupted series.
+  std::optional<MonotonicTime> last_store_reply_time_;
+  MonotonicTime first_store_reply_time_;
   std::map<Address, MonotonicTime> pending_request_times_;   // When the listing from each coordinator began.
   std::map<Address, MonotonicTime> finished_request_times_;  // The same for its last one that has ended.
   std::list<Waiter> waiters_;

@@ -182,13 +182,16 @@ void StoryDriver::update_and_wait(const std::string& path, RecordMutation<StoryR
 void StoryDriver::apply_pending_retention(const StoryRecord& observed, const Waiter& waiter) {
   const auto mutation = [this, change_count = observed.change_count](std::optional<StoryRecord>& record, Transaction&) {
     if (!record || !record->pending_retention || record->change_count != change_count) return false;
+    // After a pause, this node's own running time lags behind the one that other coordinators have applied.
+    record->expired_through = context_.confirmer.compute_cutoff(*record);
     replace_retention(*record, *record->pending_retention, context_.node.clock);
     return true;
   };
   // After this delay, this node's clock has passed every other coordinator's time at the commit of `observed`.
-  context_.session.schedule_task(
-      context_.node.clock.get_max_offset(),
-      scope_.bind([=, this, path = observed.story.path] { update_and_wait(path, mutation, waiter); }));
+  context_.session.schedule_task(context_.node.clock.get_max_offset(), scope_.bind([=, this,
+                                                                                    path = observed.story.path] {
+    context_.confirmer.wait_for_confirmation(0s, scope_.bind([=, this] { update_and_wait(path, mutation, waiter); }));
+  }));
 }
 
 void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waiter waiter) {

@@ -17,10 +17,8 @@ bool is_settled(const StoryRecord& record) {
   return is_active(record) && record.handoffs.empty() && record.shards.size() == record.target_shard_count;
 }
 
-Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock, Duration record_age) {
-  return apply_retention(record, [&](Duration retention) {
-    return clock.subtract_running_time(retention + std::min(record_age, Duration::max() - retention));
-  });
+Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock) {
+  return apply_retention(record, [&](Duration retention) { return clock.subtract_running_time(retention); });
 }
 
 void replace_retention(StoryRecord& record, Duration retention, ClusterClock& clock) {

@@ -22,9 +22,8 @@ inline bool is_listed(const StoryRecord& record) {
 // Returns whether no creation, resharding or deletion is unfinished.
 bool is_settled(const StoryRecord& record);
 
-// Returns the time below which events had expired `record_age` ago, when `record` was current. Nothing may be discarded
-// below it until the record stores it.
-Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock, Duration record_age = {});
+// Returns the time below which events have expired. Nothing may be discarded below it until the record stores it.
+Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock);
 
 // Stores the current retention's cutoff, and then sets `retention`, where Duration::max() stands for none.
 void replace_retention(StoryRecord& record, Duration retention, ClusterClock& clock);

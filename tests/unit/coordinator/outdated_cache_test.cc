@@ -30,7 +30,7 @@ class OutdatedCacheTest : public ClusterFixture {
   void use_coordinator(size_t index) {
     const std::string name = fmt::format("client-of-{}-{}", index, ++client_count_);
     SimulatedProcess& process = simulator_.start_process(name);
-    session_ = &process.emplace<Session>(process, std::vector{cluster_->get_coordinators().at(index)});
+    session_ = &process.emplace<Session>(process, std::vector<Address>{coordinator_names_.at(index) + ":7400"});
     for (const std::string& coordinator : coordinator_names_) {
       if (coordinator != coordinator_names_.at(index)) cut_link(name, coordinator);
     }
@@ -259,6 +259,29 @@ class ExpiryAgreementTest : public OutdatedCacheTest {
     for (const std::string& name : coordinator_names_) cut_link(name, SimulatedMetadata::kMachineName);
   }
 
+  void end_outage() {
+    for (const std::string& name : coordinator_names_) {
+      simulator_.get_network().heal_link(name, SimulatedMetadata::kMachineName);
+      simulator_.get_network().heal_link(SimulatedMetadata::kMachineName, name);
+    }
+  }
+
+  SimulatedProcess& get_process(size_t index) { return *cluster_->get_host(coordinator_names_.at(index)).process; }
+
+  // Asks the coordinators with `indexes` in turn for 8 s.
+  void expect_monotonic_expiry(Timestamp previous_expiry, const std::vector<size_t>& indexes) {
+    const Timestamp start_time = simulator_.get_time();
+    while (simulator_.get_time() < start_time + 8s) {
+      for (const size_t index : indexes) {
+        const Timestamp expiry = resolve_expiry(index);
+        ASSERT_GE(expiry, previous_expiry)
+            << fmt::format("index={} elapsed={}", index, simulator_.get_time() - start_time);
+        previous_expiry = expiry;
+        simulator_.run_for(20ms);  // Exceeds the age at which a confirmation still counts as recent.
+      }
+    }
+  }
+
   std::vector<Session*> sessions_;
 };
 
@@ -293,17 +316,99 @@ TEST_F(ExpiryAgreementTest, LookupsContinueWithoutMetadataStoreAndOneCoordinator
   }
 }
 
-// See journal/bug-resumed-coordinator-expiry.md.
-TEST_F(ExpiryAgreementTest, KnownIssueHoldsAfterAPauseOfACoordinator) {
-  SimulatedProcess& process = *cluster_->get_host(coordinator_names_[1]).process;
-  process.pause();
+TEST_F(ExpiryAgreementTest, HoldsIfACoordinatorResumesDuringAnOutage) {
+  get_process(1).pause();
   simulator_.run_for(20s);
   const Timestamp first_expiry = resolve_expiry(0);
   start_outage();
-  process.resume();
-  simulator_.run_for(1s);
-  const Timestamp later_expiry = resolve_expiry(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(later_expiry, first_expiry), "later_expiry");
+  get_process(1).resume();
+  expect_monotonic_expiry(first_expiry, {1, 0});
+}
+
+TEST_F(ExpiryAgreementTest, HoldsDirectlyAfterAPauseOfACoordinator) {
+  for (const Duration pause_duration : {3500ms, 6000ms, 20000ms}) {
+    get_process(1).pause();
+    simulator_.run_for(pause_duration);
+    const Timestamp first_expiry = resolve_expiry(0);
+    get_process(1).resume();
+    expect_monotonic_expiry(first_expiry, {1, 0});
+  }
+}
+
+TEST_F(ExpiryAgreementTest, HoldsAfterAPauseWithinAnOutage) {
+  start_outage();
+  simulator_.run_for(2s);
+  const Timestamp first_expiry = resolve_expiry(1);
+  get_process(1).pause();
+  simulator_.run_for(20s);
+  get_process(1).resume();
+  expect_monotonic_expiry(first_expiry, {1, 0});
+  EXPECT_EQ(resolve_expiry(1), first_expiry);
+}
+
+// Whoever saves the time first decides whether the pause is a gap.
+TEST_F(ExpiryAgreementTest, HoldsIfACoordinatorResumesTogetherWithTheMetadataStore) {
+  for (Duration pause_duration = 15s; pause_duration < 18s; pause_duration += 300ms) {
+    get_process(1).pause();
+    start_outage();
+    simulator_.run_for(pause_duration);
+    const Timestamp outage_expiry = resolve_expiry(0);
+    end_outage();
+    get_process(1).resume();
+    expect_monotonic_expiry(outage_expiry, {0, 1});
+    EXPECT_GT(resolve_expiry(1), session_->estimate_cluster_time() - 1100ms);
+  }
+}
+
+TEST_F(ExpiryAgreementTest, HoldsIfAResumedCoordinatorRemovesTheRetention) {
+  // Each round of the resumed clock then waits for a timeout.
+  simulator_.get_network().isolate_machine(coordinator_names_[2]);
+  simulator_.run_for(5s);
+  for (Duration offset = 0ms; offset < 1500ms; offset += 300ms) {
+    ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 1s}), Succeeds());
+    simulator_.run_for(offset);
+    get_process(1).pause();
+    simulator_.run_for(20s);
+    const Timestamp first_expiry = resolve_expiry(0);
+    get_process(1).resume();
+    session_ = sessions_.at(1);
+    ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 0s}), Succeeds());
+    EXPECT_GE(read_story_record(kStory).expired_through, first_expiry);
+  }
+}
+
+TEST_F(ExpiryAgreementTest, ExpiryContinuesWhileTheMetadataStoreOnlyAnswersReads) {
+  simulator_.get_metadata().get_faults().transaction_delay = 1h;
+  simulator_.run_for(30s);
+  EXPECT_GT(resolve_expiry(0), session_->estimate_cluster_time() - 1100ms);
+}
+
+TEST_F(OutdatedCacheTest, PauseOfAllNodesExpiresNothing) {
+  create_story_with_event(20s);
+  for (simulation::Host& host : cluster_->get_hosts()) host.process->pause();
+  simulator_.run_for(60s);
+  for (simulation::Host& host : cluster_->get_hosts()) host.process->resume();
+  for (size_t index = 0; index < 12; ++index) {
+    use_coordinator(index % 3);
+    expect_operation_ids(kStory, {"first"});
+    simulator_.run_for(300ms);
+  }
+}
+
+// The first three coordinators cannot distinguish this from an outage of the metadata store.
+TEST_F(OutdatedCacheTest, RetentionRemovedThroughANewCoordinatorExpiresNothing) {
+  create_story_with_event(30s);
+  for (const std::string& name : coordinator_names_) cut_link(name, SimulatedMetadata::kMachineName);
+  cluster_->start_host(NodeRole::kCoordinator);
+  const std::string new_name = cluster_->get_hosts().back().get_name();
+  for (const std::string& name : coordinator_names_) cut_link(name, new_name);
+  coordinator_names_.push_back(new_name);
+  simulator_.run_for(10s);
+  use_coordinator(3);
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 0s}), Succeeds());
+  simulator_.run_for(40s);
+  use_coordinator(0);
+  expect_operation_ids(kStory, {"first"});
 }
 
 // See journal/bug-outdated-story-cache.md for both.
