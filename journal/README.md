@@ -138,7 +138,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [acceptance-covers-later-loss](bug-acceptance-covers-later-loss.md): `accept-loss` covered a later loss, and missed an earlier one
 - [added-coordinators-unused](bug-added-coordinators-unused.md): Keepers and mergers never used a coordinator that started after them
 - [append-file-input-end](bug-append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
-- [archive-replay-after-restore](bug-archive-replay-after-restore.md): After a restore, `archive replay` of a chronicle is never complete (open)
+- [archive-replay-after-restore](bug-archive-replay-after-restore.md): After a restore, `archive replay` of a chronicle was never complete
 - [archive-replay-downtime](bug-archive-replay-downtime.md): `archive replay` counted downtime as retention
 - [archive-replay-verdicts](bug-archive-replay-verdicts.md): Wrong verdicts of `archive replay`
 - [archive-stall-blocks-last](bug-archive-stall-blocks-last.md): Open: reads of a stalled archive block `last` in a story with archived events
@@ -150,7 +150,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [backup-of-several-buckets](bug-backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
 - [backup-revives-abandoned-deletion](bug-backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
-- [bad-certificate-blocks-host-name](bug-bad-certificate-blocks-host-name.md): A bad certificate at a host name's first address fails every new client (open)
+- [bad-certificate-blocks-host-name](bug-bad-certificate-blocks-host-name.md): A bad certificate at a host name's first address failed every new client
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
 - [builds-repeat-with-full-etcd](bug-builds-repeat-with-full-etcd.md): Open: mergers repeat builds while etcd refuses writes
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
@@ -217,6 +217,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [handled-interrupt-in-asyncio](bug-handled-interrupt-in-asyncio.md): One handled Ctrl-C shortened the later closes of an asyncio program
 - [handoff-across-cut-link](bug-handoff-across-cut-link.md): One cut link between two leaders blocked a handoff
 - [hidden-rejection-cause](bug-hidden-rejection-cause.md): A keeper without a replica hid the cause of a failed call
+- [host-name-not-hedged](bug-host-name-not-hedged.md): A paused coordinator behind one host name delayed each new client by 2 to 7 s
 - [id-read-after-accepted-loss](bug-id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
 - [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-lagging-clock](bug-id-twice-with-lagging-clock.md): A replay had an operation id twice if its keeper's clock lagged, or its range was about to close
@@ -299,7 +300,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [restore-retention](bug-restore-retention.md): A restore expired ranges by the wall clock and by an unconfirmed retention
 - [restore-revives-tokens](bug-restore-revives-tokens.md): A restore revived revoked tokens
 - [restored-story-short-replay](bug-restored-story-short-replay.md): After a restore, a complete replay became a shorter complete one
-- [resumed-coordinator-expiry](bug-resumed-coordinator-expiry.md): A resumed coordinator returns an event that has expired through another
+- [resumed-coordinator-expiry](bug-resumed-coordinator-expiry.md): A resumed coordinator returned an event that had expired through another
 - [resumed-follow-fails-before-loss](bug-resumed-follow-fails-before-loss.md): A resumed follow failed with `DATA_LOSS` before its intact events
 - [retention-change-in-slow-backup](bug-retention-change-in-slow-backup.md): A retention that is set or shortened during a backup left an operation id twice
 - [retried-slow-leader-freeze](bug-retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
