@@ -263,8 +263,8 @@ class ArchivePlanner {
   // Returns whether a replaced range may have both entries of an earlier story with the path that the replay overlaps.
   bool may_lack_predecessor(const StoryRecord& record) const {
     const auto replaced = replaced_ranges_.find(std::string(get_chronicle_name(record.story.path)) + '/');
-    // Above the creation, `expired_through` is a retention's cutoff, and no longer the time of a deletion.
-    if (replaced == replaced_ranges_.end() || record.expired_through > record.story.created_at) return false;
+    if (replaced == replaced_ranges_.end()) return false;
+    // `expired_through` bounds the time of that deletion, even after a retention has raised it.
     return start_ < record.expired_through && std::ranges::any_of(replaced->second, [&](const TimeRange& range) {
              return range.start < std::min(end_, record.expired_through) && range.end > start_;
            });

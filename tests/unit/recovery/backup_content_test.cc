@@ -390,6 +390,12 @@ TEST_F(LostRegistryRangeTest, PredecessorThatWasCreatedAndDeletedInTheRangeHasEx
   EXPECT_EQ(replay_chronicle(2, 15), "complete");
   EXPECT_EQ(replay_chronicle(2, 40), "EXPIRED");
   EXPECT_EQ(replay_chronicle(30, 40), "complete");
+
+  StoryRecord record = image_.find_record<StoryRecord>(make_story_key("c/new")).value();
+  record.expired_through = make_time(80);
+  image_.put_record(make_story_key("c/new"), record);
+  EXPECT_EQ(replay_chronicle(2, 15), "complete");
+  EXPECT_EQ(replay_chronicle(2, 40), "EXPIRED");
 }
 
 TEST_F(LostRegistryRangeTest, RegisteredStoryThatARestoreHasLostEndsWithTheUnknownRange) {
