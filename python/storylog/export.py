@@ -117,8 +117,7 @@ def write_backup(client: Client, source: str, directory: str | os.PathLike[str],
     """
     directory = Path(directory).expanduser()
     directory.mkdir(parents=True, exist_ok=True)
-    with (directory / ".lock").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+    with _lock_directory(directory):
         start_ns = 0
         # A file's name is the start of its range.
         if paths := sorted(directory.glob("[0-9]" * 19 + ".parquet")):
@@ -140,6 +139,17 @@ def write_backup(client: Client, source: str, directory: str | os.PathLike[str],
     if verdict.lost_ranges:
         logging.getLogger(__name__).warning("%s may lack events in %s", path, verdict.lost_ranges)
     return verdict
+
+
+@contextlib.contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    with (directory / ".lock").open("w") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            yield
+        finally:
+            # Closing the file would leave the lock to a child that was forked meanwhile.
+            fcntl.flock(lock_file, fcntl.LOCK_UN)
 
 
 def _has_binary_payloads(path: Path) -> bool:

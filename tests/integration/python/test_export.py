@@ -1,3 +1,4 @@
+import fcntl
 import json
 import os
 import subprocess
@@ -124,6 +125,24 @@ def test_duckdb_queries_json_payloads(story, tmp_path):
     export.write_parquet(story, tmp_path / "events.parquet")
     scores = duckdb.sql(f"SELECT (payload->>'score')::DOUBLE FROM '{tmp_path}/events.parquet'").fetchall()
     assert scores == [(0.5,), (float("inf"),), (None,)]
+
+
+def test_backup_releases_a_lock_whose_descriptor_was_inherited(client, story, tmp_path, monkeypatch):
+    lock_file = fcntl.flock
+    inherited_descriptors = []
+
+    def lock_and_duplicate(file, operation):
+        lock_file(file, operation)
+        inherited_descriptors.append(os.dup(file.fileno()))  # Shares the open file description, as fork does.
+
+    story.append(0)
+    monkeypatch.setattr(fcntl, "flock", lock_and_duplicate)
+    export.write_backup(client, story.path, tmp_path)
+    assert inherited_descriptors
+    with (tmp_path / ".lock").open() as file:
+        lock_file(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    for descriptor in inherited_descriptors:
+        os.close(descriptor)
 
 
 def test_backup_converts_the_files_of_version_0_2(client, story, tmp_path):
