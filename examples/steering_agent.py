@@ -59,7 +59,10 @@ def steer_search(story: storylog.Story, agent_name: str) -> None:
         run_id = f"run-{run_index}"
         # After a restore from a backup, the search repeats the steps whose events are lost.
         view = story.replay(latest=True, kinds=["checkpoint", "evaluation"], skip_lost=True)
-        if candidate.payload:  # The run of an expired claim continues with its own configuration.
+        evaluations = [event.json() for event in view.events if (event.run_id, event.kind) == (run_id, "evaluation")]
+        if evaluations:  # An agent with an outdated listing may have given the claim another learning rate.
+            learning_rate = evaluations[0]["learning_rate"]
+        elif candidate.payload:  # The run of an expired claim continues with its own configuration.
             learning_rate = json.loads(candidate.payload)["learning_rate"]
         else:
             learning_rate = choose_learning_rate(view.events, run_index)
@@ -82,6 +85,8 @@ def steer_search(story: storylog.Story, agent_name: str) -> None:
             train_model(story, claim, learning_rate, first_step)
         except storylog.LeaseLostError:
             print_status(f"another agent has taken over {run_id}")
+        except storylog.OperationIdConflictError:  # The lease expires, and the next owner reads those events.
+            print_status(f"another agent has logged {run_id} with a different learning rate")
 
 
 def main() -> None:

@@ -1,9 +1,12 @@
+import json
 import os
 import runpy
 import subprocess
 import sys
 from pathlib import Path
 from unittest.mock import Mock
+
+import pytest
 
 import storylog
 from support.cli import BUILD_DIRECTORY
@@ -27,6 +30,23 @@ def test_successor_of_a_steering_agent_repeats_no_evaluation(story):
     agent["train_model"](story, Mock(run_id="run-0"), 0.01, 1)  # Stores everything except the finish.
     agent["steer_search"](story, "successor")
     assert len(story.replay(kinds=["evaluation"], run_ids=["run-0"]).events) == 1
+
+
+@pytest.mark.parametrize("is_evaluation_late", [False, True])
+def test_steering_agent_adopts_an_evaluation_with_another_learning_rate(story, is_evaluation_late):
+    agent = runpy.run_path(EXAMPLES_DIRECTORY / "steering_agent.py")
+    assert story.claim("launch/run-0", "killed", lease=1, payload={"learning_rate": 0.01}).won
+
+    def open_writer_after_evaluation():
+        evaluation = {"learning_rate": 3e-4, "loss": 0.0}
+        story.append(evaluation, kind="evaluation", run_id="run-0", operation_id="run-0/evaluation")
+        return story.writer()
+
+    if not is_evaluation_late:
+        open_writer_after_evaluation()
+    del agent["CLAIM_IDS"][1:]
+    agent["steer_search"](Mock(wraps=story, writer=open_writer_after_evaluation), "successor")
+    assert json.loads(story.list_claims(["launch/run-0"])[0].result) == {"loss": 0}
 
 
 def test_cpp_example_appends_its_checkpoints_once(shared_cluster):
