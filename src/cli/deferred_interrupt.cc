@@ -3,13 +3,16 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <chrono>
 
 namespace storylog::cli {
 namespace {
 
 constexpr unsigned kGracePeriodSeconds = 3;
+constexpr std::chrono::milliseconds kMinRepeatInterval(500);
 
 std::atomic<int> pending_signal = 0;
+std::atomic<std::chrono::steady_clock::time_point> earliest_repeat_time = std::chrono::steady_clock::time_point::max();
 
 void raise_pending_signal(int) {
   std::signal(pending_signal, SIG_DFL);
@@ -17,10 +20,12 @@ void raise_pending_signal(int) {
 }
 
 void record_signal(int signal_number) {
+  const auto now = std::chrono::steady_clock::now();
   if (pending_signal.exchange(signal_number) == 0) {
+    earliest_repeat_time = now + kMinRepeatInterval;
     std::signal(SIGALRM, raise_pending_signal);
     ::alarm(kGracePeriodSeconds);
-  } else if (signal_number == SIGINT) {
+  } else if (signal_number == SIGINT && now >= earliest_repeat_time.load()) {
     raise_pending_signal(signal_number);
   }
 }

@@ -7,8 +7,8 @@
 namespace storylog::cli {
 
 // While an instance exists, SIGHUP, SIGINT and SIGTERM take effect only at its destruction, or after three seconds, so
-// that a command can finish its output. A second SIGINT takes effect at once. A second SIGTERM does not, since a
-// process often gets one from its parent and one through its group.
+// that a command can finish its output. A second SIGINT takes effect at once if it comes at least 500 ms after the
+// first signal. Other repeats do not, since a process often gets one signal from its parent and one through its group.
 // At most one instance may exist at a time.
 class DeferredInterrupt {
  public:
