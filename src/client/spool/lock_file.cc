@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/stat.h>
 
 #include <mutex>
 #include <set>
@@ -64,6 +65,27 @@ Result<bool> LockFile::is_locked_elsewhere(SpoolLock lock) const {
   struct flock range = describe_lock(lock);
   if (::fcntl(file_.get(), F_OFD_GETLK, &range) != 0) return make_errno_error("test the lock of", path_);
   return range.l_type != F_UNLCK;
+}
+
+bool LockFile::is_unlinked() const {
+  // fstat also reads the timestamps, after which the kernel must update them for the next write.
+  struct statx status {};
+  return ::statx(file_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &status) == 0 &&
+         status.stx_nlink == 0;
+}
+
+bool LockFile::has_path(const std::string& path) const {
+  struct stat status {};
+  struct stat path_status {};
+  if (::fstat(file_.get(), &status) != 0 || ::lstat(path.c_str(), &path_status) != 0)
+    return errno != ENOENT && errno != ENOTDIR && errno != ESTALE;
+  // Some file systems have no link counts, and others no stable inode numbers.
+  return status.st_nlink > 0 || status.st_ino == path_status.st_ino;
+}
+
+std::filesystem::path LockFile::find_current_path() const {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file_.get()), error);
 }
 
 }  // namespace storylog::client

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -21,6 +22,12 @@ class LockFile {
   // Returns false if another LockFile, of any process, has the lock.
   Result<bool> try_lock(SpoolLock lock);
   Result<bool> is_locked_elsewhere(SpoolLock lock) const;
+
+  bool is_unlinked() const;
+  // Returns false if `path` is missing, or if another file has replaced this one there.
+  bool has_path(const std::string& path) const;
+  // Returns the path after any rename, or an empty one without /proc. A removed file has a changed file name.
+  std::filesystem::path find_current_path() const;
 
  private:
   std::string path_;

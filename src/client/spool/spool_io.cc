@@ -1,6 +1,7 @@
 #include "client/spool/spool_io.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <filesystem>
 
@@ -61,6 +62,12 @@ Result<SpoolHeader> read_spool_header(int descriptor, const std::string& path) {
     if (header) return header;
     if (std::exchange(previous_bytes, bytes) == bytes) return add_error_context(header.error(), path);
   }
+}
+
+size_t get_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
 }
 
 Result<void> create_spool_directory(const std::string& directory) {

@@ -22,6 +22,8 @@ Result<std::string> read_file_start(const std::string& path, size_t max_bytes);
 // Fails with kDataLoss if the header is damaged or unreadable. `path` is for error messages.
 Result<SpoolHeader> read_spool_header(int descriptor, const std::string& path);
 
+size_t get_descriptor_limit();
+
 // Creates `directory` for its owner alone, unless it exists, and checks that it is writable.
 Result<void> create_spool_directory(const std::string& directory);
 

@@ -27,17 +27,35 @@ void remove_file(const std::string& path, bool is_damaged) {
     ::unlink(path.c_str());
 }
 
+Error make_sync_error(const std::string& path) {
+  const bool lacks_descriptor = errno == EMFILE || errno == ENFILE;
+  return {lacks_descriptor ? ErrorCode::kUnavailable : ErrorCode::kDataLoss, make_errno_error("sync", path).message};
+}
+
 Result<void> sync_path(const std::string& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file || ::fsync(file.get()) != 0) return make_errno_error("sync", path);
+  if (!file || ::fsync(file.get()) != 0) return make_sync_error(path);
   return {};
 }
 
 // Fails if the file has lost its name, since no sender would find it.
 Result<void> sync_open_file(const LockFile& file, const std::string& path) {
-  if (::fdatasync(file.get_descriptor()) != 0 || ::access(path.c_str(), F_OK) != 0)
-    return make_errno_error("sync", path);
+  if (::fdatasync(file.get_descriptor()) != 0) return make_sync_error(path);
+  if (file.is_unlinked() && ::access(path.c_str(), F_OK) != 0) return make_sync_error(path);
   return {};
+}
+
+// A log releases its descriptors only once it is sent, so the logs must leave some for the connections. The kernel
+// assigns the lowest free number.
+Result<void> check_descriptor_reserve(const LockFile& file, const std::string& path) {
+  constexpr size_t kMaxReservedCount = 16;
+  constexpr size_t kLimitDivisor = 8;
+  const size_t limit = get_descriptor_limit();
+  const size_t reserved_count = std::min(kMaxReservedCount, limit / kLimitDivisor);
+  if (static_cast<size_t>(file.get_descriptor()) < limit - reserved_count) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "cannot open {}: Too many open files; the last {} of {} descriptors are reserved for connections",
+                    path, reserved_count, limit);
 }
 
 }  // namespace
@@ -87,7 +105,9 @@ std::shared_ptr<SpoolLog> SpoolLog::create_successor(uint64_t previous_sequence)
 Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   const std::string path = get_header_path();
   Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);
-  if (!file && file.error().code == ErrorCode::kNotFound) return Acquisition::kRemoved;
+  // Without its directory, the log may have been moved instead of sent.
+  if (!file && file.error().code == ErrorCode::kNotFound && ::access(directory_.c_str(), F_OK) == 0)
+    return Acquisition::kRemoved;
   if (!file) return file.error();
   const Result<bool> is_locked = (*file)->try_lock(SpoolLock::kSender);
   if (!is_locked) return is_locked.error();
@@ -149,10 +169,16 @@ uint64_t SpoolLog::get_unsent_bytes() const {
 }
 
 // The header gets its name only once it is locked, so that nobody takes its writer for one that has ended.
+// If `header_file_` is open, the new file replaces it under the same name.
 Result<void> SpoolLog::create_header(int remaining_retry_count) {
-  sequence_ = std::max<uint64_t>(sequence_ + 1, get_nanoseconds(std::chrono::system_clock::now()));
-  base_path_ = fmt::format("{}/{}-{:016x}-{:08x}", directory_, get_spool_name_prefix(get_story_path()), sequence_,
-                           std::random_device()());
+  const std::shared_ptr<LockFile> previous_file = header_file_;
+  if (previous_file) {
+    base_path_ = fmt::format("{}/{}", directory_, std::filesystem::path(base_path_).filename().string());
+  } else {
+    sequence_ = std::max<uint64_t>(sequence_ + 1, get_nanoseconds(std::chrono::system_clock::now()));
+    base_path_ = fmt::format("{}/{}-{:016x}-{:08x}", directory_, get_spool_name_prefix(get_story_path()), sequence_,
+                             std::random_device()());
+  }
   const std::string temporary_path = base_path_ + std::string(kSpoolNewHeaderSuffix);
   const std::string path = base_path_ + std::string(kSpoolHeaderSuffix);
   // A cleaner of scratch space may have removed the directory while it was empty.
@@ -162,15 +188,82 @@ Result<void> SpoolLog::create_header(int remaining_retry_count) {
   header_file_ = std::move(*file);
   const Result<bool> is_locked = header_file_->try_lock(SpoolLock::kWriter);
   Result<void> created = is_locked ? write_header() : is_locked.error();
+  if (created && !previous_file) created = check_descriptor_reserve(*header_file_, path);
   if (created && ::rename(temporary_path.c_str(), path.c_str()) != 0) created = make_errno_error("create", path);
   if (!created) {
     ::unlink(temporary_path.c_str());
-    header_file_.reset();
+    header_file_ = previous_file;
     // A `spool flush` removes the file if it finds it before it is locked.
     if (created.error().code == ErrorCode::kNotFound && remaining_retry_count > 0)
       return create_header(remaining_retry_count - 1);
   }
   return created;
+}
+
+// Updates `base_path_` if the directory was renamed. Returns false if `header_file_` is not found.
+bool SpoolLog::locate_header() {
+  const std::string path = base_path_ + std::string(kSpoolHeaderSuffix);
+  if (header_file_->has_path(path)) return true;
+  std::filesystem::path current_path = header_file_->find_current_path();
+  if (current_path.filename() != std::filesystem::path(path).filename()) return false;
+  if (header_file_->is_unlinked() && !header_file_->has_path(current_path)) return false;
+  base_path_ = current_path.replace_extension();
+  return true;
+}
+
+// Makes `base_path_` lead to the open files again after a rename or a removal.
+Result<void> SpoolLog::restore_files(int remaining_retry_count) {
+  if (!header_file_) return {};
+  if (!locate_header() && !has_ended_) {
+    if (auto created = create_header(); !created) return created;
+    synced_offset_ = 0;
+    ++restored_file_count_;
+  }
+  Result<void> restored = open_segment_ ? restore_open_segment() : Result<void>();
+  // The directory may have been renamed or removed again.
+  if (!restored && restored.error().code == ErrorCode::kNotFound && remaining_retry_count > 0)
+    return restore_files(remaining_retry_count - 1);
+  return restored;
+}
+
+Result<void> SpoolLog::restore_open_segment() {
+  const uint64_t start_offset = segments_.rbegin()->first;
+  const std::string path = get_file_path(start_offset, kSpoolSegmentSuffix);
+  if (open_segment_->has_path(path)) return {};
+  if (get_unsent_bytes() == 0) {
+    open_segment_.reset();
+    std::ignore = remove_sent_segments();
+    return {};
+  }
+  std::string bytes(end_offset_ - start_offset, '\0');
+  if (!read_bytes(open_segment_->get_descriptor(), bytes, 0)) return make_errno_error("read the removed file", path);
+  Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, O_CREAT);
+  if (!file) return file.error();
+  if (!write_bytes((*file)->get_descriptor(), bytes, 0)) return make_errno_error("restore the removed file", path);
+  open_segment_ = std::move(*file);
+  std::ignore = open_segment_->try_lock(SpoolLock::kWriter);
+  synced_offset_ = 0;
+  ++restored_file_count_;
+  return {};
+}
+
+// Succeeds if the sender may skip a segment that it could not find. A later sender would delete that segment unsent
+// if it were still in the directory of the header that records the progress.
+Result<void> SpoolLog::confirm_segment_loss(uint64_t start_offset) {
+  if (auto restored = restore_files(); !restored) return restored;
+  if (has_ended_ && !locate_header()) {
+    header_result_ = make_error(ErrorCode::kDataLoss, "{}{} was removed", base_path_, kSpoolHeaderSuffix);
+    return {};
+  }
+  const std::filesystem::path header_path = base_path_ + std::string(kSpoolHeaderSuffix);
+  const std::filesystem::path path = get_file_path(start_offset, kSpoolSegmentSuffix);
+  // One descriptor for both lookups excludes a rename between them.
+  const FileDescriptor directory(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory && ::faccessat(directory.get(), path.filename().c_str(), F_OK, 0) != 0 && errno == ENOENT &&
+      ::faccessat(directory.get(), header_path.filename().c_str(), F_OK, 0) == 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "cannot read {}: its directory was renamed", path.string());
 }
 
 Result<void> SpoolLog::write_header() {
@@ -200,6 +293,9 @@ Result<void> SpoolLog::create_segment() {
 
 Result<void> SpoolLog::append_event(const EventView& event) {
   const std::lock_guard lock(mutex_);
+  if (!open_segment_ || open_segment_->is_unlinked()) {
+    if (auto restored = restore_files(); !restored) return restored;
+  }
   std::string story_frame;
   if (!open_segment_) {
     if (auto created = create_segment(); !created) return created;
@@ -231,9 +327,10 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
   }
   const uint64_t start_offset = segment->first;
   const uint64_t end_offset = segment->second.end_offset;
-  const std::string path = get_file_path(start_offset, kSpoolSegmentSuffix);
   // The open segment stays readable even if the directory was removed.
   const std::shared_ptr<LockFile> open_file = std::next(segment) == segments_.end() ? open_segment_ : nullptr;
+  if (!open_file) locate_header();
+  const std::string path = get_file_path(start_offset, kSpoolSegmentSuffix);
   lock.unlock();
 
   const uint64_t read_offset = std::clamp(start_offset, offset, end_offset);
@@ -243,6 +340,8 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
   if (descriptor >= 0 && read_bytes(descriptor, bytes, read_offset - start_offset)) {
     read_failure_count_ = 0;
   } else if (errno == ENOENT) {
+    const std::lock_guard loss_lock(mutex_);
+    if (auto confirmed = confirm_segment_loss(start_offset); !confirmed) return confirmed.error();
     bytes.clear();
   } else if (is_damage_errno(errno) && ++read_failure_count_ >= kMaxReadFailureCount) {
     read_intact_pages(descriptor, bytes, read_offset - start_offset);
@@ -268,6 +367,8 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
 
 Result<void> SpoolLog::save_refusals(const Refusals& refusals) {
   Result<void> saved = refusal_file_.append_lines(refusals.lines);
+  if (!saved && saved.error().code == ErrorCode::kNotFound && create_spool_directory(directory_))
+    saved = refusal_file_.append_lines(refusals.lines);
   if (saved || saved.error().code != ErrorCode::kOverloaded) return saved;
   const std::lock_guard lock(mutex_);
   Refusals& unsaved = find_segment(refusals.frames.front().start_offset)->second.unsaved_refusals;
@@ -297,6 +398,7 @@ Result<void> SpoolLog::remove_sent_segments() {
 }
 
 Result<void> SpoolLog::remove_first_segment() {
+  locate_header();
   const auto& [start_offset, segment] = *segments_.begin();
   const std::string path = get_file_path(start_offset, kSpoolSegmentSuffix);
   const bool is_retained = !segment.unsaved_refusals.frames.empty();
@@ -325,7 +427,28 @@ void SpoolLog::move_marker(uint64_t offset) {
 }
 
 Result<void> SpoolLog::sync_files() {
+  constexpr int kMaxAttemptCount = 3;
   std::unique_lock lock(mutex_);
+  Result<void> synced;
+  std::optional<std::pair<std::string, uint64_t>> synced_files;
+  // A rename or a removal during an attempt needs another one.
+  for (int attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
+    if (get_unsent_bytes() == 0) return {};
+    if (auto restored = restore_files(); !restored) {
+      return make_error(ErrorCode::kDataLoss, "the files {}.* were removed: {}", base_path_, restored.error().message);
+    }
+    const std::pair files(base_path_, restored_file_count_);
+    if (std::exchange(synced_files, files) == files) break;
+    synced = sync_unsent_events(lock);
+    if (!lock) lock.lock();
+  }
+  return synced;
+}
+
+// May return with `lock` released.
+Result<void> SpoolLog::sync_unsent_events(std::unique_lock<std::mutex>& lock) {
+  const uint64_t restored_file_count = restored_file_count_;
+  const std::string directory = std::filesystem::path(base_path_).parent_path();
   const uint64_t first_offset = std::max(synced_offset_, sent_offset_.load());
   const uint64_t target_offset = end_offset_;
   if (first_offset >= target_offset) return {};
@@ -343,19 +466,19 @@ Result<void> SpoolLog::sync_files() {
     segment = find_segment(end_offset);
   }
   lock.unlock();
-  if (auto synced = has_new_file ? sync_path(directory_) : Result<void>(); !synced) return synced;
+  if (auto synced = has_new_file ? sync_path(directory) : Result<void>(); !synced) return synced;
 
   // The last frame of an ended writer may be torn, so its synced offset must not rise.
   if (has_ended_) return sync_path(get_header_path());
   lock.lock();
   if (!header_file || header_file != header_file_) return {};
   header_.synced_offset = std::max(header_.synced_offset.value_or(0), target_offset);
-  if (auto written = write_header(); !written) return written;
+  if (auto written = write_header(); !written) return Error{ErrorCode::kDataLoss, written.error().message};
   const std::string header_path = base_path_ + std::string(kSpoolHeaderSuffix);
   lock.unlock();
   if (auto synced = sync_open_file(*header_file, header_path); !synced) return synced;
   lock.lock();
-  synced_offset_ = std::max(synced_offset_, target_offset);
+  if (restored_file_count == restored_file_count_) synced_offset_ = std::max(synced_offset_, target_offset);
   return {};
 }
 
@@ -363,6 +486,7 @@ bool SpoolLog::try_remove_files() {
   const std::lock_guard lock(mutex_);
   if (sent_offset_ < end_offset_) return false;
   if (!header_file_) return true;
+  locate_header();
   open_segment_.reset();
   refusal_result_ = remove_sent_segments();
   if (refusal_result_) refusal_result_ = refusal_file_.save_retained_segments();

@@ -34,6 +34,8 @@ struct EndedLogFiles {
 // writer's first event. Thread-safe. Every call may block on the disk. Destruction removes no file.
 //
 // An appended event survives the end of the process at once, and a power loss after sync_files.
+//
+// The log follows a rename of its directory. A running writer creates its open files again if they are removed.
 class SpoolLog {
  public:
   enum class Acquisition {
@@ -76,6 +78,7 @@ class SpoolLog {
   // These two ignore a failed write of the header, which only causes events to be sent again.
   void save_story_id(StoryId story);
   void save_sent_offset(uint64_t offset);
+  // Fails with kUnavailable for lack of a descriptor, and otherwise with kDataLoss.
   Result<void> sync_files();
   // Removes the files if every event is sent, and returns whether it did. append_event then creates new ones.
   bool try_remove_files();
@@ -95,11 +98,16 @@ class SpoolLog {
   std::string get_file_path(uint64_t offset, std::string_view suffix) const;
   std::map<uint64_t, Segment>::iterator find_segment(uint64_t offset);
   Result<void> create_header(int remaining_retry_count = 3);
+  bool locate_header();
+  Result<void> restore_files(int remaining_retry_count = 3);
+  Result<void> restore_open_segment();
+  Result<void> confirm_segment_loss(uint64_t start_offset);
   Result<void> write_header();
   Result<void> create_segment();
   Result<void> remove_sent_segments();
   Result<void> remove_first_segment();
   void move_marker(uint64_t offset);
+  Result<void> sync_unsent_events(std::unique_lock<std::mutex>& lock);
 
   const std::string directory_;
   const bool has_ended_;  // The writer had ended before this object was created.
@@ -121,6 +129,7 @@ class SpoolLog {
   std::atomic<uint64_t> sent_offset_ = 0;
   std::atomic<uint64_t> end_offset_ = 0;
   uint64_t synced_offset_ = 0;
+  uint64_t restored_file_count_ = 0;
 };
 
 }  // namespace storylog::client

@@ -42,7 +42,6 @@ class EventBuffer {
 
   std::atomic<bool> has_signal_handlers = false;  // An append to this buffer has installed them.
 
- protected:
   static void deliver_result(const ResultReceiver& receiver, AppendResult result) {
     if (const auto* callback = std::get_if<AppendCallback>(&receiver)) return (*callback)(std::move(result));
     std::get<1>(receiver)->set_value(std::move(result));

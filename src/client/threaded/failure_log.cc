@@ -64,13 +64,24 @@ void FailureLog::add_failure(uint64_t writer_id, FailedEvent event) {
   has_failures_ = true;
 }
 
+void FailureLog::add_loss(uint64_t writer_id, const Error& error) {
+  const std::lock_guard lock(mutex_);
+  losses_.try_emplace(writer_id, error);
+  has_failures_ = true;
+}
+
 FlushResult FailureLog::take_failures(uint64_t writer_id) {
   if (!has_failures_) return {};
   const std::lock_guard lock(mutex_);
   auto entry = events_.extract(writer_id);
-  if (!entry) return {};
-  has_failures_ = !events_.empty();
-  return make_writer_error(std::move(entry.mapped()));
+  FlushResult result;
+  if (entry) {
+    result = make_writer_error(std::move(entry.mapped()));
+  } else if (auto loss = losses_.extract(writer_id)) {
+    result = WriterError{std::move(loss.mapped())};
+  }
+  has_failures_ = !events_.empty() || !losses_.empty();
+  return result;
 }
 
 FlushResult FailureLog::take_all_failures() {
@@ -80,7 +91,11 @@ FlushResult FailureLog::take_all_failures() {
   for (auto& [writer_id, events] : std::exchange(events_, {})) {
     std::ranges::move(events, std::back_inserter(all_events));
   }
-  return make_writer_error(std::move(all_events));
+  const std::map<uint64_t, Error> losses = std::exchange(losses_, {});
+  if (all_events.empty()) return WriterError{losses.begin()->second};
+  WriterError error = make_writer_error(std::move(all_events));
+  if (!losses.empty()) error.message += fmt::format("; also {}", losses.begin()->second);
+  return error;
 }
 
 }  // namespace storylog::client

@@ -32,6 +32,8 @@ class FailureLog {
   void print_failures();
 
   void add_failure(uint64_t writer_id, FailedEvent event);
+  // Records a loss whose events cannot be listed. take_failures returns it once the writer has no failed events.
+  void add_loss(uint64_t writer_id, const Error& error);
   FlushResult take_failures(uint64_t writer_id);
   FlushResult take_all_failures();
 
@@ -40,6 +42,7 @@ class FailureLog {
   std::mutex mutex_;
   std::atomic<bool> has_failures_ = false;  // Keeps the lock off the path of successful appends.
   std::map<uint64_t, std::vector<FailedEvent>> events_;
+  std::map<uint64_t, Error> losses_;
 };
 
 }  // namespace storylog::client

@@ -1,7 +1,6 @@
 #include "client/threaded/spool_buffer.h"
 
-#include <sys/resource.h>
-
+#include <algorithm>
 #include <random>
 
 #include "client/spool/spool_io.h"
@@ -12,6 +11,7 @@
 namespace storylog {
 namespace {
 
+using client::get_descriptor_limit;
 using client::print_notice;
 
 constexpr Duration kCheckInterval = 100ms;
@@ -33,12 +33,6 @@ WriterId generate_writer_id() {
 
 std::atomic<size_t> active_buffer_count = 0;  // Of all clients.
 std::atomic<size_t> queued_log_count = 0;     // Of all clients.
-
-size_t get_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
-}
 
 // An active buffer has up to two descriptors, and idle ones may keep an eighth of the process's limit.
 bool can_keep_idle_buffer() {
@@ -95,6 +89,34 @@ class SpoolBuffer::CloseHook {
 
  private:
   const std::weak_ptr<SpoolBuffer> buffer_;
+};
+
+// One writer's reference to the buffer. It returns only the failed events that were added through it.
+class SpoolBuffer::Handle final : public EventBuffer {
+ public:
+  explicit Handle(std::shared_ptr<SpoolBuffer> buffer) : buffer_(std::move(buffer)) {
+    state_->id = buffer_->loop_->allocate_object_id();
+    ++buffer_->handle_count_;
+  }
+  ~Handle() override {
+    // Futures refer to the handle, so they can no longer request a flush.
+    if (--buffer_->handle_count_ == 0) buffer_->request_flush();
+  }
+
+  Result<void> check_open() const override { return buffer_->open_result_; }
+  AddResult add_event(const NewEvent& event, ResultReceiver& receiver) override {
+    const Result<void> written = buffer_->write_event(event, receiver, state_);
+    return written ? AddResult() : AddError{client::make_unbuffered_error(event, written.error())};
+  }
+  FlushResult take_failures() override { return buffer_->take_failures(*state_); }
+  void request_flush() override { buffer_->request_flush(); }
+  bool has_capacity() const override { return buffer_->has_capacity(); }
+  void notify_on_capacity(Task task) override { buffer_->notify_on_capacity(task); }
+  void notify_when_flushed(Task task) override { buffer_->notify_when_flushed(std::move(task)); }
+
+ private:
+  const std::shared_ptr<SpoolBuffer> buffer_;
+  const std::shared_ptr<HandleState> state_ = std::make_shared<HandleState>();
 };
 
 SpoolBuffer::SpoolBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, std::string directory,
@@ -160,23 +182,10 @@ bool SpoolBuffer::is_full() const {
   return backlog_bytes_ + end_offset - std::min(sent_offset_.load(), end_offset) > options_.max_spool_bytes;
 }
 
-std::shared_ptr<EventBuffer> SpoolBuffer::create_handle() {
-  ++handle_count_;
-  return {this, [self = shared_from_this()](const EventBuffer*) mutable {
-            // Futures refer to the handle, so they can no longer request a flush.
-            if (--self->handle_count_ == 0) self->request_flush();
-            self.reset();
-          }};
-}
+std::shared_ptr<EventBuffer> SpoolBuffer::create_handle() { return std::make_shared<Handle>(shared_from_this()); }
 
-Result<void> SpoolBuffer::check_open() const { return open_result_; }
-
-AddResult SpoolBuffer::add_event(const NewEvent& event, ResultReceiver& receiver) {
-  const Result<void> written = write_event(event, receiver);
-  return written ? AddResult() : AddError{client::make_unbuffered_error(event, written.error())};
-}
-
-Result<void> SpoolBuffer::write_event(const NewEvent& event, ResultReceiver& receiver) {
+Result<void> SpoolBuffer::write_event(const NewEvent& event, ResultReceiver& receiver,
+                                      const std::shared_ptr<HandleState>& handle) {
   if (auto usable = loop_->check_process(); !usable) return usable;
   if (auto valid = client::validate_append(event, options_.timeout); !valid) return valid;
   const std::lock_guard lock(mutex_);
@@ -205,6 +214,8 @@ Result<void> SpoolBuffer::write_event(const NewEvent& event, ResultReceiver& rec
   view.operation_id = operation_id;
   if (auto appended = last_log_->append_event(view); !appended) return appended;
   end_offset_ = last_log_->get_end_offset();
+  if (handle_ranges_.empty() || handle_ranges_.back().handle != handle) handle_ranges_.push_back({.handle = handle});
+  handle_ranges_.back().end_offset = end_offset_;
   if (std::holds_alternative<AppendCallback>(receiver)) ++pending_callback_count_;
   pending_results_.push_back({end_offset_, std::move(operation_id), std::move(receiver)});
   if (pending_results_.size() > 2 * retained_result_count_ + kMinDiscardCount) discard_unobserved_results();
@@ -220,13 +231,13 @@ void SpoolBuffer::discard_unobserved_results() {
   retained_result_count_ = pending_results_.size();
 }
 
-FlushResult SpoolBuffer::take_failures() {
+FlushResult SpoolBuffer::take_failures(HandleState& handle) {
   if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
   if (!open_result_) return WriterError{open_result_.error()};
-  failure_bytes_ = 0;
-  if (FlushResult result = loop_->get_failure_log().take_failures(id_); !result) return result;
+  handle.failure_bytes = 0;
+  if (FlushResult result = loop_->get_failure_log().take_failures(handle.id); !result) return result;
   const std::lock_guard lock(mutex_);
-  if (damage_error_) return WriterError{std::exchange(damage_error_, std::nullopt).value()};
+  if (sync_error_) return WriterError{*sync_error_};
   return blocking_error_ ? WriterError{*blocking_error_} : FlushResult();
 }
 
@@ -236,7 +247,7 @@ void SpoolBuffer::request_flush() {
   });
 }
 
-void SpoolBuffer::notify_on_capacity(Task task) {
+void SpoolBuffer::notify_on_capacity(const Task& task) {
   const Result<void> posted = loop_->post_task([self = shared_from_this(), task] {
     self->capacity_waiters_.push_back(task);
     self->run_waiters();
@@ -410,8 +421,17 @@ void SpoolBuffer::sync_delayed_events() {
 
 void SpoolBuffer::finish_sync(const Result<void>& result) {
   is_syncing_ = false;
-  if (result || log_->get_sent_offset() >= previous_end_offset_) return;
-  handle_retry({ErrorCode::kDataLoss, result.error().message});
+  if (log_->get_sent_offset() < previous_end_offset_) record_sync_result(result);
+}
+
+void SpoolBuffer::record_sync_result(const Result<void>& result) {
+  const std::lock_guard lock(mutex_);
+  // The kernel reports a failed write only once, so a later success does not disprove a loss.
+  if (sync_error_ && sync_error_->code == ErrorCode::kDataLoss) return;
+  if (result) return sync_error_.reset();
+  const Error error = add_error_context(result.error(), fmt::format("the spool of story {:?}", story_path_));
+  if (!sync_error_ || sync_error_->code != error.code) print_notice(fmt::format("{}", error));
+  sync_error_ = error;
 }
 
 void SpoolBuffer::run_waiters() {
@@ -434,8 +454,7 @@ void SpoolBuffer::confirm_outage() {
     print_notice(fmt::format("the cluster is not acknowledging the events of story {:?}; they wait in the spool {}",
                              story_path_, directory_));
   }
-  if (const Result<void> synced = sync_logs(list_own_logs()); !synced)
-    handle_retry({ErrorCode::kDataLoss, synced.error().message});
+  record_sync_result(sync_logs(list_own_logs()));
   resolve_spooled_results(/*includes_futures=*/false);
 }
 
@@ -453,7 +472,7 @@ void SpoolBuffer::resolve_spooled_results(bool includes_futures) {
   }
   lock.unlock();
   for (PendingResult& pending : resolved_results)
-    deliver_result(pending.receiver, make_spooled_error(std::move(pending.operation_id)));
+    EventBuffer::deliver_result(pending.receiver, make_spooled_error(std::move(pending.operation_id)));
 }
 
 void SpoolBuffer::handle_close() {
@@ -465,6 +484,10 @@ void SpoolBuffer::handle_close() {
     if (!log->try_remove_files()) log->release_locks();
   }
   queued_log_count -= std::exchange(queued_logs_, {}).size();
+  {
+    const std::lock_guard lock(mutex_);
+    if (sync_error_ && sync_error_->code == ErrorCode::kDataLoss) loop_->get_failure_log().add_loss(id_, *sync_error_);
+  }
   has_timed_out_ = true;  // No append may wait for capacity any more.
   resolve_spooled_results(/*includes_futures=*/true);
   for (const FlushWaiter& waiter : std::exchange(flush_waiters_, {})) waiter.task();
@@ -484,12 +507,25 @@ void SpoolBuffer::handle_result(const client::SpoolLog& log, const client::Spool
   if (!result && !(receiver && std::holds_alternative<AppendCallback>(*receiver))) {
     const bool is_due_to_outage =
         result.error().code == ErrorCode::kOutsideAcceptanceWindow && event.end_offset <= delayed_offset_;
-    if (!is_due_to_outage && failure_bytes_ <= options_.max_buffered_bytes) {
-      failure_bytes_ += event.view.get_record_size() + sizeof(FailedEvent);
-      loop_->get_failure_log().add_failure(id_, client::make_failed_event(event.view, result.error()));
-    }
+    if (!is_due_to_outage) log_failure(event, result.error());
   }
-  if (receiver) deliver_result(*receiver, std::move(result));
+  if (receiver) EventBuffer::deliver_result(*receiver, std::move(result));
+}
+
+void SpoolBuffer::log_failure(const client::SpooledEvent& event, const AppendError& error) {
+  const std::lock_guard lock(mutex_);
+  const auto range = std::ranges::lower_bound(handle_ranges_, event.end_offset, {}, &HandleRange::end_offset);
+  STORYLOG_CHECK(range != handle_ranges_.end());
+  HandleState& handle = *range->handle;
+  if (handle.failure_bytes > options_.max_buffered_bytes) return;
+  handle.failure_bytes += event.view.get_record_size() + sizeof(FailedEvent);
+  loop_->get_failure_log().add_failure(handle.id, client::make_failed_event(event.view, error));
+}
+
+// Requires `mutex_`.
+void SpoolBuffer::discard_sent_ranges() {
+  while (!handle_ranges_.empty() && handle_ranges_.front().end_offset <= log_->get_sent_offset())
+    handle_ranges_.pop_front();
 }
 
 std::optional<EventBuffer::ResultReceiver> SpoolBuffer::take_receiver(uint64_t end_offset) {
@@ -501,9 +537,10 @@ std::optional<EventBuffer::ResultReceiver> SpoolBuffer::take_receiver(uint64_t e
     if (std::holds_alternative<AppendCallback>(pending.receiver)) --pending_callback_count_;
     lock.unlock();
     if (pending.end_offset == end_offset) return std::move(pending.receiver);
-    deliver_result(pending.receiver,
-                   AppendError{make_error(ErrorCode::kDataLoss, "the event was damaged in the spool {}", directory_),
-                               std::move(pending.operation_id)});
+    EventBuffer::deliver_result(
+        pending.receiver,
+        AppendError{make_error(ErrorCode::kDataLoss, "the event was damaged in the spool {}", directory_),
+                    std::move(pending.operation_id)});
   }
 }
 
@@ -517,6 +554,8 @@ void SpoolBuffer::handle_progress() {
   {
     const std::lock_guard lock(mutex_);
     blocking_error_.reset();
+    sync_error_.reset();
+    discard_sent_ranges();
   }
   Session& session = loop_->get_session();
   if (std::exchange(has_new_acknowledgement_, false))
@@ -542,7 +581,10 @@ void SpoolBuffer::handle_retry(const Error& error) {
 void SpoolBuffer::handle_skipped_data(const Error& error) {
   print_notice(fmt::format("{}", error));
   const std::lock_guard lock(mutex_);
-  if (sender_) damage_error_ = error;
+  if (!sender_) return;  // The data is that of an ended writer.
+  discard_sent_ranges();
+  // Any writer with unsent events may have lost some.
+  for (const HandleRange& range : handle_ranges_) loop_->get_failure_log().add_loss(range.handle->id, error);
 }
 
 }  // namespace storylog

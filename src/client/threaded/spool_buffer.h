@@ -19,13 +19,13 @@ namespace storylog {
 // earlier and the later events, both for its sender and on the disk. Offsets continue across these logs.
 //
 // The buffer is active while it has files or a backlog. It then has senders and a timer, and keeps itself alive.
-class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_this<SpoolBuffer>, client::SpoolObserver {
+class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, client::SpoolObserver {
  public:
   SpoolBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, std::string directory,
               WriterOptions options);
   ~SpoolBuffer() override;
 
-  // Must precede all other calls. After a failure, check_open, add_event and take_failures return it.
+  // Must precede all other calls. After a failure, the handles' check_open, add_event and take_failures return it.
   Result<void> open_directory();
   // Makes later events wait for the logs of the writers that have ended since the directory was last listed.
   void refresh_backlog();
@@ -33,17 +33,23 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   // Returns the reference for one writer. Once no writer has one, the files are closed as soon as they are sent.
   std::shared_ptr<EventBuffer> create_handle();
 
-  Result<void> check_open() const override;
-  AddResult add_event(const NewEvent& event, ResultReceiver& receiver) override;
-  FlushResult take_failures() override;
-  void request_flush() override;
-  bool has_capacity() const override { return !is_full() || has_timed_out_; }
-  void notify_on_capacity(Task task) override;
-  // During an outage, `task` runs once the events are synced to the disk.
-  void notify_when_flushed(Task task) override;
-
  private:
   class CloseHook;
+  class Handle;
+
+  using ResultReceiver = EventBuffer::ResultReceiver;
+
+  // The part of a handle that its unsent events keep alive.
+  struct HandleState {
+    uint64_t id = 0;                        // In the failure log.
+    std::atomic<size_t> failure_bytes = 0;  // Of its events there.
+  };
+
+  // Consecutive events of one handle.
+  struct HandleRange {
+    uint64_t end_offset = 0;
+    std::shared_ptr<HandleState> handle;
+  };
 
   struct PendingResult {
     uint64_t end_offset = 0;
@@ -67,7 +73,13 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
 
   bool is_full() const;
   Result<void> queue_backlog(const client::SpoolListing& listing);
-  Result<void> write_event(const NewEvent& event, ResultReceiver& receiver);
+  Result<void> write_event(const NewEvent& event, ResultReceiver& receiver, const std::shared_ptr<HandleState>& handle);
+  FlushResult take_failures(HandleState& handle);
+  void request_flush();
+  bool has_capacity() const { return !is_full() || has_timed_out_; }
+  void notify_on_capacity(const Task& task);
+  // During an outage, `task` runs once the events are synced to the disk.
+  void notify_when_flushed(Task task);
   void discard_unobserved_results();
 
   // These functions are for the loop's thread.
@@ -86,6 +98,9 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   void check_progress();
   void sync_delayed_events();
   void finish_sync(const Result<void>& result);
+  void record_sync_result(const Result<void>& result);
+  void log_failure(const client::SpooledEvent& event, const AppendError& error);
+  void discard_sent_ranges();
   void run_waiters();
   void confirm_outage();
   void resolve_spooled_results(bool includes_futures);
@@ -112,7 +127,6 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   std::atomic<uint64_t> backlog_bytes_ = 0;
   std::atomic<uint64_t> sent_offset_ = 0;           // Of `log_`.
   std::atomic<uint64_t> end_offset_ = 0;            // Of `last_log_`.
-  std::atomic<size_t> failure_bytes_ = 0;           // Of this buffer's events in the failure log.
   std::atomic<bool> has_timed_out_ = false;         // The spool has been full, without progress, for the timeout.
   std::atomic<Duration> clock_offset_{Duration()};  // Cluster time minus wall time.
 
@@ -120,12 +134,13 @@ class SpoolBuffer final : public EventBuffer, public std::enable_shared_from_thi
   std::shared_ptr<client::SpoolLog> last_log_;  // Receives the events. Null if the directory is unusable.
   std::set<std::string> listed_log_paths_;      // Of the ended logs in the last queued listing.
   std::deque<PendingResult> pending_results_;
-  size_t retained_result_count_ = 0;  // By the last discard_unobserved_results.
+  std::deque<HandleRange> handle_ranges_;  // They cover the unsent events.
+  size_t retained_result_count_ = 0;       // By the last discard_unobserved_results.
   size_t pending_callback_count_ = 0;
   uint32_t generated_id_count_ = 0;
   bool is_send_posted_ = false;
   std::optional<Error> blocking_error_;  // Prevents all sending, and is not an outage.
-  std::optional<Error> damage_error_;    // Of this buffer's own log. take_failures returns it once.
+  std::optional<Error> sync_error_;      // Since the last progress.
 
   // Only the loop uses these.
   std::shared_ptr<client::SpoolLog> log_;  // The oldest of this buffer's logs.

@@ -326,6 +326,44 @@ def test_only_flush_raises_for_a_refused_event(story, spool):
     assert [event.payload for event in caught.value.failed_events] == [b"9"]
 
 
+def test_each_writer_of_a_shared_spool_gets_its_own_failures(shared_cluster, story, spool):
+    story.append(0, operation_id="taken")
+    client = storylog.connect(shared_cluster.endpoint)
+    flushed_writer, unflushed_writer, other_writer = (
+        client.story(story.path).writer(spool_directory=spool) for _ in range(3)
+    )
+    flushed_writer.append(1, operation_id="taken")
+    unflushed_writer.append(2, operation_id="taken")
+    other_writer.append(3).result()
+    other_writer.flush()
+    for report_failures, expected_payload in [(flushed_writer.flush, b"1"), (client.close, b"2")]:
+        with pytest.raises(storylog.OperationIdConflictError) as caught:
+            report_failures()
+        assert [event.payload for event in caught.value.failed_events] == [expected_payload]
+
+
+def test_a_flush_without_a_free_descriptor_reports_no_loss(start_job, unreachable_endpoint):
+    body = """
+        import resource
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        error_code = None
+        while not error_code:  # A background sync can precede the lower limit.
+            for _ in range(5):
+                writer.append(bytes(500_000))
+            resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+            try:
+                writer.flush()
+            except storylog.StorylogError as error:
+                error_code = error.code
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        assert error_code == "UNAVAILABLE", error_code
+        writer.flush()
+    """
+    job = start_job(unreachable_endpoint, body)
+    error_output = job.communicate()[1]
+    assert job.returncode == 0, error_output
+
+
 def test_the_events_of_a_deleted_story_need_force(start_job, cluster, story, spool, flush_spool):
     body = "writer.append(0).result(); print(flush=True); input(); writer.append(1); os._exit(0)"
     job = start_job(cluster.endpoint, body)

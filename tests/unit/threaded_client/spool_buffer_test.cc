@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <future>
+#include <set>
 
 #include "support/temporary_directory.h"
 #include "unreachable_client.h"
@@ -45,6 +47,16 @@ TEST_F(SpoolBufferTest, FlushTimeoutIncludesTheDelaysOfTheLoop) {
 }
 
 TEST_F(SpoolBufferTest, ALongPauseDoesNotEndAFlush) { EXPECT_EQ(count_pauses_during_flush(3s, 2), 2); }
+
+TEST_F(SpoolBufferTest, CloseReportsRemovedEvents) {
+  const std::string payload(500'000, 'x');
+  for (int index = 0; index < 10; ++index) ASSERT_TRUE(writer_.append({.payload = payload}));
+  const std::set<std::filesystem::path> paths(std::filesystem::directory_iterator(directory_.get_path()), {});
+  for (const auto& path : paths) std::filesystem::remove(path);
+  const FlushResult closed = client_.close(0s);
+  ASSERT_FALSE(closed);
+  EXPECT_EQ(closed.error().code, ErrorCode::kDataLoss);
+}
 
 }  // namespace
 }  // namespace storylog

@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
+
+#include <filesystem>
 
 #include "client/spool/spool_listing.h"
 #include "support/temporary_directory.h"
@@ -43,6 +46,137 @@ TEST(SpoolLogTest, AnUnreadablePageDamagesOnlyItsEvents) {
   EXPECT_GE(chunk->damaged_bytes, 4 * kKiB);
   EXPECT_GE(chunk->events.size(), kEventCount - 5);
   EXPECT_EQ(chunk->events.back().end_offset, log->get_end_offset());
+}
+
+class SpoolDirectoryTest : public testing::Test {
+ protected:
+  static constexpr size_t kSegmentEventCount = 4;
+
+  void append_events(size_t event_count) {
+    const std::string payload(kSpoolSegmentBytes / kSegmentEventCount, 'x');
+    for (size_t index = 0; index < event_count; ++index)
+      ASSERT_TRUE(log_.append_event({kUnstamped, "id", "", "", payload}));
+  }
+
+  // Records the intact events of `log` as sent, and returns their number.
+  size_t send_events(SpoolLog& log) {
+    size_t event_count = 0;
+    for (int attempt = 0; attempt < 100 && !log.try_remove_files(); ++attempt) {
+      const Result<SpoolChunk> chunk = log.read_chunk(log.get_sent_offset());
+      if (!chunk) continue;
+      event_count += chunk->events.size();
+      has_damage_ |= chunk->damaged_bytes > 0;
+      log.save_sent_offset(chunk->end_offset);
+    }
+    return event_count;
+  }
+
+  std::shared_ptr<SpoolLog> acquire_ended_log() {
+    log_.release_locks();
+    const Result<SpoolListing> listing = list_spool(path_, "");
+    const std::shared_ptr<SpoolLog> log = (listing ? *listing : SpoolListing()).ended_logs.at(0);
+    EXPECT_EQ(*log->try_acquire(), SpoolLog::Acquisition::kAcquired);
+    EXPECT_TRUE(log->check_header());
+    return log;
+  }
+
+  const TemporaryDirectory directory_;
+  const std::string path_ = fmt::format("{}/spool", std::string(directory_.get_path()));
+  const std::string renamed_path_ = path_ + ".renamed";
+  SpoolLog log_{path_, "lab/run", 0};
+  bool has_damage_ = false;
+};
+
+TEST_F(SpoolDirectoryTest, AWriterFollowsARename) {
+  append_events(10);
+  std::filesystem::rename(path_, renamed_path_);
+  std::filesystem::create_directory(path_);
+  EXPECT_EQ(send_events(log_), 10);
+  EXPECT_FALSE(has_damage_);
+  EXPECT_TRUE(std::filesystem::is_empty(renamed_path_));
+}
+
+TEST_F(SpoolDirectoryTest, AppendsAndSyncsContinueDuringATemporaryRename) {
+  append_events(1);
+  std::filesystem::rename(path_, renamed_path_);
+  append_events(9);
+  EXPECT_TRUE(log_.sync_files());
+  std::filesystem::rename(renamed_path_, path_);
+  append_events(5);
+  EXPECT_EQ(send_events(*acquire_ended_log()), 15);
+  EXPECT_FALSE(has_damage_);
+}
+
+TEST_F(SpoolDirectoryTest, TheSenderOfAnEndedLogFollowsARename) {
+  append_events(10);
+  const std::shared_ptr<SpoolLog> log = acquire_ended_log();
+  std::filesystem::rename(path_, renamed_path_);
+  EXPECT_EQ(send_events(*log), 10);
+  EXPECT_FALSE(has_damage_);
+}
+
+TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentAfterARename) {
+  append_events(1);
+  log_.release_locks();
+  const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
+  std::filesystem::rename(path_, renamed_path_);
+  EXPECT_FALSE(log->try_acquire());
+}
+
+TEST_F(SpoolDirectoryTest, AnAppendRestoresRemovedFiles) {
+  append_events(1);
+  std::filesystem::remove_all(path_);
+  append_events(9);
+  EXPECT_EQ(send_events(*acquire_ended_log()), 10);
+  EXPECT_FALSE(has_damage_);
+}
+
+TEST_F(SpoolDirectoryTest, TheRemovalOfSentEventsIsNotDamage) {
+  append_events(1);
+  log_.save_sent_offset(log_.get_end_offset());
+  std::filesystem::remove_all(path_);
+  append_events(1);
+  EXPECT_EQ(send_events(*acquire_ended_log()), 1);
+  EXPECT_FALSE(has_damage_);
+}
+
+TEST_F(SpoolDirectoryTest, ASyncRestoresRemovedFilesAndTheirLocks) {
+  append_events(2);
+  ASSERT_TRUE(log_.sync_files());
+  std::filesystem::remove_all(path_);
+  ASSERT_TRUE(log_.sync_files());
+  EXPECT_EQ(list_spool(path_, "")->running_writer_count, 1);
+  EXPECT_EQ(send_events(*acquire_ended_log()), 2);
+}
+
+TEST_F(SpoolDirectoryTest, ARemovedClosedSegmentIsDamage) {
+  append_events(kSegmentEventCount + 1);
+  std::filesystem::remove_all(path_);
+  EXPECT_EQ(log_.sync_files().error().code, ErrorCode::kDataLoss);
+  EXPECT_EQ(send_events(*acquire_ended_log()), 1);
+  EXPECT_TRUE(has_damage_);
+}
+
+class SpoolDescriptorTest : public SpoolDirectoryTest {
+ protected:
+  void SetUp() override { ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original_limit_), 0); }
+  void TearDown() override { set_descriptor_limit(original_limit_.rlim_cur); }
+
+  void set_descriptor_limit(rlim_t descriptor_count) const {
+    const rlimit limit{descriptor_count, original_limit_.rlim_max};
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+
+  rlimit original_limit_{};
+};
+
+TEST_F(SpoolDescriptorTest, LogsLeaveDescriptorsForConnections) {
+  set_descriptor_limit(128);
+  std::deque<SpoolLog> logs;
+  while (logs.emplace_back(path_, "lab/run", 0).append_event({kUnstamped, "id", "", "", "payload"})) continue;
+  std::vector<FileDescriptor> descriptors(12);
+  for (FileDescriptor& descriptor : descriptors) descriptor = FileDescriptor(::dup(STDERR_FILENO));
+  EXPECT_TRUE(descriptors.back());
 }
 
 }  // namespace
