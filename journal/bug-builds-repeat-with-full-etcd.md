@@ -1,14 +1,23 @@
-# Open: mergers repeat builds while etcd refuses writes
+# Mergers repeated builds while etcd refused writes
 
 **Found by** a developer, in a variant of [another bug's](bug-uploads-repeat-with-full-etcd.md) reproduction.
 
 **Symptom.** 70 s after etcd's `NOSPACE` alarm, 6 MB of unmerged events occupied 60 MB on the mergers, which grew by 24 MB every 30 s. In 0.3.0, it grew by 12 MB.
 
-**Cause.** `StoryPlan` drops a built range that is unpublished for 30 s, and builds it again once a read of its catalog record succeeds.
+**Cause.** `StoryPlan` drops a built range that is unpublished for 30 s, because nothing repairs its file. The range was built again once a read of its catalog record succeeded.
 The earlier files stay until the range is published.
 
-**Why it is open.** Nothing repairs an unpublished file. Without that timeout, a merger could publish one whose copies are lost, and the keepers would trim its events.
+**Fix.** After such a timeout, the story gets no build until a write of its record succeeds. With nothing to publish, the owner writes the record unchanged.
+A story without a record gets an empty one, which means the same. The reproduction stays at 24 MB: two copies from each of two owners.
 
-**Test.** `MetadataOutage.KnownIssueBuildsRepeatWhileCatalogWritesFail`.
+**Cost.** One etcd write before a range that timed out is built again.
 
-**Untried.** Requiring a successful write before the next build, as `SegmentMover` does. A story may have no catalog record to rewrite yet.
+| Condition | Effect |
+|---|---|
+| Plain use, a split story, a long window, a retention | None, as no built range times out |
+| One node or the coordinators down | The write needs only etcd |
+| etcd down | None: no build started without a read of the record |
+
+**Tests.** `MetadataOutage.BuildsDoNotRepeatWhileCatalogWritesFail` and `BuildsOfAStoryWithoutACatalogRecordDoNotRepeatWhileCatalogWritesFail`.
+
+**Untried.** The state is in memory, so an owner that restarts during the alarm builds the range once more.

@@ -66,7 +66,11 @@ ReportShardsReply MergeScheduler::handle_report(const ReportShardsRequest& repor
 
 void MergeScheduler::remove_stale_stories() {
   const MonotonicTime now = tiers_.get_monotonic_time();
-  for (auto& [id, story] : stories_) story.plan.remove_stale_state(now);
+  for (auto& [id, story] : stories_) {
+    if (!story.plan.remove_stale_state(now)) continue;
+    story.needs_write_probe = true;
+    changed_stories_.insert(id);
+  }
   std::erase_if(stories_, [](const auto& entry) { return !entry.second.plan.has_shards(); });
 }
 
@@ -149,7 +153,7 @@ void MergeScheduler::start_due_builds() {
       small_pending_ranges.push_back({&plan, *pending_range});
   };
   for (auto& [id, story] : stories_) {
-    if (story.phase == Phase::kReady && story.plan.has_shards()) add_candidate(story.plan);
+    if (story.phase == Phase::kReady && !story.needs_write_probe && story.plan.has_shards()) add_candidate(story.plan);
   }
   // Small pending ranges go first, because they are built only here, and any of them keeps a keeper from freeing its
   // log.
@@ -244,7 +248,7 @@ void MergeScheduler::publish_segments() {
     const auto entry = stories_.find(id);
     if (entry == stories_.end() || entry->second.phase != Phase::kReady) continue;
     std::vector<Extent> story_extents = entry->second.plan.list_publishable_extents();
-    if (story_extents.empty()) continue;
+    if (story_extents.empty() && !entry->second.needs_write_probe) continue;
     ids.insert(id);
     extents.emplace(id, std::move(story_extents));
   }
@@ -254,6 +258,7 @@ void MergeScheduler::publish_segments() {
   // A hot story's pending ranges finish one by one, and each write can make an archiving merger repeat its own.
   next_publish_time_ = tiers_.get_monotonic_time() + std::min<Duration>(tiers_.options.merge_after / 10, 500ms);
   auto mutation = [extents = std::move(extents)](StoryId id, CatalogRecord& record) {
+    if (extents.at(id).empty()) return true;  // A probe writes the record unchanged.
     bool is_changed = false;
     for (const Extent& extent : extents.at(id)) is_changed |= append_extent(record, extent);
     if (!is_changed) STORYLOG_COVER("merger.publish_superseded");
@@ -263,7 +268,10 @@ void MergeScheduler::publish_segments() {
     STORYLOG_COVER("merger.publish_finished");
     is_publishing_ = false;
     for (const auto& [id, record] : records) {
-      if (stories_.contains(id)) stories_.at(id).last_failure_time = MonotonicTime::min();
+      const auto entry = stories_.find(id);
+      // A successful probe does not show that builds succeed.
+      if (entry != stories_.end() && !std::exchange(entry->second.needs_write_probe, false))
+        entry->second.last_failure_time = MonotonicTime::min();
     }
     apply_records(ids, records);
   });

@@ -33,6 +33,9 @@ class MergeScheduler {
   struct Story {
     StoryPlan plan;
     Phase phase = Phase::kNew;
+    // A built range has timed out, so no build starts until a write of the record succeeds. While etcd refuses writes,
+    // each build would otherwise leave another unpublished file.
+    bool needs_write_probe = false;
     // Of the failures since its last publication.
     MonotonicTime first_failure_time = MonotonicTime::min();
     MonotonicTime last_failure_time = MonotonicTime::min();

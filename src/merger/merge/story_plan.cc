@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/logging.h"
+#include "merger/catalog/catalog_edits.h"
 
 namespace storylog {
 namespace {
@@ -37,14 +38,15 @@ void StoryPlan::update_shard(const ShardDescription& shard, MonotonicTime now, D
         std::min(shard.oldest_timestamp, std::max(shard.min_stamp, shard.closed_through));
 }
 
-void StoryPlan::remove_stale_state(MonotonicTime now) {
+bool StoryPlan::remove_stale_state(MonotonicTime now) {
   std::erase_if(shards_, [&](const auto& entry) { return now - entry.second.reported_at > kReportTimeout; });
   // Upload copies repair an archived pending range, which may wait for the grace period of an earlier one.
-  std::erase_if(pending_ranges_, [&](const auto& entry) {
+  const size_t removed_count = std::erase_if(pending_ranges_, [&](const auto& entry) {
     const PendingRange& pending_range = entry.second;
     return pending_range.extent && !pending_range.extent->is_archived() &&
            now - pending_range.built_at > kPublishTimeout;
   });
+  return removed_count > 0;
 }
 
 std::optional<PendingRangeProposal> StoryPlan::propose_pending_range() const {
@@ -99,6 +101,7 @@ std::vector<Extent> StoryPlan::list_publishable_extents() const {
   for (const auto& [start, pending_range] : pending_ranges_) {
     if (!pending_range.extent || start != (extents.empty() ? merged_through_ : extents.back().end)) break;
     extents.push_back(*pending_range.extent);
+    if (extents.size() == kMaxEditedExtentCount) break;
   }
   return extents;
 }

@@ -38,8 +38,8 @@ class StoryPlan {
  public:
   void update_shard(const ShardDescription& shard, MonotonicTime now, Duration merge_delay = {});
   // Removes shards that are no longer reported, and built pending ranges that have waited too long: nothing repairs
-  // those.
-  void remove_stale_state(MonotonicTime now);
+  // those. Returns whether it removed a pending range.
+  bool remove_stale_state(MonotonicTime now);
   bool has_shards() const { return !shards_.empty(); }
   // Requires has_shards().
   const StoryDescriptor& get_story() const { return shards_.begin()->second.description.story; }
@@ -55,7 +55,7 @@ class StoryPlan {
   // was dropped meanwhile.
   void finish_pending_range(Timestamp start, BuildId build, const std::optional<Extent>& extent, MonotonicTime now);
 
-  // Returns the built pending ranges that continue the watermark without a gap.
+  // Returns the built pending ranges that continue the watermark without a gap, as far as one update can publish them.
   std::vector<Extent> list_publishable_extents() const;
   // Returns whether a built pending range has events that a shard has lost since. It must not accept their ids again.
   bool has_pending_lost_events() const;

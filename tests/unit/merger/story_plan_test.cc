@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "merger/catalog/catalog_edits.h"
 #include "unit/merger/extents.h"
 
 namespace storylog {
@@ -45,6 +46,18 @@ TEST(StoryPlan, PublishesParallelPendingRangesInOrderAndRefillsGaps) {
   EXPECT_EQ(start_all_pending_ranges(plan), std::vector<int64_t>{200});
   plan.finish_pending_range(make_timestamp(150), BuildId{1}, make_merged_extent(150, 200, 3), {});
   EXPECT_EQ(plan.list_publishable_extents().size(), 3);
+}
+
+TEST(StoryPlan, LimitsAPublicationToOneTransaction) {
+  StoryPlan plan;
+  constexpr int64_t kExtentCount = kMaxEditedExtentCount + 1;
+  for (int64_t start = 0; start < kExtentCount; ++start) {
+    plan.start_pending_range({make_timestamp(start), make_timestamp(start + 1)}, BuildId{1});
+    plan.finish_pending_range(make_timestamp(start), BuildId{1}, make_merged_extent(start, start + 1, 1), {});
+  }
+  ASSERT_EQ(plan.list_publishable_extents().size(), kMaxEditedExtentCount);
+  plan.advance_watermark(plan.list_publishable_extents().back().end);
+  EXPECT_EQ(plan.list_publishable_extents().size(), 1);
 }
 
 TEST(StoryPlan, DropsAPendingRangeThatAnotherOwnerOvertook) {

@@ -1,7 +1,6 @@
 // Reads from the lower tiers while the metadata store is down.
-#include <gtest/gtest-spi.h>
-
 #include "merger/files/archive_objects.h"
+#include "metadata/keys.h"
 #include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -100,8 +99,7 @@ TEST_F(MetadataOutage, AFileIsUploadedAtMostOnceWhileCatalogWritesFail) {
   expect_all_events(Tier::kArchive);
 }
 
-// See journal/bug-builds-repeat-with-full-etcd.md.
-TEST_F(MetadataOutage, KnownIssueBuildsRepeatWhileCatalogWritesFail) {
+TEST_F(MetadataOutage, BuildsDoNotRepeatWhileCatalogWritesFail) {
   options_.archive_after = 1h;
   start_cluster();
   append_events();
@@ -109,7 +107,22 @@ TEST_F(MetadataOutage, KnownIssueBuildsRepeatWhileCatalogWritesFail) {
   const size_t max_file_count = count_merged_files() + 2 * list_mergers().size();
   append_events(1, kKiB, false);
   fail_catalog_writes(300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count_merged_files(), max_file_count), "count_merged_files");
+  EXPECT_LE(count_merged_files(), max_file_count);
+  wait_until_merged();
+  expect_all_events();
+}
+
+TEST_F(MetadataOutage, BuildsOfAStoryWithoutACatalogRecordDoNotRepeatWhileCatalogWritesFail) {
+  options_.archive_after = 1h;
+  start_cluster();
+  append_events(1, kKiB, false);
+  simulator_.run_until([&] { return simulator_.get_metadata().get_traffic().contains("catalog"); });
+  fail_catalog_writes(30);
+  ASSERT_FALSE(simulator_.get_metadata().get_key(make_catalog_key(layout_.story.id)));
+  const size_t max_file_count = count_merged_files();
+  ASSERT_GT(max_file_count, 0);
+  fail_catalog_writes(300);
+  EXPECT_LE(count_merged_files(), max_file_count);
   wait_until_merged();
   expect_all_events();
 }
