@@ -27,25 +27,9 @@ In the tester's scripts, the full keeper keeps its 62 MiB, and the failovers tak
 
 ## Open: the rejoin of a keeper that is out for a share
 
-It rejoins about 2 s after a peer fails. If the entries that it missed do not fit, it copies until it is excluded again. That took it up to 76 MiB into its reserve,
-whose default is 512 MiB, and filled a disk with a reserve of 32 MiB. With 300 MiB of missed entries, it used 44 MiB of the reserve, and 228 MiB before the fix. Appends continue.
+It rejoins about 2 s after a peer fails, or after two minutes without a replacement. After its replacement, it can also get a partition again, probably because
+the removal of its replicas ends its exclusion. If the entries do not fit, it copies until it is excluded again, which [takes a few MiB of its reserve](bug-catch-up-exhausts-reserve.md). Appends continue.
 
 **A failed attempt** kept it replaceable while a peer is down. With four keepers it still rejoined. **Untried:** it could ask for the size of the missed entries before it rejoins.
 
 **Test.** `ExcludedForShareTest.KnownIssueKeepsItsReserveWhileAPeerIsDown`.
-
-An independent tester found a second trigger, new in 3d06c91: without a replacement, the keeper rejoins after two minutes. It used up a reserve of 32 MiB (3 of 3), and no append failed.
-
-## Open: a replaced keeper rejoins a partition without any node failure
-
-**Found** by an independent tester of the fixes. It is older than 3d06c91. 0.3.0 does not have it, and kept 38 MiB free.
-
-**Symptom.** One of four keepers was out for a share, with a reserve of 32 MiB and the default `balancer.replace_after`. After 45 s it removed its three replicas, and 2 s
-later it copied one partition again. In one run it had 0 bytes free for 160 s and could not sync its WAL. In another it had 2 MB free for 5 minutes.
-Of a reserve of 256 MiB, it used 32 MiB. No append failed.
-
-**Probable cause,** not traced: the removal ends its exclusion, and the balancer (`partition_planner.cc`) gives the empty keeper a partition whose log does not fit.
-
-**Untried.** Compare the size of the log with the keeper's free space above its reserve before it gets the partition.
-
-**Test.** None for this trigger.

@@ -21,6 +21,9 @@ class KeeperService final : public StateMachineHost {
   StateMachine& create_state_machine(PartitionId partition, ReplicatedLog& log) override;
   void remove_state_machine(PartitionId partition) override;
   ResourceLevel get_resource_level() const override { return resource_monitor_.get_resource_level(); }
+  uint64_t get_max_catch_up_bytes_per_second() const override {
+    return resource_monitor_.get_max_catch_up_bytes_per_second();
+  }
   bool must_remove_replicas() const override;
   bool is_cpu_saturated() const override;
 

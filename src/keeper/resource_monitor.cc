@@ -58,6 +58,13 @@ bool ResourceMonitor::needs_back_pressure() const {
   return !exhaustion_cause_.empty() && sample_time_ - exhaustion_start_time_ >= kExclusionTimeout;
 }
 
+uint64_t ResourceMonitor::get_max_catch_up_bytes_per_second() const {
+  constexpr uint64_t kMinBytesPerSecond = 4 * kMiB;
+  // With back pressure, the keeper copies only the partitions that could not exclude it.
+  if (!disk_space_ || needs_back_pressure()) return UINT64_MAX;
+  return std::max(compute_free_amount(disk_space_->available_bytes, get_disk_reserve_bytes()), kMinBytesPerSecond);
+}
+
 std::vector<ResourceUsage> ResourceMonitor::list_resource_usage(uint64_t index_bytes, uint64_t wal_bytes) const {
   std::vector<ResourceUsage> usage = {{Resource::kIndexMemory, index_bytes,
                                        compute_free_amount(options_.index_bytes, index_bytes),

@@ -102,8 +102,7 @@ void CatchUp::handle_reply(const std::string& source_name, const Result<FetchedE
     size_bytes += entry.content.payload.size();
   }
   state_.schedule_update();
-  const Duration transfer_time(size_bytes * std::nano::den /
-                               std::max<uint64_t>(context.options.catch_up_bytes_per_second, 1));
+  const Duration transfer_time(size_bytes * std::nano::den / std::max<uint64_t>(context.catch_up_bytes_per_second, 1));
   context.next_catch_up_time = std::max(context.next_catch_up_time, context.get_monotonic_time()) + transfer_time;
   context.wal.wait_for_sync(scope_.bind([this, resume_time = context.next_catch_up_time] {
     resume_after(std::max(resume_time - state_.context.get_monotonic_time(), 0ns));

@@ -155,6 +155,8 @@ class ReplicationService::Implementation {
     if (std::exchange(context_.must_remove_replicas, host_.must_remove_replicas()) && !context_.must_remove_replicas) {
       for (const auto& [key, assignment] : assignments_->get_entries()) get_replica(assignment.record.id);
     }
+    context_.catch_up_bytes_per_second =
+        std::min(context_.options.catch_up_bytes_per_second, host_.get_max_catch_up_bytes_per_second());
     context_.is_cpu_saturated = host_.is_cpu_saturated();
     context_.follower_latency = {};
     for (const auto& [partition, replica] : replicas_) {

@@ -23,6 +23,8 @@ class StateMachineHost {
   virtual ResourceLevel get_resource_level() const { return ResourceLevel::kNormal; }
   // Returns whether the keeper must free memory or disk space by removing the replicas of the epochs that it has left.
   virtual bool must_remove_replicas() const { return get_resource_level() == ResourceLevel::kExhausted; }
+  // Returns the highest rate at which the keeper may copy older entries, given its free disk space.
+  virtual uint64_t get_max_catch_up_bytes_per_second() const { return UINT64_MAX; }
   // Returns whether the keeper's CPU load explains a high latency.
   virtual bool is_cpu_saturated() const { return false; }
 };

@@ -392,6 +392,19 @@ TEST_F(ExcludedForShareTest, KnownIssueKeepsItsReserveWhileAPeerIsDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_used_bytes(), max_used_bytes), "max_used_bytes");
 }
 
+TEST_F(ExcludedForShareTest, StopsCopyingNearItsReserveWhenItRejoins) {
+  constexpr uint64_t kReserveBytes = 32 * kMiB;
+  for (int round = 0; round < 4; ++round) append_large_events("holder/window");
+  get_disk_faults(keeper) = {.capacity_bytes = 2 * kReserveBytes};
+  simulator_.get_network().isolate_machine(leader);
+  uint64_t peak_used_bytes = 0;
+  for (int step = 0; step < 20; ++step) {
+    expect_appends_within(1s, 500ms);
+    peak_used_bytes = std::max(peak_used_bytes, get_used_bytes());
+  }
+  EXPECT_LE(peak_used_bytes, kReserveBytes + 8 * kMiB);
+}
+
 TEST_F(SmallDiskWithColocatedSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }
 
 TEST_F(DegradedNodeTest, ContinuesWithoutEtcdUnlessAFullFollowerIsNeeded) {
