@@ -12,6 +12,27 @@ Timestamp get_saved_time(const MirrorObject& state) {
   return record ? record->time : Timestamp();
 }
 
+// A cluster that goes back to copies of its disks keeps its recovery id, and uses its revisions again at later times.
+// Within one history, each revision has one saved time, which never falls.
+Result<void> check_single_history(ObjectStore& store, const MirrorObject& newest) {
+  Revision last_revision;
+  Timestamp last_time;
+  return visit_mirror_history(store, newest, [&](const MirrorObject& object) -> Result<void> {
+    const Timestamp time = get_saved_time(object);
+    const Revision revision = object.position.revision;
+    if (time == Timestamp()) return {};
+    if (time < last_time || (revision == last_revision && time != last_time)) {
+      return make_error(ErrorCode::kDataLoss,
+                        "the archive mixes two histories of a cluster that went back to copies of its disks: its "
+                        "metadata has revision={} at {}, and revision={} at {}; back up into an empty location",
+                        last_revision, last_time, revision, time);
+    }
+    last_revision = revision;
+    last_time = time;
+    return {};
+  });
+}
+
 }  // namespace
 
 Result<MirrorObject> load_archived_metadata(ObjectStore& store, MirrorTruncation* truncation) {
@@ -31,6 +52,7 @@ Result<MirrorObject> load_archived_metadata(ObjectStore& store, MirrorTruncation
                       "from a copy of the backup",
                       (*mirror)->recovery, get_saved_time(**mirror), other.recovery, get_saved_time(other));
   }
+  if (auto checked = check_single_history(store, **mirror); !checked) return checked.error();
   return std::move(**mirror);
 }
 

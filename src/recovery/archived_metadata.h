@@ -5,8 +5,8 @@
 namespace storylog {
 
 // Like load_mirror, for a reader that has nothing but the archive. Returns kNotFound if there is no snapshot, and
-// kDataLoss if a restored cluster and another one have both written to `store`, whose segments then contradict each
-// other. Blocks.
+// kDataLoss if `store` mixes two histories, whose segments then contradict each other: those of a restored cluster and
+// another one, or those before and after a cluster went back to copies of its disks. Blocks.
 Result<MirrorObject> load_archived_metadata(ObjectStore& store, MirrorTruncation* truncation = nullptr);
 
 }  // namespace storylog

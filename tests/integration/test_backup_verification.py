@@ -204,6 +204,23 @@ def test_recovery_without_the_merged_files_refuses_a_lost_claim(start_cluster):
         wait_until(is_claim_refused)
 
 
+def write_marker(directory: Path, cluster_id: int = 1) -> None:
+    (directory / "storylog-archive").mkdir(parents=True, exist_ok=True)
+    (directory / f"storylog-archive/v1-cluster-{cluster_id}-member-1-of-1").write_text("marker")
+
+
+def read_objects(directory: Path) -> dict[Path, bytes]:
+    return {path.relative_to(directory): path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def run_documented_restore(archives: list[Path], backups: list[Path]) -> int:
+    runbook = (Path(__file__).parents[2] / "docs/operator/runbook.md").read_text()
+    (block,) = (block for block in re.findall(r"(?s)```sh(.*?)```", runbook) if "rclone sync" in block)
+    variables = {"ARCHIVE": " ".join(map(str, archives)), "BACKUP": " ".join(map(str, backups))}
+    environment = os.environ | variables | {"RCLONE_CONFIG": os.devnull}
+    return subprocess.run(["bash", "-c", block], env=environment, check=False, timeout=120).returncode
+
+
 def run_documented_copy(archive, backup, command_after_each_step=":"):
     runbook = (Path(__file__).parents[2] / "docs/operator/runbook.md").read_text()
     function = re.search(r"(?sm)^copy_archive[(].*?^}", runbook).group()
@@ -219,6 +236,7 @@ def run_documented_copy(archive, backup, command_after_each_step=":"):
 def test_documented_copy_replaces_no_object_and_takes_no_summary_without_its_object(tmp_path):
     archive, backup = tmp_path / "archive", tmp_path / "backup"
     keys = ["metadata/0a", "segments/00/a", "summaries/00/a", "rewritten/00/a/b"]
+    write_marker(archive)
     for content in ("intact", "damaged content"):
         for key in keys:
             (archive / key).parent.mkdir(parents=True, exist_ok=True)
@@ -235,6 +253,7 @@ def test_documented_copy_replaces_no_object_and_takes_no_summary_without_its_obj
 def test_documented_copy_of_two_locations_is_consistent_while_both_grow(tmp_path):
     archives, backups = ([tmp_path / f"{name}-{index}" for index in range(2)] for name in ("archive", "backup"))
     for archive in archives:
+        write_marker(archive)
         for prefix in ("segments", "summaries", "metadata"):
             (archive / prefix).mkdir(parents=True)
     # Consecutive revisions alternate between the locations, and each refers to a segment in the other one.
@@ -251,6 +270,52 @@ def test_documented_copy_of_two_locations_is_consistent_while_both_grow(tmp_path
     revisions = list_revisions("metadata")
     assert revisions == set(range(max(revisions) + 1))
     assert list_revisions("segments") >= list_revisions("summaries") >= revisions
+
+
+@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
+def test_documented_restore_replaces_a_corrupted_object_with_the_same_size_and_modification_time(tmp_path):
+    archive, backup = tmp_path / "archive", tmp_path / "backup"
+    for directory, content in ((archive, "damage"), (backup, "intact")):
+        write_marker(directory)
+        (directory / "object").write_text(content)
+        os.utime(directory / "object", (1, 1))
+    assert run_documented_restore([archive], [backup]) == 0
+    assert (archive / "object").read_text() == "intact"
+
+
+@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
+@pytest.mark.parametrize("empty_index", [0, 1])
+def test_documented_copy_and_restore_refuse_an_empty_source(tmp_path, empty_index):
+    sources, destinations = ([tmp_path / f"{name}-{index}" for index in range(2)] for name in ("source", "destination"))
+    sources[empty_index].mkdir()
+    for directory in [sources[1 - empty_index], *destinations]:
+        write_marker(directory)
+        (directory / directory.name).touch()
+    expected_objects = read_objects(tmp_path)
+    assert run_documented_restore(destinations, sources) != 0
+    with pytest.raises(subprocess.CalledProcessError):
+        run_documented_copy(" ".join(map(str, sources)), " ".join(map(str, destinations)))
+    assert read_objects(tmp_path) == expected_objects
+
+
+@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
+def test_documented_copy_does_not_modify_the_backup_of_another_cluster(tmp_path):
+    archive, backup = tmp_path / "archive", tmp_path / "backup"
+    write_marker(archive, cluster_id=1)
+    write_marker(backup, cluster_id=2)
+    expected_objects = read_objects(backup)
+    with pytest.raises(subprocess.CalledProcessError):
+        run_documented_copy(archive, backup)
+    assert read_objects(backup) == expected_objects
+
+
+def test_backup_with_the_markers_of_two_clusters_is_refused(tmp_path):
+    for cluster_id in (1, 2):
+        write_marker(tmp_path, cluster_id)
+    recover_command = ["recover", "--archive-only", "--set=etcd.endpoints=127.0.0.1:1"]
+    for command in (["archive", "verify"], ["archive", "replay", "c/s"], recover_command):
+        refusal = run_storylog(*command, f"--set=archive.directory={tmp_path}", expected_status=1)
+        assert "mixes two clusters" in refusal.records[-1]["message"]
 
 
 def test_verification_names_a_truncated_rewritten_object(start_cluster, tmp_path):

@@ -1,5 +1,6 @@
 #include "metadata/mirror/mirror_objects.h"
 
+#include <future>
 #include <set>
 #include <sstream>
 
@@ -183,6 +184,29 @@ Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const M
     states.push_back(std::move(**snapshot));
   }
   return states;
+}
+
+Result<void> visit_mirror_history(ObjectStore& store, const MirrorObject& newest,
+                                  const std::function<Result<void>(const MirrorObject&)>& visitor) {
+  constexpr size_t kReadConcurrency = 16;
+  Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
+  if (!objects) return objects.error();
+  std::erase_if(*objects,
+                [&](const ListedObject& object) { return object.position.generation != newest.position.generation; });
+  std::vector<std::future<Result<std::optional<MirrorObject>>>> reads;
+  for (size_t index = 0; index < objects->size(); ++index) {
+    while (reads.size() < std::min(index + kReadConcurrency, objects->size())) {
+      const ListedObject& next = (*objects)[reads.size()];
+      // Snapshots can be large, so only one is in memory at a time.
+      reads.push_back(std::async(next.base_revision ? std::launch::async : std::launch::deferred,
+                                 read_superseded_object, std::ref(store), next.info));
+    }
+    const Result<std::optional<MirrorObject>> object = reads[index].get();
+    if (!object) return object.error();
+    if (!*object || (*object)->recovery != newest.recovery) continue;
+    if (auto visited = visitor(**object); !visited) return visited;
+  }
+  return {};
 }
 
 }  // namespace storylog

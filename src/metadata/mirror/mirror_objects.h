@@ -2,6 +2,7 @@
 // docs/internals/formats/metadata.md. The functions that take a store block.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -65,5 +66,10 @@ Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& sto
 
 // Returns the newest state of each recovery other than that of `newest`, which is the result of load_mirror.
 Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const MirrorObject& newest);
+
+// Calls `visitor` with each intact object that has the generation and the recovery of `newest`, in the order of
+// positions. Returns its first error.
+Result<void> visit_mirror_history(ObjectStore& store, const MirrorObject& newest,
+                                  const std::function<Result<void>(const MirrorObject&)>& visitor);
 
 }  // namespace storylog

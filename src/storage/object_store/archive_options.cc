@@ -63,6 +63,16 @@ Result<std::vector<ArchiveMember>> create_members(const ArchiveOptions& options,
   return members;
 }
 
+// Any other failure of a later member is reported by the calls that use that member.
+Result<ClusterId> read_archive_cluster(const std::vector<ArchiveMember>& members) {
+  Result<ClusterId> cluster = read_member_cluster(members.front());
+  for (size_t index = 1; cluster && index < members.size(); ++index) {
+    Result<ClusterId> other = read_member_cluster(members[index]);
+    if (!other && other.error().code == ErrorCode::kDataLoss) return other;
+  }
+  return cluster;
+}
+
 }  // namespace
 
 std::vector<Setting> ArchiveOptions::list_settings() {
@@ -88,7 +98,7 @@ Result<ClusterId> find_archive_cluster(const ArchiveOptions& options, Runtime& r
   const Result<std::vector<ArchiveMember>> members = create_members(options, runtime);
   if (!members) return members.error();
   if (members->empty()) return Error{ErrorCode::kNotFound, "neither archive.directory nor archive.s3.* is set"};
-  return read_member_cluster(members->front());
+  return read_archive_cluster(*members);
 }
 
 Result<std::unique_ptr<ObjectStore>> create_archive_store(const ArchiveOptions& options, Runtime& runtime,
@@ -96,7 +106,7 @@ Result<std::unique_ptr<ObjectStore>> create_archive_store(const ArchiveOptions& 
   Result<std::vector<ArchiveMember>> members = create_members(options, runtime);
   if (!members) return members.error();
   if (members->empty()) return nullptr;
-  const Result<ClusterId> owner = cluster ? cluster : read_member_cluster(members->front());
+  const Result<ClusterId> owner = cluster ? cluster : read_archive_cluster(*members);
   if (!owner) return owner.error();
   return create_partitioned_object_store(std::move(*members), *owner);
 }

@@ -168,11 +168,19 @@ Result<ClusterId> read_member_cluster(const ArchiveMember& member) {
   const Result<std::vector<ObjectInfo>> markers = member.store->list_objects(kLocationMarkerPrefix);
   if (!markers) return markers.error();
   const std::string prefix = fmt::format("{}v1-cluster-", kLocationMarkerPrefix);
+  ClusterId owner;
   for (const auto& [key, size_bytes] : *markers) {
     ClusterId cluster;
     if (key.starts_with(prefix)) std::from_chars(key.data() + prefix.size(), key.data() + key.size(), cluster.value);
-    if (cluster) return cluster;
+    if (cluster && owner && cluster != owner) {
+      return make_error(ErrorCode::kDataLoss,
+                        "location={} mixes two clusters: {} has markers of cluster={} and cluster={}; back up each "
+                        "cluster into an empty location",
+                        member.location, kLocationMarkerPrefix, owner, cluster);
+    }
+    if (cluster) owner = cluster;
   }
+  if (owner) return owner;
   return make_error(ErrorCode::kNotFound, "location={} holds no storylog archive", member.location);
 }
 

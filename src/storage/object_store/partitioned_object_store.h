@@ -22,7 +22,8 @@ struct ArchiveMember {
 // extended or shortened member list. A member's address may change.
 std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, ClusterId cluster);
 
-// Returns the cluster that the marker of `member` names, or kNotFound if it has none. Blocks.
+// Returns the cluster that the marker of `member` names, kNotFound if it has none, and kDataLoss if its markers name
+// several clusters. Blocks.
 Result<ClusterId> read_member_cluster(const ArchiveMember& member);
 
 }  // namespace storylog

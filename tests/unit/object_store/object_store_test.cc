@@ -123,6 +123,21 @@ TEST_F(MinioTest, ChangedBucketListNeverMakesObjectsLookAbsent) {
   }
 }
 
+TEST_F(MinioTest, MarkerOfASecondClusterInAnyBucketIsRefused) {
+  start_minio({"first", "second"});
+  options_.s3.buckets = {"first", "second"};
+  const auto store = create_store();
+  ASSERT_TRUE(store->initialize_store());
+  // The hash of a key selects its bucket.
+  for (int cluster = 2; cluster < 10; ++cluster) {
+    const std::string key = fmt::format("{}v1-cluster-{}-member-1-of-2", kLocationMarkerPrefix, cluster);
+    ASSERT_TRUE(store->put_object(key, "x"));
+    EXPECT_THAT(find_archive_cluster(options_, runtime_), FailsWith(kDataLoss, "mixes two clusters"));
+    ASSERT_TRUE(store->delete_object(key));
+  }
+  EXPECT_TRUE(find_archive_cluster(options_, runtime_));
+}
+
 TEST_F(MinioTest, ListsMoreThanOnePage) {
   start_minio({"first"});
   const auto store = create_store();

@@ -464,6 +464,80 @@ TEST_F(BackupContentTest, DamagedObjectThatNoRestoreReadsIsNoLoss) {
   EXPECT_THAT(list_lost_keys(), IsEmpty());
 }
 
+class BackupHistoryTest : public testing::Test {
+ protected:
+  // A zero `base_revision` stores a snapshot.
+  std::string store_saved_time(uint32_t base_revision, uint32_t revision, int seconds, RecoveryId recovery = {}) {
+    const MirrorObject object{.position = {recovery ? 1U : 0U, {revision}},
+                              .base_revision = {base_revision},
+                              .values = {{kSavedTimeKey, serialize_versioned(SavedTimeRecord{make_time(seconds)})}},
+                              .recovery = recovery};
+    return write_mirror_object(store_, object)->key;
+  }
+
+  std::string get_verification_error() {
+    const Result<ArchiveVerification> report = verify_archive(store_, make_time(100));
+    return report ? "" : report.error().message;
+  }
+
+  void expect_refusal() { EXPECT_THAT(get_verification_error(), testing::HasSubstr("mixes two histories")); }
+
+  Simulator simulator_;
+  SimulatedObjectStore& store_ = simulator_.get_object_store();
+};
+
+TEST_F(BackupHistoryTest, LaterSnapshotWithALowerRevisionIsRefused) {
+  for (uint32_t revision = 100; revision < 200; ++revision) store_saved_time(0, revision, 20);
+  store_saved_time(0, 50, 30);
+  expect_refusal();
+}
+
+TEST_F(BackupHistoryTest, LaterChangesOfASharedSnapshotAreRefused) {
+  store_saved_time(0, 10, 10);
+  store_saved_time(10, 100, 20);
+  store_saved_time(10, 50, 30);
+  expect_refusal();
+  store_saved_time(0, 100, 20);
+  expect_refusal();
+}
+
+TEST_F(BackupHistoryTest, InterleavedChangesAreRefusedAlthoughTheLastOneIsCurrent) {
+  store_saved_time(0, 10, 10);
+  store_saved_time(10, 100, 20);
+  store_saved_time(10, 50, 30);
+  store_saved_time(50, 150, 40);
+  expect_refusal();
+}
+
+TEST_F(BackupHistoryTest, TwoSavedTimesOfOneRevisionAreRefused) {
+  // The hash in the keys determines their order.
+  for (int seconds = 21; seconds < 30; ++seconds) {
+    store_.get_objects().clear();
+    store_saved_time(0, 10, 20);
+    store_saved_time(0, 10, seconds);
+    expect_refusal();
+  }
+}
+
+TEST_F(BackupHistoryTest, ConcurrentMirrorsGapsAndDamagedSupersededObjectsAreAccepted) {
+  store_saved_time(0, 10, 10);
+  store_saved_time(10, 20, 20);
+  store_saved_time(10, 25, 20);
+  store_saved_time(0, 25, 20);
+  store_.get_objects().at(store_saved_time(20, 30, 30)).clear();
+  store_.get_unreadable_keys() = {store_saved_time(30, 40, 40)};
+  store_saved_time(0, 90, 90);
+  EXPECT_EQ(get_verification_error(), "");
+}
+
+TEST_F(BackupHistoryTest, RevisionsOfDifferentRecoveriesAreNotCompared) {
+  store_saved_time(0, 100, 10);
+  store_saved_time(0, 50, 20, RecoveryId{7});
+  store_saved_time(0, 10, 30, RecoveryId{8});
+  store_saved_time(0, 60, 40, RecoveryId{8});
+  EXPECT_EQ(get_verification_error(), "");
+}
+
 TEST_F(BackupContentTest, RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies) {
   const Extent intact = store_segment(story_, 0, 10);
   get_object(store_segment(story_, 0, 10))[0] ^= 1;
