@@ -29,12 +29,21 @@ SavedTime::SavedTime(Runtime& runtime, MetadataStore& metadata)
     : runtime_(runtime),
       metadata_(metadata),
       tick_time_(runtime.get_monotonic_time()),
-      tick_timer_(runtime, kTickInterval, [this] {
-        tick_running_time_ = get_running_time();
-        tick_time_ = runtime_.get_monotonic_time();
-      }) {}
+      tick_timer_(runtime, kTickInterval, [this] { record_tick(); }) {}
+
+void SavedTime::set_cluster_running(bool is_cluster_running) {
+  if (is_cluster_running == is_cluster_running_) return;
+  record_tick();
+  is_cluster_running_ = is_cluster_running;
+}
+
+void SavedTime::record_tick() {
+  tick_running_time_ = get_running_time();
+  tick_time_ = runtime_.get_monotonic_time();
+}
 
 Duration SavedTime::get_running_time() const {
+  if (!is_cluster_running_) return tick_running_time_;
   return tick_running_time_ + std::min<Duration>(runtime_.get_monotonic_time() - tick_time_, 2 * kTickInterval);
 }
 

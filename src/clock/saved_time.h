@@ -2,8 +2,8 @@
 //
 // Invariant: a node saves a time before it starts from it or jumps to it. A cluster that restarts therefore never
 // finds logs more than kMaxSaveDelay in its future, provided that the store was reachable when it stopped.
-// Invariant: cluster time counts as running time only as far as a running process has measured it, apart from
-// a few seconds for each gap. A downtime cannot be distinguished from wall clocks that are all ahead.
+// Invariant: cluster time counts as running time only as far as a process has measured it while the cluster ran,
+// apart from a few seconds for each gap. A downtime cannot be distinguished from wall clocks that are all ahead.
 #pragma once
 
 #include <optional>
@@ -39,6 +39,9 @@ class SavedTime {
   // As of the last finished call; the epoch if none was ever saved.
   Timestamp get_time() const { return stored_.record ? stored_.record->time : Timestamp(); }
 
+  // While `is_cluster_running` is false, this process measures no running time. It is true after construction.
+  void set_cluster_running(bool is_cluster_running);
+
   void load_time(Callback<void> callback);
   // After a success, the saved time is less than kSaveInterval below `time`.
   void save_time(Timestamp time, Callback<void> callback);
@@ -51,8 +54,10 @@ class SavedTime {
   Timestamp subtract_running_time(Timestamp time, Duration duration) const;
 
  private:
-  // Returns the monotonic time since construction, without pauses of the process and suspends of its machine.
+  // Returns the monotonic time since construction, without pauses of the process, suspends of its machine and
+  // downtimes of the cluster.
   Duration get_running_time() const;
+  void record_tick();
   // Returns the gap between the time that `record` and this node's running time account for, and `time`.
   std::optional<TimeGap> find_new_gap(const SavedTimeRecord& record, Timestamp time) const;
   void update_time(Timestamp time, std::optional<Timestamp> expected_time, Callback<void> callback);
@@ -62,6 +67,7 @@ class SavedTime {
   MetadataStore& metadata_;
   StoredRecord<SavedTimeRecord> stored_;
   Duration read_running_time_{};  // When the request that returned `stored_` started.
+  bool is_cluster_running_ = true;
   MonotonicTime tick_time_;
   Duration tick_running_time_{};
   PeriodicTimer tick_timer_;

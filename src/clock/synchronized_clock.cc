@@ -51,6 +51,7 @@ SynchronizedClock::SynchronizedClock(Runtime& runtime, RpcServer& server, Metada
       discovery_timer_(runtime.create_timer()),
       discovery_delay_(kStartupInterval),
       saved_time_(runtime, metadata) {
+  saved_time_.set_cluster_running(false);
   server.register_handler<GetTimeRequest>(
       [this](const GetTimeRequest& request, const Responder<GetTimeReply>& responder) {
         const bool is_from_node = responder.get_rights() == nullptr;
@@ -75,7 +76,10 @@ Timestamp SynchronizedClock::subtract_running_time(Duration duration) {
 }
 
 RunningTime SynchronizedClock::get_running_time(bool includes_unsaved_time) {
-  return saved_time_.get_running_time_until(get_confirmed_time(), includes_unsaved_time);
+  // The saved time is later than the confirmed time if this node reaches the metadata store, but no other node.
+  const Timestamp time =
+      std::max(get_confirmed_time(), std::min(saved_time_.get_time(), get_time() - unconfirmed_lead_));
+  return saved_time_.get_running_time_until(time, includes_unsaved_time);
 }
 
 Duration SynchronizedClock::get_error_bound() {
@@ -137,6 +141,11 @@ void SynchronizedClock::save_time() {
   if (std::chrono::abs(get_time() - saved_time_.get_time()) < kSaveInterval || std::exchange(is_saving_time_, true))
     return;
   saved_time_.save_time(get_time(), [this](const Result<void>& /*saved*/) { is_saving_time_ = false; });
+}
+
+void SynchronizedClock::reload_saved_time() {
+  if (std::exchange(is_reloading_time_, true)) return;
+  saved_time_.load_time([this](const Result<void>& /*loaded*/) { is_reloading_time_ = false; });
 }
 
 // Once synchronized, only coordinators keep listing the nodes. The others learn of new sources from time messages.
@@ -294,8 +303,17 @@ void SynchronizedClock::prepare_cold_start(MonotonicTime now) {
   });
 }
 
+// Coordinators alone, or the nodes of one machine out of several, can outlast a downtime but accept no event.
+bool SynchronizedClock::is_cluster_running(const std::vector<ClockReading>& readings) const {
+  if (readings.size() + 1 < kMinVoterCount || std::ranges::all_of(readings, &ClockReading::is_reference)) return false;
+  const MachineId machine = get_machine_id(self_);
+  const auto is_remote = [&](const ClockReading& reading) { return !is_same_machine(reading.machine, machine); };
+  return std::ranges::any_of(readings, is_remote) || !sampler_.has_answer_from_other_machine(machine);
+}
+
 void SynchronizedClock::adjust_clock(MonotonicTime now) {
   std::vector<ClockReading> readings = list_current_readings(now);
+  saved_time_.set_cluster_running(is_cluster_running(readings));
   if (!readings.empty() && readings.front().jump_count > jump_count_) {
     jump_count_ = readings.front().jump_count;
     is_absorbing_jump_ = true;
@@ -324,6 +342,8 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
     STORYLOG_CHECK(unconfirmed_lead_ >= Duration::zero(), "unconfirmed_lead={}", unconfirmed_lead_);
     confirmed_through_ = get_time() - unconfirmed_lead_ + kConfirmationDuration;
     if (!is_ahead && (is_reference() || std::ranges::none_of(readings, &ClockReading::is_reference))) save_time();
+  } else if (is_reference() && confirmed_through_ < get_time()) {
+    reload_saved_time();
   }
   if (target.plausible_wall_offset) {
     reference_error_ = target.error + std::chrono::abs(*target.plausible_wall_offset - target.offset);

@@ -54,6 +54,7 @@ class SynchronizedClock final : public ClusterClock {
 
   void load_saved_time();
   void save_time();
+  void reload_saved_time();
   void discover_sources();
   void offer_registered_nodes(const KeyListing& listing);
   void start_round();
@@ -66,6 +67,8 @@ class SynchronizedClock final : public ClusterClock {
   bool have_most_nodes_answered(Duration wait_duration) const;
   std::optional<Timestamp> select_cold_start_time(MonotonicTime now);
   void prepare_cold_start(MonotonicTime now);
+  // Returns whether the other nodes' `readings` show that the cluster runs, so that the time counts towards retention.
+  bool is_cluster_running(const std::vector<ClockReading>& readings) const;
   void adjust_clock(MonotonicTime now);
   void step_forward(MonotonicTime now, Duration step);
   Duration compute_wall_correction(const ClockTarget& target);
@@ -94,6 +97,7 @@ class SynchronizedClock final : public ClusterClock {
   Timestamp last_time_;
   SavedTime saved_time_;
   bool is_saving_time_ = false;
+  bool is_reloading_time_ = false;
   Duration unconfirmed_lead_{};  // Over the other nodes' clocks.
   Timestamp confirmed_through_;
   bool is_synchronized_ = false;

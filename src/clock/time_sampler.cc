@@ -60,6 +60,10 @@ bool TimeSampler::have_answered_from(const std::vector<TimeSourceAddress>& nodes
   });
 }
 
+bool TimeSampler::has_answer_from_other_machine(const MachineId& machine) const {
+  return std::ranges::any_of(machines_, [&](const auto& entry) { return !is_same_machine(entry.second, machine); });
+}
+
 bool TimeSampler::have_most_peers_answered(const std::map<Address, std::string>& node_names) const {
   const auto has_answered = [&](const Address& address) { return machines_.contains(address); };
   const auto is_silent = [&](const Address& address) {

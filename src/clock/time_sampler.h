@@ -31,6 +31,8 @@ class TimeSampler {
   size_t get_source_count() const { return sources_.size(); }
   // Returns whether each of `nodes` has answered, and its last answer came from `machine`.
   bool have_answered_from(const std::vector<TimeSourceAddress>& nodes, const MachineId& machine) const;
+  // Returns whether any current or former source last answered from a machine other than `machine`.
+  bool has_answer_from_other_machine(const MachineId& machine) const;
   // Returns whether more than half of the peers that were ever sampled have answered, or there were none. The former
   // address of a node that answers at another one is no peer. `node_names` has the registered addresses.
   bool have_most_peers_answered(const std::map<Address, std::string>& node_names) const;

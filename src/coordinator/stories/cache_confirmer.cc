@@ -63,9 +63,9 @@ void CacheConfirmer::wait_for_confirmation(Duration max_age, Task on_done) {
   request_confirmation();
   const bool reaches_all_peers = std::ranges::all_of(cluster_.get_coordinators(), &NodeStatus::is_live);
   const MonotonicTime now = get_time();
-  const MonotonicTime deadline =
-      std::max(request_time_.value_or(now) + kConfirmationTimeout, now + (reaches_all_peers ? 0ms : kPartitionDelay));
-  Waiter waiter{now - max_age, deadline, max_age <= kMaxExpiryAge ? std::optional(now) : std::nullopt,
+  const MonotonicTime min_deadline = now + (reaches_all_peers ? 0ms : kPartitionDelay);
+  const MonotonicTime deadline = std::max(request_time_.value_or(now) + kConfirmationTimeout, min_deadline);
+  Waiter waiter{now - max_age, deadline, min_deadline, max_age <= kMaxExpiryAge ? std::optional(now) : std::nullopt,
                 std::move(on_done)};
   if (is_due(waiter)) return waiter.on_done();
   if (waiter.min_peer_request_time && is_store_overdue()) ask_peers();
@@ -79,7 +79,7 @@ bool CacheConfirmer::is_due(const Waiter& waiter) const {
   MonotonicTime deadline = waiter.deadline;
   if (is_confirmed_since(waiter.min_start_time)) {
     if (!waiter.min_peer_request_time || is_running_time_current_since(waiter.min_start_time)) return true;
-    if (lag_start_time_) deadline = std::min(deadline, *lag_start_time_ + kConfirmationTimeout);
+    if (lag_start_time_) deadline = std::clamp(*lag_start_time_ + kConfirmationTimeout, waiter.min_deadline, deadline);
   }
   return get_time() >= deadline && !is_awaiting_peers(waiter);
 }

@@ -62,6 +62,7 @@ class CacheConfirmer {
   struct Waiter {
     MonotonicTime min_start_time;
     MonotonicTime deadline;
+    MonotonicTime min_deadline;  // A lasting lag of the running time does not shorten `deadline` below it.
     std::optional<MonotonicTime> min_peer_request_time;  // Present if it also waits for the live coordinators.
     Task on_done;
   };

@@ -284,6 +284,77 @@ TEST_F(SynchronizedClockTest, PeersDoNotConfirmAJumpOfTheMonotonicClock) {
   }
 }
 
+struct RunningTimeTest : SynchronizedClockTest {
+  // kMaxSaveDelay, two rounds of the clock with timeouts, and a write that is pending when the outage ends.
+  static constexpr Duration kMaxCountedDowntime = kMaxSaveDelay + 3s + 2s;
+
+  // Makes the metadata store and the nodes with `names` unreachable for an hour. Returns how much of it counts.
+  Duration measure_counted_outage(std::vector<std::string> names) {
+    const Timestamp start_cutoff = clocks.at("coordinator-0")->subtract_running_time(0s);
+    names.emplace_back(SimulatedMetadata::kMachineName);
+    for (const std::string& name : names) simulator.get_network().isolate_machine(name);
+    simulator.run_for(1h);
+    simulator.get_network().heal_all();
+    simulator.run_for(10s);
+    return measure_running_time_since(start_cutoff) - 10s;
+  }
+
+  Duration measure_running_time_since(Timestamp start) {
+    const RunningTime running_time = clocks.at("coordinator-0")->get_running_time(/*includes_unsaved_time=*/true);
+    Duration duration = running_time.end - start;
+    for (const TimeGap& gap : running_time.gaps) {
+      if (gap.start >= start) duration -= gap.end - gap.start;
+    }
+    return duration;
+  }
+};
+
+TEST_F(RunningTimeTest, ExcludesADowntimeOfAllButOneCoordinator) {
+  EXPECT_LT(measure_counted_outage({"keeper-0", "keeper-1", "keeper-2"}), kMaxCountedDowntime);
+}
+
+TEST_F(RunningTimeTest, ExcludesADowntimeOfAllButTheCoordinators) {
+  start_nodes({"coordinator-1", "coordinator-2"});
+  EXPECT_LT(measure_counted_outage({"keeper-0", "keeper-1", "keeper-2"}), kMaxCountedDowntime);
+}
+
+TEST_F(RunningTimeTest, ExcludesADowntimeOfAllButOneMachine) {
+  for (const char* name : {"keeper-0", "keeper-3"}) machine_labels[name] = "coordinator-0";
+  stop_node("keeper-0");
+  start_nodes({"keeper-0", "keeper-3"});
+  EXPECT_LT(measure_counted_outage({"keeper-1", "keeper-2"}), kMaxCountedDowntime);
+}
+
+TEST_F(RunningTimeTest, ExcludesTheWaitOfAColdStart) {
+  const Timestamp stop_time = simulator.get_time();
+  stop_all_nodes(24h);
+  start_processes({"coordinator-0"});
+  simulator.run_for(10min);
+  start_processes({"keeper-0", "keeper-1", "keeper-2"});
+  ASSERT_TRUE(simulator.run_until([&] { return synchronized_count == 4; }));
+  EXPECT_LT(measure_running_time_since(stop_time), kMaxCountedDowntime);
+}
+
+TEST_F(RunningTimeTest, IncludesAnOutageOfTheMetadataStoreAndOneKeeper) {
+  EXPECT_GT(measure_counted_outage({"keeper-0"}), 1h - 1s);
+}
+
+TEST_F(RunningTimeTest, IncludesAnOutageOfTheMetadataStoreOnASingleMachine) {
+  for (const auto& [name, clock] : clocks) machine_labels[name] = "machine";
+  stop_all_nodes(0s);
+  start_all_nodes();
+  EXPECT_GT(measure_counted_outage({}), 1h - 1s);
+}
+
+TEST_F(RunningTimeTest, IncludesTheIsolationOfACoordinator) {
+  const Timestamp start = simulator.get_time();
+  simulator.get_network().isolate_machine("coordinator-0");
+  simulator.run_for(10min);
+  simulator.get_network().heal_all();
+  simulator.run_for(10s);
+  EXPECT_GT(measure_running_time_since(start), 10min + 9s);
+}
+
 struct WallStepTest : SynchronizedClockTest, testing::WithParamInterface<std::tuple<std::string, int>> {
   WallStepTest() { get_host_clock(stepped_node).step_wall_time(std::chrono::hours(std::get<1>(GetParam()))); }
 

@@ -50,6 +50,13 @@ class OutdatedCacheTest : public ClusterFixture {
     use_coordinator(1);
   }
 
+  // It still reaches the metadata store and the clients.
+  void cut_first_coordinator_from_nodes() {
+    for (simulation::Host& host : cluster_->get_hosts()) {
+      if (host.get_name() != coordinator_names_[0]) cut_link(coordinator_names_[0], host.get_name());
+    }
+  }
+
   std::vector<std::string> coordinator_names_;
   size_t client_count_ = 0;
 };
@@ -381,6 +388,54 @@ TEST_F(ExpiryAgreementTest, ExpiryContinuesWhileTheMetadataStoreOnlyAnswersReads
   simulator_.get_metadata().get_faults().transaction_delay = 1h;
   simulator_.run_for(30s);
   EXPECT_GT(resolve_expiry(0), session_->estimate_cluster_time() - 1100ms);
+}
+
+TEST_F(ExpiryAgreementTest, IsolatedCoordinatorFollowsTheSavedTime) {
+  cut_first_coordinator_from_nodes();
+  for (size_t index = 0; index < 100; ++index) {
+    simulator_.run_for(300ms);
+    const Timestamp isolated_expiry = resolve_expiry(0);
+    const Timestamp expiry = resolve_expiry(1);
+    ASSERT_LE(isolated_expiry, expiry + 10ms);
+    ASSERT_GT(isolated_expiry, expiry - 7s);
+  }
+}
+
+TEST_F(ExpiryAgreementTest, ClientsPreferOtherCoordinatorsToAnIsolatedOne) {
+  cut_first_coordinator_from_nodes();
+  simulator_.run_for(20s);
+  std::vector<Address> addresses;
+  for (const std::string& name : coordinator_names_) addresses.push_back(name + ":7400");
+  for (size_t index = 0; index < 30; ++index) {
+    const Timestamp expiry = resolve_expiry(1);
+    simulator_.run_for(20ms);
+    SimulatedProcess& process = simulator_.start_process(fmt::format("client-of-all-{}", index));
+    sessions_.push_back(&process.emplace<Session>(process, addresses));
+    ASSERT_GE(resolve_expiry(sessions_.size() - 1), expiry);
+  }
+}
+
+// See journal/bug-isolated-coordinator-expiry.md.
+TEST_F(ExpiryAgreementTest, KnownIssueHoldsThroughAnIsolatedCoordinator) {
+  cut_first_coordinator_from_nodes();
+  simulator_.run_for(20s);
+  const Timestamp first_expiry = resolve_expiry(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(resolve_expiry(0), first_expiry), "first_expiry");
+}
+
+// See journal/bug-unsaved-running-time-lost.md.
+TEST_F(OutdatedCacheTest, KnownIssueEventStaysExpiredIfCoordinatorsRestartWithUnsavedTime) {
+  create_story_with_event(50s);
+  simulator_.get_metadata().get_faults().transaction_delay = 1h;
+  simulator_.run_for(60s);
+  expect_operation_ids(kStory, {});
+  for (const std::string& name : coordinator_names_) stop_node(name, 1s);
+  simulator_.get_metadata().get_faults().transaction_delay = {};
+  simulator_.run_for(10s);
+  use_coordinator(0);
+  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
+  ASSERT_THAT(operation_ids, Succeeds());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
 }
 
 TEST_F(OutdatedCacheTest, PauseOfAllNodesExpiresNothing) {

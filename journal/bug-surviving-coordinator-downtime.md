@@ -1,0 +1,25 @@
+# A downtime counted towards retention if one coordinator outlasted it
+
+**Found by** an independent tester of the core.
+
+**Symptom.** With a retention of 50 s, etcd and all nodes but one coordinator were down for 60 s. Afterwards an event from just before was `EXPIRED`.
+The simulator showed the same if three coordinators or one whole machine outlasted the downtime, and for the wait of a coordinator that started first.
+
+**Cause.** `SavedTime` counted every timer tick of its process as running time of the cluster, so the survivor saved no [gap](running-time.md).
+
+**Fix.** A node measures running time only while two synchronized nodes answer its clock. One of the nodes that answer must be a keeper or merger. One must be on
+another machine, unless no other machine has ever answered.
+
+| Situation | Effect |
+|---|---|
+| Plain use, a split story, a long window, a retention | None: the time is saved more often than a gap can begin |
+| One node down, etcd down, or both | None if three nodes remain. Otherwise expiry stood still before too, and now does not catch up |
+| All coordinators are down | None |
+| A coordinator is cut off during an outage of etcd | If it is the first to save the time, the cut is a gap, and events expire that much later |
+
+**Tests.** `RunningTimeTest`. Its four `Excludes...` tests fail without the fix, and the three `Includes...` tests cover the opposite mistake.
+
+**Untried.** The condition does not prove that appends succeed. Time also counts whenever three nodes agree on it and one of them can save it in etcd, even if all keepers are down.
+
+**A lead.** `IsolatedMachineDoesNotConfirmItsOwnWallClock` depends on the moment at which its network heals. At 14 of 20 moments, the clocks are still over 50 ms, and up to about 260 ms, from
+the wall time 20 s later. The likely cause is that `try_initialize` uses a sample whose request was delayed by the cut.
