@@ -16,15 +16,15 @@ namespace storylog {
 namespace {
 
 Result<StoredFiles> read_archive_files(ObjectStore& store, EmptyTails tails) {
-  std::vector<std::future<Result<std::vector<SegmentFileTable>>>> directories;
+  std::vector<std::future<Result<std::vector<ArchivedTable>>>> directories;
   StoredFiles files{.empty_tails = std::move(tails)};
   for (size_t index = 0; index < kArchiveDirectoryCount; ++index) {
     while (directories.size() < std::min(index + kArchiveReadConcurrency, kArchiveDirectoryCount)) {
       directories.push_back(std::async(std::launch::async, read_archive_tables, std::ref(store), directories.size()));
     }
-    const Result<std::vector<SegmentFileTable>> tables = directories[index].get();
+    const Result<std::vector<ArchivedTable>> tables = directories[index].get();
     if (!tables) return tables.error();
-    for (const SegmentFileTable& table : *tables) files.add_file(table);
+    for (const ArchivedTable& table : *tables) files.add_archived_file(table);
   }
   return files;
 }
@@ -66,6 +66,7 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
   ArchiveContent content{.damaged_tail_keys = std::move(tails->damaged_keys)};
   if (mirror->is_truncated) content.truncation = std::move(truncation);
   MetadataImage image(std::move(mirror->values));
+  if (auto checked = image.check_partial_tables(*files, /*may_be_outdated=*/true); !checked) return checked.error();
   content.known_through = image.get_known_through();
   content.unknown_ranges = image.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
   image.remove_abandoned_ranges(*files);

@@ -1,6 +1,7 @@
 #include "recovery/metadata_image.h"
 
 #include "core/names.h"
+#include "merger/catalog/catalog_edits.h"
 #include "metadata/cluster_record.h"
 #include "metadata/keys.h"
 #include "metadata/retention.h"
@@ -114,6 +115,18 @@ void MetadataImage::remove_abandoned_ranges(StoredFiles& files) {
     if (tail != files.empty_tails.end() && is_abandoned(tail->second.start, tail->second.end))
       files.empty_tails.erase(tail);
   }
+}
+
+Result<void> MetadataImage::check_partial_tables(const StoredFiles& files, bool may_be_outdated) {
+  for (const ArchivedTable& table : files.partial_tables) {
+    for (const SegmentFileEntry& entry : table.entries) {
+      const CatalogVersion catalog = get_catalog_version(entry.story);
+      const Timestamp known_end =
+          may_be_outdated ? get_archived_through(*catalog.record) : catalog.record->merged_through;
+      if (entry.extent.end > known_end) return *table.read_error;
+    }
+  }
+  return {};
 }
 
 std::vector<StoryRecord> MetadataImage::list_newer_stories(const StoredFiles& files) {

@@ -61,6 +61,11 @@ class MetadataImage {
   // not archived that loss yet. The replaced cluster wrote them, so their events, creations and deletions do not apply.
   void remove_abandoned_ranges(StoredFiles& files);
 
+  // Returns the read error of a partial table whose segments are newer than the image's catalog, because its story
+  // descriptors and id expiries are then needed. An image that `may_be_outdated` must have their ranges as archived, or
+  // else the unreadable object could be selected in place of an intact copy.
+  Result<void> check_partial_tables(const StoredFiles& files, bool may_be_outdated);
+
   // Returns the records of the stories that `files` describe and the image lacks, or has as still being created: they
   // were created after the image was taken. A record that is new has no shards. A story that was deleted, or
   // abandoned by a recovery, is not among them, but a registry is for each chronicle that has none.

@@ -50,6 +50,7 @@ class MetadataRebuild {
     image_.remove_abandoned_ranges(input_.files);  // Must precede add_unknown_range.
     record_restored_ranges();
     const bool may_be_outdated = !has_every_coordinator_mirror() && may_lack_both_copies();
+    if (auto checked = image_.check_partial_tables(input_.files, may_be_outdated); !checked) return checked.error();
     const LogState logs = may_be_outdated ? LogState::kMaybeTrimmed : LogState::kUntrimmed;
     if (may_be_outdated) {
       add_unknown_range();
@@ -61,6 +62,7 @@ class MetadataRebuild {
     remove_lost_nodes();
     if (surviving_nodes_.empty()) cluster.last_restore = cluster.get_last_recovery();
     rebuild_partitions(Epoch{cluster.recoveries.size() * kEpochsPerGeneration});
+    if (!lost_partitions_.empty() && !input_.empty_tail_status) return input_.empty_tail_status.error();
     for (auto& [key, report] : input_.reports) add_reported_files(report);
     add_newer_stories();
     apply_deletions();

@@ -15,7 +15,8 @@ struct RecoveryInput {
   std::map<std::string, NodeReport> reports;  // By key. Their mirrors are emptied.
   std::optional<MirrorObject> mirror;         // The newest.
   LostNodes lost_nodes;
-  StoredFiles files;  // Those of the archive.
+  StoredFiles files;               // Those of the archive.
+  Result<void> empty_tail_status;  // Of the read of `files.empty_tails`, which only a story with a lost log needs.
   Timestamp wall_time;
   RecoveryId archive_restore;  // The `last_restore` of the archive's mirror.
 

@@ -282,20 +282,21 @@ void RecoveryDriver::read_archive() {
   input_.files = {};
   const auto read_directory = [this](size_t index, const Callback<void>& on_done) {
     workers_->compute_result([archive = archive_, index] { return read_archive_tables(*archive, index); },
-                             scope_.bind([this, on_done](const Result<std::vector<SegmentFileTable>>& tables) {
+                             scope_.bind([this, on_done](const Result<std::vector<ArchivedTable>>& tables) {
                                if (!tables) return on_done(tables.error());
-                               for (const SegmentFileTable& table : *tables) {
+                               for (const ArchivedTable& table : *tables) {
                                  const auto verified = verified_files_.find(table.file);
                                  if (verified == verified_files_.end() || verified->second)
-                                   input_.files.add_file(table);
+                                   input_.files.add_archived_file(table);
                                }
                                on_done({});
                              }));
   };
   run_steps(kArchiveDirectoryCount, kArchiveReadConcurrency, read_directory, [this] {
     workers_->compute_result([archive = archive_] { return load_empty_tails(*archive); },
-                             continue_with<StoredEmptyTails>([this](StoredEmptyTails stored) {
-                               input_.files.empty_tails = std::move(stored.tails);
+                             scope_.bind([this](Result<StoredEmptyTails> stored) {
+                               input_.empty_tail_status = stored ? Result<void>() : stored.error();
+                               if (stored) input_.files.empty_tails = std::move(stored->tails);
                                has_archive_files_ = true;
                                evaluate_input();
                              }));

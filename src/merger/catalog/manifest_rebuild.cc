@@ -33,19 +33,22 @@ void rebuild_manifest_extents(Tiers& tiers, StoryId story, const Extent& manifes
                               const Callback<std::vector<Extent>>& callback) {
   const auto candidates = std::make_shared<std::vector<Extent>>();
   const auto read_directory = [=, &tiers](size_t directory_index, const Callback<void>& on_done) {
-    const auto add_candidates = [=](const Result<std::vector<SegmentFileTable>>& tables) {
+    const auto add_candidates = [=](const Result<std::vector<ArchivedTable>>& tables) {
       if (!tables) return on_done(tables.error());
-      for (const SegmentFileTable& table : *tables) {
+      for (const ArchivedTable& table : *tables) {
         for (const SegmentFileEntry& entry : table.entries) {
           const Extent& extent = entry.extent;
           if (entry.story == story && extent.file != manifest.file && extent.level < manifest.level &&
-              manifest.start <= extent.start && extent.end <= manifest.end)
+              manifest.start <= extent.start && extent.end <= manifest.end) {
+            // An unreadable object must not be selected in place of an intact copy.
+            if (table.read_error) return on_done(*table.read_error);
             candidates->push_back(extent);
+          }
         }
       }
       on_done({});
     };
-    tiers.archive.run_maintenance_job<std::vector<SegmentFileTable>>(
+    tiers.archive.run_maintenance_job<std::vector<ArchivedTable>>(
         [directory_index](ObjectStore& store) { return read_archive_tables(store, directory_index); }, add_candidates);
   };
   run_operations(tiers.runtime, kArchiveDirectoryCount, kDirectoryConcurrency, read_directory,

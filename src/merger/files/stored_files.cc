@@ -6,6 +6,7 @@
 #include "core/names.h"
 #include "core/serialization.h"
 #include "merger/files/archive_objects.h"
+#include "merger/files/file_summary.h"
 #include "storage/segment/segment_reader.h"
 
 namespace storylog {
@@ -40,15 +41,20 @@ void StoredFiles::add_file(const SegmentFileTable& table) {
     stories.try_emplace(story.id, story).first->second.is_window_narrow &= story.is_window_narrow;
 }
 
+void StoredFiles::add_archived_file(const ArchivedTable& table) {
+  add_file(table);
+  if (table.read_error) partial_tables.push_back(table);
+}
+
 bool StoredFiles::is_every_copy_damaged(SegmentFileId file) const {
   const auto count = damaged_copy_counts.find(file);
   return count != damaged_copy_counts.end() && count->second == copy_counts.at(file);
 }
 
-Result<std::vector<SegmentFileTable>> read_archive_tables(ObjectStore& store, size_t directory_index) {
+Result<std::vector<ArchivedTable>> read_archive_tables(ObjectStore& store, size_t directory_index) {
   const Result<std::vector<ArchiveObject>> listing = list_archive_directory(store, directory_index);
   if (!listing) return listing.error();
-  std::vector<SegmentFileTable> tables;
+  std::vector<ArchivedTable> tables;
   for (const ArchiveObject& listed : *listing) {
     const bool is_original = listed.key == make_archive_key(listed.file);
     Result<SegmentFileTable> table =
@@ -59,9 +65,17 @@ Result<std::vector<SegmentFileTable>> read_archive_tables(ObjectStore& store, si
       if (rewritten->empty()) continue;
       table = read_object_table(store, rewritten->front());
     }
-    if (!table && table.error().code != ErrorCode::kDataLoss) return table.error();
+    if (!table && table.error().code != ErrorCode::kDataLoss) {
+      // An S3 server may abort every read of a corrupted object, which is indistinguishable from a transient error.
+      Result<FileSummary> summary = read_file_summary(store, listed.file);
+      if (!summary) return table.error();
+      STORYLOG_LOG(kWarning, "cannot read archive object {}, so its summary is used: {}", listed.key,
+                   table.error().message);
+      tables.push_back({{.file = listed.file, .entries = std::move(summary->entries)}, table.error()});
+      continue;
+    }
     if (!table) STORYLOG_LOG(kWarning, "archive object {} is damaged: {}", listed.key, table.error().message);
-    tables.push_back(table ? std::move(*table) : SegmentFileTable{.file = listed.file});
+    tables.push_back({table ? std::move(*table) : SegmentFileTable{.file = listed.file}});
   }
   return tables;
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -16,6 +17,11 @@ constexpr size_t kArchiveReadConcurrency = 32;
 // An archive object that may not be synced yet needs both upload copies besides itself.
 constexpr size_t kSafeObjectCopyCount = 3;
 
+// With `read_error`, the object's table was unavailable, and only `file` and `entries` are set, from its summary.
+struct ArchivedTable : SegmentFileTable {
+  std::optional<Error> read_error;
+};
+
 // What the segment files of the archive and of the mergers' disks say about themselves.
 struct StoredFiles {
   std::map<StoryId, std::vector<Extent>> segments;
@@ -27,16 +33,18 @@ struct StoredFiles {
   std::map<SegmentFileId, size_t> damaged_copy_counts;  // Included in `copy_counts`. Not every copy is verified.
   std::set<SegmentFileId> unarchived_files;             // Those that only mergers' disks have.
   EmptyTails empty_tails;
+  std::vector<ArchivedTable> partial_tables;  // Those with a `read_error`. See MetadataImage::check_partial_tables.
 
   // Adds one copy of a file.
   void add_file(const SegmentFileTable& table);
+  void add_archived_file(const ArchivedTable& table);
   bool is_every_copy_damaged(SegmentFileId file) const;
 };
 
 // Reads the tables of one of the archive's kArchiveDirectoryCount directories, and changes nothing. A damaged table has
 // only its file's id: reads do not need the table, so the file may still serve the extents that the catalog names.
 // Blocks.
-Result<std::vector<SegmentFileTable>> read_archive_tables(ObjectStore& store, size_t directory_index);
+Result<std::vector<ArchivedTable>> read_archive_tables(ObjectStore& store, size_t directory_index);
 
 // Visits the events of an archived segment in any order. Returns kDataLoss if it is missing or damaged. Blocks.
 Result<void> visit_archived_events(ObjectStore& store, StoryId story, const Extent& extent,

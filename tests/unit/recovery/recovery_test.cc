@@ -97,6 +97,97 @@ TEST_F(UnreadableMirrorTest, DoesNotBlockARecoveryThatHasANewerMirror) {
   expect_full_service();
 }
 
+class UnreadableObjectTest : public RecoveryTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    append_events();
+    wait_until_confirmed();
+    simulator_.run_for(2min);  // The archive's mirror and empty tails lag.
+  }
+
+  void make_objects_unreadable(const std::string& prefix) {
+    const std::vector<ObjectInfo> objects = *archive_.list_tree(prefix);
+    ASSERT_FALSE(objects.empty()) << prefix;
+    for (const ObjectInfo& object : objects) archive_.get_unreadable_keys().insert(object.key);
+  }
+
+  void destroy_cluster() {
+    destroy_metadata();
+    for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kKeeper, NodeRole::kMerger}) wipe_hosts(role);
+  }
+
+  // The range excludes the time that a restore loses.
+  void expect_appended_events() {
+    const Result<std::string> records = replay_story({.end = end_});
+    ASSERT_TRUE(records) << records.error().message;
+    EXPECT_EQ(*records, expected_records_);
+  }
+
+  void expect_recovery_to_keep_objects() {
+    ASSERT_NO_FATAL_FAILURE(wait_until_recovered());
+    const Result<std::string> records = replay_story({.end = end_});
+    ASSERT_FALSE(records);
+    EXPECT_EQ(records.error().code, ErrorCode::kUnavailable);
+    archive_.get_unreadable_keys().clear();
+    expect_appended_events();
+  }
+
+  void expect_recovery_to_wait_for_objects() {
+    simulator_.run_for(3min);
+    EXPECT_TRUE(loss_->is_recovering());
+    archive_.get_unreadable_keys().clear();
+    wait_until_recovered();
+    expect_appended_events();
+  }
+
+  SimulatedObjectStore& archive_ = simulator_.get_object_store();
+};
+
+TEST_F(UnreadableObjectTest, RecoveryFinishesAndKeepsTheSegments) {
+  make_objects_unreadable("segments/");
+  destroy_metadata();
+  expect_recovery_to_keep_objects();
+  expect_full_service();
+}
+
+TEST_F(UnreadableObjectTest, RestoreFinishesAndKeepsTheSegments) {
+  make_objects_unreadable("segments/");
+  destroy_cluster();
+  expect_recovery_to_keep_objects();
+}
+
+TEST_F(UnreadableObjectTest, RestoreWaitsForASegmentThatIsNewerThanTheMirror) {
+  const std::map<std::string, std::string> earlier_objects = archive_.get_objects();
+  append_events();
+  wait_until_confirmed();
+  std::erase_if(archive_.get_objects(), [](const auto& object) { return object.first.starts_with("metadata/"); });
+  archive_.get_objects().insert(earlier_objects.begin(), earlier_objects.end());
+  make_objects_unreadable("segments/");
+  destroy_cluster();
+  expect_recovery_to_wait_for_objects();
+}
+
+TEST_F(UnreadableObjectTest, RecoveryWaitsIfTheSummaryIsUnreadableToo) {
+  make_objects_unreadable("segments/");
+  make_objects_unreadable("summaries/");
+  destroy_metadata();
+  expect_recovery_to_wait_for_objects();
+}
+
+TEST_F(UnreadableObjectTest, RecoveryWithEveryLogNeedsNoEmptyTails) {
+  make_objects_unreadable("empty-tails/");
+  destroy_metadata();
+  ASSERT_NO_FATAL_FAILURE(wait_until_recovered());
+  expect_full_service();
+}
+
+TEST_F(UnreadableObjectTest, RestoreWaitsForTheEmptyTails) {
+  make_objects_unreadable("empty-tails/");
+  destroy_cluster();
+  expect_recovery_to_wait_for_objects();
+}
+
 class RecoveryIsolationTest : public RecoveryTest {
  protected:
   struct Peer {
