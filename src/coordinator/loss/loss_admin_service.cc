@@ -155,9 +155,16 @@ void LossAdminService::accept_every_loss(const std::optional<std::string>& chron
   const auto accept_stories = [=, this](const Result<std::vector<StoryRecord>>& records) {
     if (!records) return callback(records.error());
     std::vector<std::string> paths;
+    std::set<std::string_view> chronicles;
     for (const StoryRecord& record : *records) {
-      if (record.state <= StoryState::kActive && !is_registry_path(record.story.path))
-        paths.push_back(record.story.path);
+      if (record.state > StoryState::kActive || is_registry_path(record.story.path)) continue;
+      paths.push_back(record.story.path);
+      chronicles.insert(get_chronicle_name(record.story.path));
+    }
+    // The call of accept_loss for a story includes its registry.
+    for (const StoryRecord& record : *records) {
+      const std::string& path = record.story.path;
+      if (is_registry_path(path) && !chronicles.contains(get_chronicle_name(path))) paths.push_back(path);
     }
     accept_losses(paths, limits, callback);
   };
@@ -193,6 +200,7 @@ void LossAdminService::accept_losses(const std::vector<std::string>& paths, cons
 }
 
 void LossAdminService::accept_loss(const std::string& path, const LossLimits& limits, const Callback<void>& callback) {
+  if (is_registry_path(path)) return abandon_segments(path, limits, callback);
   const auto on_registry_result = [=, this](const Result<void>& registry_result) {
     // After a conflict, the merger should detect the story's lost segments too before the request is repeated.
     if (!registry_result && registry_result.error().code != ErrorCode::kOperationIdConflict)

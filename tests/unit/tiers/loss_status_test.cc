@@ -1,0 +1,75 @@
+// The status after an operator has accepted the loss of segment files.
+#include <gtest/gtest-spi.h>
+
+#include "schema/admin_messages.h"
+#include "unit/tiers/archive_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+class LossStatusTest : public ArchiveCluster {
+ protected:
+  LossStatusTest() { options_.scrub_interval = 5s; }
+
+  template <typename Request>
+  Result<typename Request::Reply> call_coordinator(const Request& request) {
+    return wait_for_result<typename Request::Reply>(
+        [&](auto callback) { session_->call_coordinator(request, 1min, callback); });
+  }
+
+  void accept_reported_loss(const std::string& path) {
+    wait_for_problems(testing::Contains(testing::HasSubstr("missing or damaged")));
+    ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{path}));
+    simulator_.run_for(1min);
+  }
+
+  void lose_registry_of_empty_chronicle() {
+    scenario_.has_archive = false;
+    start_cluster();
+    ASSERT_TRUE(call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}));
+    simulator_.run_for(30s);
+    for (Host* merger : list_mergers()) {
+      merger->machine.cut_power();
+      merger->machine.get_disk().wipe();
+    }
+    simulator_.run_for(30s);
+  }
+
+  // Returns the removed object. Its summary remains.
+  auto accept_loss_of_archive_object() {
+    start_cluster();
+    append_events();
+    wait_until_confirmed();
+    auto object = objects_.extract(get_object_key());
+    accept_reported_loss("*");
+    return object;
+  }
+};
+
+TEST_F(LossStatusTest, AcceptanceForAllStoriesIncludesTheRegistryOfAnEmptyChronicle) {
+  lose_registry_of_empty_chronicle();
+  accept_reported_loss("*");
+  EXPECT_THAT(fetch_problems(), testing::IsEmpty());
+}
+
+TEST_F(LossStatusTest, AcceptanceForAnEmptyChronicleIncludesItsRegistry) {
+  lose_registry_of_empty_chronicle();
+  accept_reported_loss("project");
+  EXPECT_THAT(fetch_problems(), testing::IsEmpty());
+}
+
+TEST_F(LossStatusTest, ArchiveObjectCanBeCopiedBackAfterAnAcceptance) {
+  objects_.insert(accept_loss_of_archive_object());
+  restart_nodes();  // Clears the cached catalog records.
+  wait_for_problems(testing::IsEmpty());
+  expect_all_events();
+}
+
+// See journal/bug-lost-object-cannot-be-accepted.md.
+TEST_F(LossStatusTest, KnownIssueAcceptedLossOfAnArchiveObjectStaysInTheStatus) {
+  accept_loss_of_archive_object();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch_problems(), testing::IsEmpty()), "missing or damaged");
+}
+
+}  // namespace
+}  // namespace storylog::simulation
