@@ -152,8 +152,9 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [backup-revives-abandoned-deletion](bug-backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
 - [bad-certificate-blocks-host-name](bug-bad-certificate-blocks-host-name.md): A bad certificate at a host name's first address failed every new client
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
-- [builds-repeat-with-full-etcd](bug-builds-repeat-with-full-etcd.md): Open: mergers repeat builds while etcd refuses writes
+- [builds-repeat-with-full-etcd](bug-builds-repeat-with-full-etcd.md): Mergers repeated builds while etcd refused writes
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
+- [catch-up-exhausts-reserve](bug-catch-up-exhausts-reserve.md): A catch-up used up a small disk reserve
 - [check-accepts-other-host](bug-check-accepts-other-host.md): `server --check` accepted a certificate for another host
 - [checker-misses-expiry-on-lagging-keeper](bug-checker-misses-expiry-on-lagging-keeper.md): The simulation's checker reports the reuse of an expired id as a duplicate (open)
 - [checkpoint-makes-claim-stale](bug-checkpoint-makes-claim-stale.md): One claim's checkpoint made another claim stale
@@ -190,6 +191,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [endless-lost-range](bug-endless-lost-range.md): After a restore, a connected client saw a lost range without an end
 - [equal-timestamps](bug-equal-timestamps.md): Many events at one timestamp made a merged story unreadable
 - [example-evaluates-twice](bug-example-evaluates-twice.md): The example agent stored an evaluation twice
+- [example-evaluation-conflict](bug-example-evaluation-conflict.md): A run of the example could never finish once two agents had chosen different learning rates
 - [excluded-keeper-copies-logs](bug-excluded-keeper-copies-logs.md): After a peer's crash, an excluded keeper copied logs until its disk was full
 - [excluded-keeper-retains-deleted-events](bug-excluded-keeper-retains-deleted-events.md): A keeper that was out for a share retained deleted events
 - [exit-in-signal-handler](bug-exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
@@ -211,6 +213,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [fork-during-first-connect](bug-fork-during-first-connect.md): A child forked during its parent's first connect hung
 - [fork-during-host-lookup](bug-fork-during-host-lookup.md): A child forked during its parent's host lookup could never connect
 - [fork-during-thread-start](bug-fork-during-thread-start.md): A child forked while a client started a thread could abort
+- [fork-inherits-backup-lock](bug-fork-inherits-backup-lock.md): A child that was forked during `write_backup` blocked later backups
 - [fork-inherits-selection-budget](bug-fork-inherits-selection-budget.md): A forked child stayed charged for its parent's `last` or `latest`
 - [full-archive-prevents-repair](bug-full-archive-prevents-repair.md): A full or hanging archive prevented repairs and drains
 - [full-disks-unnamed](bug-full-disks-unnamed.md): Errors did not name the full disks
@@ -266,6 +269,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [one-full-keeper](bug-one-full-keeper.md): One keeper's disk stopped appends that the others could take
 - [outdated-mirror-wins-recovery](bug-outdated-mirror-wins-recovery.md): A directory that had missed a restore made a recovery refuse all current ones
 - [outdated-story-cache](bug-outdated-story-cache.md): A coordinator without etcd applied outdated retentions
+- [oversized-publication](bug-oversized-publication.md): A publication could exceed the limit of a transaction
 - [paused-coordinator-blocks-host-name](bug-paused-coordinator-blocks-host-name.md): One paused coordinator blocked new clients whose endpoint was one name for all coordinators
 - [payload-conversions](bug-payload-conversions.md): Python payloads lost values or units
 - [pending-claim-fails-listing](bug-pending-claim-fails-listing.md): One pending conditional claim failed the listing of all claims
@@ -288,6 +292,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [reopen-without-loss](bug-reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [repeated-recovery-keeps-tokens](bug-repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`
 - [repeated-registrations](bug-repeated-registrations.md): Repeated ids stalled the keepers of a split story
+- [repeated-sigint-drops-results](bug-repeated-sigint-drops-results.md): `timeout -s INT` could end `append --file` without its results
 - [replay-restart-drops-filter](bug-replay-restart-drops-filter.md): A restarted Python replay lost filters that were iterators
 - [resend-reorders-with-retention](bug-resend-reorders-with-retention.md): `resend` reordered an ordered writer's events in a story with a retention
 - [resend-repeats-expired-event](bug-resend-repeats-expired-event.md): `resend` stores an expired event again, after later ones (open)
@@ -325,7 +330,11 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [spool-lost-end](bug-spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
 - [spool-recreated-story](bug-spool-recreated-story.md): A spool's events could fill a recreated story
 - [spool-refuses-before-reopen](bug-spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
+- [spool-removed-directory](bug-spool-removed-directory.md): After the removal of its directory, a spool lost later events or refused them
+- [spool-renamed-directory](bug-spool-renamed-directory.md): Renaming a spool's directory made its sender discard intact events
+- [spool-shared-failures](bug-spool-shared-failures.md): A spooled writer's flush succeeded although its event was refused
 - [spool-timeout-counts-ticks](bug-spool-timeout-counts-ticks.md): A starved job's spooled exit took longer than 3 s
+- [spools-prevent-reconnection](bug-spools-prevent-reconnection.md): At the descriptor limit, a spooling client did not recover after an outage
 - [stale-archive-metadata](bug-stale-archive-metadata.md): One merger's fault froze the archive's metadata
 - [stale-retention-horizon](bug-stale-retention-horizon.md): A cached retention kept appends from being retried
 - [status-discards-slow-reply](bug-status-discards-slow-reply.md): `status --timeout 2s` failed just after a merger was paused
