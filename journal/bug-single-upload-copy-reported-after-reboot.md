@@ -1,4 +1,4 @@
-# The status reports unpublished upload copies after a reboot of the only merger machine (open)
+# The status reports unpublished upload copies after a reboot of the only merger machine
 
 **Found by** a long simulation: seed 720007603 on 866719af.
 
@@ -18,15 +18,15 @@ The report lasts as long as the copy, normally one `tiers.archive_grace`, which 
 | 180 s | The final read found that the archive had lost the file's summary in a power loss, and the file was uploaded again |
 | 300 s | The final read found a successor: the object had been rewritten without a deleted story |
 
-**Fix.** Not applied, since the product code is frozen for the release. In `start_checks`, set `may_be_published` only if
+**Fix.** In `start_checks`, set `may_be_published` only if
 `list_possible_partners()` is not empty or the copy has a partner. In `accept_copy`, skip `check_published` only if that list is not empty.
 The list has only live mergers. Labelling the machine also avoids the cause, since labels take precedence over boot ids.
 
-**Cost of that fix.** Only the health check reads the flag. Plain use on two machines does not change. A merger that restarts while no merger
+**Cost.** Only the health check reads the flag. Plain use on two machines does not change. A merger that restarts while no merger
 on another machine is live (one node down) reads the catalog for each copy, as on one machine. If that read fails (etcd down), the copy
 counts as published. With the coordinators down, the last listing decides, as before. A split story, a long window and a retention play no part.
 
-**Test.** `SingleUploadCopy.KnownIssueStatusReportsAnUnpublishedFileAfterARebootOfTheOnlyMergerMachine`. With the fix, its expectation holds.
+**Test.** `SingleUploadCopy.StatusOmitsAnUnpublishedFileAfterARebootOfTheOnlyMergerMachine`. It fails without the fix.
 The seed also passes with the fix applied to 866719af, which proves little, since the added catalog reads can change the schedule.
 
 **Untried.** Real processes. A reboot so short that the other merger's old incarnation still counts as live, which the fix does not cover.

@@ -45,8 +45,8 @@ struct UploadCopy {
   std::map<DiskId, MonotonicTime> uploaders;
   std::string successor_key;  // Of the rewritten object to which the period applies, if the original is gone.
   bool is_blocked = false;    // The object must be uploaded again, but no other machine has taken a copy.
-  // It was published when this process found it, or a merger on another machine has allowed that since. So no keeper
-  // may have its events.
+  // It was published when this process found it, or a live merger on another machine has allowed that since. So no
+  // keeper may have its events.
   bool may_be_published = false;
 };
 

@@ -146,9 +146,9 @@ void UploadVerifier::start_checks() {
   const bool has_two_holders = tiers_.replicator.can_send_two_upload_copies();
   const std::set<IncarnationId> partners = list_possible_partners();
   std::vector<std::pair<MonotonicTime, SegmentFileId>> candidates;
-  const bool has_other_machine = has_merger_on_other_machine();
   for (const auto& [file, copy] : tiers_.local_files.get_upload_copies()) {
-    tiers_.local_files.find_upload_copy(file)->may_be_published |= has_other_machine;
+    // A merger that is not live does not count: its record may have this machine's previous boot id.
+    tiers_.local_files.find_upload_copy(file)->may_be_published |= !partners.empty() || copy.partner != IncarnationId();
     if (!tiers_.archive.get_status())
       suspend_grace_period(*tiers_.local_files.find_upload_copy(file), previous_time, now);
     if (running_checks_.size() == kMaxRunningCheckCount || running_checks_.contains(file)) continue;
@@ -257,7 +257,7 @@ void UploadVerifier::accept_copy(const EncodedFile& file) {
   copy.is_verified = true;
   for (const NodeStatus& merger : tiers_.directory.get_mergers())
     copy.uploaders[merger.node.disk] = tiers_.get_monotonic_time();
-  if (has_merger_on_other_machine()) return finish_check(file.table.file);
+  if (!list_possible_partners().empty()) return finish_check(file.table.file);
   check_published(tiers_, file.table.entries, [this, id = file.table.file](bool may_be_published) {
     tiers_.local_files.find_upload_copy(id)->may_be_published = may_be_published;
     finish_check(id);

@@ -1,6 +1,4 @@
 // Uploads while mergers on two machines are not available.
-#include <gtest/gtest-spi.h>
-
 #include "client/admin_operations.h"
 #include "simulation/harness/metadata_loss.h"
 #include "unit/tiers/archive_cluster.h"
@@ -127,7 +125,7 @@ TEST_F(SingleUploadCopy, StatusReportsAPublishedFileAfterTheRemovalOfTheOtherMer
   EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
 }
 
-TEST_F(SingleUploadCopy, KnownIssueStatusReportsAnUnpublishedFileAfterARebootOfTheOnlyMergerMachine) {
+TEST_F(SingleUploadCopy, StatusOmitsAnUnpublishedFileAfterARebootOfTheOnlyMergerMachine) {
   scenario_.merger_count = 2;
   scenario_.machine_names = {{"merger-0", "a"}, {"merger-1", "a"}};
   options_.archive_grace = 2min;
@@ -149,7 +147,7 @@ TEST_F(SingleUploadCopy, KnownIssueStatusReportsAnUnpublishedFileAfterARebootOfT
   }
   ASSERT_GT(count_upload_copies(), 0);
   ASSERT_THAT(get_catalog_record().extents, testing::IsEmpty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy)), "lack a second one");
+  EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
   simulator_.run_for(options_.archive_grace);
   wait_until_confirmed();
   EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
