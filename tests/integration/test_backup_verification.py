@@ -23,6 +23,7 @@ from support.recovery import (
     wait_until_chronicle_archived,
 )
 from support.secure_cluster import SecureCluster
+from support.shell_machines import read_blocks
 from support.waiting import wait_until
 
 # The grace period also shortens the delay of the archive's catalog.
@@ -410,3 +411,20 @@ def test_archive_replay_of_a_chronicle_is_complete_after_a_restore(start_cluster
     wait_until(lambda: replay_archive(archive, "c/old", "c/new", *bounds).exit_status == 0)
     wait_until(lambda: replay_archive(archive, "c", *bounds).exit_status == 0)
     assert replay_archive(archive, "c", bounds[1]).record["error"] == "DATA_LOSS"
+
+
+@pytest.mark.parametrize("failed_index", [None, 0, 1, 2])
+def test_documented_restore_stops_with_the_exit_status_of_a_failed_bucket(failed_index: int | None) -> None:
+    sections = read_blocks("docs/operator/runbook.md").values()
+    (block,) = (block for blocks in sections for block in blocks if "rclone sync ${backups" in block)
+    # The last line also shows that a failure does not end the operator's shell.
+    script = f"""
+        rclone() {{ echo "$@"; [[ $2 != backup-{failed_index} ]] || return 7; }}
+        {block}
+        echo status=$?"""
+    variables = {"ARCHIVE": "archive-0 archive-1 archive-2", "BACKUP": "backup-0 backup-1 backup-2"}
+    output = subprocess.check_output(["bash", "-c", script], env=os.environ | variables, text=True, timeout=120)
+
+    copy_count, status = (3, 0) if failed_index is None else (failed_index + 1, 7)
+    expected_commands = [f"sync backup-{index} archive-{index}" for index in range(copy_count)]
+    assert output.splitlines() == [*expected_commands, f"status={status}"]
