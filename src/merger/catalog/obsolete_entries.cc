@@ -49,15 +49,17 @@ void check_manifest_replaced(Tiers& tiers, const SegmentFileEntry& manifest, std
   tiers.locator.load_manifest(manifest.story, extents.front(), on_loaded);
 }
 
-void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries,
-                     const std::function<void(bool)>& callback) {
-  const auto may_be_published = std::make_shared<bool>(false);
+void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, const Callback<bool>& callback) {
+  const auto result = std::make_shared<Result<bool>>(false);
   const auto check_next_entry = [=, &tiers](size_t index, const Task& on_done) {
     const SegmentFileEntry& entry = entries[index];
-    if (*may_be_published || entry.extent.level > 0) return on_done();
-    const auto on_listing = [entry, may_be_published, on_done](const Result<SegmentListing>& listing) {
-      *may_be_published =
-          !listing || classify_segment(entry, *listing->record, listing->segments) == SegmentState::kLive;
+    if (!result->has_value() || **result || entry.extent.level > 0) return on_done();
+    const auto on_listing = [entry, result, on_done](const Result<SegmentListing>& listing) {
+      if (listing) {
+        *result = classify_segment(entry, *listing->record, listing->segments) == SegmentState::kLive;
+      } else {
+        *result = listing.error();
+      }
       on_done();
     };
     tiers.catalog.read_record(entry.story, Freshness::kCurrent,
@@ -68,7 +70,7 @@ void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries,
                                                             Freshness::kCached, on_listing);
                               });
   };
-  run_concurrent_loop(tiers.runtime, entries.size(), 1, check_next_entry, [=] { callback(*may_be_published); });
+  run_concurrent_loop(tiers.runtime, entries.size(), 1, check_next_entry, [=] { callback(*result); });
 }
 
 }  // namespace storylog

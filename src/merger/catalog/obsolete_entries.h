@@ -24,8 +24,7 @@ void check_obsolete(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, 
 void check_manifest_replaced(Tiers& tiers, const SegmentFileEntry& manifest, std::span<const Extent> extents,
                              const ObsoleteCallback& callback);
 
-// Yields false only if the current catalog proves that it refers to none of the segments among `entries`.
-void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries,
-                     const std::function<void(bool may_be_published)>& callback);
+// Yields whether the current catalog refers to any of the segments among `entries`.
+void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, const Callback<bool>& callback);
 
 }  // namespace storylog

@@ -80,7 +80,8 @@ void FileReplicator::send_upload_copies(const EncodedFile& file, const Callback<
     if (transfer->error && attempt_count + 1 == kMaxUploadCopyAttemptCount) return callback(*transfer->error);
     if (transfer->error) return send_upload_copies(file, callback, {}, attempt_count + 1);
     UploadCopy* copy = local_files_.find_upload_copy(file.table.file);
-    if (copy != nullptr && holders.back().disk != context_.self.disk) copy->partner = holders.back().incarnation;
+    if (copy != nullptr && holders.back().disk != context_.self.disk)
+      copy->partner = is_same_machine(holders.back(), context_.self) ? IncarnationId() : holders.back().incarnation;
     std::vector<DiskId> disks(holders.size());
     std::ranges::transform(holders, disks.begin(), &NodeRecord::disk);
     callback(std::move(disks));

@@ -43,11 +43,11 @@ struct UploadCopy {
   int failure_count = 0;  // Of consecutive checks.
   // The mergers that may be uploading the object again, each with the time of its latest announcement.
   std::map<DiskId, MonotonicTime> uploaders;
-  std::string successor_key;  // Of the rewritten object to which the period applies, if the original is gone.
-  bool is_blocked = false;    // The object must be uploaded again, but no other machine has taken a copy.
-  // It was published when this process found it, or a live merger on another machine has allowed that since. So no
-  // keeper may have its events.
-  bool may_be_published = false;
+  std::string successor_key;      // Of the rewritten object to which the period applies, if the original is gone.
+  bool is_blocked = false;        // The object must be uploaded again, but no other machine has taken a copy.
+  bool may_be_published = false;  // So no keeper may have its events.
+  // When to read the catalog, if `may_be_published` is only an assumption.
+  MonotonicTime publication_check_time = MonotonicTime::max();
 };
 
 // Keeps this merger's copies of segment files, and serves other mergers' requests for them.

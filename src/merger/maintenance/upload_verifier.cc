@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxRunningCheckCount = 4;
 constexpr Duration kProbeInterval = 10s;  // Only shortens the time for which a lost object stays lost.
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kPublicationRetryInterval = kProbeInterval + kRetryInterval;  // A probe runs between two attempts.
 constexpr Duration kPollTimeout = 2s;
 constexpr Duration kMaxPartnerWait = 3s;  // For the end of its grace period.
 constexpr Duration kConfirmationLifetime = 30s;
@@ -18,6 +19,11 @@ constexpr int kMaxFailureCount = 3;
 
 void suspend_grace_period(UploadCopy& copy, MonotonicTime start, MonotonicTime end) {
   copy.grace_start = std::min(end, copy.grace_start + (end - start));
+}
+
+void assume_published(UploadCopy& copy, MonotonicTime check_time) {
+  copy.may_be_published = true;
+  copy.publication_check_time = check_time;
 }
 
 Result<VerifiedUpload> verify_upload(ObjectStore& store, const ArchiveObject& object, bool reads_content) {
@@ -137,20 +143,28 @@ void UploadVerifier::poll_uploader(DiskId disk, const std::vector<SegmentFileId>
   });
 }
 
+void UploadVerifier::update_copies(MonotonicTime now) {
+  const MonotonicTime previous_time = std::exchange(last_scan_time_, now);
+  const bool has_other_machine = has_merger_on_other_machine();
+  for (const auto& [file, copy] : tiers_.local_files.get_upload_copies()) {
+    // The other machine may turn out to be this one, in a record from before a reboot.
+    if (has_other_machine || copy.partner != IncarnationId())
+      assume_published(*tiers_.local_files.find_upload_copy(file), now + kRetryInterval);
+    if (!tiers_.archive.get_status())
+      suspend_grace_period(*tiers_.local_files.find_upload_copy(file), previous_time, now);
+  }
+}
+
 void UploadVerifier::start_checks() {
   if (tiers_.directory.get_mergers().empty()) return;
   const MonotonicTime now = tiers_.get_monotonic_time();
-  const MonotonicTime previous_time = std::exchange(last_scan_time_, now);
+  update_copies(now);
   std::erase_if(confirmation_times_, [&](const auto& entry) { return now - entry.second > kConfirmationLifetime; });
   const bool hands_over = must_hand_over();
   const bool has_two_holders = tiers_.replicator.can_send_two_upload_copies();
   const std::set<IncarnationId> partners = list_possible_partners();
   std::vector<std::pair<MonotonicTime, SegmentFileId>> candidates;
   for (const auto& [file, copy] : tiers_.local_files.get_upload_copies()) {
-    // A merger that is not live does not count: its record may have this machine's previous boot id.
-    tiers_.local_files.find_upload_copy(file)->may_be_published |= !partners.empty() || copy.partner != IncarnationId();
-    if (!tiers_.archive.get_status())
-      suspend_grace_period(*tiers_.local_files.find_upload_copy(file), previous_time, now);
     if (running_checks_.size() == kMaxRunningCheckCount || running_checks_.contains(file)) continue;
     if (now - copy.checked_at >= kRetryInterval) candidates.emplace_back(copy.checked_at, file);
   }
@@ -179,6 +193,9 @@ void UploadVerifier::start_checks() {
       } else {
         check_object(file, reads_content);
       }
+    } else if (now >= copy.publication_check_time) {
+      running_checks_.insert(file);
+      load_copy(file, &UploadVerifier::check_publication);
     }
   }
 }
@@ -257,9 +274,15 @@ void UploadVerifier::accept_copy(const EncodedFile& file) {
   copy.is_verified = true;
   for (const NodeStatus& merger : tiers_.directory.get_mergers())
     copy.uploaders[merger.node.disk] = tiers_.get_monotonic_time();
-  if (!list_possible_partners().empty()) return finish_check(file.table.file);
-  check_published(tiers_, file.table.entries, [this, id = file.table.file](bool may_be_published) {
-    tiers_.local_files.find_upload_copy(id)->may_be_published = may_be_published;
+  has_merger_on_other_machine() ? finish_check(file.table.file) : check_publication(file);
+}
+
+void UploadVerifier::check_publication(const EncodedFile& file) {
+  check_published(tiers_, file.table.entries, [this, id = file.table.file](const Result<bool>& is_published) {
+    UploadCopy& copy = *tiers_.local_files.find_upload_copy(id);
+    copy.may_be_published = !is_published || *is_published;
+    copy.publication_check_time =
+        is_published ? MonotonicTime::max() : tiers_.get_monotonic_time() + kPublicationRetryInterval;
     finish_check(id);
   });
 }

@@ -30,6 +30,7 @@ class UploadVerifier {
   explicit UploadVerifier(Tiers& tiers);
 
  private:
+  void update_copies(MonotonicTime now);
   void start_checks();
   void poll_uploaders();
   void poll_uploader(DiskId disk, const std::vector<SegmentFileId>& files);
@@ -39,6 +40,7 @@ class UploadVerifier {
   void handle_check(SegmentFileId file, MonotonicTime start_time, const Result<VerifiedUpload>& verified,
                     bool reads_content);
   void accept_copy(const EncodedFile& file);
+  void check_publication(const EncodedFile& file);
   void restore_object(const EncodedFile& file);
   void announce_upload(const EncodedFile& file);
   void upload_object(const EncodedFile& file);

@@ -1,5 +1,6 @@
 // Uploads while mergers on two machines are not available.
 #include "client/admin_operations.h"
+#include "metadata/keys.h"
 #include "simulation/harness/metadata_loss.h"
 #include "unit/tiers/archive_cluster.h"
 
@@ -125,7 +126,12 @@ TEST_F(SingleUploadCopy, StatusReportsAPublishedFileAfterTheRemovalOfTheOtherMer
   EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
 }
 
-TEST_F(SingleUploadCopy, StatusOmitsAnUnpublishedFileAfterARebootOfTheOnlyMergerMachine) {
+// The parameter is the downtime in milliseconds.
+struct MergerMachineReboot : SingleUploadCopy, testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Downtimes, MergerMachineReboot, testing::Values(50, 10'000));
+
+TEST_P(MergerMachineReboot, StatusOmitsAnUnpublishedFile) {
   scenario_.merger_count = 2;
   scenario_.machine_names = {{"merger-0", "a"}, {"merger-1", "a"}};
   options_.archive_grace = 2min;
@@ -139,9 +145,9 @@ TEST_F(SingleUploadCopy, StatusOmitsAnUnpublishedFileAfterARebootOfTheOnlyMerger
   // Either merger may hold the copy, so each is the first to start once.
   for (const Host* first_merger : list_mergers()) {
     for (Host* merger : list_mergers()) {
-      merger->process->kill();
+      merger->machine.cut_power();
       ++merger->boot_count;
-      merger->restart_time = simulator_.get_time() + (merger == first_merger ? 10s : 15s);
+      merger->restart_time = simulator_.get_time() + GetParam() * 1ms + (merger == first_merger ? 0s : 5s);
     }
     simulator_.run_for(25s);
   }
@@ -152,6 +158,27 @@ TEST_F(SingleUploadCopy, StatusOmitsAnUnpublishedFileAfterARebootOfTheOnlyMerger
   wait_until_confirmed();
   EXPECT_THAT(fetch_problems(), testing::Not(lacks_second_copy));
   expect_all_events();
+}
+
+TEST_F(SingleUploadCopy, StatusOmitsAnUnpublishedFileAfterARestartWithoutTheCatalog) {
+  scenario_.merger_count = 1;
+  options_.archive_grace = 2min;
+  start_cluster();
+  simulator_.run_for(150s);
+  append_events();
+  ASSERT_TRUE(simulator_.run_until([&] { return count_upload_copies() > 0; }));
+  SimulatedMetadata& metadata = simulator_.get_metadata();
+  const auto read_node_record = [&] { return metadata.get_key(make_node_key("merger-0")).value().value; };
+  const std::string old_record = read_node_record();
+  list_mergers().front()->process->kill();
+  ASSERT_TRUE(simulator_.run_until([&] { return read_node_record() != old_record; }));
+  metadata.get_faults() = {.is_stalled = true};
+  simulator_.run_for(40s);
+  metadata.get_faults() = {};
+  simulator_.run_for(40s);
+  ASSERT_GT(count_upload_copies(), 0);
+  ASSERT_THAT(get_catalog_record().extents, testing::IsEmpty());
+  EXPECT_THAT(fetch_problems(), testing::Not(testing::Contains(testing::HasSubstr("lack a second one"))));
 }
 
 TEST_F(SingleUploadCopy, PublishesASingleCopyAfterItsGracePeriodOrOnceASecondMergerReturns) {
