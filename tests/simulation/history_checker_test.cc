@@ -1,7 +1,6 @@
 #include "simulation/harness/history_checker.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace storylog::simulation {
 namespace {
@@ -51,8 +50,9 @@ TEST_F(HistoryCheckerTest, DetectsRetryWithOtherTimestamp) {
   expect_violation("exactly once");
 }
 
-TEST_F(HistoryCheckerTest, KnownIssueAcceptsAnExpiredIdThatALaggingKeeperStoresAgain) {
+TEST_F(HistoryCheckerTest, AcceptsAnExpiredIdThatALaggingKeeperStoresAgain) {
   history.retentions["c/s"] = std::chrono::seconds(8);
+  history.total_clock_lag = std::chrono::seconds(8);
   const AppendCall original = history.appends[0];
   AppendCall& reuse = history.appends.emplace_back(original);
   reuse.content.payload_hash = 3;
@@ -61,7 +61,30 @@ TEST_F(HistoryCheckerTest, KnownIssueAcceptsAnExpiredIdThatALaggingKeeperStoresA
 
   // The call returns after the original has expired, and the keeper's clock is 8 s behind.
   reuse.return_time = original.timestamp + std::chrono::seconds(10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(check_history(history), testing::IsEmpty()), "exactly once");
+  EXPECT_THAT(check_history(history), testing::IsEmpty());
+
+  // A late reply alone excuses nothing.
+  history.total_clock_lag = {};
+  expect_violation("exactly once");
+}
+
+TEST_F(HistoryCheckerTest, AcceptsAnOmissionAtTheDefaultStartOfAChronicleOnlyIfItIsReported) {
+  ReadCall& read = history.reads[0];
+  read.events.erase(read.events.begin());
+  history.deleted_stories["c/s"] = make_timestamp(7);
+  expect_violation("final");
+  read.skip_times["c/s"] = make_timestamp(6);
+  expect_violation("final");
+  read.skip_times["c/s"] = make_timestamp(8);
+  EXPECT_THAT(check_history(history), testing::IsEmpty());
+
+  history.deleted_stories.clear();
+  history.retentions["c/s"] = std::chrono::seconds(8);
+  expect_violation("final");
+  read.return_time = Timestamp(std::chrono::seconds(9));
+  EXPECT_THAT(check_history(history), testing::IsEmpty());
+  read.skip_times.clear();
+  expect_violation("final");
 }
 
 TEST_F(HistoryCheckerTest, DetectsMisorderedRead) {

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "client/claims/claim_step.h"
+#include "core/units.h"
+
 namespace storylog::simulation {
 namespace {
 
@@ -30,6 +33,22 @@ struct LeaseCheckerTest : testing::Test {
 
   void expect_violation(const std::string& guarantee) const {
     EXPECT_THAT(check_leases(history, events), testing::Contains(testing::StartsWith(guarantee)));
+  }
+
+  // Requires that the checker accepts exactly `count` more checkpoints with `number`, stamped from `timestamp` on.
+  void expect_checkpoint_limit(size_t count, client::StepNumber number, Timestamp timestamp) {
+    const auto add_checkpoint = [&] {
+      return events
+          .insert({.timestamp = timestamp + Duration(events.size()),
+                   .operation_id = client::format_step_id("", number),
+                   .content = {.kind = "claim", .checkpointed_claim = ""}})
+          .first;
+    };
+    for (; count > 0; --count) add_checkpoint();
+    EXPECT_THAT(check_leases(history, events), testing::IsEmpty());
+    const auto extra_checkpoint = add_checkpoint();
+    expect_violation("checkpoints");
+    events.erase(extra_checkpoint);
   }
 
   History history;
@@ -71,6 +90,18 @@ TEST_F(LeaseCheckerTest, DetectsOneExtraStepOfALongClaim) {
   EXPECT_THAT(check_leases(history, events), testing::Not(testing::Contains(testing::StartsWith("refused"))));
   add_step();
   expect_violation("refused means absent");
+}
+
+TEST_F(LeaseCheckerTest, DetectsOneExtraCheckpoint) {
+  constexpr client::StepNumber kTimeNumber = client::StepNumber{1} << 30;
+  const Timestamp anchor_time = client::compute_max_anchor_time(kTimeNumber);
+  expect_checkpoint_limit(0, kTimeNumber, anchor_time - 1s);
+  history.leases[2].timeout = 250ms;
+  expect_checkpoint_limit(0, 2, anchor_time);
+  history.leases[1].unchanged_since = make_timestamp(16);
+  expect_checkpoint_limit(1, 2, anchor_time);
+  expect_checkpoint_limit(2, kTimeNumber, anchor_time - 1s);
+  expect_checkpoint_limit(history.leases.size(), kTimeNumber, anchor_time + 1s);
 }
 
 TEST_F(LeaseCheckerTest, DetectsWinnerWithStaleView) {

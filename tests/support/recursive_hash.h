@@ -9,7 +9,7 @@
 
 namespace storylog {
 
-// Hashes scalars, and any nesting of ranges, optionals and aggregates of them.
+// Hashes scalars, and any nesting of ranges, optionals, pairs and aggregates of them.
 template <typename T>
 uint64_t hash_recursively(const T& value, uint64_t hash) {
   if constexpr (std::is_convertible_v<T, std::string_view>) {
@@ -18,6 +18,8 @@ uint64_t hash_recursively(const T& value, uint64_t hash) {
     for (const auto& element : value) hash = hash_recursively(element, hash);
   } else if constexpr (requires { value.has_value(); }) {
     if (value) hash = hash_recursively(*value, hash);
+  } else if constexpr (requires { typename T::second_type; }) {
+    hash = hash_recursively(value.second, hash_recursively(value.first, hash));
   } else if constexpr (std::is_aggregate_v<T>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { hash = hash_recursively(field, hash); });
   } else {

@@ -56,7 +56,7 @@ void AdminWorkload::change_random_node() {
 void AdminWorkload::delete_temporary_story() {
   const std::string& story = client_.scenario.temporary_story;
   STORYLOG_LOG(kInfo, "deleting story={}", story);
-  client_.state.history.deleted_stories.insert(story);
+  client_.state.history.deleted_stories.emplace(story, client_.simulator.get_time());
   delete_story(client_.session, story, kTimeout, [](const Result<void>& deleted) {
     if (deleted) STORYLOG_COVER("workload.story_deleted");
   });

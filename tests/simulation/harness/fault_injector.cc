@@ -283,6 +283,7 @@ void FaultInjector::change_clock_rate(Host& host, Duration duration) {
   const double rate = random_.draw_choice({0.0, 0.0, 0.9, 1.1, 1.5});
   STORYLOG_LOG(kInfo, "clock has rate={}", rate);
   host.machine.get_clock().set_rate(rate);
+  if (host.role && rate < 1) history_.total_clock_lag += std::chrono::ceil<Duration>(duration * (1 - rate));
   schedule_healing(duration, [&host] { host.machine.get_clock().set_rate(1); });
   if (rate == 0 && random_.draw_bool()) pause_process(host, duration);  // A suspended virtual machine.
 }

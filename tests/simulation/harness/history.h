@@ -75,6 +75,7 @@ struct LeaseCall {
   std::optional<Timestamp> unchanged_since;
   std::vector<std::string> kinds;
   std::optional<std::string> payload;  // Of a take or a finish. Unique to the call.
+  Duration timeout{};
   Timestamp call_time;
   Timestamp return_time = Timestamp::max();
   std::optional<ClaimStatus> status;
@@ -103,7 +104,8 @@ struct ReadCall {
   Timestamp return_time;  // Of the last batch or error; in cluster time, if that is ahead.
   std::vector<ReadEvent> events;
   Timestamp complete_through;
-  std::vector<LostRange> lost_ranges;  // Of all batches.
+  std::vector<LostRange> lost_ranges;           // Of all batches.
+  std::map<std::string, Timestamp> skip_times;  // When a batch or verdict first listed each skipped story.
   std::optional<Verdict> verdict;
   std::optional<Error> error;
 };
@@ -114,11 +116,11 @@ struct History {
   std::deque<ClaimCall> claims;
   std::deque<LeaseCall> leases;
   std::deque<ReadCall> reads;
-  std::set<std::string> deleted_stories;        // Their deletion was requested, with any outcome.
-  std::set<std::string> recreated_stories;      // Likewise for their explicit creation.
-  std::map<std::string, Duration> retentions;   // The shortest that was requested, by story.
-  bool may_lose_data = false;                   // The damage exceeded the fault model.
-  std::set<std::string> accepted_loss_stories;  // A lost claim of theirs may be won again.
+  std::map<std::string, Timestamp> deleted_stories;  // When each one's deletion was first requested, with any outcome.
+  std::set<std::string> recreated_stories;           // Their explicit creation was requested.
+  std::map<std::string, Duration> retentions;        // The shortest that was requested, by story.
+  bool may_lose_data = false;                        // The damage exceeded the fault model.
+  std::set<std::string> accepted_loss_stories;       // A lost claim of theirs may be won again.
   Timestamp last_read_time;  // With `may_lose_data`, the reads from this time on show what is not lost.
   // The last read started after all other calls, and is a complete, unfiltered replay of all stories that keep their
   // events.
@@ -126,6 +128,7 @@ struct History {
 
   bool has_clock_jumps = false;              // The cluster time may have moved by kClockJump.
   size_t restart_from_saved_time_count = 0;  // Each can advance the cluster time by kMaxSaveDelay.
+  Duration total_clock_lag{};                // The time that stopped and slowed clocks of servers have missed.
 
   bool may_remove_events(const std::string& story) const {
     return deleted_stories.contains(story) || retentions.contains(story);

@@ -154,6 +154,16 @@ class HistoryChecker {
     return history_.may_lose_data && std::ranges::any_of(history_.reads, proves_loss);
   }
 
+  // A keeper whose clock lags stores an event later than its timestamp, but before any acknowledgement of it.
+  bool may_have_expired_before(const StoredEvent& earlier, const StoredEvent& event) {
+    const auto is_expired_at = [&](Timestamp time) { return may_have_expired(event.story, earlier.timestamp, time); };
+    if (is_expired_at(event.timestamp)) return true;
+    return is_expired_at(event.timestamp + history_.total_clock_lag) &&
+           std::ranges::all_of(attempts_[event.content.payload_hash], [&](const AppendCall* call) {
+             return call->error || make_event(*call) != event || is_expired_at(call->return_time);
+           });
+  }
+
   void check_uniqueness() {
     std::map<uint64_t, const StoredEvent*> events_by_payload;
     for (const StoredEvent& event : final_events_) {
@@ -161,8 +171,8 @@ class HistoryChecker {
                                          std::exchange(events_by_payload[event.content.payload_hash], &event)}) {
         if (earlier == nullptr) continue;
         reusing_events_.insert(&event);
-        const bool may_be_removed = history_.recreated_stories.contains(event.story) ||
-                                    may_have_expired(event.story, earlier->timestamp, event.timestamp);
+        const bool may_be_removed =
+            history_.recreated_stories.contains(event.story) || may_have_expired_before(*earlier, event);
         const bool has_two_calls =
             earlier->content != event.content || attempts_[event.content.payload_hash].size() > 1;
         if ((has_two_calls && may_be_removed) || is_lost(*earlier)) continue;
@@ -319,10 +329,20 @@ class HistoryChecker {
     });
   }
 
+  // Returns whether the read has listed the event's story as skipped, after its deletion or the event's expiry.
+  bool has_reported_removal(const ReadCall& read, const StoredEvent& event) const {
+    const auto skip = read.skip_times.find(event.story);
+    if (skip == read.skip_times.end()) return false;
+    return (is_deleted(event.story) && history_.deleted_stories.at(event.story) <= skip->second) ||
+           may_have_expired(event.story, event.timestamp, read.return_time);
+  }
+
   // By default, each story starts at its own oldest retained time.
   bool may_precede_default_start(const ReadCall& read, const StoredEvent& event) const {
     if (read.start != Timestamp{}) return false;
     if (!is_deleted(event.story) && !may_have_expired(event.story, event.timestamp, read.return_time)) return false;
+    const bool is_named = std::ranges::count(read.sources, event.story) > 0;
+    if (!is_named && !has_reported_removal(read, event)) return false;
     if (read.verdict && event.timestamp >= read.verdict->start &&
         std::ranges::count(read.verdict->skipped_stories, event.story) == 0)
       return false;
@@ -393,7 +413,7 @@ class HistoryChecker {
           may_have_expired(story, read.start, read.return_time))
         return;
     }
-    for (const std::string& story : history_.deleted_stories) {
+    for (const auto& [story, deletion_time] : history_.deleted_stories) {
       if (indicates_deletion(error) && includes_story(read, story)) return;
     }
     const auto existed_before_read = [&](const std::string& source) {

@@ -10,6 +10,9 @@
 namespace storylog::simulation {
 namespace {
 
+// The step after a checkpoint has more than this until its number is late: kMaxAnchorLag, less 2^27 ns of rounding.
+constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(100);
+
 // The generation, whether it has ended, and its expiry. It never decreases, since no renewal shortens a lease.
 using Progress = std::tuple<uint64_t, bool, Timestamp>;
 
@@ -46,6 +49,7 @@ class LeaseChecker {
         report_violation("unchanged since: no event explains", *call);
     }
     check_step_count();
+    check_checkpoint_count();
   }
 
  private:
@@ -137,6 +141,34 @@ class LeaseChecker {
       report_violation("refused means absent: there are more steps than calls for", *calls_.front());
     if (history_.has_final_replay && !history_.may_lose_data && step_count < std::ranges::count_if(calls_, has_stored))
       report_violation("durable: there are fewer steps than successful calls for", *calls_.front());
+  }
+
+  // A checkpoint records the outcome of a take's condition, or takes a number for which its call is too late.
+  void check_checkpoint_count() {
+    int64_t condition_count = 0;
+    int64_t delay_count = 0;  // How often a number can have become late during a call.
+    int64_t call_count = 0;   // Each call may start with a late number.
+    for (const LeaseCall* call : calls_) {
+      if (!call->action) continue;
+      ++call_count;
+      delay_count += std::min(call->return_time - call->call_time, call->timeout) / kMinCheckpointInterval;
+      if (call->unchanged_since && (call->stale || may_have_succeeded(*call, ClaimAction::kTake))) ++condition_count;
+    }
+    int64_t checkpoint_count = 0;
+    int64_t timely_count = 0;       // Any other step could have had the same number and stamp.
+    int64_t consecutive_count = 0;  // Their numbers are never late.
+    for (const StoredEvent& event : events_) {
+      if (!is_own_checkpoint(event)) continue;
+      const client::StepNumber number = std::stoull(event.operation_id.substr(event.operation_id.rfind('/') + 1));
+      ++checkpoint_count;
+      if (event.timestamp <= client::compute_max_anchor_time(number)) ++timely_count;
+      if (number <= client::kLastConsecutiveStep) ++consecutive_count;
+    }
+    if (consecutive_count > condition_count || timely_count > condition_count + delay_count ||
+        checkpoint_count > condition_count + delay_count + call_count) {
+      report_violation(fmt::format("checkpoints: the calls do not explain checkpoint_count={} for", checkpoint_count),
+                       *calls_.front());
+    }
   }
 
   const History& history_;

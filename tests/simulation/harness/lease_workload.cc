@@ -60,6 +60,7 @@ void LeaseWorkload::start_take(LeaseCall request) {
 }
 
 void LeaseWorkload::start_operation(LeaseCall request, size_t renewal_count) {
+  request.timeout = random_.draw_choice<Duration>({30ms, 300ms, 2s, 10s});
   LeaseCall& call = record_call(request);
   const ClaimRequest claim_request{call.story,
                                    {call.operation_id, call.owner, call.generation},
@@ -68,7 +69,7 @@ void LeaseWorkload::start_operation(LeaseCall request, size_t renewal_count) {
                                     .unchanged_since = call.unchanged_since,
                                     .kinds = call.kinds,
                                     .payload = call.payload,
-                                    .timeout = random_.draw_choice<Duration>({30ms, 300ms, 2s, 10s})}};
+                                    .timeout = call.timeout}};
   operations_[call.index] = std::make_shared<ClaimOperation>(
       client_.session, claim_request,
       [this, &call, request = std::move(request), renewal_count](const ClaimResult& result) {

@@ -56,6 +56,9 @@ void RecordedRead::handle_batch(const EventBatch& batch) {
   SeededRandom& random = client_.random;
   if (!batch.lost_ranges.empty()) STORYLOG_COVER("workload.lost_range_skipped");
   call_.lost_ranges.insert(call_.lost_ranges.end(), batch.lost_ranges.begin(), batch.lost_ranges.end());
+  for (const auto& stories : {batch.skipped_stories, batch.verdict.value_or(Verdict{}).skipped_stories}) {
+    for (const std::string& story : stories) call_.skip_times.emplace(story, client_.simulator.get_time());
+  }
   for (const Event& event : batch.events) {
     record_event(event);
     if (random.draw_bool(resume_probability_)) {
