@@ -50,7 +50,8 @@ expire after an administrative call on the story during the replay), and their d
 | A retention with a long window or a future end | The cost above |
 | etcd or the coordinators are down, or the story was deleted | [A keeper supplies the bound](bug-id-twice-with-outdated-layout.md#slow-replays-without-coordinators) |
 
-**Tests.** `ReusedIdTest.ReplayEndsBeforeAnIdWhoseEventTheMergersMayHaveDeleted` fails without the fix. The two tests after it cover the proofs.
+**Tests.** `ReusedIdTest.ReplayEndsBeforeAnIdWhoseEventTheMergersMayHaveDeleted` fails without the fix. `NewGeneratedIdsNeedNoDeletedEvents` and
+`EventsThatExpireAfterTheRangeHasClosedNeedNoLookup` cover the proofs. `KnownIssueReplayReturnsANewIdAfterTheMergersHaveDeletedItsEarlierEvents` shows the cost.
 
 **A regression.** The second proof first used the retained duration, which is longer after a downtime or a restore. An independent tester showed that it can
 shrink during the replay, which then had an id twice (`ReplayAfterADowntimeEndsAtAReusedId`).

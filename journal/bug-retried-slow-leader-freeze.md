@@ -15,6 +15,4 @@ The longest freeze in the seeds 200 to 599 is now 256 ms.
 affected, nor is the first attempt after a leader's crash. Without etcd, no epoch starts, as before.
 
 **Tests:** `FailoverTest.ReplacesLeaderThatCannotAnnounceItsEpochAfterOneTimeout` and `DoesNotRankACandidateBehindAnUnfinishedClaimant`.
-`LowBandwidthLeader.NoScheduleExceedsTheFreezeLimit` checks 12 of those seeds.
-
-An independent tester found that `NoScheduleExceedsTheFreezeLimit` also passes without the fix, so only the two cases of `FailoverTest` guard it.
+`LowBandwidthLeader.NoScheduleExceedsTheFreezeLimit` checks all 400 of those seeds. On fe97376 without the fix, three of them fail, with 346 to 381 ms.

@@ -22,6 +22,6 @@ and the other homes are live and have room. Otherwise it rejoins, copies only th
 | etcd or the coordinators down | The keeper stays out, and rejoins any partition that needs a second member |
 
 **Test.** `TwoSmallDisksTest.BothKeepTheirReplicasAndRefuseOnlyTheHolder`. The expected failure before it required that the second keeper never leaves;
-this one requires that neither loses a replica, that both return for good, and that appends survive a third keeper's failure. In the tester's script, no append failed.
+this one requires that neither loses a replica, that both return for good within 5 s, and that appends survive a third keeper's failure. In the tester's script, no append failed.
 
 **Untried.** A holder that keeps writing while the keeper is out can outgrow its disk. That keeper is then full like any other, and cannot be the second member.

@@ -151,6 +151,7 @@ def test_follow_continues_after_a_restore_loses_a_skipped_story(cluster, client,
     with (
         ThreadPoolExecutor() as executor,
         client.stories(["c/old", "c/scratch"]).follow(start, **options) as stream,
+        client.stories(["c/old"]).follow(start, **options) as control_stream,
     ):
         read_through_payload(stream, b"second")
         pending_read = executor.submit(read_through_payload, stream, b"last")
@@ -158,6 +159,8 @@ def test_follow_continues_after_a_restore_loses_a_skipped_story(cluster, client,
         wait_until(lambda: stream.skipped_stories)
         restore_archive(cluster, backup)
         client.story("c/old").append("last")
+        read_through_payload(control_stream, b"last")
+        wait_until(pending_read.done, timeout_seconds=10)
         pending_read.result()
 
 

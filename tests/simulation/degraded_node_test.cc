@@ -199,8 +199,14 @@ struct LowBandwidthRun : DegradedNodeTest {
   }
 };
 
-TEST(LowBandwidthLeader, NoScheduleExceedsTheFreezeLimit) {
-  for (uint64_t seed = 200; seed < 212; ++seed)
+// The parameter is the first seed. Only about 1% of the schedules reveal a slow failover after a stalled takeover.
+using LowBandwidthLeader = testing::TestWithParam<int>;
+constexpr int kSeedsPerTest = 20;
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LowBandwidthLeader, testing::Range(200, 600, kSeedsPerTest));
+
+TEST_P(LowBandwidthLeader, NoScheduleExceedsTheFreezeLimit) {
+  for (int seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed)
     EXPECT_LE(LowBandwidthRun(seed).measure_longest_freeze(), kMaxFreeze) << "seed=" << seed;
 }
 
@@ -319,13 +325,19 @@ TEST_P(TwoSmallDisksTest, BothKeepTheirReplicasAndRefuseOnlyTheHolder) {
   const std::string& second_keeper = peers.front();
   const std::vector<PartitionId> first_replicas = list_replicas(first_keeper);
   const std::vector<PartitionId> second_replicas = list_replicas(second_keeper);
+  uint64_t epoch_count = 0;
   for (int second = 0; second < 70; ++second) {
     if (second == GetParam()) limit_disk(second_keeper);
-    expect_appends_within(1s, 1s);
+    // A keeper is excluded until the balancer has found that it has no replacement.
+    const bool may_be_excluded = second < GetParam() + 5;
+    expect_appends_within(may_be_excluded ? 1s : kMaxFreeze, 1s);
+    // It then leads again after `leader_return_delay`.
+    if (second < GetParam() + 15) epoch_count = count_new_epochs();
+    for (const PartitionRecord& partition : list_partitions())
+      ASSERT_GE(partition.epochs.back().members.size(), may_be_excluded ? 2 : 3) << "second=" << second;
     ASSERT_THAT(list_replicas(first_keeper), testing::IsSupersetOf(first_replicas)) << "second=" << second;
     ASSERT_THAT(list_replicas(second_keeper), testing::IsSupersetOf(second_replicas)) << "second=" << second;
   }
-  const uint64_t epoch_count = count_new_epochs();
   expect_appends_within(kMaxFreeze, 70s);
   EXPECT_EQ(count_new_epochs(), epoch_count);
   for (const std::string& keeper : {first_keeper, second_keeper})

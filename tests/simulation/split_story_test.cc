@@ -75,9 +75,11 @@ struct SplitStoryTest : testing::Test {
   std::string payload;
 };
 
+TEST_F(SplitStoryTest, AppendLatencyIsLowWithoutFurtherWarmUp) { EXPECT_LT(run_writers(1s, 3ms).back() / 1ms, 30); }
+
 TEST_F(SplitStoryTest, OwnerGetsOneRegistrationPerShardAndTick) {
   constexpr Duration kInterval = 1500us;  // At 3 ms, a keeper that happens to have only one writer has no tick.
-  run_writers(1s, kInterval);
+  EXPECT_LT(run_writers(1s, kInterval).back() / 1ms, 30);
   const std::string owner = get_leader(layout.shards.front());
   const uint64_t request_count = simulator.get_network().get_request_count(owner);
   EXPECT_LT(run_writers(1s, kInterval).back() / 1ms, 30);

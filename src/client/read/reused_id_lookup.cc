@@ -4,6 +4,7 @@
 
 #include "client/read/layout_refresh.h"
 #include "client/read/range_scan.h"
+#include "core/coverage.h"
 #include "core/logging.h"
 #include "runtime/concurrent_loop.h"
 #include "schema/keeper_control_messages.h"
@@ -112,6 +113,7 @@ void ReusedIdLookup::start_next_lookup() {
     }
     if (id_times_.empty()) continue;
 
+    STORYLOG_COVER("read.reused_id_lookup");
     const ReadParameters& replay = context_.get_parameters();
     const MonotonicTime now = context_.get_session().get_runtime().get_monotonic_time();
     ReadPlan plan{.parameters = {.start = {.timestamp = range.start},

@@ -1,3 +1,4 @@
+#include "client/admin_operations.h"
 #include "client/write/story_writer.h"
 #include "coordinator/stories/story_record.h"
 #include "unit/coordinator/cluster_fixture.h"
@@ -180,6 +181,34 @@ TEST_F(StoryLifecycleTest, DeletionAppliesBeforeASuppliedTimestampInTheFuture) {
   simulator_.run_for(130s);
   expect_operation_ids("lab", {"retained", "new"});
   expect_operation_ids("lab/sweep", {"new"});
+}
+
+TEST_F(StoryLifecycleTest, RestartedCoordinatorFinishesTheDeletionOfAStoryWithAFutureTimestamp) {
+  start_cluster(3);
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep", {.acceptance_window = 1h}}), Succeeds());
+  const Timestamp timestamp = *append_event("lab/sweep", "deleted");
+  ASSERT_THAT(append_event("lab/other", "retained"), Succeeds());
+  StoryWriter writer(*session_, "lab/sweep", {});
+  bool is_stored = false;
+  writer.append_event({.timestamp = timestamp + 2min},
+                      [&](const AppendResult& result) { is_stored = result.has_value(); });
+  ASSERT_TRUE(wait_until([&] { return is_stored; }));
+  storylog::delete_story(*session_, "lab/sweep", 200ms, [](const Result<void>&) {});
+  simulator_.run_for(300ms);
+  ASSERT_EQ(read_story_record("lab/sweep").state, StoryState::kDeleting);
+  expect_operation_ids("lab", {"retained"});
+  EXPECT_THAT(replay_operation_ids("lab", {.start = timestamp}), FailsWith(ErrorCode::kExpired));
+  const StoryId story = read_story_record("lab/sweep").story.id;
+  EXPECT_TRUE(call_coordinator(GetStoryStatusesRequest{{story}, true})->statuses.at(0).is_deleted);
+
+  stop_node("coordinator-0", 90s);  // The next one finds ended shards, and no tombstone.
+  simulator_.run_for(89s);
+  ASSERT_EQ(read_story_record("lab/sweep").state, StoryState::kDeleting);
+  ASSERT_TRUE(wait_until([&] { return read_story_record("lab/sweep").state == StoryState::kDeleted; }, 1min));
+  EXPECT_GT(read_story_record("lab/sweep").deleted_at, timestamp);
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep"}), Succeeds());
+  simulator_.run_for(40s);
+  expect_operation_ids("lab", {"retained"});
 }
 
 TEST_F(StoryLifecycleTest, ChronicleIsReadableAfterDeletingAStoryWithAFutureTimestamp) {

@@ -1,7 +1,9 @@
 // Replays of more events than a ReusedIdDetector remembers, which expire while the range is open.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/read/range_reader.h"
+#include "core/coverage.h"
 #include "schema/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -79,6 +81,8 @@ class ReusedIdTest : public TierCluster {
     return std::chrono::ceil<std::chrono::milliseconds>(simulator_.get_time() - start_time);
   }
 
+  static uint64_t get_lookup_count() { return get_coverage_counts().at("read.reused_id_lookup"); }
+
   void expect_reuse_error(size_t id) {
     const Result<void> result = read_events();
     ASSERT_FALSE(result);
@@ -150,7 +154,20 @@ TEST_F(ReusedIdTest, ReplayEndsBeforeAnIdWhoseEventTheMergersMayHaveDeleted) {
   const Result<void> result = read_events();
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kExpired);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("to check that no operation_id was used again"));
   EXPECT_EQ(read_count_, kRetainedEventCount);
+  EXPECT_GT(get_lookup_count(), 0);
+}
+
+// See journal/bug-id-twice-in-one-replay.md.
+TEST_F(ReusedIdTest, KnownIssueReplayReturnsANewIdAfterTheMergersHaveDeletedItsEarlierEvents) {
+  start_cluster();
+  start_replay(kStoryPath, kRetainedEventCount, 3min);
+  shorten_retention();
+  wait_for_deletion(end_);
+  append_ids(kRetainedEventCount, 1);
+  const Result<void> result = read_events(kRetainedEventCount + 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << result.error().message, "too many events");
 }
 
 TEST_F(ReusedIdTest, NewGeneratedIdsNeedNoDeletedEvents) {
@@ -182,9 +199,11 @@ TEST_F(ReusedIdTest, StoryWithoutRetentionNeedsNoLookupsWithoutACoordinator) {
   simulator_.run_for(2s);
   append_ids(kExpiringEventCount, kLaterEventCount);
   simulator_.run_for(30s);
+  const uint64_t lookup_count = get_lookup_count();
   const auto duration = measure_replay_duration(kExpiringEventCount + kLaterEventCount);
   simulator_.get_network().cut_link("client", "coordinator-0");
   EXPECT_LT(measure_replay_duration(kExpiringEventCount + kLaterEventCount).count(), 2 * duration.count());
+  EXPECT_EQ(get_lookup_count(), lookup_count);
 }
 
 }  // namespace
