@@ -63,6 +63,12 @@ TEST_F(HistoryCheckerTest, AcceptsAnExpiredIdThatALaggingKeeperStoresAgain) {
   reuse.return_time = original.timestamp + std::chrono::seconds(10);
   EXPECT_THAT(check_history(history), testing::IsEmpty());
 
+  ReadCall& replay = history.reads[0];
+  replay.events.push_back({{reuse.timestamp, reuse.story, reuse.operation_id, reuse.content}});
+  replay.verdict = Verdict();
+  expect_violation("exactly once");
+  replay = history.reads[1];
+
   // A late reply alone excuses nothing.
   history.total_clock_lag = {};
   expect_violation("exactly once");

@@ -158,7 +158,12 @@ class HistoryChecker {
   bool may_have_expired_before(const StoredEvent& earlier, const StoredEvent& event) {
     const auto is_expired_at = [&](Timestamp time) { return may_have_expired(event.story, earlier.timestamp, time); };
     if (is_expired_at(event.timestamp)) return true;
+    const auto is_replay_of_both = [&](const ReadCall& read) {
+      return read.verdict && std::ranges::count(read.events, earlier, &ReadEvent::event) > 0 &&
+             std::ranges::count(read.events, event, &ReadEvent::event) > 0;
+    };
     return is_expired_at(event.timestamp + history_.total_clock_lag) &&
+           std::ranges::none_of(history_.reads, is_replay_of_both) &&
            std::ranges::all_of(attempts_[event.content.payload_hash], [&](const AppendCall* call) {
              return call->error || make_event(*call) != event || is_expired_at(call->return_time);
            });
