@@ -147,6 +147,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [asyncio-cancellation](bug-asyncio-cancellation.md): An asyncio cancellation withdrew buffered events after 1 s
 - [asyncio-stream-duplicates](bug-asyncio-stream-duplicates.md): Tasks that shared an asyncio stream each got every event
 - [backup-after-older-restore](bug-backup-after-older-restore.md): After the restore of an older backup, later backups revived an abandoned story
+- [backup-after-upgrade-rollback](bug-backup-after-upgrade-rollback.md): A backup after going back from an upgrade restored the abandoned metadata
+- [backup-mixes-two-clusters](bug-backup-mixes-two-clusters.md): A backup that held two clusters passed `archive verify`
 - [backup-of-several-buckets](bug-backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](bug-backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
 - [backup-revives-abandoned-deletion](bug-backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
@@ -156,7 +158,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
 - [catch-up-exhausts-reserve](bug-catch-up-exhausts-reserve.md): A catch-up used up a small disk reserve
 - [check-accepts-other-host](bug-check-accepts-other-host.md): `server --check` accepted a certificate for another host
-- [checker-misses-expiry-on-lagging-keeper](bug-checker-misses-expiry-on-lagging-keeper.md): The simulation's checker reports the reuse of an expired id as a duplicate (open)
+- [checker-misses-expiry-on-lagging-keeper](bug-checker-misses-expiry-on-lagging-keeper.md): The simulation's checker reported the reuse of an expired id as a duplicate
 - [checkpoint-makes-claim-stale](bug-checkpoint-makes-claim-stale.md): One claim's checkpoint made another claim stale
 - [child-thread-exit](bug-child-thread-exit.md): A forked child lost the events of a thread that connected late
 - [chronicle-deletion-stops](bug-chronicle-deletion-stops.md): `chronicle delete` did not continue after a timeout
@@ -300,6 +302,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [restart-with-clocks-behind](bug-restart-with-clocks-behind.md): A restart with clocks behind repeated the time in which etcd was down
 - [restore-beside-original](bug-restore-beside-original.md): A restored cluster acted on its original's nodes
 - [restore-keeps-client-caches](bug-restore-keeps-client-caches.md): A connected client omitted a story that a restore had brought back
+- [restore-keeps-damaged-object](bug-restore-keeps-damaged-object.md): The runbook's restore kept corrupted archive objects
 - [restore-repeats-epochs](bug-restore-repeats-epochs.md): Connected clients could not append after a restore
 - [restore-resumes-too-early](bug-restore-resumes-too-early.md): A restore could resume in ranges that were read as complete
 - [restore-retention](bug-restore-retention.md): A restore expired ranges by the wall clock and by an unconfirmed retention
@@ -311,6 +314,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [retried-slow-leader-freeze](bug-retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
 - [reused-address-keeps-node-live](bug-reused-address-keeps-node-live.md): A dead node counted as live if another one had its address
 - [revocation-announcement](bug-revocation-announcement.md): A node without etcd kept a revoked token
+- [runbook-accepts-empty-source](bug-runbook-accepts-empty-source.md): The runbook's backup and restore succeeded with an empty source
 - [s3-xml-depth](bug-s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
 - [second-restore-false-loss](bug-second-restore-false-loss.md): After a second restore, a new story turned an accepted range into a larger loss
 - [segment-index-sizes](bug-segment-index-sizes.md): A segment index dictated the size of allocations
@@ -318,7 +322,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
 - [simulated-operator-omits-accept-jump](bug-simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulation-cpu-limit](bug-simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
-- [single-upload-copy-reported-after-reboot](bug-single-upload-copy-reported-after-reboot.md): The status reports unpublished upload copies after a reboot of the only merger machine (open)
+- [single-upload-copy-reported-after-reboot](bug-single-upload-copy-reported-after-reboot.md): The status reports unpublished upload copies after a reboot of the only merger machine
 - [skipped-story-stops-follow-after-restore](bug-skipped-story-stops-follow-after-restore.md): A story that a follow had skipped as deleted stopped it after a restore
 - [slow-backup-repeats-ids](bug-slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [slow-etcd-stalls-failover](bug-slow-etcd-stalls-failover.md): A slow etcd stalls a failover (open)
