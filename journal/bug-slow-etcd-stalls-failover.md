@@ -8,10 +8,13 @@ and a restart of all keepers for 20.6 and 26.0 s. With writes of 10 ms, the stal
 **Cause.** `kStepTimeout` in `src/replication/reconfiguration.cc` was a fixed 2 s, also for the steps that wait for etcd. A candidate abandons a claim that would
 succeed, and repeats it with the same timeout. That was the reason for 39 of 45 abandoned epochs ("step 1 timed out").
 
-**Partial fix.** The claim, the fence (which can read the commit mark) and the activation have 6 s. Timeouts decide only when an attempt ends, never which entries survive.
+**Partial fix.** The claim has 6 s. So have the fence (which can read the commit mark) and the activation, if the claim took 200 ms or more.
+Timeouts decide only when an attempt ends, never which entries survive.
 The etcd client hedges its requests, so a dead member delays nothing further.
 
-**Cost.** A candidate that loses etcd between its claim and its activation delays the other candidates for 6 s instead of 2 s.
+**Cost.** A candidate that loses etcd between a slow claim and its activation delays the other candidates for 6 s instead of 2 s.
+An independent tester measured that delay after a fast claim too, which led to the condition (`ACandidateThatLosesTheStoreAfterAFastClaimIsReplacedAfterTheStepTimeout`).
+The figures below precede it.
 
 **Still open.** With the fix, the tester's script measured stalls of 8 to 10 s in the two runs whose slowest write took under 4.1 s, and 15 to over 30 s in the two whose slowest took 6.6 and 11.4 s.
 The etcd client cancels every request after 3 s. A longer timeout there would delay the detection of an outage in every component, so it was not changed.

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kStepTimeout = 2s;
 // Covers a transaction that exceeds the etcd client's timeout, and the read that then finds its outcome.
 constexpr Duration kMetadataStepTimeout = 6s;
+constexpr Duration kSlowClaimDuration = 200ms;
 // A candidate that is further behind catches up first, so that it does not keep the partition fenced meanwhile.
 constexpr LogIndex kMaxCandidateLag = 256;
 
@@ -107,8 +108,10 @@ void Reconfiguration::advance_steps() {
   }
   if (step_ == Step::kActivate && get_active_epoch(state_.key.get_record()).number == epoch_.number)
     return enter_step(Step::kFinished);
-  const bool uses_metadata = step_ == Step::kClaim || step_ == Step::kFence || step_ == Step::kActivate;
-  const Duration timeout = uses_metadata ? kMetadataStepTimeout : kStepTimeout;
+  // Other candidates wait for the holder of a claim, so it gets more time only if the claim was slow.
+  const bool may_be_slow =
+      step_ == Step::kClaim || (was_claim_slow_ && (step_ == Step::kFence || step_ == Step::kActivate));
+  const Duration timeout = may_be_slow ? kMetadataStepTimeout : kStepTimeout;
   // A salvage copies the whole log on this keeper's disk, and cannot wait for a peer.
   if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout) {
     return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
@@ -240,6 +243,7 @@ void Reconfiguration::claim_epoch() {
     record.salvage_number = std::max(record.salvage_number, record.epochs.back().base_index >> kSalvageIndexShift) + 1;
   state_.key.compare_and_swap(record, scope_.bind([this] {
     if (!holds_last_claim()) return abandon_attempt("the claim failed");
+    was_claim_slow_ = state_.context.get_monotonic_time() - step_start_time_ >= kSlowClaimDuration;
     enter_step(Step::kFence);
     for (const NodeEndpoint& node : keepers_) {
       if (find_member(get_active_epoch(initial_version_.record), node.name) != nullptr) send_fence(node);

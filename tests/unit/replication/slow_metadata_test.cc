@@ -29,6 +29,21 @@ TEST_F(SlowMetadataTest, ADeadLeaderIsReplacedIfTransactionsExceedTheStepTimeout
   EXPECT_TRUE(wait_for_successor());
 }
 
+TEST_F(SlowMetadataTest, ACandidateThatLosesTheStoreAfterAFastClaimIsReplacedAfterTheStepTimeout) {
+  const Epoch epoch = get_record().last_claimed_epoch;
+  get_machine(0).cut_power();
+  ASSERT_TRUE(simulator_.run_until([&] { return get_record().last_claimed_epoch > epoch; }, 30s));
+  // The delay keeps the activation from committing before the link is cut.
+  set_transaction_delay(1h);
+  simulator_.run_for(100ms);
+  simulator_.get_network().cut_link(get_name(1), SimulatedMetadata::kMachineName);
+  set_transaction_delay(0s);
+  const Timestamp cut_time = simulator_.get_time();
+  ASSERT_TRUE(wait_for_successor());
+  EXPECT_FALSE(get_keeper(1).is_leading());
+  EXPECT_LT(simulator_.get_time() - cut_time, 3s);
+}
+
 // See journal/bug-slow-etcd-stalls-failover.md.
 TEST_F(SlowMetadataTest, KnownIssueADeadLeaderIsReplacedIfTransactionsExceedTheMetadataStepTimeout) {
   set_transaction_delay(7s);
