@@ -134,6 +134,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [accept-jump-on-last-machine](bug-accept-jump-on-last-machine.md): The documents advised `clock accept-jump` for a single remaining machine
 - [accept-loss-aborts](bug-accept-loss-aborts.md): `story accept-loss '*'` stopped at a deleted story
+- [accept-loss-skips-empty-chronicle](bug-accept-loss-skips-empty-chronicle.md): `accept-loss` skipped a chronicle whose stories were all deleted
 - [accept-loss-with-cut-merger](bug-accept-loss-with-cut-merger.md): `accept-loss` timed out while one merger was cut off from etcd
 - [acceptance-covers-later-loss](bug-acceptance-covers-later-loss.md): `accept-loss` covered a later loss, and missed an earlier one
 - [added-coordinators-unused](bug-added-coordinators-unused.md): Keepers and mergers never used a coordinator that started after them
@@ -229,6 +230,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-twice-with-outdated-layout](bug-id-twice-with-outdated-layout.md): A replay with an outdated layout had an operation id twice
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [interrupted-acceptance](bug-interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
+- [isolated-coordinator-expiry](bug-isolated-coordinator-expiry.md): A coordinator that reaches etcd but no other node returns expired events
 - [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
 - [keeper-cannot-reach-own-address](bug-keeper-cannot-reach-own-address.md): Keepers that could not connect to their own addresses started no partition
 - [keeper-failure-after-recovery](bug-keeper-failure-after-recovery.md): A keeper that fails between its report to a recovery and the first epoch stops its partitions
@@ -251,6 +253,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [lost-claim-continues-from-cache](bug-lost-claim-continues-from-cache.md): The owner of a lost claim evicted the new owner
 - [lost-claim-payload](bug-lost-claim-payload.md): A claim whose take was lost had no payload, but was complete
 - [lost-manifest](bug-lost-manifest.md): A lost manifest blocked its story for good
+- [lost-object-cannot-be-accepted](bug-lost-object-cannot-be-accepted.md): `accept-loss` does not give up a lost archive object whose summary exists
 - [lost-redirect](bug-lost-redirect.md): A rewritten file without its redirect was missing from listings
 - [lost-story-claim-listed-free](bug-lost-story-claim-listed-free.md): The claim of a lost story was listed as free and complete
 - [lost-story-unavailable](bug-lost-story-unavailable.md): A connected client's replay of a lost story timed out after a restore
@@ -347,16 +350,19 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [streamed-append-status](bug-streamed-append-status.md): The status of a streamed append claimed more than was stored
 - [stuck-handoff-status](bug-stuck-handoff-status.md): `status` missed a shard with a stuck handoff
 - [superseded-torn-metadata](bug-superseded-torn-metadata.md): A torn, superseded metadata object blocked a restore
+- [surviving-coordinator-downtime](bug-surviving-coordinator-downtime.md): A downtime counted towards retention if one coordinator outlasted it
 - [thread-limit-abort](bug-thread-limit-abort.md): At the thread limit, the client aborted its job
 - [tier-replay-ignored-wait](bug-tier-replay-ignored-wait.md): A replay of one tier with a future end ignored `wait` and `timeout`
 - [tls-fork](bug-tls-fork.md): With TLS, a forked child could hang in `connect`
 - [two-nearly-full-keepers](bug-two-nearly-full-keepers.md): Two nearly full keepers both left
 - [unknown-range-future-events](bug-unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
 - [unreadable-metadata-object](bug-unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
+- [unreadable-segment-object](bug-unreadable-segment-object.md): One corrupted segment object in S3 blocked the recovery of etcd
 - [unreadable-wal-after-fsync](bug-unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
 - [unreliable-python-tests](bug-unreliable-python-tests.md): Some Python tests failed now and then
 - [unreported-recovery-precautions](bug-unreported-recovery-precautions.md): A recovery revoked all tokens without the operator being told
 - [unreported-single-copy](bug-unreported-single-copy.md): `status` was healthy while a published file had one copy
+- [unsaved-running-time-lost](bug-unsaved-running-time-lost.md): Events that expired while etcd refused writes return after the coordinators restart
 - [upgraded-claim-two-owners](bug-upgraded-claim-two-owners.md): A lease of 0.3.0 had a second owner after the upgrade
 - [upload-memory](bug-upload-memory.md): HTTP read a body before it verified the token
 - [uploads-repeat-with-full-etcd](bug-uploads-repeat-with-full-etcd.md): Mergers repeated uploads while etcd refused writes

@@ -426,5 +426,5 @@ def test_documented_restore_stops_with_the_exit_status_of_a_failed_bucket(failed
     output = subprocess.check_output(["bash", "-c", script], env=os.environ | variables, text=True, timeout=120)
 
     copy_count, status = (3, 0) if failed_index is None else (failed_index + 1, 7)
-    expected_commands = [f"sync backup-{index} archive-{index}" for index in range(copy_count)]
+    expected_commands = [f"sync backup-{index} archive-{index} --ignore-times" for index in range(copy_count)]
     assert output.splitlines() == [*expected_commands, f"status={status}"]
