@@ -117,7 +117,8 @@ def test_client_uses_second_address_when_first_accepts_connections_without_reply
             result = run_command(tmp_path, *arguments, "--timeout=45s")
             assert result.returncode == 0, result.stdout
             # A client closes a silent connection only after 2 s, so this needs a second connection.
-            wait_until(lambda: run_command(tmp_path, *arguments, "--timeout=1500ms").returncode == 0)
+            result = run_command(tmp_path, *arguments, "--timeout=1500ms")
+            assert result.returncode == 0, result.stdout
 
 
 def test_client_uses_second_address_when_first_has_a_bad_certificate(name_server, tmp_path):

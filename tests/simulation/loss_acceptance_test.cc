@@ -394,6 +394,22 @@ TEST_F(LargeLostRangeTest, ScanContinuesAfterATimeout) {
   }
   EXPECT_GT(timeout_count, 0);
   EXPECT_LT(timeout_count, 20);
+
+  for (size_t index = 0; index < kHeldCount; ++index)
+    ASSERT_TRUE(run_operation(agent_session_, make_request(index, ClaimAction::kRenew)));
+  // A scan would exceed this timeout, as above.
+  Session new_session(simulator_.start_process("new-agent"), cluster_.get_coordinators());
+  size_t finished_count = 0;
+  std::list<ClaimOperation> operations;
+  for (size_t index = 0; index < kHeldCount; ++index) {
+    ClaimRequest renewal = make_request(index, ClaimAction::kRenew);
+    renewal.options.timeout = request.options.timeout;
+    operations.emplace_back(new_session, renewal, [&](const ClaimResult& result) {
+      ++finished_count;
+      EXPECT_TRUE(result) << "a claim with a step after the lost range needs no scan";
+    });
+  }
+  EXPECT_TRUE(simulator_.run_until([&] { return finished_count == kHeldCount; }));
 }
 
 TEST_F(LargeLostRangeTest, LookupSucceedsIfAnIndexedStepIsLostToo) {
