@@ -254,6 +254,7 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
     if (!reply->dictionary.empty()) compressor_.set_dictionary(reply->dictionary, attempt.send_time);
     backoff_ = {};
     next_layout_refresh_time_.reset();
+    has_reported_unknown_shard_ = false;
     std::optional<Error> timeout_error;
     if (std::ranges::count(reply->outcomes, AppendStatus::kDeadlinePassed, &AppendOutcome::status) > 0) {
       timeout_error = make_timeout_error();
@@ -313,6 +314,9 @@ void ShardSender::handle_rejection(BatchIterator batch, const Attempt& attempt, 
     owner_.handle_failure(remove_batch(batch), convert_rejection(rejection));
   if (rejection.reason == RejectionReason::kUnavailable) is_clock_suspect_ = true;
   if (rejection.reason == RejectionReason::kInvalidIdHorizon) owner_.refresh_layout();
+  const bool is_shard_unknown = rejection.reason == RejectionReason::kShardNotOpen ||
+                                (rejection.reason == RejectionReason::kIdOwnerEnded && !rejection.shard_end);
+  if (is_shard_unknown && !std::exchange(has_reported_unknown_shard_, true)) owner_.handle_unknown_shard();
   if (rejection.reason == RejectionReason::kUnknownDictionary) compressor_.discard_dictionary();
   if (rejection.route) session_.update_route(*rejection.route);
   if (rejection.shard_end && rejection.reason == RejectionReason::kIdOwnerEnded) {

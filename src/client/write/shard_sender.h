@@ -37,6 +37,8 @@ class ShardSender {
     // The shard has been unusable for a while, so it may have ended long ago and been removed.
     // Or the keeper has refused the id horizon, so the retention that later writers start from may be outdated.
     virtual void refresh_layout() = 0;
+    // A keeper does not know the shard or its id owner, which is not open yet or was removed.
+    virtual void handle_unknown_shard() = 0;
   };
 
   // `id_lookback` applies until a reply has one; see AppendReply.
@@ -120,6 +122,7 @@ class ShardSender {
   RetryBackoff backoff_;
   std::optional<Error> last_error_;                        // Since the last successful attempt.
   std::optional<MonotonicTime> next_layout_refresh_time_;  // Set while attempts fail.
+  bool has_reported_unknown_shard_ = false;                // Since the last acknowledgement.
   std::optional<ShardEnd> reported_shard_end_;
   std::optional<ShardEnd> shard_end_;
 

@@ -35,6 +35,7 @@ constexpr Duration kFutureTimestampRetryDelay = 100ms;
 constexpr Duration kDeletedStoryRetryDelay = 100ms;
 constexpr Duration kLayoutWaitInterval = 50ms;
 constexpr Duration kLayoutRefreshTimeout = 2s;
+constexpr Duration kMaxExpectedHandoffDuration = 1s;
 
 // An unanswered first attempt fixes the id horizon, so it must be valid before any reply has an id_lookback. It lies
 // between the expired and the open range.
@@ -219,6 +220,16 @@ class StoryWriter::Implementation final : ShardSender::Owner {
                                 scope_.bind([this](const Result<StoryLayout>& layout) { handle_layout(layout); }));
   }
 
+  // A successor is expected to be unknown at first. Any other shard may have been removed.
+  void handle_unknown_shard() override {
+    if (runtime_.get_monotonic_time() >= expected_handoff_end_time_) refresh_layout();
+  }
+
+  void replace_shard(ShardId shard, const std::vector<ShardDescriptor>& successors) {
+    shard_map_->replace_shard(shard, successors);
+    expected_handoff_end_time_ = runtime_.get_monotonic_time() + kMaxExpectedHandoffDuration;
+  }
+
   void handle_layout(const Result<StoryLayout>& layout) {
     is_resolving_ = false;
     schedule_step();
@@ -302,7 +313,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
       auto& [shard, sender] = *current_sender;
       if (!sender.get_shard_end()) continue;
       if (!is_awaiting_new_story(shard, sender)) {
-        shard_map_->replace_shard(shard, sender.get_shard_end()->successors);
+        replace_shard(shard, sender.get_shard_end()->successors);
         std::list<AppendBatch> batches = sender.take_batches();
         senders_.erase(current_sender);
         reroute_batches(batches);
@@ -344,7 +355,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) override {
     // Without successors, the story was deleted, and the sender's own shard ends too.
-    if (!end.successors.empty()) shard_map_->replace_shard(id_owner, end.successors);
+    if (!end.successors.empty()) replace_shard(id_owner, end.successors);
   }
 
   void handle_shard_end() override { schedule_step(); }
@@ -456,6 +467,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   StoryId story_id_;
   Duration id_lookback_{};                     // For new senders.
   std::optional<client::ShardMap> shard_map_;  // Absent until the story is resolved.
+  MonotonicTime expected_handoff_end_time_ = MonotonicTime::min();
   bool is_resolving_ = false;
   bool is_deleted_story_retry_scheduled_ = false;
   std::string layout_error_message_ = "no coordinator has resolved it; see 'storylog status'";

@@ -617,6 +617,45 @@ TEST_F(StoryWriterTest, RefreshesTheLayoutWhenItsShardIsRemoved) {
   expect_stored_once_in_run_order();
 }
 
+TEST_F(StoryWriterTest, AWriterWithAShortTimeoutReplacesARemovedShardInTheCache) {
+  open_story();
+  reshard_story(2);
+  ended_shards.clear();
+  for (int index = 0; index < 3; ++index) {
+    writer.emplace(session, "chronicle/story", StoryWriterOptions{});
+    EXPECT_TRUE(append_and_wait({"payload"}, 300ms));
+  }
+  EXPECT_EQ(resolve_count, 2);
+}
+
+TEST_F(StoryWriterTest, RequestsNoLayoutDuringAHandoffOrAFailover) {
+  open_story();
+  reshard_story(4);
+  reject_request = [this, open_time = get_cluster_time() + 500ms](const AppendRequest&) {
+    return get_cluster_time() < open_time ? std::optional(Rejection{RejectionReason::kShardNotOpen}) : std::nullopt;
+  };
+  append_numbered_events(20, 20);
+  wait_for_results();
+  elect_leader(1);
+  append_numbered_events(20, 20);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  EXPECT_EQ(resolve_count, 1);
+}
+
+TEST_F(StoryWriterTest, RetriesAnUnknownShardWithoutACoordinator) {
+  open_story();
+  coordinator->pause();
+  reject_request = [this](const AppendRequest&) {
+    return requests.size() < 4 ? std::optional(Rejection{RejectionReason::kShardNotOpen}) : std::nullopt;
+  };
+  for (int index = 0; index < 3; ++index) {
+    writer.emplace(session, "chronicle/story", StoryWriterOptions{});
+    EXPECT_TRUE(append_and_wait({"payload"}, 300ms));
+    simulator.run_for(5s);
+  }
+}
+
 TEST_F(StoryWriterTest, FailsWhileTheStoryIsDeletedAndResumesWhenItIsCreatedAgain) {
   open_story();
   reshard_story(0);
