@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import io
 import json
 import logging
 import os
 import shutil
+import threading
 import time
 import uuid
 from collections.abc import Callable, Generator, Iterator
@@ -141,15 +143,38 @@ def write_backup(client: Client, source: str, directory: str | os.PathLike[str],
     return verdict
 
 
+_lock_files: set[io.FileIO] = set()
+_lock_files_mutex = threading.RLock()
+
+
+def _close_inherited_lock_files() -> None:
+    """Run in a forked child, which would otherwise keep the locks of a killed parent."""
+    _lock_files_mutex.release()
+    while _lock_files:
+        _lock_files.pop().close()
+
+
+os.register_at_fork(
+    before=_lock_files_mutex.acquire,
+    after_in_parent=_lock_files_mutex.release,
+    after_in_child=_close_inherited_lock_files,
+)
+
+
 @contextlib.contextmanager
 def _lock_directory(directory: Path) -> Iterator[None]:
-    with (directory / ".lock").open("w") as lock_file:
+    with _lock_files_mutex:
+        lock_file = io.FileIO(directory / ".lock", "w")
+        _lock_files.add(lock_file)
+    with lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             yield
         finally:
-            # Closing the file would leave the lock to a child that was forked meanwhile.
-            fcntl.flock(lock_file, fcntl.LOCK_UN)
+            _lock_files.discard(lock_file)
+            # Closing the file would leave the lock to a child that native code has forked meanwhile.
+            if not lock_file.closed:
+                fcntl.flock(lock_file, fcntl.LOCK_UN)
 
 
 def _has_binary_payloads(path: Path) -> bool:

@@ -145,6 +145,29 @@ def test_backup_releases_a_lock_whose_descriptor_was_inherited(client, story, tm
         os.close(descriptor)
 
 
+def test_a_forked_child_does_not_keep_the_lock_of_a_killed_backup(shared_cluster, story, tmp_path):
+    program = """
+import fcntl, os, signal, sys, storylog.export
+lock_file = fcntl.flock
+def lock_and_fork(file, operation):
+    lock_file(file, operation)
+    if os.fork() != 0:
+        os.kill(os.getpid(), signal.SIGKILL)
+    print("forked", flush=True)
+    sys.stdin.read()
+    os._exit(0)
+fcntl.flock = lock_and_fork
+storylog.export.write_backup(storylog.connect(sys.argv[1]), sys.argv[2], sys.argv[3])
+"""
+    command = [sys.executable, "-c", program, shared_cluster.endpoint, story.path, tmp_path]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        assert job.stdout.readline() == b"forked\n"
+        job.wait()
+        with (tmp_path / ".lock").open() as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
 def test_backup_converts_the_files_of_version_0_2(client, story, tmp_path):
     payloads = [b"text", b"\xff"]
     for payload in payloads:
