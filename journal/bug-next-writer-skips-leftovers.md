@@ -15,7 +15,7 @@ so its futures and flushes are unaffected, and the format is unchanged. Each log
 Adding the logs to the backlog would have sent `result` before `launch`. A second buffer would have let `exit` overtake `launch`.
 
 **Cost.** In plain use, each `writer` call with a spool lists the directory. Once it has found a backlog, the later events of the client's earlier writers wait for
-that backlog too, which needs a coordinator if its log has a story id, and counts towards `max_spool_bytes`. With one node or etcd down, it is sent as a new client's is.
+that backlog too, which [can stall them](bug-backlog-stalls-connected-writer.md), and counts towards `max_spool_bytes`. With one node or etcd down, it is sent as a new client's is.
 Split stories, windows and retentions are not involved.
 
 **Still open.** Each unsent successor holds [two descriptors](bug-spool-descriptors.md). A process therefore queues at most one for every eight descriptors

@@ -112,6 +112,11 @@ void Session::add_coordinators(const std::vector<Address>& addresses) {
   }
 }
 
+bool Session::has_cached_layout(const std::string& path, StoryId story) const {
+  const auto cached = layouts_.find(path);
+  return cached != layouts_.end() && cached->second.story.id == story;
+}
+
 const StoryLayout& Session::cache_layout(const std::string& path, StoryLayout layout) {
   if (!layout.routes.empty()) routes_.adopt_cluster(layout.routes.front().cluster);
   for (const PartitionRoute& route : layout.routes) update_route(route);

@@ -58,6 +58,7 @@ class Session {
   void resolve_story(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback);
   // Always asks a coordinator. The cached layout remains if that fails.
   void fetch_story_layout(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback);
+  bool has_cached_layout(const std::string& path, StoryId story) const;
   // Returns the cached copy, whose `expired_through` does not decrease if a coordinator with an older cache answers.
   const StoryLayout& cache_layout(const std::string& path, StoryLayout layout);
   // If `story` is set, the layout of another story with this path remains.

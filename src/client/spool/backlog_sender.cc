@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kResolutionTimeout = 5s;
+constexpr Duration kCachedResolutionTimeout = 1s;
 
 }  // namespace
 
@@ -46,8 +47,15 @@ void BacklogSender::acquire_log() {
   observer_.handle_retry(make_error(ErrorCode::kUnavailable, "another sender has locked {}", log.get_header_path()));
 }
 
+bool BacklogSender::has_cached_layout() const {
+  return session_.has_cached_layout(logs_.front()->get_story_path(), logs_.front()->get_story_id());
+}
+
+// A coordinator is preferred to the cache, since the cached story may have been deleted.
 void BacklogSender::resolve_story() {
-  session_.fetch_story_layout({.path = logs_.front()->get_story_path()}, kResolutionTimeout,
+  if (has_resolution_failed_ && has_cached_layout()) return send_log();
+  session_.fetch_story_layout({.path = logs_.front()->get_story_path()},
+                              has_cached_layout() ? kCachedResolutionTimeout : kResolutionTimeout,
                               scope_.bind([this](const Result<StoryLayout>& layout) { check_story(layout); }));
 }
 
@@ -56,6 +64,7 @@ void BacklogSender::check_story(const Result<StoryLayout>& layout) {
   if (layout && layout->story.id == log.get_story_id()) return send_log();
   if (layout || layout.error().code == ErrorCode::kNotFound || layout.error().code == ErrorCode::kExpired)
     return skip_log_of_other_story();
+  has_resolution_failed_ = is_retryable(layout.error().code);
   step_timer_->start(kRetryDelay, [this] { resolve_story(); });
   observer_.handle_retry(layout.error());
 }
@@ -80,10 +89,10 @@ void BacklogSender::send_log() {
 
 void BacklogSender::finish_log(const Result<void>& result) {
   sender_.reset();
+  if (!result) observer_.handle_skipped_data(result.error());
   logs_.front()->release_locks();
   logs_.pop_front();
   if (!is_finished()) step_timer_->start(0ms, [this] { acquire_log(); });
-  if (!result) observer_.handle_skipped_data(result.error());
   observer_.handle_progress();
 }
 

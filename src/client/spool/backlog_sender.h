@@ -18,9 +18,11 @@ class BacklogSender final : SpoolObserver {
 
   bool is_finished() const { return logs_.empty(); }
   uint64_t get_unsent_bytes() const;
+  const std::deque<std::shared_ptr<SpoolLog>>& get_logs() const { return logs_; }
 
  private:
   void acquire_log();
+  bool has_cached_layout() const;
   void resolve_story();
   void check_story(const Result<StoryLayout>& layout);
   void skip_log_of_other_story();
@@ -38,6 +40,7 @@ class BacklogSender final : SpoolObserver {
   SpoolObserver& observer_;
   std::unique_ptr<LogSender> sender_;  // Of the first log.
   const std::unique_ptr<Timer> step_timer_;
+  bool has_resolution_failed_ = false;
   CallbackScope scope_;
 };
 

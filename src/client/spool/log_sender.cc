@@ -67,6 +67,7 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
     const auto on_result = [this, &slot = pending.results[index]](AppendResult result) {
       if (!result && !stop_cause_ && needs_resend(result.error().code))
         stop_cause_ = Error{result.error().code, result.error().message};
+      if (!result && on_story_change_ && result.error().code == ErrorCode::kNotFound) report_story_change();
       slot = std::move(result);
       schedule_report();
     };
@@ -76,12 +77,15 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
 
 bool LogSender::accept_story(StoryId story) {
   if (on_story_change_ && story != log_.get_story_id()) {
-    has_story_changed_ = true;
-    on_story_change_();
+    report_story_change();
     return false;
   }
   log_.save_story_id(story);
   return true;
+}
+
+void LogSender::report_story_change() {
+  if (!std::exchange(has_story_changed_, true)) on_story_change_();
 }
 
 void LogSender::schedule_report() {

@@ -29,8 +29,8 @@ class SpoolObserver {
 // Sends the events of one log in order, retrying without limit, and records its progress in the log.
 class LogSender {
  public:
-  // With `on_story_change`, it sends only to the story whose id the log has. If the path resolves to another story, it
-  // stops and calls that task, which must not destroy it.
+  // With `on_story_change`, it sends only to the story whose id the log has. If that story was deleted, or the path
+  // resolves to another, it stops and calls that task, which must not destroy it.
   LogSender(Session& session, SpoolLog& log, SpoolObserver& observer, Task on_story_change = {});
 
   // Starts to send the events that the log has gained.
@@ -47,6 +47,7 @@ class LogSender {
 
   void send_chunk(SpoolChunk chunk, MonotonicTime deadline);
   bool accept_story(StoryId story);
+  void report_story_change();
   void schedule_report();
   void report_results();
   Result<void> report_chunk_results(PendingChunk& pending);

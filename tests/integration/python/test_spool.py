@@ -11,6 +11,7 @@ import shutil
 import signal
 import socket
 import stat
+import struct
 import subprocess
 import sys
 import textwrap
@@ -568,6 +569,22 @@ def test_a_second_writer_of_a_client_sends_the_events_of_ended_writers_first(lea
     leave_events({story.path: make_events(1, 2)})
     story.writer(spool_directory=spool).append(2).result()
     assert read_values(story) == [0, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-backlog-stalls-connected-writer.md")
+def test_a_paused_sender_of_leftovers_does_not_stall_an_earlier_writer(leave_events, story, spool):
+    first_writer = story.writer(spool_directory=spool)
+    leave_events({story.path: make_events(1)})
+    (header_path,) = spool.glob("*.spool")
+    with header_path.open("r+b") as header:
+        sender_lock = struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, 1, 1, 0)
+        fcntl.fcntl(header, fcntl.F_OFD_SETLK, sender_lock)
+        story.writer(spool_directory=spool)
+        future = first_writer.append(1)
+        first_writer.flush()
+        is_stored = future.done()
+    future.result()
+    assert is_stored
 
 
 @pytest.mark.parametrize("outlasts_outage", [True, False])
