@@ -11,5 +11,5 @@
   Removing the directory no longer discards the open segment of a running writer, and `rm -r` can fail because that writer creates
   its files again. The cluster's state, split stories, windows and retentions are not involved.
 - **Tests.** The four tests of `SpoolDirectoryTest` with a removal, and `SpoolBufferTest.CloseReportsRemovedEvents`. The tester's cases store 101 of 101 and 601 of 601.
-- **Remaining.** If only a closed segment is removed, after its sync, the sender that reaches it reports the loss. A `close` during the outage does not.
+- **Related.** [Two other removals](bug-spool-removal-unreported.md) were still not reported.
 - **Untried.** NFS, where a removed open file keeps a link, so that only the next sync or segment should notice the removal.

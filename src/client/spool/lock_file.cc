@@ -4,17 +4,23 @@
 #include <pthread.h>
 #include <sys/stat.h>
 
+#include <map>
 #include <mutex>
 #include <set>
 
 namespace storylog::client {
 namespace {
 
+using FileId = std::pair<dev_t, ino_t>;
+
+FileId get_file_id(const struct stat& status) { return {status.st_dev, status.st_ino}; }
+
 // A lock belongs to the open file description, which fork shares. A child therefore closes these descriptors, or it
 // would make a killed parent's writer appear to be running.
 struct OpenFiles {
   std::mutex mutex;
   std::set<FileDescriptor*> descriptors;
+  std::map<FileId, std::weak_ptr<const LockFile>> directories;
 };
 
 OpenFiles& get_open_files() {
@@ -24,6 +30,7 @@ OpenFiles& get_open_files() {
       ::pthread_atfork([] { kFiles->mutex.lock(); }, [] { kFiles->mutex.unlock(); },
                        [] {
                          for (FileDescriptor* descriptor : kFiles->descriptors) *descriptor = {};
+                         kFiles->directories.clear();
                          kFiles->mutex.unlock();
                        });
   return *kFiles;
@@ -46,6 +53,23 @@ Result<std::unique_ptr<LockFile>> LockFile::open_file(const std::string& path, i
   if (!file->file_) return make_errno_error("open", path);
   get_open_files().descriptors.insert(&file->file_);
   return file;
+}
+
+Result<std::shared_ptr<const LockFile>> LockFile::open_directory(const std::string& path) {
+  OpenFiles& files = get_open_files();
+  const std::lock_guard lock(files.mutex);
+  FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct stat status {};
+  if (!descriptor || ::fstat(descriptor.get(), &status) != 0) return make_errno_error("open", path);
+  std::erase_if(files.directories, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<const LockFile>& shared_directory = files.directories[get_file_id(status)];
+  if (auto directory = shared_directory.lock()) return directory;
+  auto directory = std::make_shared<LockFile>();
+  directory->path_ = path;
+  directory->file_ = std::move(descriptor);
+  files.descriptors.insert(&directory->file_);
+  shared_directory = directory;
+  return std::shared_ptr<const LockFile>(std::move(directory));
 }
 
 LockFile::~LockFile() {
@@ -79,8 +103,10 @@ bool LockFile::has_path(const std::string& path) const {
   struct stat path_status {};
   if (::fstat(file_.get(), &status) != 0 || ::lstat(path.c_str(), &path_status) != 0)
     return errno != ENOENT && errno != ENOTDIR && errno != ESTALE;
-  // Some file systems have no link counts, and others no stable inode numbers.
-  return status.st_nlink > 0 || status.st_ino == path_status.st_ino;
+  if (get_file_id(status) == get_file_id(path_status)) return true;
+  if (status.st_nlink == 0) return false;
+  // Some file systems have no stable inode numbers, so a difference counts only if the current path shows none.
+  return ::lstat(find_current_path().c_str(), &path_status) != 0 || get_file_id(status) != get_file_id(path_status);
 }
 
 std::filesystem::path LockFile::find_current_path() const {

@@ -16,6 +16,8 @@ class LockFile {
  public:
   // `flags` are added to O_RDWR.
   static Result<std::unique_ptr<LockFile>> open_file(const std::string& path, int flags);
+  // Opens a directory, which cannot be locked. All callers in a process share one descriptor of it.
+  static Result<std::shared_ptr<const LockFile>> open_directory(const std::string& path);
   ~LockFile();
 
   int get_descriptor() const { return file_.get(); }

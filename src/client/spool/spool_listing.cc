@@ -82,16 +82,20 @@ class SpoolLister {
     Result<std::set<std::string>> names = list_file_names(directory_, name_prefix_);
     if (!names) return names.error();
     for (const std::string& name : find_log_names(*names)) add_log(name);
+    if (logs_.empty()) return std::move(listing_);
 
     // A writer may have added a segment between the first listing and its end.
-    if (!logs_.empty()) names = list_file_names(directory_, name_prefix_);
+    names = list_file_names(directory_, name_prefix_);
     if (!names) return names.error();
     for (const std::string& name : *names) {
       const auto log = logs_.find(name.substr(0, kLogNameBytes));
       if (log == logs_.end()) continue;
       if (auto added = add_file(log->second.files, name); !added) return added.error();
     }
+    const Result<std::shared_ptr<const LockFile>> directory = LockFile::open_directory(directory_);
+    if (!directory) return directory.error();
     for (auto& [name, log] : logs_) {
+      log.files.directory = *directory;
       if (auto usable = log.has_intact_header ? Result<void>() : reconstruct_header(log.files); !usable) {
         listing_.errors.push_back(usable.error());
       } else {

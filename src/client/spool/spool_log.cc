@@ -21,10 +21,8 @@ std::string make_refusal_path(const std::string& directory, std::string_view sto
   return fmt::format("{}/{}.refused.jsonl", directory, get_spool_name_prefix(story_path));
 }
 
-void remove_file(const std::string& path, bool is_damaged) {
-  // If both names are links to one file, rename succeeds and leaves both.
-  if (!is_damaged || ::rename(path.c_str(), fmt::format("{}{}", path, kDamagedSuffix).c_str()) == 0)
-    ::unlink(path.c_str());
+bool is_missing(const std::string& path, int directory = AT_FDCWD) {
+  return ::faccessat(directory, path.c_str(), F_OK, 0) != 0 && errno == ENOENT;
 }
 
 Error make_sync_error(const std::string& path) {
@@ -73,6 +71,7 @@ SpoolLog::SpoolLog(std::string directory, std::string story_path, uint64_t previ
 
 SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
     : directory_(std::move(directory)),
+      listed_directory_(files.directory),
       has_ended_(true),
       header_(files.header),
       refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
@@ -102,19 +101,44 @@ std::shared_ptr<SpoolLog> SpoolLog::create_successor(uint64_t previous_sequence)
   return successor;
 }
 
+// Updates `base_path_` if the directory was renamed since the listing.
+void SpoolLog::locate_listed_directory() {
+  const std::filesystem::path path = base_path_;
+  if (listed_directory_->has_path(path.parent_path() / ".")) return;
+  const std::filesystem::path directory = listed_directory_->find_current_path();
+  if (listed_directory_->has_path(directory)) base_path_ = directory / path.filename();
+}
+
+Result<void> SpoolLog::check_listed_directory() const {
+  const std::filesystem::path path = base_path_ + std::string(kSpoolHeaderSuffix);
+  // A copy may have replaced the removed directory.
+  if (!listed_directory_->is_unlinked() || listed_directory_->has_path(path.parent_path() / ".") || !is_missing(path))
+    return {};
+  return make_error(ErrorCode::kDataLoss, "the directory of {} was removed", path.string());
+}
+
+// Only a header that is missing from the listed directory was removed by another sender.
+Result<SpoolLog::Acquisition> SpoolLog::classify_missing_header() const {
+  if (auto exists = check_listed_directory(); !exists) return exists.error();
+  const std::filesystem::path path = base_path_ + std::string(kSpoolHeaderSuffix);
+  if (is_missing(path.filename(), listed_directory_->get_descriptor())) return Acquisition::kRemoved;
+  const bool can_retry = listed_directory_->has_path(listed_directory_->find_current_path());
+  return make_error(can_retry ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
+                    "cannot open {}: its directory was renamed", path.string());
+}
+
 Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
-  const std::string path = get_header_path();
+  const std::lock_guard lock(mutex_);
+  locate_listed_directory();
+  const std::string path = base_path_ + std::string(kSpoolHeaderSuffix);
   Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);
-  // Without its directory, the log may have been moved instead of sent.
-  if (!file && file.error().code == ErrorCode::kNotFound && ::access(directory_.c_str(), F_OK) == 0)
-    return Acquisition::kRemoved;
+  if (!file && file.error().code == ErrorCode::kNotFound) return classify_missing_header();
   if (!file) return file.error();
   const Result<bool> is_locked = (*file)->try_lock(SpoolLock::kSender);
   if (!is_locked) return is_locked.error();
-  if (::access(path.c_str(), F_OK) != 0) return Acquisition::kRemoved;
+  if (::access(path.c_str(), F_OK) != 0) return classify_missing_header();
   const Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
   if (!header && header.error().code != ErrorCode::kDataLoss) return header.error();
-  const std::lock_guard lock(mutex_);
   const bool has_advanced = header && header->sent_offset > sent_offset_;
   if (header) {
     header_.story = header->story;
@@ -255,15 +279,35 @@ Result<void> SpoolLog::confirm_segment_loss(uint64_t start_offset) {
     header_result_ = make_error(ErrorCode::kDataLoss, "{}{} was removed", base_path_, kSpoolHeaderSuffix);
     return {};
   }
+  if (is_segment_missing(start_offset)) return {};
+  return make_error(ErrorCode::kUnavailable, "cannot read {}: its directory was renamed",
+                    get_file_path(start_offset, kSpoolSegmentSuffix));
+}
+
+// Returns whether the directory has the header and lacks the segment.
+bool SpoolLog::is_segment_missing(uint64_t start_offset) const {
   const std::filesystem::path header_path = base_path_ + std::string(kSpoolHeaderSuffix);
   const std::filesystem::path path = get_file_path(start_offset, kSpoolSegmentSuffix);
   // One descriptor for both lookups excludes a rename between them.
   const FileDescriptor directory(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory && ::faccessat(directory.get(), path.filename().c_str(), F_OK, 0) != 0 && errno == ENOENT &&
-      ::faccessat(directory.get(), header_path.filename().c_str(), F_OK, 0) == 0) {
-    return {};
+  return directory && is_missing(path.filename(), directory.get()) &&
+         ::faccessat(directory.get(), header_path.filename().c_str(), F_OK, 0) == 0;
+}
+
+Result<void> SpoolLog::check_segments() {
+  const std::lock_guard lock(mutex_);
+  if (get_unsent_bytes() == 0) return {};
+  // Another sender may remove the files of a log that is not acquired.
+  if (!header_file_) return has_ended_ ? check_listed_directory() : Result<void>();
+  const bool is_header_removed = !locate_header() && header_file_->is_unlinked();
+  for (auto segment = find_segment(sent_offset_); segment != segments_.end(); ++segment) {
+    if (open_segment_ && std::next(segment) == segments_.end()) break;
+    const std::string path = get_file_path(segment->first, kSpoolSegmentSuffix);
+    // A damaged header does not show what another sender has sent since the listing.
+    if (is_missing(path) && (is_header_removed || (header_result_ && is_segment_missing(segment->first))))
+      return make_error(ErrorCode::kDataLoss, "{} was removed with unsent events", path);
   }
-  return make_error(ErrorCode::kUnavailable, "cannot read {}: its directory was renamed", path.string());
+  return {};
 }
 
 Result<void> SpoolLog::write_header() {
@@ -395,6 +439,18 @@ Result<void> SpoolLog::remove_sent_segments() {
     if (auto removed = remove_first_segment(); !removed) return removed;
   }
   return {};
+}
+
+// Follows a rename of the directory of `path`.
+void SpoolLog::remove_file(const std::filesystem::path& path, bool is_damaged) {
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
+    const std::string current_path = std::filesystem::path(base_path_).replace_filename(path.filename());
+    const std::string damaged_path = current_path + std::string(kDamagedSuffix);
+    // If both names are links to one file, rename succeeds and leaves both.
+    const bool can_unlink = !is_damaged || ::rename(current_path.c_str(), damaged_path.c_str()) == 0;
+    if ((can_unlink && ::unlink(current_path.c_str()) == 0) || errno != ENOENT || !locate_header()) return;
+  }
 }
 
 Result<void> SpoolLog::remove_first_segment() {

@@ -28,6 +28,7 @@ struct EndedLogFiles {
   SpoolHeader header;  // Reconstructed if the header file is damaged. Its sent offset accounts for the other files.
   std::map<uint64_t, uint64_t> segment_sizes;  // By start offset.
   std::optional<uint64_t> marker_offset;
+  std::shared_ptr<const LockFile> directory;
 };
 
 // One writer's events on disk: a header file and a sequence of segment files, addressed by offsets that count from the
@@ -80,6 +81,8 @@ class SpoolLog {
   void save_sent_offset(uint64_t offset);
   // Fails with kUnavailable for lack of a descriptor, and otherwise with kDataLoss.
   Result<void> sync_files();
+  // Fails with kDataLoss if a closed segment with unsent events was removed.
+  Result<void> check_segments();
   // Removes the files if every event is sent, and returns whether it did. append_event then creates new ones.
   bool try_remove_files();
   // Fails if try_remove_files has left refused events to a later sender, for lack of disk space.
@@ -99,6 +102,10 @@ class SpoolLog {
   std::map<uint64_t, Segment>::iterator find_segment(uint64_t offset);
   Result<void> create_header(int remaining_retry_count = 3);
   bool locate_header();
+  void locate_listed_directory();
+  Result<void> check_listed_directory() const;
+  Result<Acquisition> classify_missing_header() const;
+  bool is_segment_missing(uint64_t start_offset) const;
   Result<void> restore_files(int remaining_retry_count = 3);
   Result<void> restore_open_segment();
   Result<void> confirm_segment_loss(uint64_t start_offset);
@@ -106,11 +113,13 @@ class SpoolLog {
   Result<void> create_segment();
   Result<void> remove_sent_segments();
   Result<void> remove_first_segment();
+  void remove_file(const std::filesystem::path& path, bool is_damaged);
   void move_marker(uint64_t offset);
   Result<void> sync_unsent_events(std::unique_lock<std::mutex>& lock);
 
   const std::string directory_;
-  const bool has_ended_;  // The writer had ended before this object was created.
+  const std::shared_ptr<const LockFile> listed_directory_;  // Null unless `has_ended_`.
+  const bool has_ended_;                                    // The writer had ended before this object was created.
   mutable std::mutex mutex_;
   SpoolHeader header_;
   RefusalFile refusal_file_;

@@ -63,6 +63,13 @@ Result<void> sync_logs(const std::vector<std::shared_ptr<client::SpoolLog>>& log
   return result;
 }
 
+Result<void> check_segments(const std::vector<std::shared_ptr<client::SpoolLog>>& logs) {
+  for (const auto& log : logs) {
+    if (auto checked = log->check_segments(); !checked) return checked;
+  }
+  return {};
+}
+
 // The threads on which a client syncs its spools in the background, so that a slow disk does not block its loop.
 struct SyncPool {
   static constexpr uint64_t kObjectId = 0;  // allocate_object_id never returns it.
@@ -333,6 +340,13 @@ SpoolBuffer::LogList SpoolBuffer::list_own_logs() const {
   return logs;
 }
 
+SpoolBuffer::LogList SpoolBuffer::list_ended_logs() const {
+  LogList logs;
+  if (backlog_sender_) logs.assign(backlog_sender_->get_logs().begin(), backlog_sender_->get_logs().end());
+  for (const QueuedLog& queued : queued_logs_) logs.insert(logs.end(), queued.backlog.begin(), queued.backlog.end());
+  return logs;
+}
+
 // Includes a backlog that was queued at `offset`.
 bool SpoolBuffer::has_sent_through(uint64_t offset) const {
   if (is_sending_backlog() || log_->get_sent_offset() < offset) return false;
@@ -455,6 +469,9 @@ void SpoolBuffer::confirm_outage() {
                              story_path_, directory_));
   }
   record_sync_result(sync_logs(list_own_logs()));
+  for (const LogList& logs : {list_own_logs(), list_ended_logs()}) {
+    if (const Result<void> checked = check_segments(logs); !checked) record_sync_result(checked);
+  }
   resolve_spooled_results(/*includes_futures=*/false);
 }
 
@@ -580,8 +597,9 @@ void SpoolBuffer::handle_retry(const Error& error) {
 
 void SpoolBuffer::handle_skipped_data(const Error& error) {
   print_notice(fmt::format("{}", error));
+  // Without `sender_`, the data is that of an ended writer, which counts only if it was removed since its listing.
+  if (!sender_ && (error.code != ErrorCode::kDataLoss || check_segments(list_ended_logs()))) return;
   const std::lock_guard lock(mutex_);
-  if (!sender_) return;  // The data is that of an ended writer.
   discard_sent_ranges();
   // Any writer with unsent events may have lost some.
   for (const HandleRange& range : handle_ranges_) loop_->get_failure_log().add_loss(range.handle->id, error);

@@ -91,6 +91,7 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
   void update_backlog_bytes();
   void propagate_story_id();
   LogList list_own_logs() const;
+  LogList list_ended_logs() const;
   void add_flush_waiter(Task task);
   void end_write();
   void deactivate_if_sent();

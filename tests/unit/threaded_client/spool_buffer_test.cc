@@ -4,6 +4,7 @@
 #include <future>
 #include <set>
 
+#include "client/spool/spool_log.h"
 #include "support/temporary_directory.h"
 #include "unreachable_client.h"
 
@@ -56,6 +57,31 @@ TEST_F(SpoolBufferTest, CloseReportsRemovedEvents) {
   const FlushResult closed = client_.close(0s);
   ASSERT_FALSE(closed);
   EXPECT_EQ(closed.error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(SpoolBufferTest, CloseReportsASegmentThatWasRemovedAfterItsSync) {
+  const std::string payload(500'000, 'x');
+  for (int index = 0; index < 10; ++index) ASSERT_TRUE(writer_.append({.payload = payload}));
+  ASSERT_TRUE(writer_.flush());
+  const std::set<std::filesystem::path> paths(std::filesystem::directory_iterator(directory_.get_path()), {});
+  ASSERT_EQ(paths.begin()->extension(), client::kSpoolSegmentSuffix);
+  std::filesystem::remove(*paths.begin());
+  const FlushResult closed = client_.close(0s);
+  ASSERT_FALSE(closed);
+  EXPECT_EQ(closed.error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(SpoolBufferTest, FlushAndCloseReportTheRemovedEventsOfAnEndedWriter) {
+  const std::string path = std::filesystem::path(directory_.get_path()) / "spool";
+  ASSERT_TRUE(client::SpoolLog(path, "lab/run", 0).append_event({kUnstamped, "id", "", "", "payload"}));
+  const Writer writer = client_.story("lab/run").writer({.spool_directory = path});
+  ASSERT_TRUE(writer.flush());
+  std::filesystem::remove_all(path);
+  ASSERT_TRUE(writer.append({.payload = "payload"}));
+  for (const FlushResult& result : {writer.flush(), client_.close(0s)}) {
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kDataLoss);
+  }
 }
 
 }  // namespace

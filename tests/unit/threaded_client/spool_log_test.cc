@@ -1,8 +1,10 @@
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <filesystem>
+#include <functional>
 
 #include "client/spool/spool_listing.h"
 #include "support/temporary_directory.h"
@@ -10,6 +12,7 @@
 namespace {
 
 std::optional<off_t> unreadable_offset;
+std::function<void()> before_next_unlink;
 
 }  // namespace
 
@@ -20,6 +23,11 @@ extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
     return -1;
   }
   return ::syscall(SYS_pread64, fd, buf, nbytes, offset);
+}
+
+extern "C" int unlink(const char* name) noexcept {
+  if (before_next_unlink) std::exchange(before_next_unlink, {})();
+  return ::unlinkat(AT_FDCWD, name, 0);
 }
 
 namespace storylog::client {
@@ -120,7 +128,47 @@ TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentAfterARename) {
   log_.release_locks();
   const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
   std::filesystem::rename(path_, renamed_path_);
-  EXPECT_FALSE(log->try_acquire());
+  ASSERT_EQ(*log->try_acquire(), SpoolLog::Acquisition::kAcquired);
+  EXPECT_EQ(send_events(*log), 1);
+}
+
+TEST_F(SpoolDirectoryTest, AListedLogFollowsARenameIfTheOldPathExistsAgain) {
+  append_events(10);
+  log_.release_locks();
+  const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
+  const std::shared_ptr<SpoolLog> second_senders_log = list_spool(path_, "")->ended_logs.at(0);
+  std::filesystem::rename(path_, renamed_path_);
+  std::filesystem::create_directory(path_);
+  ASSERT_EQ(*log->try_acquire(), SpoolLog::Acquisition::kAcquired);
+  EXPECT_EQ(send_events(*log), 10);
+  EXPECT_EQ(*second_senders_log->try_acquire(), SpoolLog::Acquisition::kRemoved);
+}
+
+TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentAfterItsDirectoryWasCreatedAgain) {
+  append_events(1);
+  log_.release_locks();
+  const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
+  std::filesystem::remove_all(path_);
+  std::filesystem::create_directory(path_);
+  const Result<SpoolLog::Acquisition> acquisition = log->try_acquire();
+  ASSERT_FALSE(acquisition);
+  EXPECT_EQ(acquisition.error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(SpoolDirectoryTest, AWriterFollowsARenameIfACopyHasTheOldPath) {
+  append_events(1);
+  std::filesystem::rename(path_, renamed_path_);
+  std::filesystem::copy(renamed_path_, path_);
+  append_events(9);
+  EXPECT_EQ(send_events(log_), 10);
+  EXPECT_FALSE(has_damage_);
+}
+
+TEST_F(SpoolDirectoryTest, ARenameDuringTheRemovalOfASentSegmentLeavesNoFile) {
+  append_events(10);
+  before_next_unlink = [this] { std::filesystem::rename(path_, renamed_path_); };
+  EXPECT_EQ(send_events(log_), 10);
+  EXPECT_TRUE(std::filesystem::is_empty(renamed_path_));
 }
 
 TEST_F(SpoolDirectoryTest, AnAppendRestoresRemovedFiles) {
