@@ -11,5 +11,7 @@
 - **Cost.** None in plain use. In an outage, each check makes one `faccessat` call for each unsent segment. If another process sends a listed log and the directory is then removed,
   a waiting writer reports a loss that did not occur. Split stories, windows and retentions are not involved.
 - **Tests.** `SpoolBufferTest.CloseReportsASegmentThatWasRemovedAfterItsSync` and `SpoolBufferTest.FlushAndCloseReportTheRemovedEventsOfAnEndedWriter`.
-- **Not detectable.** If all files of a log that no sender has acquired are removed and the directory stays, the result is the same as if another process had sent that log.
+- **Still open.** If the files of a listed log that no sender has acquired are removed or moved, and the directory stays, the log counts as sent: another sender leaves the same state.
+  Moved events are then stored after later ones. Telling the cases apart needs a descriptor for each listed log, of which there [are too few](bug-spool-descriptors.md).
+  `SpoolDirectoryTest.KnownIssueAListedLogCountsAsSentIfOnlyItsFilesAreRemoved` shows it.
 - **Untried.** Network file systems.

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -153,6 +154,15 @@ TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentAfterItsDirectoryWasCreat
   const Result<SpoolLog::Acquisition> acquisition = log->try_acquire();
   ASSERT_FALSE(acquisition);
   EXPECT_EQ(acquisition.error().code, ErrorCode::kDataLoss);
+}
+
+// See journal/bug-spool-removal-unreported.md.
+TEST_F(SpoolDirectoryTest, KnownIssueAListedLogCountsAsSentIfOnlyItsFilesAreRemoved) {
+  append_events(1);
+  log_.release_locks();
+  const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
+  for (const auto& entry : std::filesystem::directory_iterator(path_)) std::filesystem::remove(entry);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(log->try_acquire()), "try_acquire");
 }
 
 TEST_F(SpoolDirectoryTest, AWriterFollowsARenameIfACopyHasTheOldPath) {
