@@ -13,6 +13,8 @@ and stayed below the retention. The real age was 9.93 s. That rule dates from 58
 **Fix.** The history records how much time the injected faults have taken from the servers' clocks. The checker also accepts a reuse if the first event may have expired
 by the second one's timestamp plus that lag, and by every acknowledgement of the second one. Without a stopped or slowed clock, the rule is unchanged.
 The acknowledgement alone would have excused any duplicate with a slow reply. The lag excuses no replay that has both events, which was [a real bug](bug-id-twice-with-lagging-clock.md).
+An independent tester noted that the lag is the sum over the whole run, so it is a generous bound for an unacknowledged duplicate.
+The tester also found that a replay without a verdict was excused, which it no longer is.
 
 **Cost.** None outside the tests.
 

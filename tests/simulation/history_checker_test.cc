@@ -65,6 +65,7 @@ TEST_F(HistoryCheckerTest, AcceptsAnExpiredIdThatALaggingKeeperStoresAgain) {
 
   ReadCall& replay = history.reads[0];
   replay.events.push_back({{reuse.timestamp, reuse.story, reuse.operation_id, reuse.content}});
+  expect_violation("exactly once");
   replay.verdict = Verdict();
   expect_violation("exactly once");
   replay = history.reads[1];

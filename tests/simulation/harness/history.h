@@ -96,6 +96,7 @@ struct ReadCall {
   EventFilter filter;
   Timestamp start;               // Zero for the oldest retained time.
   std::optional<Timestamp> end;  // Absent for a follow, and for a replay that ends now.
+  bool is_follow = false;
   bool has_tier = false;
   bool skips_expired = false;
   bool skips_lost = false;

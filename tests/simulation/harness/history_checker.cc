@@ -159,7 +159,7 @@ class HistoryChecker {
     const auto is_expired_at = [&](Timestamp time) { return may_have_expired(event.story, earlier.timestamp, time); };
     if (is_expired_at(event.timestamp)) return true;
     const auto is_replay_of_both = [&](const ReadCall& read) {
-      return read.verdict && std::ranges::count(read.events, earlier, &ReadEvent::event) > 0 &&
+      return !read.is_follow && std::ranges::count(read.events, earlier, &ReadEvent::event) > 0 &&
              std::ranges::count(read.events, event, &ReadEvent::event) > 0;
     };
     return is_expired_at(event.timestamp + history_.total_clock_lag) &&

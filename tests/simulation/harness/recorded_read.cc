@@ -37,7 +37,7 @@ RecordedRead::RecordedRead(ClientContext& client, const std::vector<std::string>
     : RecordedRead(client, sources, options.start, options.filter) {
   call_.skips_expired = options.skip_expired;
   call_.skips_lost = options.skip_lost;
-  is_follow_ = true;
+  call_.is_follow = true;
   resume_probability_ = resume_probability;
   follow_options_ = options;
   resume_follow();
@@ -79,7 +79,7 @@ void RecordedRead::handle_batch(const EventBatch& batch) {
     is_complete() ? STORYLOG_COVER("workload.replay_complete") : STORYLOG_COVER("workload.replay_incomplete");
     return reader_.reset();
   }
-  if (is_follow_ && call_.complete_through > client_.state.end_timestamp.value_or(Timestamp::max()))
+  if (call_.is_follow && call_.complete_through > client_.state.end_timestamp.value_or(Timestamp::max()))
     return reader_.reset();
   if (random.draw_bool(resume_probability_)) return resume_follow();
   const Duration pause = draw_pause();
@@ -102,7 +102,7 @@ void RecordedRead::handle_error(const Error& error) {
   call_.error = error;
   if (error.code == ErrorCode::kDataLoss) STORYLOG_COVER("workload.read_data_loss");
   if (error.code == ErrorCode::kExpired) STORYLOG_COVER("workload.read_expired");
-  if (!is_follow_ || error.code != ErrorCode::kUnavailable) return reader_.reset();
+  if (!call_.is_follow || error.code != ErrorCode::kUnavailable) return reader_.reset();
   timer_->start(100ms, [this] { resume_follow(); });
 }
 

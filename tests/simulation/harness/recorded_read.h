@@ -33,7 +33,6 @@ class RecordedRead {
 
   ClientContext& client_;
   ReadCall& call_;
-  bool is_follow_ = false;
   double resume_probability_ = 0;
   size_t long_pause_count_;  // Remaining pauses during which the unread events can move to another tier.
   FollowOptions follow_options_;
