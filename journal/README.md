@@ -147,6 +147,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [asyncio-append-order](bug-asyncio-append-order.md): asyncio appends that waited for buffer space were overtaken
 - [asyncio-cancellation](bug-asyncio-cancellation.md): An asyncio cancellation withdrew buffered events after 1 s
 - [asyncio-stream-duplicates](bug-asyncio-stream-duplicates.md): Tasks that shared an asyncio stream each got every event
+- [backlog-stalls-connected-writer](bug-backlog-stalls-connected-writer.md): Leftovers stalled a connected writer while the coordinators were down
 - [backup-after-older-restore](bug-backup-after-older-restore.md): After the restore of an older backup, later backups revived an abandoned story
 - [backup-after-upgrade-rollback](bug-backup-after-upgrade-rollback.md): A backup after going back from an upgrade restored the abandoned metadata
 - [backup-mixes-two-clusters](bug-backup-mixes-two-clusters.md): A backup that held two clusters passed `archive verify`
@@ -322,6 +323,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [second-restore-false-loss](bug-second-restore-false-loss.md): After a second restore, a new story turned an accepted range into a larger loss
 - [segment-index-sizes](bug-segment-index-sizes.md): A segment index dictated the size of allocations
 - [selection-across-a-loss](bug-selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
+- [short-writers-keep-removed-shard](bug-short-writers-keep-removed-shard.md): Writers with a timeout below 1 s never replaced a removed shard in the client's cache
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
 - [simulated-operator-omits-accept-jump](bug-simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulation-cpu-limit](bug-simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
@@ -337,8 +339,11 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [spool-lost-end](bug-spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
 - [spool-recreated-story](bug-spool-recreated-story.md): A spool's events could fill a recreated story
 - [spool-refuses-before-reopen](bug-spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
+- [spool-removal-unreported](bug-spool-removal-unreported.md): `flush` and `close` succeeded although unsent events had been removed from the spool
 - [spool-removed-directory](bug-spool-removed-directory.md): After the removal of its directory, a spool lost later events or refused them
+- [spool-rename-skips-leftovers](bug-spool-rename-skips-leftovers.md): After a rename of the spool, senders skipped the logs that they had listed
 - [spool-renamed-directory](bug-spool-renamed-directory.md): Renaming a spool's directory made its sender discard intact events
+- [spool-replaced-by-copy](bug-spool-replaced-by-copy.md): A writer lost events if a copy of its renamed spool had the old path
 - [spool-shared-failures](bug-spool-shared-failures.md): A spooled writer's flush succeeded although its event was refused
 - [spool-timeout-counts-ticks](bug-spool-timeout-counts-ticks.md): A starved job's spooled exit took longer than 3 s
 - [spools-prevent-reconnection](bug-spools-prevent-reconnection.md): At the descriptor limit, a spooling client did not recover after an outage
