@@ -25,4 +25,19 @@
 
 **Test.** `ExcludedForShareTest.StopsCopyingNearItsReserveWhenItRejoins`.
 
-**Untried.** The keeper [still rejoins](bug-excluded-keeper-copies-logs.md), and may then stay excluded just below its reserve.
+**Untried.** The keeper [still rejoins](bug-excluded-keeper-copies-logs.md), and can then [stay excluded](bug-excluded-keeper-retains-wal-files.md).
+
+## Open: a keeper that cannot leave uses up its whole reserve
+
+**Found by** an independent tester of this fix. 0.3.0 has it too.
+
+**Symptom.** One of three keepers restarted with 40 MiB above the default reserve, after it had missed 600 MiB. A second keeper was killed during the catch-up. The first one filled its disk
+and could not sync its WAL. Appends and reads of other chronicles failed with `UNAVAILABLE`. No event was lost or duplicated.
+With a reserve of 32 MiB, a pause of etcd for 6 s also filled the disk, but appends and reads continued.
+
+**Cause.** A keeper cannot leave an epoch while it is the second member, or while etcd is down. `ResourceMonitor::get_max_catch_up_bytes_per_second` then ends the limit after 500 ms.
+
+**Untried.** The catch-up could stop at a fraction of the reserve. The older entries would then keep one live copy even where they fit into the reserve,
+and a partition that needs this keeper as its leader would stall.
+
+**Test.** `OversizedCatchUpTest.KnownIssueKeepsPartOfItsReserveWhileAPeerIsDown`.

@@ -250,13 +250,18 @@ class SmallKeeperDiskTest : public DegradedNodeTest {
                                .max_available_bytes = 33 * kMiB};  // The reserve is 32 MiB.
   }
 
-  std::vector<std::string> list_holder_homes(const std::string& chronicle) {
+  StoryLayout resolve_story(const std::string& path) {
     std::optional<Result<StoryLayout>> layout;
-    session_.resolve_story({chronicle + "/window"}, 1s, [&](const Result<StoryLayout>& reply) { layout = reply; });
+    session_.resolve_story({path}, 1s, [&](const Result<StoryLayout>& reply) { layout = reply; });
     simulator_.run_until([&] { return layout.has_value(); });
+    return *layout.value();
+  }
+
+  std::vector<std::string> list_holder_homes(const std::string& chronicle) {
+    const StoryLayout layout = resolve_story(chronicle + "/window");
     std::vector<std::string> names;
     for (const PartitionRecord& partition : list_partitions()) {
-      if (partition.id != layout.value()->shards.front().partition) continue;
+      if (partition.id != layout.shards.front().partition) continue;
       for (const NodeEndpoint& home : partition.homes) names.push_back(home.name);
     }
     return names;
@@ -415,6 +420,46 @@ TEST_F(ExcludedForShareTest, StopsCopyingNearItsReserveWhenItRejoins) {
     peak_used_bytes = std::max(peak_used_bytes, get_used_bytes());
   }
   EXPECT_LE(peak_used_bytes, kReserveBytes + 8 * kMiB);
+}
+
+// One of three keepers has missed 60 MiB, and starts to copy them with 8 MiB of free space above its reserve.
+struct OversizedCatchUpTest : SmallDiskWithoutSpareTest {
+  static constexpr uint64_t kReserveBytes = 8 * kMiB;
+
+  void SetUp() override {
+    session_.call_coordinator(CreateStoryRequest{"holder/window", {.acceptance_window = 10min}}, 1s,
+                              [](const auto&) {});
+    simulator_.run_for(1s);
+    simulator_.get_network().isolate_machine("keeper-0");
+    for (int round = 0; round < 12; ++round) append_large_events("holder/window");
+    get_disk_faults("keeper-0") = {.capacity_bytes = 2 * kReserveBytes};
+    simulator_.get_network().reconnect_machine("keeper-0");
+  }
+
+  uint64_t get_used_bytes() { return cluster_.get_host("keeper-0").machine.get_disk().get_used_bytes(); }
+};
+
+// See journal/bug-excluded-keeper-retains-wal-files.md.
+TEST_F(OversizedCatchUpTest, KnownIssueRejoinsAfterTheEventsAreDeleted) {
+  expect_appends_within(1s, 15s);
+  ASSERT_THAT(operator_.fetch_problems(), Contains(HasSubstr("keeper-0 is excluded")));
+  expect_appends_within(1s, 70s);
+  session_.call_coordinator(DeleteStoryRequest{"holder/window", resolve_story("holder/window").story.id}, 10s,
+                            [](const auto&) {});
+  expect_appends_within(1s, 70s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(operator_.fetch_problems(), IsEmpty()), "keeper-0 is excluded");
+  cluster_.get_host("keeper-0").process->kill();
+  expect_appends_within(1s, 15s);
+  EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
+}
+
+// See journal/bug-catch-up-exhausts-reserve.md.
+TEST_F(OversizedCatchUpTest, KnownIssueKeepsPartOfItsReserveWhileAPeerIsDown) {
+  ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes / 2; }));
+  simulator_.get_network().isolate_machine("keeper-1");
+  simulator_.run_for(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(operator_.fetch_problems(), Each(testing::Not(HasSubstr("cannot sync its WAL")))),
+                          "keeper-0 cannot sync its WAL");
 }
 
 TEST_F(SmallDiskWithColocatedSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }
