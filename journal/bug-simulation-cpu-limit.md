@@ -22,3 +22,14 @@ Seed 640001242 on acd1d89 exceeded the limit on a saturated machine, and passes 
 **Seed 730002327 on 6472fbc** still makes progress when it reaches the limit, after 274 simulated seconds and with about 5 GB of memory.
 Its first wait for a repair lasts from second 14 to second 248, under thousands of appends per second. That matches twice the default `archive_grace`:
 the archive loses power at second 7, and a missing object is uploaded again at second 127. The seed was not run to its end, so its history is unchecked.
+
+**Seed 1799503015 on fe97376** exceeds the limit only under AddressSanitizer. It has 141 stories, reshards 460 times and lasts 165 simulated seconds.
+It passes every check in 16 s of CPU time in a release build, and in 150 s in a sanitizer build without the limit, with the same log and no sanitizer report.
+
+**Seed 800004621 on fe97376** is a large scenario: 135,317 append calls on one story, without mergers, in a workload of 309 simulated seconds.
+It wipes or rolls back a keeper's disk eight times, with a catch-up rate of 1 MiB/s. The log keeps growing, so the first seven repairs take
+6, 9, 15, 23, 38, 59 and 101 s. Counters in a scratch build show no retry storm: from second 20, each 10 s have 3,900 to 4,900 append requests.
+Shard reads grow with the history, from 16,000 to 66,000 per 10 s, and no function has over 7% of an 8 s profile.
+
+Without the limit, it takes 131 s of CPU time and 4 GB. Its history passes the checkers, but the seed fails with "client-1 has a read that never finishes",
+because that read is still running 120 s after the wait for it began. The final replay is therefore skipped.
