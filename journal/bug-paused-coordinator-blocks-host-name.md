@@ -15,14 +15,4 @@ etcd or all coordinators down only the order changes. Split stories, windows and
 
 **Test.** `test_client_uses_second_address_when_first_accepts_connections_without_replying`.
 
-**etcd behind one name.** An independent tester paused the first member while the second was cut off from its peers. The coordinators moved to the second, and stayed
-there after the quorum had returned; 0.3.0 stays with the first. The fix is kept, because that takes two faults and a configuration that `status` reports as unhealthy.
-
-This regression is open. After a pause of 5 or 8 s, no story could be created for the 36 s or more observed (5 of 5 runs; 0.3.0: 0 of 3). Nothing clears the first
-member's mark. The second replies with errors, so it is not marked, and `GatewayClient` returns its connections to the pool. Runs with listed members, or with a pause
-of 2 s, passed. A revert would restore a hang with one fault, a first member that stays paused. An isolated first member hangs both versions.
-
-**Untried:** after a "no leader" reply, close the connection and mark its address as failed.
-
-`GatewayLoadTest.KnownIssueClientReusesItsConnectionToAnIsolatedMember` shows that a request reuses such a connection until its timeout. It does not show the
-hang: the simulated network has no marks, and there a later request succeeds. So closing the connection alone is unlikely to suffice.
+This fix caused [a regression with etcd behind one name](bug-isolated-etcd-member-behind-host-name.md).

@@ -65,8 +65,8 @@ class EtcdStore final : public GuardedStore {
       if (guard_ && changes) guard_->observe_revision(changes->back().revision);
       on_changes(std::move(changes));
     };
-    return std::make_unique<etcd::EtcdWatch>(runtime_, network_, client_, codec_, prefix, revision,
-                                             watch_probe_interval_, std::move(callback));
+    return std::make_unique<etcd::EtcdWatch>(runtime_, client_, codec_, prefix, revision, watch_probe_interval_,
+                                             std::move(callback));
   }
 
   void set_guard(MetadataGuard guard) override { guard_.emplace(client_, codec_, std::move(guard)); }

@@ -16,17 +16,16 @@ std::string describe_stream_end(const Result<HttpResponse>& remainder) {
 
 }  // namespace
 
-EtcdWatch::EtcdWatch(Runtime& runtime, Network& network, GatewayClient& client, MessageCodec codec,
-                     std::string_view prefix, Revision revision, Duration probe_interval,
-                     Callback<std::vector<KeyChange>> callback)
+EtcdWatch::EtcdWatch(Runtime& runtime, GatewayClient& client, MessageCodec codec, std::string_view prefix,
+                     Revision revision, Duration probe_interval, Callback<std::vector<KeyChange>> callback)
     : client_(client),
       endpoint_(client.get_last_endpoint()),
       codec_(std::move(codec)),
       start_revision_(revision),
       probe_interval_(probe_interval),
       callback_(std::move(callback)),
-      stream_connection_(std::in_place, network, endpoint_),
-      probe_connection_(std::in_place, network, endpoint_),
+      stream_connection_(std::in_place, client.get_address_selector(), endpoint_),
+      probe_connection_(std::in_place, client.get_address_selector(), endpoint_),
       probe_timer_(runtime.create_timer()),
       observer_(std::make_shared<GatewayClient::MemberObserver>()) {
   *observer_ = {endpoint_, prefix.empty(), [this] { end_watch("another member answered a probe first"); }};
@@ -59,7 +58,10 @@ void EtcdWatch::schedule_probe() {
 // Any response counts, even an error: a member that stays without a leader ends the stream by itself.
 void EtcdWatch::send_probe() {
   if (!probe_connection_->is_open()) return end_watch("the connection was closed");
-  probe_timer_->start(kProbeTimeout, [this] { end_watch(fmt::format("no response within {}", kProbeTimeout)); });
+  probe_timer_->start(kProbeTimeout, [this] {
+    client_.get_address_selector().report_timeout(probe_connection_->get_generation());
+    end_watch(fmt::format("no response within {}", kProbeTimeout));
+  });
   probe_connection_->post_request(kRangeOperation.target, client_.get_token(), codec_.encode_probe_request(),
                                   [this](const Result<HttpResponse>& response) {
                                     response ? schedule_probe() : end_watch(response.error().message);
@@ -68,6 +70,7 @@ void EtcdWatch::send_probe() {
 
 void EtcdWatch::end_watch(std::string_view reason, ErrorCode code) {
   const Error error = make_error(code, "etcd watch on {} ended: {}", endpoint_, reason);
+  client_.get_address_selector().report_error(stream_connection_->get_generation(), reason);
   stream_connection_.reset();
   probe_connection_.reset();
   probe_timer_->cancel();

@@ -12,8 +12,8 @@ class EtcdWatch final : public MetadataWatch {
  public:
   // Uses the member that answered `client` last, and its token. `client` must outlive the watch.
   // A watch of all keys feeds a mirror, for which every metadata change waits, so it is an urgent MemberObserver.
-  EtcdWatch(Runtime& runtime, Network& network, GatewayClient& client, MessageCodec codec, std::string_view prefix,
-            Revision revision, Duration probe_interval, Callback<std::vector<KeyChange>> callback);
+  EtcdWatch(Runtime& runtime, GatewayClient& client, MessageCodec codec, std::string_view prefix, Revision revision,
+            Duration probe_interval, Callback<std::vector<KeyChange>> callback);
 
  private:
   void handle_line(std::string_view line);
@@ -21,7 +21,7 @@ class EtcdWatch final : public MetadataWatch {
   void send_probe();
   void end_watch(std::string_view reason, ErrorCode code = ErrorCode::kUnavailable);
 
-  const GatewayClient& client_;
+  GatewayClient& client_;
   const Address endpoint_;
   const MessageCodec codec_;
   const Revision start_revision_;

@@ -75,6 +75,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   void handle_response(const Address& member, size_t attempt_index, const std::string& token,
                        const Result<HttpResponse>& response) {
     std::unique_ptr<HttpConnection> connection = std::move(attempts[attempt_index]);
+    const uint64_t generation = connection->get_generation();
     auto& idle_connections = client.idle_connections_[member];
     if (connection->is_open() && idle_connections.size() < kMaxActiveRequestCount) {
       idle_connections.push_back(std::move(connection));
@@ -96,6 +97,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
       return finish_request(std::move(*reply));
     }
     std::string message = reply.error().error.message;
+    client.address_selector_.report_error(generation, message);
     if (!reply.error().is_retryable) {
       if (!is_authentication())
         client.log_failure(fmt::format("etcd member {} rejected a request: {}", member, message));
@@ -113,6 +115,9 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
   void handle_call_failure(const Error& error) override {
     if (client.runtime_.get_monotonic_time() - client.last_success_time_ >= kMaxTokenSilence) client.token_.clear();
+    const auto pending_attempt = std::ranges::find_if(attempts, [](const auto& attempt) { return attempt != nullptr; });
+    if (pending_attempt != attempts.end())
+      client.address_selector_.report_timeout((*pending_attempt)->get_generation());
     const std::string connect_delay =
         !attempts.empty() && attempts.back() ? attempts.back()->describe_connect_delay() : "";
     finish_request(make_error(error.code, "etcd request did not succeed within {}: {}{}", timeout,
@@ -142,7 +147,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
 GatewayClient::GatewayClient(Runtime& runtime, Network& network, EtcdOptions options)
     : runtime_(runtime),
-      network_(network),
+      address_selector_(runtime, network, options.endpoints.size() == 1),
       options_(std::move(options)),
       silence_timeout_(kHedgeDelay),
       connection_timer_(runtime, kConnectionCheckInterval,
@@ -293,9 +298,9 @@ std::unique_ptr<HttpConnection> GatewayClient::acquire_connection(const Address&
   while (!idle_connections.empty()) {
     std::unique_ptr<HttpConnection> connection = std::move(idle_connections.back());
     idle_connections.pop_back();
-    if (connection->is_open()) return connection;
+    if (connection->is_open() && connection->get_generation() == address_selector_.get_generation()) return connection;
   }
-  return std::make_unique<HttpConnection>(network_, member);
+  return std::make_unique<HttpConnection>(address_selector_, member);
 }
 
 // Keeps a connection to every member open, so that a failover does not wait for a TCP handshake.

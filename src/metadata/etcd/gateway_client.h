@@ -39,6 +39,7 @@ class GatewayClient {
 
   // Returns the member that answered last.
   const Address& get_last_endpoint() const { return last_endpoint_; }
+  AddressSelector& get_address_selector() { return address_selector_; }
   // Returns an empty string unless etcd requires authentication.
   const std::string& get_token() const { return token_; }
   // Makes the member after the one that answered last the assigned one.
@@ -64,7 +65,7 @@ class GatewayClient {
   void restart_active_requests(const Address& member = {});
 
   Runtime& runtime_;
-  Network& network_;
+  AddressSelector address_selector_;
   const EtcdOptions options_;
   std::vector<NodeEndpoint> members_;  // Their names are their addresses. The first is the assigned member.
   NodeHealth health_;

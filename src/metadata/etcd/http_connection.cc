@@ -42,8 +42,8 @@ struct HttpConnection::Exchange {
   std::function<void(std::string_view)> on_line;
 };
 
-HttpConnection::HttpConnection(Network& network, const Address& address)
-    : address_(address), connection_(network.connect(address)) {
+HttpConnection::HttpConnection(AddressSelector& selector, const Address& address)
+    : address_(address), generation_(selector.get_generation()), connection_(selector.connect(address)) {
   connection_->set_handlers({
       .on_data = [this](std::string_view bytes) { handle_data(bytes); },
       .on_closed = [this](const Error& error) { close_connection(error); },

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "metadata/etcd/address_selector.h"
 #include "runtime/callback_scope.h"
 #include "runtime/runtime.h"
 
@@ -19,7 +20,10 @@ struct HttpResponse {
 // member has no leader. Destruction is allowed inside the callbacks.
 class HttpConnection {
  public:
-  HttpConnection(Network& network, const Address& address);
+  HttpConnection(AddressSelector& selector, const Address& address);
+
+  // Returns the generation that the selector had at the construction.
+  uint64_t get_generation() const { return generation_; }
 
   // Returns false once the connection has failed. It is true while connecting.
   std::string describe_connect_delay() const { return connection_ ? connection_->describe_connect_delay() : ""; }
@@ -37,6 +41,7 @@ class HttpConnection {
   void close_connection(const Error& error);
 
   Address address_;
+  uint64_t generation_;
   std::unique_ptr<Connection> connection_;
   std::shared_ptr<Exchange> exchange_;  // Null while no request is outstanding.
   CallbackScope scope_;

@@ -1,5 +1,4 @@
 // Counts the work that requests cause in a simulated etcd member.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -178,7 +177,7 @@ TEST_F(GatewayLoadTest, ReplacesATokenOnWhichANewEtcdBlocks) {
 }
 
 // See journal/bug-paused-coordinator-blocks-host-name.md.
-TEST_F(GatewayLoadTest, KnownIssueClientReusesItsConnectionToAnIsolatedMember) {
+TEST_F(GatewayLoadTest, ClientReplacesItsConnectionToAnIsolatedMember) {
   member_.isolates_new_connections = true;
   std::optional<bool> has_succeeded;
   start_client().get_key("key",
@@ -187,7 +186,7 @@ TEST_F(GatewayLoadTest, KnownIssueClientReusesItsConnectionToAnIsolatedMember) {
   ASSERT_FALSE(has_succeeded.has_value());
   member_.isolates_new_connections = false;
   ASSERT_TRUE(simulator_.run_until([&] { return has_succeeded.has_value(); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(has_succeeded, true), "has_succeeded");
+  EXPECT_EQ(has_succeeded, true);
   read_until_success(start_client());
   EXPECT_TRUE(simulator_.run_until([&] { return success_count_ == 1; }, 1s));
 }
