@@ -19,4 +19,4 @@
 **Tests.** `UnreachableOwnAddressTest.KeeperStartsTheFirstEpochIfNoPeerDoes`. `UnreachableLeaderTest.DoesNotTakeOverAfterItsRestart` checks that the delay suffices.
 In the tester's script, the cluster is healthy after 2.4 s.
 
-**Still open.** As in 0.3.0, [a dead leader is not replaced](bug-no-failover-behind-nat.md) on such a network.
+[A later fix](bug-no-failover-behind-nat.md) replaces a dead leader on such a network.

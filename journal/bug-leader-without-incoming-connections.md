@@ -27,6 +27,12 @@ The leadership returns only after the keeper has received entries for 5 s, so a 
 
 **Untried:** two such keepers in one partition, which cannot be fenced, and a firewall that admits the keepers but no client.
 
+## Open: the failover starts only after about 2 s
+
+A shorter heartbeat timeout would let one lost SYN replace a healthy leader, so it was not attempted.
+
+**Test:** `RefusedConnectionsTest.KnownIssueALeaderWithoutIncomingConnectionsIsReplacedWithinOneSecond` is expected to fail. It also checks that a successor leads within 3.5 s.
+
 ## Open: only new connections are blocked
 
 **Found** by an independent tester of this fix. 0.3.0 has it too. **Symptom:** with a firewall that drops only SYN packets, the leader stays, new clients cannot append,

@@ -20,10 +20,24 @@ bool is_excluded(const ReplicaState& state) {
          record.claimant != state.context.node.self.incarnation;
 }
 
+// Never calls `callback` before it returns.
+void read_local_entries(ReplicaState& state, Epoch epoch, LogIndex first_index, LogIndex last_index,
+                        Callback<FetchedEntries> callback) {
+  const auto on_read = [trim_index = state.store.get_first_needed_index(),
+                        callback = std::move(callback)](const Result<std::vector<LogEntry>>& entries) {
+    entries ? callback(FetchedEntries{*entries, trim_index}) : callback(entries.error());
+  };
+  if (auto entries = state.store.find_cached_entries(epoch, first_index, last_index))
+    return state.context.node.runtime.post_task(std::bind_front(on_read, std::move(*entries)));
+  state.store.read_entries(epoch, first_index, last_index, on_read);
+}
+
 }  // namespace
 
 void fetch_entries(ReplicaState& state, const NodeEndpoint& source, Epoch epoch, LogIndex first_index,
                    LogIndex last_index, Callback<FetchedEntries> callback) {
+  if (state.context.is_self(source))
+    return read_local_entries(state, epoch, first_index, last_index, std::move(callback));
   state.context.fetch_rpc.call(
       source.address, FetchRequest{state.key.get_version(), epoch, first_index, last_index}, kFetchTimeout,
       [first_index, callback = std::move(callback)](const Result<FetchReply>& reply, const SharedBytes& payloads) {

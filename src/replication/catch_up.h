@@ -13,7 +13,7 @@ struct FetchedEntries {
   LogIndex trim_index = 0;
 };
 
-// Sends a FetchRequest to `source` and decodes its reply.
+// Sends a FetchRequest to `source` and decodes its reply. Reads the local store if `source` is this keeper.
 void fetch_entries(ReplicaState& state, const NodeEndpoint& source, Epoch epoch, LogIndex first_index,
                    LogIndex last_index, Callback<FetchedEntries> callback);
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/membership.h"
 #include "replication/replica_state.h"
 
 namespace storylog {
@@ -19,15 +20,19 @@ class PeerProbe {
 
   PeerProbe(ReplicaState& state, const std::vector<NodeEndpoint>& nodes) : pending_count_(nodes.size()) {
     const ProbeRequest request{state.key.get_version()};
+    const Duration timeout = state.context.options.failover_timeout;
+    const bool is_member = find_member(get_active_epoch(state.key.get_record()), state.get_node_name()) != nullptr;
     for (const NodeEndpoint& node : nodes) {
-      state.context.control_rpc.call(node.address, request, state.context.options.failover_timeout,
-                                     scope_.bind([this, &state, index = peers_.size()](Result<ProbeReply> reply) {
-                                       --pending_count_;
-                                       state.schedule_update();
-                                       if (!reply || reply->node_name != peers_[index].node.name) return;
-                                       state.key.adopt_version(reply->version);
-                                       peers_[index].reply = std::move(*reply);
-                                     }));
+      const auto on_reply = scope_.bind([this, &state, index = peers_.size()](Result<ProbeReply> reply) {
+        --pending_count_;
+        state.schedule_update();
+        if (!reply || reply->node_name != peers_[index].node.name) return;
+        state.key.adopt_version(reply->version);
+        peers_[index].reply = std::move(*reply);
+      });
+      // A non-member's own probe uses the network, which tests its address: see Reconfiguration::must_defer_to_peers.
+      is_member ? state.context.call_keeper(node, request, timeout, on_reply)
+                : state.context.control_rpc.call(node.address, request, timeout, on_reply);
       peers_.push_back({node});
     }
   }

@@ -147,7 +147,7 @@ bool Reconfiguration::may_be_unreachable() const {
 }
 
 // The delay is bounded, because no other keeper may be able to start an epoch. Behind a NAT without hairpinning, for
-// example, no keeper answers its own probe.
+// example, no non-member answers its own probe.
 bool Reconfiguration::must_defer_to_peers() const {
   const ReplicationContext& context = state_.context;
   if (!is_failover_by_non_member() || context.get_monotonic_time() - step_start_time_ >= kStepTimeout / 2) return false;
@@ -254,13 +254,12 @@ void Reconfiguration::claim_epoch() {
 
 void Reconfiguration::send_fence(const NodeEndpoint& node) {
   ++pending_fence_count_;
-  state_.context.control_rpc.call(node.address, FenceRequest{state_.key.get_version()},
-                                  state_.context.options.failover_timeout * 2,
-                                  scope_.bind([this, node](const Result<FenceReply>& reply) {
-                                    --pending_fence_count_;
-                                    if (reply) handle_fence_reply(node, *reply);
-                                    evaluate_fence_replies();
-                                  }));
+  state_.context.call_keeper(node, FenceRequest{state_.key.get_version()}, state_.context.options.failover_timeout * 2,
+                             scope_.bind([this, node](const Result<FenceReply>& reply) {
+                               --pending_fence_count_;
+                               if (reply) handle_fence_reply(node, *reply);
+                               evaluate_fence_replies();
+                             }));
 }
 
 void Reconfiguration::handle_fence_reply(const NodeEndpoint& node, const FenceReply& reply) {
@@ -382,8 +381,7 @@ void Reconfiguration::record_epoch() {
   });
   const PartitionRecord record = make_activating_record();
   for (const EpochMember& member : epoch_.members) {
-    state_.context.control_rpc.call(member.node.address, RecordEpochRequest{member.incarnation, record}, kStepTimeout,
-                                    on_reply);
+    state_.context.call_keeper(member.node, RecordEpochRequest{member.incarnation, record}, kStepTimeout, on_reply);
   }
 }
 

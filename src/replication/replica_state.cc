@@ -9,7 +9,8 @@
 
 namespace storylog {
 
-ReplicationContext::ReplicationContext(NodeContext node_context, const ReplicationOptions& replication_options)
+ReplicationContext::ReplicationContext(NodeContext node_context, const ReplicationOptions& replication_options,
+                                       LocalRequestHandler& handler)
     : node(std::move(node_context)),
       options(replication_options),
       wal(node.runtime, node.data_directory + "/wal", node.cluster, node.self.incarnation, options.wal_file_bytes,
@@ -18,7 +19,8 @@ ReplicationContext::ReplicationContext(NodeContext node_context, const Replicati
       readers(node.runtime.create_worker_pool("wal-read", 2)),
       control_rpc(node.runtime),
       replicate_rpc(node.runtime, /*has_priority=*/true),
-      fetch_rpc(node.runtime) {}
+      fetch_rpc(node.runtime),
+      local_handler(handler) {}
 
 ReplicaStatus ReplicationContext::get_node_status() const {
   return {.incarnation = node.self.incarnation,

@@ -18,9 +18,33 @@ constexpr int kSyncsPerCommit = 3;
 // A leader asks for heartbeats once its keeper has received no peer's request for this long.
 constexpr Duration kHeartbeatInterval = 250ms;
 
+// Executes the requests that a keeper sends to itself, as it does those of its peers.
+class LocalRequestHandler {
+ public:
+  virtual ~LocalRequestHandler() = default;
+
+  virtual void handle_request(const ProbeRequest& request, Callback<ProbeReply> callback) = 0;
+  virtual void handle_request(const FenceRequest& request, Callback<FenceReply> callback) = 0;
+  virtual void handle_request(const RecordEpochRequest& request, Callback<EmptyReply> callback) = 0;
+};
+
 // The resources of one keeper, used by all of its replicas.
 struct ReplicationContext {
-  ReplicationContext(NodeContext node_context, const ReplicationOptions& replication_options);
+  ReplicationContext(NodeContext node_context, const ReplicationOptions& replication_options,
+                     LocalRequestHandler& handler);
+
+  // As `control_rpc.call`, but a request to this keeper bypasses the network and has no timeout. Behind a NAT without
+  // hairpinning, a keeper cannot connect to its own address.
+  template <typename Request>
+  void call_keeper(const NodeEndpoint& keeper, const Request& request, Duration timeout,
+                   Callback<typename Request::Reply> callback) {
+    if (!is_self(keeper)) return control_rpc.call(keeper.address, request, timeout, std::move(callback));
+    node.runtime.post_task(local_request_scope.bind(
+        [this, request, callback = std::move(callback)] { local_handler.handle_request(request, callback); }));
+  }
+  bool is_self(const NodeEndpoint& keeper) const {
+    return keeper.name == node.self.name && keeper.address == node.self.address;
+  }
 
   // Returns the status of a replica that has no record and no entries.
   ReplicaStatus get_node_status() const;
@@ -49,6 +73,8 @@ struct ReplicationContext {
   RpcClient control_rpc;
   RpcClient replicate_rpc;
   RpcClient fetch_rpc;
+  LocalRequestHandler& local_handler;
+  CallbackScope local_request_scope;
   MonotonicTime next_catch_up_time;
   bool is_stopping = false;
   MonotonicTime last_peer_request_time = get_monotonic_time();

@@ -14,10 +14,10 @@
 
 namespace storylog {
 
-class ReplicationService::Implementation {
+class ReplicationService::Implementation final : private LocalRequestHandler {
  public:
   Implementation(const NodeContext& node, const ReplicationOptions& options, StateMachineHost& host)
-      : context_(node, options), host_(host) {
+      : context_(node, options, *this), host_(host) {
     node.health->add_check([this](Problems& problems) { check_copies(problems); });
     node.health->add_asynchronous_check(
         [this](const HealthChecks::ProblemsCallback& callback) { check_wal(callback); });
@@ -92,16 +92,10 @@ class ReplicationService::Implementation {
       get_replica(request.partition).handle_replicate(request, payloads, responder);
     });
     server.register_handler<ProbeRequest>([this](const ProbeRequest& request, const Responder<ProbeReply>& responder) {
-      if (!check_cluster(request.version, responder)) return;
-      Replica* replica = find_replica(request.version.record.id);
-      ProbeReply reply = replica != nullptr ? replica->handle_probe(request)
-                                            : ProbeReply{context_.node.self.name, context_.get_node_status()};
-      reply.machine = get_machine_id(context_.node.self);
-      responder.send_reply(reply);
+      if (check_cluster(request.version, responder)) serve_request(request, responder);
     });
     server.register_handler<FenceRequest>([this](const FenceRequest& request, const Responder<FenceReply>& responder) {
-      if (check_cluster(request.version, responder))
-        responder.send_result(get_replica(request.version.record.id).handle_fence(request));
+      if (check_cluster(request.version, responder)) serve_request(request, responder);
     });
     server.register_handler<FetchRequest>([this](const FetchRequest& request, const Responder<FetchReply>& responder) {
       if (!check_cluster(request.version, responder)) return;
@@ -110,14 +104,7 @@ class ReplicationService::Implementation {
     });
     server.register_handler<RecordEpochRequest>(
         [this](const RecordEpochRequest& request, const Responder<EmptyReply>& responder) {
-          if (request.member != context_.node.self.incarnation) {
-            return responder.send_error(make_error(ErrorCode::kNotFound, "{} has restarted", context_.node.self.name));
-          }
-          if (request.record.epochs.empty())
-            return responder.send_error({ErrorCode::kInvalidArgument, "the partition record has no epoch"});
-          epoch_file_.record_epoch(request.record, [responder](const Result<void>& recorded) {
-            recorded ? responder.send_reply({}) : responder.send_error(recorded.error());
-          });
+          serve_request(request, responder);
         });
     server.register_handler<HandoverRequest>([this](const HandoverRequest& request) {
       Replica* replica = find_replica(request.version.record.id);
@@ -126,6 +113,33 @@ class ReplicationService::Implementation {
     server.register_handler<HeartbeatRequest>([this](const HeartbeatRequest&) { context_.record_peer_request(); });
     server.register_handler<FrequentClosesRequest>([this](const FrequentClosesRequest& request) {
       if (Replica* replica = find_replica(request.partition)) replica->handle_frequent_closes();
+    });
+  }
+
+  template <typename Request, typename Reply>
+  void serve_request(const Request& request, const Responder<Reply>& responder) {
+    handle_request(request, [responder](const Result<Reply>& reply) { responder.send_result(reply); });
+  }
+
+  void handle_request(const ProbeRequest& request, Callback<ProbeReply> callback) override {
+    Replica* replica = find_replica(request.version.record.id);
+    ProbeReply reply = replica != nullptr ? replica->handle_probe(request)
+                                          : ProbeReply{context_.node.self.name, context_.get_node_status()};
+    reply.machine = get_machine_id(context_.node.self);
+    callback(std::move(reply));
+  }
+
+  void handle_request(const FenceRequest& request, Callback<FenceReply> callback) override {
+    callback(get_replica(request.version.record.id).handle_fence(request));
+  }
+
+  void handle_request(const RecordEpochRequest& request, Callback<EmptyReply> callback) override {
+    if (request.member != context_.node.self.incarnation)
+      return callback(make_error(ErrorCode::kNotFound, "{} has restarted", context_.node.self.name));
+    if (request.record.epochs.empty())
+      return callback(Error{ErrorCode::kInvalidArgument, "the partition record has no epoch"});
+    epoch_file_.record_epoch(request.record, [callback = std::move(callback)](const Result<void>& recorded) {
+      recorded ? callback(EmptyReply{}) : callback(recorded.error());
     });
   }
 

@@ -97,7 +97,7 @@ TEST_F(UnreachableOwnAddressTest, KeeperStartsTheFirstEpochIfNoPeerDoes) {
 }
 
 // See journal/bug-no-failover-behind-nat.md.
-TEST_F(UnreachableOwnAddressTest, KnownIssueADeadLeaderIsReplaced) {
+TEST_F(UnreachableOwnAddressTest, ADeadLeaderIsReplaced) {
   for (const size_t index : homes_) {
     simulator_.get_network().block_self_connections(get_name(index));
     start_keeper(index);
@@ -110,10 +110,8 @@ TEST_F(UnreachableOwnAddressTest, KnownIssueADeadLeaderIsReplaced) {
   const size_t leader_index = *std::ranges::find_if(homes_, is_leading);
   get_machine(leader_index).cut_power();
   const auto has_successor = [&] { return is_leading((leader_index + 1) % 3) || is_leading((leader_index + 2) % 3); };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulator_.run_until(has_successor, 30s)), "has_successor");
-
-  simulator_.get_network().heal_all();
-  EXPECT_TRUE(simulator_.run_until(has_successor, 30s));
+  EXPECT_TRUE(simulator_.run_until(has_successor, 500ms));
+  EXPECT_LT(measure_freeze(5s), 500ms);
 }
 
 using RefusedConnectionsTest = PartitionFixture;
@@ -125,6 +123,16 @@ TEST_F(RefusedConnectionsTest, KnownIssueALeaderThatAcceptsNoNewConnectionIsRepl
   ASSERT_TRUE(nodes_[0].server->listen(get_name(0) + ":2"));
   simulator_.run_for(30s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(0).is_leading()), "is_leading");
+}
+
+// See journal/bug-leader-without-incoming-connections.md.
+TEST_F(RefusedConnectionsTest, KnownIssueALeaderWithoutIncomingConnectionsIsReplacedWithinOneSecond) {
+  simulator_.run_for(2s);
+  ASSERT_TRUE(get_keeper(0).is_leading());
+  simulator_.get_network().block_incoming_connections(get_name(0));
+  const auto has_successor = [&] { return get_keeper(1).is_leading() || get_keeper(2).is_leading(); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulator_.run_until(has_successor, 1s)), "has_successor");
+  EXPECT_TRUE(simulator_.run_until(has_successor, 2500ms));
 }
 
 }  // namespace
