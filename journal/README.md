@@ -232,6 +232,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [interrupted-acceptance](bug-interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
 - [isolated-coordinator-expiry](bug-isolated-coordinator-expiry.md): A coordinator that reaches etcd but no other node returns expired events
+- [isolated-etcd-member-behind-host-name](bug-isolated-etcd-member-behind-host-name.md): With one host name for all etcd members, nodes stayed with an isolated member
 - [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
 - [keeper-cannot-reach-own-address](bug-keeper-cannot-reach-own-address.md): Keepers that could not connect to their own addresses started no partition
 - [keeper-failure-after-recovery](bug-keeper-failure-after-recovery.md): A keeper that fails between its report to a recovery and the first epoch stops its partitions
@@ -268,7 +269,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [new-story-false-loss](bug-new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
 - [newest-object-lost](bug-newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
 - [next-writer-skips-leftovers](bug-next-writer-skips-leftovers.md): A client's later writer of a story did not send what other writers had left
-- [no-failover-behind-nat](bug-no-failover-behind-nat.md): Behind a NAT without hairpinning, a dead leader is not replaced (open)
+- [no-failover-behind-nat](bug-no-failover-behind-nat.md): Behind a NAT without hairpinning, a dead leader was not replaced
 - [node-removal-stops](bug-node-removal-stops.md): A `node remove` that timed out did not continue
 - [now-omits-deleting-story](bug-now-omits-deleting-story.md): A replay up to now omitted a story that was being deleted, without reporting it
 - [one-bad-certificate](bug-one-bad-certificate.md): One endpoint's bad certificate failed some connects
