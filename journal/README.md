@@ -198,6 +198,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [example-evaluation-conflict](bug-example-evaluation-conflict.md): A run of the example could never finish once two agents had chosen different learning rates
 - [excluded-keeper-copies-logs](bug-excluded-keeper-copies-logs.md): After a peer's crash, an excluded keeper copied logs until its disk was full
 - [excluded-keeper-retains-deleted-events](bug-excluded-keeper-retains-deleted-events.md): A keeper that was out for a share retained deleted events
+- [excluded-keeper-retains-wal-files](bug-excluded-keeper-retains-wal-files.md): A keeper without replicas stays excluded because of its unused WAL files
 - [exit-in-signal-handler](bug-exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
 - [exit-without-writer](bug-exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
 - [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
