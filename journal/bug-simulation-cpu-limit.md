@@ -33,3 +33,17 @@ Shard reads grow with the history, from 16,000 to 66,000 per 10 s, and no functi
 
 Without the limit, it takes 131 s of CPU time and 4 GB. Its history passes the checkers, but the seed fails with "client-1 has a read that never finishes",
 because that read is still running 120 s after the wait for it began. The final replay is therefore skipped.
+
+That read is no livelock. It is a follow from the story's start in pages of 10,000 bytes, opened at second 302, and it advances steadily.
+The workload resumes it from a cursor with probability 0.01 after each event and batch. Two more scratch builds show that these resumptions cause the timeout:
+
+| Change | Simulated end | Result |
+|---|---|---|
+| A timeout of 2,400 s for pending reads | 814 s | passes every check, with the final replay |
+| No random resumptions after the workload's end, with the usual timeout | 381 s | passes every check, with the final replay |
+
+With resumptions, the follow returns about 120 events per second around second 430, while the cluster gets 1,700 shard reads per second.
+Probably each resumption reads the story's remaining shards again: 274 were handed off, and no merger trims them. That was not verified.
+
+No promise is broken, so there is no fix and no expected-failure test. The workload is unchanged, so a similar seed can report the same violation.
+Setting `resume_probability_` to zero in `RecordedRead::handle_batch` once `end_timestamp` is set avoids it for this seed, but tests fewer resumptions and has had no review.
