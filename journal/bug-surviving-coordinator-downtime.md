@@ -15,11 +15,11 @@ another machine, unless no other machine has ever answered.
 | Plain use, a split story, a long window, a retention | None: the time is saved more often than a gap can begin |
 | One node down, etcd down, or both | None if three nodes remain. Otherwise expiry stood still before too, and now does not catch up |
 | All coordinators are down | None |
-| A coordinator is cut off during an outage of etcd | If it is the first to save the time, the cut is a gap, and events expire that much later |
+| A coordinator is cut off during an outage of etcd | If it is the first to save the time, the cut [is a gap](bug-cut-coordinator-saves-gap.md), and events expire that much later |
 
 **Tests.** `RunningTimeTest`. Its four `Excludes...` tests fail without the fix, and the three `Includes...` tests cover the opposite mistake.
 
-**Untried.** The condition does not prove that appends succeed. Time also counts whenever three nodes agree on it and one of them can save it in etcd, even if all keepers are down.
+**Open.** The condition does not prove that appends succeed. Time [also counts](bug-downtime-with-etcd-counts.md) whenever three nodes agree on it and one of them can save it in etcd, even if all keepers are down.
 
 **A lead.** `IsolatedMachineDoesNotConfirmItsOwnWallClock` depends on the moment at which its network heals. At 14 of 20 moments, the clocks are still over 50 ms, and up to about 260 ms, from
 the wall time 20 s later. The likely cause is that `try_initialize` uses a sample whose request was delayed by the cut.

@@ -177,12 +177,14 @@ void SynchronizedClock::discover_sources() {
 void SynchronizedClock::offer_registered_nodes(const KeyListing& listing) {
   std::vector<TimeSourceAddress> candidates;
   registered_names_.clear();
+  remote_peers_.clear();
   keeper_machines_.clear();
   for (const KeyValue& entry : listing.entries) {
     const Result<NodeRecord> node = deserialize_versioned<NodeRecord>(entry.value);
     if (!node || node->name == self_.name) continue;
     candidates.push_back({node->address, node->role == NodeRole::kCoordinator});
     registered_names_[node->address] = node->name;
+    if (node->role != NodeRole::kCoordinator && !is_same_machine(*node, self_)) remote_peers_.push_back(node->address);
     if (node->role == NodeRole::kKeeper) keeper_machines_[get_machine_name(*node)].push_back(node->name);
   }
   std::shuffle(candidates.begin(), candidates.end(), std::minstd_rand(runtime_.generate_random()));
@@ -314,6 +316,8 @@ bool SynchronizedClock::is_cluster_running(const std::vector<ClockReading>& read
 void SynchronizedClock::adjust_clock(MonotonicTime now) {
   std::vector<ClockReading> readings = list_current_readings(now);
   saved_time_.set_cluster_running(is_cluster_running(readings));
+  // With only local sources, is_cluster_running cannot tell whether the other machines run.
+  if (is_reference()) sampler_.offer_remote_peer(remote_peers_, get_machine_id(self_));
   if (!readings.empty() && readings.front().jump_count > jump_count_) {
     jump_count_ = readings.front().jump_count;
     is_absorbing_jump_ = true;

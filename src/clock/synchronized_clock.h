@@ -82,6 +82,7 @@ class SynchronizedClock final : public ClusterClock {
   Timestamp recorded_time_;
   TimeSampler sampler_;
   std::vector<TimeSourceAddress> registered_nodes_;  // Other than this one.
+  std::vector<Address> remote_peers_;                // The registered keepers and mergers of other machines.
   std::map<Address, std::string> registered_names_;
   std::map<std::string, std::vector<std::string>> keeper_machines_;  // The registered keepers' names, by machine.
   std::unique_ptr<Timer> round_timer_;

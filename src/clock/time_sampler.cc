@@ -37,6 +37,19 @@ void TimeSampler::replace_random_peer(std::vector<TimeSourceAddress> nodes) {
   offer_source({candidates[runtime_.generate_random() % candidates.size()]});
 }
 
+void TimeSampler::offer_remote_peer(std::vector<Address> remote_peers, const MachineId& machine) {
+  std::vector<Address> local_peers;
+  for (const auto& [address, source] : sources_) {
+    if (!source.last_reply) continue;
+    if (!is_same_machine(source.last_reply->machine, machine)) return;
+    if (!source.is_reference) local_peers.push_back(address);
+  }
+  std::erase_if(remote_peers, [this](const Address& address) { return !is_new_source(address); });
+  if (remote_peers.empty()) return;
+  if (std::ssize(local_peers) >= kMaxPeerCount) sources_.erase(local_peers.back());
+  offer_source({remote_peers[runtime_.generate_random() % remote_peers.size()]});
+}
+
 std::vector<TimeSourceAddress> TimeSampler::list_known_sources() const {
   std::vector<TimeSourceAddress> known_sources = {self_};
   for (const auto& [address, source] : sources_) {

@@ -24,6 +24,9 @@ class TimeSampler {
   void offer_sources(const std::vector<TimeSourceAddress>& candidates);
   // Adds a random peer that a source knows or that is in `nodes`, and drops a random one if there is no free slot.
   void replace_random_peer(std::vector<TimeSourceAddress> nodes = {});
+  // Unless a source answers from a machine other than `machine`, offers a random one of `remote_peers`. If all slots
+  // have peers that answer, it frees one.
+  void offer_remote_peer(std::vector<Address> remote_peers, const MachineId& machine);
   // Returns this node and the sources that answer it, for other nodes to offer to their samplers.
   std::vector<TimeSourceAddress> list_known_sources() const;
   // Includes this node if it is a reference, and references that do not answer.

@@ -1,5 +1,6 @@
 #include "clock/synchronized_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/keys.h"
@@ -353,6 +354,71 @@ TEST_F(RunningTimeTest, IncludesTheIsolationOfACoordinator) {
   simulator.get_network().heal_all();
   simulator.run_for(10s);
   EXPECT_GT(measure_running_time_since(start), 10min + 9s);
+}
+
+// See journal/bug-downtime-with-etcd-counts.md.
+TEST_F(RunningTimeTest, KnownIssueExcludesADowntimeOfAllButTheCoordinatorsAndTheMetadataStore) {
+  start_nodes({"coordinator-1", "coordinator-2"});
+  const Timestamp start = simulator.get_time();
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) stop_node(name);
+  simulator.run_for(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime), "kMaxCountedDowntime");
+}
+
+// The coordinator's machine has enough keepers to fill all of its slots for peers.
+struct LocalPeersTest : RunningTimeTest {
+  LocalPeersTest() {
+    for (const std::string& name : local_names) machine_labels[name] = "coordinator-0";
+    start_nodes(local_names);
+    for (const std::string& name : remote_names) stop_node(name);
+    simulator.run_for(1min);
+  }
+
+  void unregister_remote_nodes() {
+    for (const std::string& name : remote_names)
+      simulator.get_metadata().commit_transaction({.writes = {{make_node_key(name), std::nullopt}}});
+  }
+
+  const std::vector<std::string> local_names = {"keeper-3", "keeper-4", "keeper-5", "keeper-6"};
+  const std::vector<std::string> remote_names = {"keeper-0", "keeper-1", "keeper-2"};
+};
+
+TEST_F(LocalPeersTest, RunningTimeIncludesAnOutageOfTheMetadataStoreAfterOtherMachinesRestart) {
+  start_nodes(remote_names);
+  simulator.run_for(10s);
+  EXPECT_GT(measure_counted_outage({}), 1h - 1s);
+}
+
+TEST_F(LocalPeersTest, CoordinatorFindsTheOnlyRunningRemoteNode) {
+  start_nodes({"keeper-1"});
+  simulator.run_for(3min);
+  EXPECT_GT(measure_counted_outage({}), 1h - 1s);
+}
+
+TEST_F(LocalPeersTest, RunningTimeExcludesADowntimeOfMachinesThatJoinedLater) {
+  unregister_remote_nodes();
+  stop_node("coordinator-0");
+  start_nodes({"coordinator-0"});
+  simulator.run_for(1min);
+  keeper_port = ":2";
+  start_nodes(remote_names);
+  simulator.run_for(35s);
+  EXPECT_LT(measure_counted_outage(remote_names), kMaxCountedDowntime);
+}
+
+TEST_F(LocalPeersTest, RunningTimeContinuesAfterOtherMachinesAreRemoved) {
+  unregister_remote_nodes();
+  const Timestamp start = simulator.get_time();
+  simulator.run_for(10min);
+  EXPECT_GT(measure_running_time_since(start), 10min - 1s);
+}
+
+TEST_F(LocalPeersTest, TimeStaysConfirmedWhileNoRemoteNodeAnswers) {
+  SynchronizedClock& clock = *clocks.at("coordinator-0");
+  for (int index = 0; index < 1000; ++index) {
+    simulator.run_for(300ms);
+    ASSERT_EQ(clock.get_confirmed_time(), clock.get_time());
+  }
 }
 
 struct WallStepTest : SynchronizedClockTest, testing::WithParamInterface<std::tuple<std::string, int>> {

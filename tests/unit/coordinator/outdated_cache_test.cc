@@ -438,6 +438,42 @@ TEST_F(OutdatedCacheTest, KnownIssueEventStaysExpiredIfCoordinatorsRestartWithUn
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
 }
 
+// See journal/bug-cut-coordinator-saves-gap.md.
+TEST_F(OutdatedCacheTest, KnownIssueEventStaysExpiredIfAFormerlyIsolatedCoordinatorSavesTheTimeFirst) {
+  create_story_with_event(50s);
+  simulator_.get_metadata().get_faults().transaction_delay = 1h;
+  cut_first_coordinator_from_nodes();
+  simulator_.run_for(60s);
+  simulator_.get_network().heal_all();
+  use_coordinator(1);
+  expect_operation_ids(kStory, {});
+  for (const size_t index : {1, 2}) cut_link(coordinator_names_[index], SimulatedMetadata::kMachineName);
+  simulator_.get_metadata().get_faults().transaction_delay = {};
+  simulator_.run_for(15s);
+  simulator_.get_network().heal_all();
+  simulator_.run_for(10s);
+  use_coordinator(1);
+  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
+  ASSERT_THAT(operation_ids, Succeeds());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
+}
+
+// See journal/bug-extension-in-partition.md.
+TEST_F(ExpiryAgreementTest, KnownIssueHoldsIfAnIsolatedCoordinatorExtendsTheRetention) {
+  for (simulation::Host& host : cluster_->get_hosts()) {
+    if (host.get_name() == coordinator_names_[0] || host.get_name() == coordinator_names_[2]) continue;
+    for (const size_t index : {0, 2}) cut_link(coordinator_names_[index], host.get_name());
+  }
+  simulator_.run_for(20s);
+  // The saved time has just advanced, so it does not advance again during the extension.
+  const Timestamp isolated_expiry = resolve_expiry(0);
+  ASSERT_TRUE(wait_until([&] { return resolve_expiry(0) > isolated_expiry; }));
+  const Timestamp first_expiry = resolve_expiry(1);
+  session_ = sessions_.at(0);
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 1h}), Succeeds());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(read_story_record(kStory).expired_through, first_expiry), "first_expiry");
+}
+
 TEST_F(OutdatedCacheTest, PauseOfAllNodesExpiresNothing) {
   create_story_with_event(20s);
   for (simulation::Host& host : cluster_->get_hosts()) host.process->pause();
