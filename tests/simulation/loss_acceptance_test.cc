@@ -1,5 +1,6 @@
 // An operator's acceptance applies to the losses before it, and to no later one.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/claims/claim_operation.h"
 #include "client/loss_operations.h"
@@ -218,6 +219,8 @@ TEST_F(LossAcceptanceTest, LongClaimWhoseFinishSurvivesInsideALostRangeIsNotWonA
 // The first 21 steps of each claim are merged, and its last 11 are only in the logs of the story's two shards.
 class SurvivingStepTest : public LossAcceptanceTest {
  protected:
+  using LossAcceptanceTest::LossAcceptanceTest;
+
   void store_claims(ClaimAction last_action, const CreateStoryRequest& creation = {kStory}) {
     ASSERT_TRUE(call_coordinator(creation));
     ASSERT_NO_FATAL_FAILURE(split_across_keepers());
@@ -317,6 +320,34 @@ TEST_F(SurvivingStepTest, ConcurrentTakesInsideAnOpenLostRangeHaveOneWinner) {
   EXPECT_EQ(won_count, kTakeCount / kTakesPerClaim);
   update_claims(ClaimAction::kFinish, 1);
   expect_no_second_winner(ClaimState::kFinished);
+}
+
+class ArchivedLostRangeTest : public SurvivingStepTest {
+ protected:
+  ArchivedLostRangeTest()
+      : SurvivingStepTest({.keeper_count = 9,
+                           .coordinator_count = 1,
+                           .merger_count = 2,
+                           .has_archive = true,
+                           .node_options = {.data_directory = "/data"}}) {}
+};
+
+// See journal/bug-new-claims-need-archive.md.
+TEST_F(ArchivedLostRangeTest, KnownIssueNewClaimSucceedsWithoutTheArchive) {
+  ASSERT_NO_FATAL_FAILURE(store_claims(ClaimAction::kFinish));
+  ASSERT_NO_FATAL_FAILURE(accept_loss_of_log());
+  simulator_.run_for(5min);  // The lost range is then only in the archive.
+  for (const char* name : {"merger-0", "merger-1"}) {
+    cluster_.get_host(name).machine.kill_processes();  // Empties the block cache.
+    simulator_.run_for(20s);
+  }
+  simulator_.get_object_store().set_error_probability(1);
+  const ClaimResult take = run_claim("new", "second");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(take.has_value()), "take.has_value()");
+  EXPECT_TRUE(take || take.error().code == ErrorCode::kUnavailable) << take.error().message;
+  simulator_.get_object_store().set_error_probability(0);
+  const ClaimResult retry = run_claim("new", "third");
+  EXPECT_TRUE(retry && retry->won);
 }
 
 // The story has kHeldCount claims before a lost range with many other claims.

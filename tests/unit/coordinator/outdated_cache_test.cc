@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "schema/admin_messages.h"
+#include "schema/clock_messages.h"
 #include "unit/coordinator/cluster_fixture.h"
 
 namespace storylog {
@@ -382,6 +383,27 @@ TEST_F(ExpiryAgreementTest, HoldsIfAResumedCoordinatorRemovesTheRetention) {
     ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 0s}), Succeeds());
     EXPECT_GE(read_story_record(kStory).expired_through, first_expiry);
   }
+}
+
+// See journal/bug-expiry-after-clock-jump.md.
+TEST_F(ExpiryAgreementTest, KnownIssueHoldsDirectlyAfterAnAcceptedClockJump) {
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 30s}), Succeeds());
+  for (simulation::Host& host : cluster_->get_hosts()) host.machine.get_clock().step_wall_time(1h);
+  simulator_.run_for(40s);
+  expect_monotonic_expiry(resolve_expiry(0), {0, 1});
+  session_ = sessions_.at(0);
+  const Result<AcceptClockJumpReply> jump = call_coordinator(AcceptClockJumpRequest{});
+  ASSERT_THAT(jump, Succeeds());
+  ASSERT_GT(jump->offset, 59min);
+  Timestamp max_expiry;
+  Duration max_decrease{};
+  for (size_t index = 0; index < 500; ++index, simulator_.run_for(20ms)) {
+    const Timestamp expiry = resolve_expiry(index % 2);
+    max_expiry = std::max(max_expiry, expiry);
+    max_decrease = std::max(max_decrease, max_expiry - expiry);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_decrease, 0s), "max_decrease");
+  expect_monotonic_expiry(max_expiry, {0, 1});
 }
 
 TEST_F(ExpiryAgreementTest, ExpiryContinuesWhileTheMetadataStoreOnlyAnswersReads) {
