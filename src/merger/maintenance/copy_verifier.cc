@@ -8,6 +8,8 @@ namespace {
 
 // The two holders of a file receive and discard it at slightly different times.
 constexpr Duration kRepeatDelay = 100ms;
+// Below the time for which a coordinator waits for a node's health report.
+constexpr Duration kHolderCheckTimeout = 600ms;
 constexpr size_t kConcurrentVerificationCount = 4;
 
 }  // namespace
@@ -16,6 +18,7 @@ struct CopyVerifier::HolderCheck {
   std::map<DiskId, std::vector<SegmentFileId>> files_by_holder;
   size_t unconfirmed_file_count = 0;
   size_t single_machine_file_count = 0;
+  bool is_reported = false;
 };
 
 CopyVerifier::CopyVerifier(Tiers& tiers)
@@ -84,8 +87,17 @@ void CopyVerifier::check_holders(const HealthChecks::ProblemsCallback& callback)
     ask_holder(check, disk, std::move(files), false, on_done);
   };
   const size_t holder_count = check->files_by_holder.size();
-  run_concurrent_loop(tiers_.runtime, holder_count, holder_count + 1, ask_next_holder,
-                      [this, check, callback] { callback(list_problems(*check)); });
+  run_concurrent_loop(tiers_.runtime, holder_count, holder_count + 1, ask_next_holder, [this, check, callback] {
+    if (!std::exchange(check->is_reported, true)) callback(list_problems(*check));
+  });
+  if (holder_count == 0) return;
+  // A shorter timeout of the calls would also close a slow connection, which file transfers share.
+  tiers_.session.schedule_task(kHolderCheckTimeout, [this, check, callback] {
+    if (std::exchange(check->is_reported, true)) return;
+    Problems problems = list_problems(*check);
+    problems.push_back(fmt::format("has files whose other holder did not answer within {}", kHolderCheckTimeout));
+    callback(std::move(problems));
+  });
 }
 
 void CopyVerifier::ask_holder(const std::shared_ptr<HolderCheck>& check, DiskId disk, std::vector<SegmentFileId> files,

@@ -81,5 +81,19 @@ TEST_F(PausedMergerTest, StatusWithALongTimeoutNamesTheMerger) {
 
 TEST_F(PausedMergerTest, StatusSucceedsWithinTwoSeconds) { EXPECT_THAT(fetch_status(2s), Succeeds()); }
 
+TEST_F(PausedMergerTest, StatusHasTheReportAndWatermarksOfTheOtherMerger) {
+  SimulatedProcess& merger = *cluster_->get_host("merger-0").process;
+  merger.resume();
+  simulator_.run_for(10s);  // Both mergers then hold merged files.
+  merger.pause();
+  const Result<ClusterStatus> status = fetch_status(2s);
+  ASSERT_THAT(status, Succeeds());
+  EXPECT_THAT(status->problems, testing::UnorderedElementsAre(
+                                    testing::HasSubstr("merger-0 did not confirm its health"),
+                                    testing::HasSubstr("merger-1 has files whose other holder did not answer")));
+  ASSERT_FALSE(status->stories.empty());
+  for (const StoryProgress& story : status->stories) EXPECT_GT(story.merged_through, Timestamp()) << story.path;
+}
+
 }  // namespace
 }  // namespace storylog
