@@ -21,5 +21,4 @@ another machine, unless no other machine has ever answered.
 
 **Open.** The condition does not prove that appends succeed. Time [also counts](bug-downtime-with-etcd-counts.md) whenever three nodes agree on it and one of them can save it in etcd, even if all keepers are down.
 
-**A lead.** `IsolatedMachineDoesNotConfirmItsOwnWallClock` depends on the moment at which its network heals. At 14 of 20 moments, the clocks are still over 50 ms, and up to about 260 ms, from
-the wall time 20 s later. The likely cause is that `try_initialize` uses a sample whose request was delayed by the cut.
+**A lead.** `IsolatedMachineDoesNotConfirmItsOwnWallClock` depended on the moment at which its network heals. That was [another bug](bug-delayed-first-clock-sample.md).

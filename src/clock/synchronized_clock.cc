@@ -16,6 +16,8 @@ constexpr Duration kRoundInterval = 1s;
 constexpr Duration kStartupInterval = 50ms;
 constexpr Duration kMaxStartupDiscoveryDelay = 5s;
 constexpr Duration kMaxDiscoveryDelay = 30s;
+// A starting node whose first readings have a larger error samples for one more round.
+constexpr Duration kMaxFirstReadingError = 10ms;
 // How long a starting coordinator waits for registered nodes that do not answer, before it uses wall clocks.
 constexpr Duration kColdStartTimeout = 3s;
 // How long it waits for them if the wall clocks of the others disagree.
@@ -232,8 +234,10 @@ bool SynchronizedClock::try_initialize(MonotonicTime now) {
     clock_.set_time(now, clock_.get_time(now) + target.offset);
     jump_count_ = readings.front().jump_count;
     reference_error_ = std::ranges::max(readings, {}, &ClockReading::error).error;
-    return true;
+    // The other nodes would follow a coordinator that starts from a delayed sample.
+    return std::exchange(has_sampled_time_, true) || reference_error_ <= kMaxFirstReadingError;
   }
+  if (has_sampled_time_) return true;
   if (!is_reference() || has_saved_start_time_) return has_saved_start_time_;
   if (now >= next_cold_start_time_) {
     prepare_cold_start(now);

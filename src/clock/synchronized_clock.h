@@ -91,6 +91,7 @@ class SynchronizedClock final : public ClusterClock {
   std::optional<MonotonicTime> first_round_time_;
   MonotonicTime next_cold_start_time_;
   bool has_saved_start_time_ = false;
+  bool has_sampled_time_ = false;  // `clock_` was set from the readings of running nodes.
   Duration blocked_start_lead_{};  // Over the saved time. Non-zero while a cold start waits for most nodes.
   bool is_start_accepted_ = false;
 

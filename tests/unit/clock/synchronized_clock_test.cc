@@ -177,6 +177,63 @@ TEST_F(SynchronizedClockTest, IsolatedMachineDoesNotConfirmItsOwnWallClock) {
   EXPECT_LT(measure_error_ms(), 50);
 }
 
+struct IsolatedMachineTest : SynchronizedClockTest {
+  void restart_isolated_machine(Duration wall_step) {
+    machine_labels["keeper-0"] = "coordinator-0";
+    const std::vector<std::string> names = {"coordinator-0", "keeper-0"};
+    for (const std::string& name : names) {
+      stop_node(name);
+      get_host_clock(name).step_wall_time(wall_step);
+      for (const char* peer : {"keeper-1", "keeper-2"}) simulator.get_network().cut_link(name, peer);
+    }
+    start_processes(names);
+    simulator.run_for(2min);
+  }
+};
+
+// The wait for most nodes applies only to wall clocks that are ahead.
+TEST_F(IsolatedMachineTest, DoesNotStartWithAWallClockThatIsBehind) {
+  restart_isolated_machine(-8 * 24h);
+  EXPECT_EQ(synchronized_count, 0);
+  simulator.get_network().heal_all();
+  EXPECT_TRUE(simulator.run_until([&] { return synchronized_count == 2; }, 20s));
+}
+
+TEST_F(IsolatedMachineTest, DoesNotStartAfterAcceptJump) {
+  restart_isolated_machine(8 * 24h);
+  EXPECT_EQ(accept_jump(), 0s);
+  simulator.run_for(2min);
+  EXPECT_EQ(synchronized_count, 0);
+}
+
+struct HealingTimeTest : IsolatedMachineTest, testing::WithParamInterface<int> {
+  void SetUp() override {
+    get_host_clock("keeper-1").set_rate(1);
+    restart_isolated_machine(8 * 24h);
+    simulator.run_for(GetParam() * 1ms);
+    simulator.get_network().heal_all();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, HealingTimeTest, testing::Range(0, 550, 25));
+
+TEST_P(HealingTimeTest, DelayedFirstSampleDoesNotShiftTheClusterTime) {
+  simulator.run_for(20s);
+  EXPECT_EQ(synchronized_count, 2);
+  EXPECT_LT(measure_error_ms(), 11);
+}
+
+TEST_F(IsolatedMachineTest, DelayedFirstSampleSufficesIfNoOtherFollows) {
+  restart_isolated_machine(8 * 24h);
+  simulator.run_for(300ms);
+  simulator.get_network().heal_all();
+  simulator.run_for(30ms);  // Below the interval between two rounds.
+  for (const char* name : {"keeper-1", "keeper-2"}) stop_node(name);
+  simulator.run_for(2s);
+  EXPECT_EQ(synchronized_count, 2);
+  EXPECT_LT(measure_error_ms(), 251);
+}
+
 TEST_F(SynchronizedClockTest, StartingNodesFindTheOnlyRunningOnes) {
   std::vector<std::string> names = {"coordinator-0"};
   for (int index = 3; index < 9; ++index) names.push_back(fmt::format("keeper-{}", index));
