@@ -179,15 +179,18 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [corrupt-gzip-stream](bug-corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
 - [creation-stalls-on-cut-link](bug-creation-stalls-on-cut-link.md): One cut link between a coordinator and a leader stalled the creation of stories
 - [cut-coordinator-hides-mergers](bug-cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
+- [cut-coordinator-saves-gap](bug-cut-coordinator-saves-gap.md): Expired events return if a coordinator was cut off while etcd refused writes
 - [cut-keeper-blocks-administration](bug-cut-keeper-blocks-administration.md): A leader that no coordinator reaches blocks changes to its stories (open)
 - [damaged-successor-unnamed](bug-damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [default-follow-resumption](bug-default-follow-resumption.md): A follow with the default start could not resume from its own cursor
 - [deferred-story-ignores-tombstone](bug-deferred-story-ignores-tombstone.md): A deleted story blocked a resumed follow although its tombstone was read
 - [delayed-acceptance](bug-delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
+- [delayed-first-clock-sample](bug-delayed-first-clock-sample.md): A coordinator's delayed first sample shifted the cluster time
 - [deleted-future-event-not-erased](bug-deleted-future-event-not-erased.md): A deleted story's future event stayed in the WAL
 - [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Deleting a story with a future timestamp failed its chronicle's later reads
 - [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
 - [deleting-story-stores-id-again](bug-deleting-story-stores-id-again.md): A retry got a new timestamp while its story was being deleted
+- [downtime-with-etcd-counts](bug-downtime-with-etcd-counts.md): A downtime counts towards retention if etcd and three nodes outlast it
 - [drain-after-reboot](bug-drain-after-reboot.md): A drain counted a rebooted machine as two machines
 - [drained-merger-cannot-be-removed](bug-drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
 - [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
@@ -203,7 +206,9 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [exit-without-writer](bug-exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
 - [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
 - [expired-read-discards-layouts](bug-expired-read-discards-layouts.md): Without coordinators, one expired read ended a client's use of its stories
+- [expiry-after-clock-jump](bug-expiry-after-clock-jump.md): Expired events are returned again directly after `clock accept-jump` (open)
 - [expiry-undone-by-set-retention](bug-expiry-undone-by-set-retention.md): A longer retention revived expired events, and a finished claim was won again
+- [extension-in-partition](bug-extension-in-partition.md): Extending a retention through a partitioned coordinator revives expired events
 - [finish-inside-lost-range](bug-finish-inside-lost-range.md): A claim whose finish survived inside a lost range was won again
 - [finished-recovery-keeps-tokens](bug-finished-recovery-keeps-tokens.md): `recover` without `--keep-tokens` succeeded although the tokens had been kept
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
@@ -245,6 +250,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [leader-without-incoming-connections](bug-leader-without-incoming-connections.md): A leader whose port dropped all incoming packets was never replaced
 - [lease-from-outdated-layout](bug-lease-from-outdated-layout.md): An outdated layout admitted a lease that outlasted the retention
 - [list-read-misses-recreated-story](bug-list-read-misses-recreated-story.md): A follow of a list never returned the events of a re-created story
+- [local-time-peers](bug-local-time-peers.md): A coordinator that sampled only its own machine misjudged whether the cluster ran
 - [log-end-evidence](bug-log-end-evidence.md): A shortened log could go unnoticed after a power loss
 - [logging-handler-relative-paths](bug-logging-handler-relative-paths.md): A forked `LoggingHandler` resolved relative paths again
 - [long-replay-without-coordinators](bug-long-replay-without-coordinators.md): Without coordinators, a long replay is about 10 times slower
@@ -266,6 +272,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [merger-cut-link](bug-merger-cut-link.md): One cut link stopped merging, and then appends, while `status` was healthy
 - [merger-stop-waits-for-archive](bug-merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
 - [metadata-gap-repeats-ids](bug-metadata-gap-repeats-ids.md): A restore with a gap in the metadata had an operation id twice
+- [new-claims-need-archive](bug-new-claims-need-archive.md): New claims need the archive after an accepted loss (open)
 - [new-ids-wait-for-an-upload](bug-new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events (open)
 - [new-story-false-loss](bug-new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
 - [newest-object-lost](bug-newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
@@ -351,6 +358,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [spools-prevent-reconnection](bug-spools-prevent-reconnection.md): At the descriptor limit, a spooling client did not recover after an outage
 - [stale-archive-metadata](bug-stale-archive-metadata.md): One merger's fault froze the archive's metadata
 - [stale-retention-horizon](bug-stale-retention-horizon.md): A cached retention kept appends from being retried
+- [status-blames-healthy-merger](bug-status-blames-healthy-merger.md): `status` reported both mergers as silent just after one was paused
 - [status-discards-slow-reply](bug-status-discards-slow-reply.md): `status --timeout 2s` failed just after a merger was paused
 - [status-forgets-lost-object](bug-status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
 - [story-count-quota-exceeded](bug-story-count-quota-exceeded.md): Concurrent `story create` calls exceeded the story quota
