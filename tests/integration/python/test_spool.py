@@ -587,6 +587,25 @@ def test_a_paused_sender_of_leftovers_does_not_stall_an_earlier_writer(leave_eve
     assert is_stored
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-writer-misses-removed-leftovers.md")
+def test_a_writer_without_unsent_events_reports_removed_leftovers(leave_events, shared_cluster, story, spool):
+    leave_events({story.path: make_events(1)})
+    (header_path,) = spool.glob("*.spool")
+    client = storylog.connect(shared_cluster.endpoint)
+    with header_path.open("r+b") as header:
+        sender_lock = struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, 1, 1, 0)
+        fcntl.fcntl(header, fcntl.F_OFD_SETLK, sender_lock)
+        writer = client.story(story.path).writer(spool_directory=spool)
+        shutil.rmtree(spool)
+    error_codes = []
+    for call in (writer.flush, client.close):
+        try:
+            call()
+        except storylog.StorylogError as error:
+            error_codes.append(error.code)
+    assert "DATA_LOSS" in error_codes
+
+
 @pytest.mark.parametrize("outlasts_outage", [True, False])
 def test_writers_of_a_client_and_ended_writers_alternate_in_order(cluster, leave_events, spool, outlasts_outage):
     with storylog.connect(cluster.endpoint) as client:

@@ -174,6 +174,27 @@ TEST_F(SpoolDirectoryTest, AWriterFollowsARenameIfACopyHasTheOldPath) {
   EXPECT_FALSE(has_damage_);
 }
 
+// See journal/bug-spool-copy-ignored-after-removal.md.
+TEST_F(SpoolDirectoryTest, KnownIssueAnAcquiredLogIgnoresItsCopyAfterTheOriginalIsRemoved) {
+  append_events(10);
+  const std::shared_ptr<SpoolLog> log = acquire_ended_log();
+  std::filesystem::rename(path_, renamed_path_);
+  std::filesystem::copy(renamed_path_, path_);
+  ASSERT_TRUE(log->check_segments());
+  std::filesystem::remove_all(renamed_path_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send_events(*log), 10), "send_events");
+}
+
+// See journal/bug-sent-leftovers-reported-as-lost.md.
+TEST_F(SpoolDirectoryTest, KnownIssueASentLogCountsAsLostAfterItsEmptyDirectoryIsRemoved) {
+  append_events(1);
+  log_.release_locks();
+  const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
+  ASSERT_EQ(send_events(*acquire_ended_log()), 1);
+  std::filesystem::remove(path_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log->try_acquire()), "try_acquire");
+}
+
 TEST_F(SpoolDirectoryTest, ARenameDuringTheRemovalOfASentSegmentLeavesNoFile) {
   append_events(10);
   before_next_unlink = [this] { std::filesystem::rename(path_, renamed_path_); };
