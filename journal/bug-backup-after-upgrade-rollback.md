@@ -12,5 +12,5 @@
   Split stories, windows and retentions do not enter it.
 - **Test.** `BackupHistoryTest`. In the tester's case verification now fails (2 of 2), and a backup into an empty location restores whole.
 - **Not detected.** If the first backup after going back has only revisions above the abandoned ones, nothing is inverted, and the metadata is the live cluster's. Seven such backups restored
-  exactly the live events, with idle stories and with deletions in both histories.
+  exactly the live events, with idle stories and with deletions in both histories. That is an [open bug](bug-undetected-mixed-histories.md).
 - **Untried.** A later rewrite, by the restored cluster, of an object that the abandoned history had rewritten too. The duration of the check on a large backup.

@@ -538,6 +538,61 @@ TEST_F(BackupHistoryTest, RevisionsOfDifferentRecoveriesAreNotCompared) {
   EXPECT_EQ(get_verification_error(), "");
 }
 
+// One location receives backups of an abandoned history, and then of the live one.
+class ReusedBackupLocationTest : public BackupContentTest {
+ protected:
+  ReusedBackupLocationTest() { publish_extents(story_, {store_segment(story_, 0, 10)}); }
+
+  void store_snapshot(MirrorPosition position, int saved_seconds) {
+    image_.put_record(kSavedTimeKey, SavedTimeRecord{make_time(saved_seconds)});
+    EXPECT_TRUE(write_mirror_object(store_, {.position = position, .values = image_.get_values()}));
+  }
+
+  void set_story_state(StoryState state) {
+    StoryRecord record = image_.find_record<StoryRecord>(make_story_key(story_.path)).value();
+    record.state = state;
+    image_.put_record(make_story_key(story_.path), record);
+  }
+
+  std::string get_verification_error() {
+    const Result<ArchiveVerification> report = verify_archive(store_, make_time(100));
+    return report ? "" : report.error().message;
+  }
+};
+
+// See journal/bug-older-restore-invalidates-backup.md.
+TEST_F(ReusedBackupLocationTest, KnownIssueBackupAfterAnOlderRestoreInvalidatesTheLocation) {
+  store_snapshot({0, {100}}, 10);
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{6}}});
+  store_snapshot({1, {50}}, 30);
+  ASSERT_EQ(get_verification_error(), "");
+
+  // The restored backup precedes recovery 6, so generation 1 is used again, with the revisions of a new etcd.
+  record_restore(10, 50);
+  store_snapshot({1, {20}}, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_verification_error(), ""), "mixes two clusters");
+
+  store_snapshot({1, {51}}, 70);
+  EXPECT_EQ(get_verification_error(), "");
+}
+
+// See journal/bug-undetected-mixed-histories.md.
+TEST_F(ReusedBackupLocationTest, KnownIssueTwoHistoriesWithAscendingRevisionsAreAccepted) {
+  store_snapshot({0, {10}}, 10);
+  set_story_state(StoryState::kDeleted);
+  store_snapshot({0, {100}}, 20);
+  ASSERT_EQ(get_verification_error(), "");
+
+  // After a rollback to revision 10, the deleted story id is active, which is impossible within one history.
+  set_story_state(StoryState::kActive);
+  store_snapshot({0, {150}}, 40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_verification_error(), testing::HasSubstr("mixes two histories")),
+                          R"(Actual: "")");
+
+  store_snapshot({0, {50}}, 30);
+  EXPECT_THAT(get_verification_error(), testing::HasSubstr("mixes two histories"));
+}
+
 TEST_F(BackupContentTest, RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies) {
   const Extent intact = store_segment(story_, 0, 10);
   get_object(store_segment(story_, 0, 10))[0] ^= 1;
