@@ -235,6 +235,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-lagging-clock](bug-id-twice-with-lagging-clock.md): A replay had an operation id twice if its keeper's clock lagged, or its range was about to close
 - [id-twice-with-outdated-layout](bug-id-twice-with-outdated-layout.md): A replay with an outdated layout had an operation id twice
+- [idle-writer-misses-removed-leftovers](bug-idle-writer-misses-removed-leftovers.md): A writer without unsent events does not raise for removed leftovers
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [interrupted-acceptance](bug-interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
 - [isolated-coordinator-expiry](bug-isolated-coordinator-expiry.md): A coordinator that reaches etcd but no other node returns expired events
@@ -280,6 +281,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [no-failover-behind-nat](bug-no-failover-behind-nat.md): Behind a NAT without hairpinning, a dead leader was not replaced
 - [node-removal-stops](bug-node-removal-stops.md): A `node remove` that timed out did not continue
 - [now-omits-deleting-story](bug-now-omits-deleting-story.md): A replay up to now omitted a story that was being deleted, without reporting it
+- [older-restore-invalidates-backup](bug-older-restore-invalidates-backup.md): After the restore of an older backup, the next backup can make the usual location unrestorable (open)
 - [one-bad-certificate](bug-one-bad-certificate.md): One endpoint's bad certificate failed some connects
 - [one-full-keeper](bug-one-full-keeper.md): One keeper's disk stopped appends that the others could take
 - [outdated-mirror-wins-recovery](bug-outdated-mirror-wins-recovery.md): A directory that had missed a restore made a recovery refuse all current ones
@@ -332,6 +334,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [second-restore-false-loss](bug-second-restore-false-loss.md): After a second restore, a new story turned an accepted range into a larger loss
 - [segment-index-sizes](bug-segment-index-sizes.md): A segment index dictated the size of allocations
 - [selection-across-a-loss](bug-selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
+- [sent-leftovers-reported-as-lost](bug-sent-leftovers-reported-as-lost.md): A writer raises `DATA_LOSS` for leftovers that another process has sent
 - [short-writers-keep-removed-shard](bug-short-writers-keep-removed-shard.md): Writers with a timeout below 1 s never replaced a removed shard in the client's cache
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
 - [simulated-operator-omits-accept-jump](bug-simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
@@ -341,6 +344,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [slow-backup-repeats-ids](bug-slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [slow-etcd-stalls-failover](bug-slow-etcd-stalls-failover.md): A slow etcd stalls a failover (open)
 - [spool-backlog-not-synced](bug-spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
+- [spool-copy-ignored-after-removal](bug-spool-copy-ignored-after-removal.md): A sender skips leftovers if their spool is replaced by a copy and the original is removed
 - [spool-descriptors](bug-spool-descriptors.md): Finished spooling writers exhausted the job's file descriptors
 - [spool-false-data-loss](bug-spool-false-data-loss.md): After a power loss, `spool flush` reported `DATA_LOSS` for stored events
 - [spool-full-disk-refusal](bug-spool-full-disk-refusal.md): A spool on a full disk could not drain past a refused event
@@ -364,12 +368,14 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [story-count-quota-exceeded](bug-story-count-quota-exceeded.md): Concurrent `story create` calls exceeded the story quota
 - [streamed-append-status](bug-streamed-append-status.md): The status of a streamed append claimed more than was stored
 - [stuck-handoff-status](bug-stuck-handoff-status.md): `status` missed a shard with a stuck handoff
+- [successor-route-needs-coordinator](bug-successor-route-needs-coordinator.md): Without coordinators, a connected client cannot append to a story that was split earlier
 - [superseded-torn-metadata](bug-superseded-torn-metadata.md): A torn, superseded metadata object blocked a restore
 - [surviving-coordinator-downtime](bug-surviving-coordinator-downtime.md): A downtime counted towards retention if one coordinator outlasted it
 - [thread-limit-abort](bug-thread-limit-abort.md): At the thread limit, the client aborted its job
 - [tier-replay-ignored-wait](bug-tier-replay-ignored-wait.md): A replay of one tier with a future end ignored `wait` and `timeout`
 - [tls-fork](bug-tls-fork.md): With TLS, a forked child could hang in `connect`
 - [two-nearly-full-keepers](bug-two-nearly-full-keepers.md): Two nearly full keepers both left
+- [undetected-mixed-histories](bug-undetected-mixed-histories.md): A location with two histories passes verification if their revisions ascend (open)
 - [unknown-range-future-events](bug-unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
 - [unreadable-metadata-object](bug-unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
 - [unreadable-segment-object](bug-unreadable-segment-object.md): One corrupted segment object in S3 blocked the recovery of etcd
