@@ -156,6 +156,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [backup-revives-abandoned-deletion](bug-backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
 - [bad-certificate-blocks-host-name](bug-bad-certificate-blocks-host-name.md): A bad certificate at a host name's first address failed every new client
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
+- [blocked-follower-takes-over](bug-blocked-follower-takes-over.md): A follower with a blocked port deposes a healthy leader (open)
 - [builds-repeat-with-full-etcd](bug-builds-repeat-with-full-etcd.md): Mergers repeated builds while etcd refused writes
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
 - [catch-up-exhausts-reserve](bug-catch-up-exhausts-reserve.md): A catch-up used up a small disk reserve

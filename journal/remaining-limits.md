@@ -60,6 +60,16 @@ A tester who had written none of them gave the verdicts.
 | `TwoSmallDisksTest` let both keepers stay out for 70 s | They must now be back after 5 s, and every partition keeps two members meanwhile. The expected failure before it required that the second keeper is a member after 2 s. That is not restored: the return takes up to 3 s, which no promise limits |
 | 5ab603a dropped a coordinator's restart during a deletion, and a follow's limit of 10 s after a restore | Both restored |
 
+## `make soak` on fe97376
+
+Its parts ran separately, on a loaded machine.
+
+| Part | Result |
+|---|---|
+| Packaging, both sanitized Python suites, 600 s per fuzzer, an hour of the fault campaign | Passed |
+| 2,000 seeds with small limits | Seed 858 found [a bug](bug-oversized-publication.md). Seed 798 has a read of 163 s, and passes with a longer timeout |
+| 78 mutations | `lone_coordinator_trusts_clock` was not detected, and has [a new test](bug-delayed-first-clock-sample.md) |
+
 ## Untried leads
 
 The files of the bugs have more.
@@ -77,3 +87,6 @@ The files of the bugs have more.
 - **Mergers.** While one merger is cut off from the others, some stories stop merging, and `status` can name reachable mergers as unconfirmed.
 - **Never run.** Sliced id indexes under real faults, etcd 3.6, NFS and Amazon S3.
 - **Disks.** Once, a cluster took 55 s to recover after a keeper's disk reads had hung.
+- **Seen once.** `write_backup` raised `EXPIRED` under deletions and cut links. With etcd and one coordinator killed together, another returned an expired event.
+  After a second restore, a chronicle's replay listed a lost range from the epoch, and follows a later start. A partition failed over for 18 s during a reshard to 256 shards.
+- **Others.** A partition's list of epochs with a long window and repeated failovers. Claims while a cutoff moves back. Half-closed HTTP requests get no reply.

@@ -135,5 +135,21 @@ TEST_F(RefusedConnectionsTest, KnownIssueALeaderWithoutIncomingConnectionsIsRepl
   EXPECT_TRUE(simulator_.run_until(has_successor, 2500ms));
 }
 
+// See journal/bug-blocked-follower-takes-over.md.
+TEST_F(RefusedConnectionsTest, KnownIssueAFollowerWithoutIncomingConnectionsDoesNotTakeOver) {
+  get_machine(3).cut_power();
+  simulator_.run_for(2s);
+  ASSERT_TRUE(get_keeper(0).is_leading());
+  simulator_.get_network().block_incoming_connections(get_name(1));
+  const auto has_taken_over = [&] { return get_keeper(1).is_leading(); };
+  ASSERT_FALSE(simulator_.run_until(has_taken_over, 300ms));
+  get_process(2).pause();
+  const bool took_over_during_pause = simulator_.run_until(has_taken_over, 500ms);
+  get_process(2).resume();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(took_over_during_pause || simulator_.run_until(has_taken_over, 1s)),
+                          "has_taken_over");
+  EXPECT_TRUE(simulator_.run_until([&] { return get_keeper(0).is_leading() || get_keeper(2).is_leading(); }, 5s));
+}
+
 }  // namespace
 }  // namespace storylog
