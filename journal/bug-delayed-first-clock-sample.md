@@ -23,3 +23,8 @@ in one run it was 4.2 ms, and the error 5.7 ms.
 
 **An undetected mutation.** `IsolatedMachineDoesNotConfirmItsOwnWallClock` no longer detected `lone_coordinator_trusts_clock`, because the later wait for most keepers
 also blocks a start far ahead. Only the mutated condition blocks a wall clock that is behind, or a start after `clock accept-jump`. Both `IsolatedMachineTest.DoesNotStart...` tests detect it.
+
+## Open: the second round is delayed too
+
+An independent tester of this fix delayed one node's replies by 0.4 s and the others' by 0.95 s. The reported clock error grew by about 0.17 s per restart (6 of 6, also before the fix),
+because the second round is accepted whatever its error. No fix was attempted, and there is no test yet.

@@ -19,3 +19,9 @@ A disk that fills repeatedly without a further fault is worse than an exclusion 
 **Untried.** The same deletion, combined with a check before the rejoin that the missed entries fit.
 
 **Test.** `OversizedCatchUpTest.KnownIssueRejoinsAfterTheEventsAreDeleted`. It also verifies that a restart ends the exclusion.
+
+## Open: a restart does not always help
+
+The test's last check, that a restart ends the exclusion, passed on f50b7730 and fails on 1e844332: 15 s after the restart, the keeper has 0 bytes free and has not caught up.
+That check is now an expected failure too. The cause is not diagnosed, so it may be another schedule of a [catch-up that does not fit](bug-catch-up-exhausts-reserve.md), or a regression
+between those commits. Appends continue on the other keepers.

@@ -16,3 +16,8 @@ split stories, long windows and retentions are unaffected.
 **Test.** `PausedMergerTest.StatusHasTheReportAndWatermarksOfTheOtherMerger` fails without the fix.
 
 **Untried.** A node runs its checks one after another, so the report is still late if the others take over 200 ms, as with a slow archive.
+
+## Open: a slow archive
+
+An independent tester of this fix found the false report again with a round trip of 120 ms to S3 (6 of 6, with no watermarks), but not with 40 ms. The archive's probe and the wait
+for the holder run in sequence, and exceed the coordinator's 800 ms. No fix was attempted, and there is no test yet.
