@@ -26,6 +26,9 @@ the archive loses power at second 7, and a missing object is uploaded again at s
 **Seed 1799503015 on fe97376** exceeds the limit only under AddressSanitizer. It has 141 stories, reshards 460 times and lasts 165 simulated seconds.
 It passes every check in 16 s of CPU time in a release build, and in 150 s in a sanitizer build without the limit, with the same log and no sanitizer report.
 
+**Seed 1799503588 on fe97376** is no livelock. The repair of one upload copy waits for three grace periods of 120 s. The seed passes in 253 s of CPU time
+in a scratch build whose CPU limit is higher, and whose wait for a repair is three times `archive_grace`. The committed limits are unchanged.
+
 **Seed 800004621 on fe97376** is a large scenario: 135,317 append calls on one story, without mergers, in a workload of 309 simulated seconds.
 It wipes or rolls back a keeper's disk eight times, with a catch-up rate of 1 MiB/s. The log keeps growing, so the first seven repairs take
 6, 9, 15, 23, 38, 59 and 101 s. Counters in a scratch build show no retry storm: from second 20, each 10 s have 3,900 to 4,900 append requests.

@@ -31,3 +31,13 @@ The same commands compared 01fac01 with 56ff693, whose leaders also write a comm
 | Batching writers | 49, 93, 97 | 84, 97, 92 |
 
 The median peak rate was 1% lower this time, so the earlier 7% (1,251 against 1,159 thousand events/s) may be noise.
+
+## With the fixes of spools and of the clock
+
+The same commands compared 01fac01 with 1e84433, on a host with other load. The host measured 8% more CPU time for the whole run.
+
+| Figure | 01fac01 | 1e84433 |
+|---|---|---|
+| A lone append's p99, ms | 2.0, 1.8, 2.6 | 2.7, 2.7, 3.6 |
+| Thousand events per server CPU-second at 50,000 events/s | 25, 28, 22 | 25, 27, 21 |
+| The same at 150,000 events/s, with a killed keeper | 19, 20, 17 | 18, 17, 17 |

@@ -68,6 +68,7 @@ Its parts ran separately, on a loaded machine.
 |---|---|
 | Packaging, both sanitized Python suites, 600 s per fuzzer, an hour of the fault campaign | Passed |
 | 2,000 seeds with small limits | Seed 858 found [a bug](bug-oversized-publication.md). Seed 798 has a read of 163 s, and passes with a longer timeout |
+| 1,000 sanitized seeds | Seven exceeded the CPU limit. Six of them pass in a release build, and [1799503588](bug-simulation-cpu-limit.md) only with longer limits |
 | 78 mutations | `lone_coordinator_trusts_clock` was not detected, and has [a new test](bug-delayed-first-clock-sample.md) |
 
 ## Untried leads
