@@ -103,6 +103,7 @@ class SpoolBuffer::Handle final : public EventBuffer {
  public:
   explicit Handle(std::shared_ptr<SpoolBuffer> buffer) : buffer_(std::move(buffer)) {
     state_->id = buffer_->loop_->allocate_object_id();
+    state_->backlog_loss_count = buffer_->backlog_loss_count_;
     ++buffer_->handle_count_;
   }
   ~Handle() override {
@@ -244,6 +245,8 @@ FlushResult SpoolBuffer::take_failures(HandleState& handle) {
   handle.failure_bytes = 0;
   if (FlushResult result = loop_->get_failure_log().take_failures(handle.id); !result) return result;
   const std::lock_guard lock(mutex_);
+  if (std::exchange(handle.backlog_loss_count, backlog_loss_count_.load()) != backlog_loss_count_)
+    return WriterError{backlog_loss_};
   if (sync_error_) return WriterError{*sync_error_};
   return blocking_error_ ? WriterError{*blocking_error_} : FlushResult();
 }
@@ -600,6 +603,11 @@ void SpoolBuffer::handle_skipped_data(const Error& error) {
   // Without `sender_`, the data is that of an ended writer, which counts only if it was removed since its listing.
   if (!sender_ && (error.code != ErrorCode::kDataLoss || check_segments(list_ended_logs()))) return;
   const std::lock_guard lock(mutex_);
+  if (!sender_) {
+    backlog_loss_ = error;
+    ++backlog_loss_count_;
+    return loop_->get_failure_log().add_loss(id_, error);
+  }
   discard_sent_ranges();
   // Any writer with unsent events may have lost some.
   for (const HandleRange& range : handle_ranges_) loop_->get_failure_log().add_loss(range.handle->id, error);

@@ -25,12 +25,14 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
               WriterOptions options);
   ~SpoolBuffer() override;
 
-  // Must precede all other calls. After a failure, the handles' check_open, add_event and take_failures return it.
+  // Must precede all other calls but create_handle. After a failure, the handles' check_open, add_event and
+  // take_failures return it.
   Result<void> open_directory();
   // Makes later events wait for the logs of the writers that have ended since the directory was last listed.
   void refresh_backlog();
 
   // Returns the reference for one writer. Once no writer has one, the files are closed as soon as they are sent.
+  // The handle reports only later losses of the backlog, so its creation should precede the listing.
   std::shared_ptr<EventBuffer> create_handle();
 
  private:
@@ -43,6 +45,7 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
   struct HandleState {
     uint64_t id = 0;                        // In the failure log.
     std::atomic<size_t> failure_bytes = 0;  // Of its events there.
+    uint64_t backlog_loss_count = 0;        // The buffer's at the handle's creation or last report. Requires `mutex_`.
   };
 
   // Consecutive events of one handle.
@@ -142,6 +145,8 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
   bool is_send_posted_ = false;
   std::optional<Error> blocking_error_;  // Prevents all sending, and is not an outage.
   std::optional<Error> sync_error_;      // Since the last progress.
+  Error backlog_loss_;                   // The last removal of a listed log.
+  std::atomic<uint64_t> backlog_loss_count_ = 0;
 
   // Only the loop uses these.
   std::shared_ptr<client::SpoolLog> log_;  // The oldest of this buffer's logs.

@@ -23,13 +23,15 @@ std::shared_ptr<EventBuffer> SpoolRegistry::open_spool(const std::shared_ptr<Cli
   const SignalDeferral deferral;
   const std::lock_guard lock(mutex_);
   if (auto buffer = buffers_[key].lock()) {
+    auto handle = buffer->create_handle();
     buffer->refresh_backlog();
-    return buffer->create_handle();
+    return handle;
   }
   std::erase_if(buffers_, [](const auto& entry) { return entry.second.expired(); });
   auto buffer = std::make_shared<SpoolBuffer>(loop, story_path, path, options);
+  auto handle = buffer->create_handle();
   if (buffer->open_directory()) buffers_[key] = buffer;
-  return buffer->create_handle();
+  return handle;
 }
 
 }  // namespace storylog::client

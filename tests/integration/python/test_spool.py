@@ -587,7 +587,6 @@ def test_a_paused_sender_of_leftovers_does_not_stall_an_earlier_writer(leave_eve
     assert is_stored
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-writer-misses-removed-leftovers.md")
 def test_a_writer_without_unsent_events_reports_removed_leftovers(leave_events, shared_cluster, story, spool):
     leave_events({story.path: make_events(1)})
     (header_path,) = spool.glob("*.spool")
@@ -603,7 +602,7 @@ def test_a_writer_without_unsent_events_reports_removed_leftovers(leave_events, 
             call()
         except storylog.StorylogError as error:
             error_codes.append(error.code)
-    assert "DATA_LOSS" in error_codes
+    assert error_codes == ["DATA_LOSS", "DATA_LOSS"]
 
 
 @pytest.mark.parametrize("outlasts_outage", [True, False])
