@@ -8,10 +8,8 @@
 - **Cause.** During an outage, only a failed sync of the writer's own new events showed a removal.
 - **Fix.** A flush that gives up, a `close`, and each second of an outage check that the unsent closed segments of the own and the acquired logs exist, and that the directory of the other
   listed logs does. A sender that finds such a removal afterwards reports it to the writers with unsent events. Damage that precedes the listing remains a notice.
-- **Cost.** None in plain use. In an outage, each check makes one `faccessat` call for each unsent segment. If another process sends a listed log and the directory is then removed,
-  a waiting writer reports a loss that did not occur. Split stories, windows and retentions are not involved.
+- **Cost.** None in plain use. In an outage, each check makes one `faccessat` call for each unsent segment. Split stories, windows and retentions are not involved.
 - **Tests.** `SpoolBufferTest.CloseReportsASegmentThatWasRemovedAfterItsSync` and `SpoolBufferTest.FlushAndCloseReportTheRemovedEventsOfAnEndedWriter`.
-- **Still open.** If the files of a listed log that no sender has acquired are removed or moved, and the directory stays, the log counts as sent: another sender leaves the same state.
-  Moved events are then stored after later ones. Telling the cases apart needs a descriptor for each listed log, of which there [are too few](bug-spool-descriptors.md).
-  `SpoolDirectoryTest.KnownIssueAListedLogCountsAsSentIfOnlyItsFilesAreRemoved` shows it.
+- **A second defect.** If the files of a listed log that no sender had acquired were removed or moved, and the directory stayed, the log counted as sent.
+  A [mapping of its header](bug-sent-leftovers-reported-as-lost.md) now distinguishes the cases. `SpoolDirectoryTest.AListedLogDoesNotCountAsSentIfOnlyItsFilesAreRemoved` shows it.
 - **Untried.** Network file systems.

@@ -1,5 +1,9 @@
 #include "client/spool/backlog_sender.h"
 
+#include <algorithm>
+
+#include "client/spool/spool_listing.h"
+
 namespace storylog::client {
 namespace {
 
@@ -31,7 +35,7 @@ void BacklogSender::acquire_log() {
   if (!acquisition) {
     if (!is_retryable(acquisition.error().code)) return finish_log(acquisition.error());
     step_timer_->start(kRetryDelay, [this] { acquire_log(); });
-    return observer_.handle_retry(acquisition.error());
+    return handle_retry(acquisition.error());
   }
   if (*acquisition == SpoolLog::Acquisition::kRemoved) return finish_log({});
   if (*acquisition == SpoolLog::Acquisition::kAcquired) {
@@ -45,6 +49,29 @@ void BacklogSender::acquire_log() {
   step_timer_->start(kRetryDelay, [this] { acquire_log(); });
   if (*acquisition == SpoolLog::Acquisition::kAdvancing) return observer_.handle_progress();
   observer_.handle_retry(make_error(ErrorCode::kUnavailable, "another sender has locked {}", log.get_header_path()));
+}
+
+// The copy is sent from its own sent offset. Operation ids keep the cluster from storing an event twice.
+void BacklogSender::replace_log_with_copy() {
+  const std::shared_ptr<SpoolLog> log = logs_.front();
+  const Result<SpoolListing> listing = list_spool(log->get_directory(), log->get_story_path());
+  const auto get_name = [](const auto& entry) { return std::filesystem::path(entry->get_header_path()).filename(); };
+  const auto listed_logs = listing ? listing->ended_logs : std::vector<std::shared_ptr<SpoolLog>>();
+  const auto copy = std::ranges::find(listed_logs, get_name(log), get_name);
+  const auto is_transient = [](const Error& error) { return is_retryable(error.code); };
+  // After a transient error, the log's next failure repeats this call.
+  if (copy != listed_logs.end() || (listing && std::ranges::none_of(listing->errors, is_transient))) log->ignore_copy();
+  if (copy != listed_logs.end()) {
+    if ((*copy)->get_end_offset() < log->get_end_offset()) {
+      observer_.handle_skipped_data(
+          make_error(ErrorCode::kDataLoss, "{} was replaced by a copy that lacks its last {} bytes",
+                     log->get_header_path(), log->get_end_offset() - (*copy)->get_end_offset()));
+    }
+    sender_.reset();
+    log->release_locks();
+    logs_.front() = *copy;
+  }
+  if (!sender_) acquire_log();
 }
 
 bool BacklogSender::has_cached_layout() const {
@@ -98,6 +125,11 @@ void BacklogSender::finish_log(const Result<void>& result) {
 
 void BacklogSender::handle_result(const SpoolLog& log, const SpooledEvent& event, AppendResult result) {
   observer_.handle_result(log, event, std::move(result));
+}
+
+void BacklogSender::handle_retry(const Error& error) {
+  if (logs_.front()->needs_copy()) step_timer_->start(kRetryDelay, [this] { replace_log_with_copy(); });
+  observer_.handle_retry(error);
 }
 
 void BacklogSender::handle_progress() {

@@ -22,6 +22,7 @@ class BacklogSender final : SpoolObserver {
 
  private:
   void acquire_log();
+  void replace_log_with_copy();
   bool has_cached_layout() const;
   void resolve_story();
   void check_story(const Result<StoryLayout>& layout);
@@ -31,7 +32,7 @@ class BacklogSender final : SpoolObserver {
 
   void handle_result(const SpoolLog& log, const SpooledEvent& event, AppendResult result) override;
   void handle_progress() override;
-  void handle_retry(const Error& error) override { observer_.handle_retry(error); }
+  void handle_retry(const Error& error) override;
   void handle_skipped_data(const Error& error) override { observer_.handle_skipped_data(error); }
 
   Session& session_;

@@ -149,6 +149,7 @@ class SpoolLister {
     const Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
     if (!header && header.error().code != ErrorCode::kDataLoss) return listing_.errors.push_back(header.error());
     logs_[name] = {{.name = name, .header = header ? *header : SpoolHeader()}, header.has_value()};
+    if (header) logs_[name].files.header_mapping = HeaderMapping::map_file((*file)->get_descriptor());
   }
 
   Result<void> add_file(EndedLogFiles& files, const std::string& name) {

@@ -74,6 +74,7 @@ SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
       listed_directory_(files.directory),
       has_ended_(true),
       header_(files.header),
+      header_mapping_(files.header_mapping),
       refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
       base_path_(directory_ + "/" + files.name),
       marker_offset_(files.marker_offset),
@@ -109,19 +110,48 @@ void SpoolLog::locate_listed_directory() {
   if (listed_directory_->has_path(directory)) base_path_ = directory / path.filename();
 }
 
-Result<void> SpoolLog::check_listed_directory() const {
+// Returns whether `directory_` has a header with this ended log's name, other than the acquired or listed one.
+bool SpoolLog::has_copy() const {
+  const std::string path =
+      fmt::format("{}/{}{}", directory_, std::filesystem::path(base_path_).filename().string(), kSpoolHeaderSuffix);
+  if (!has_ended_ || is_copy_ignored_) return false;
+  const bool is_other_file = header_file_ ? !header_file_->has_path(path) : is_listed_header_missing();
+  return is_other_file && ::access(path.c_str(), F_OK) == 0;
+}
+
+void SpoolLog::ignore_copy() {
+  const std::lock_guard lock(mutex_);
+  is_copy_ignored_ = true;
+  needs_copy_ = false;
+}
+
+bool SpoolLog::is_listed_header_missing() const {
   const std::filesystem::path path = base_path_ + std::string(kSpoolHeaderSuffix);
-  // A copy may have replaced the removed directory.
-  if (!listed_directory_->is_unlinked() || listed_directory_->has_path(path.parent_path() / ".") || !is_missing(path))
-    return {};
+  return is_missing(path.filename(), listed_directory_->get_descriptor());
+}
+
+// Fails if the header of a log that is not acquired was removed, unless another sender has sent the log.
+Result<void> SpoolLog::check_listed_header() const {
+  if (get_unsent_bytes() == 0) return {};
+  const std::filesystem::path path = base_path_ + std::string(kSpoolHeaderSuffix);
+  if (header_mapping_ && is_listed_header_missing()) {
+    if (const std::optional<SpoolHeader> header = header_mapping_->read_header()) {
+      if (header->sent_offset >= end_offset_) return {};
+      return make_error(ErrorCode::kDataLoss, "{} was removed or moved with unsent events", path.string());
+    }
+  }
+  // Without the sent offset, only the removal of the directory shows a loss, since no sender removes that.
+  if (!listed_directory_->is_unlinked() || listed_directory_->has_path(path.parent_path() / ".")) return {};
   return make_error(ErrorCode::kDataLoss, "the directory of {} was removed", path.string());
 }
 
-// Only a header that is missing from the listed directory was removed by another sender.
-Result<SpoolLog::Acquisition> SpoolLog::classify_missing_header() const {
-  if (auto exists = check_listed_directory(); !exists) return exists.error();
+Result<SpoolLog::Acquisition> SpoolLog::classify_missing_header() {
   const std::filesystem::path path = base_path_ + std::string(kSpoolHeaderSuffix);
-  if (is_missing(path.filename(), listed_directory_->get_descriptor())) return Acquisition::kRemoved;
+  const bool is_header_missing = is_listed_header_missing();
+  needs_copy_ = has_copy();
+  if (needs_copy_) return make_error(ErrorCode::kUnavailable, "{} was replaced by a copy", path.string());
+  if (auto checked = check_listed_header(); !checked) return checked.error();
+  if (is_header_missing) return Acquisition::kRemoved;
   const bool can_retry = listed_directory_->has_path(listed_directory_->find_current_path());
   return make_error(can_retry ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
                     "cannot open {}: its directory was renamed", path.string());
@@ -130,6 +160,7 @@ Result<SpoolLog::Acquisition> SpoolLog::classify_missing_header() const {
 Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   const std::lock_guard lock(mutex_);
   locate_listed_directory();
+  if (is_listed_header_missing()) return classify_missing_header();
   const std::string path = base_path_ + std::string(kSpoolHeaderSuffix);
   Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);
   if (!file && file.error().code == ErrorCode::kNotFound) return classify_missing_header();
@@ -148,6 +179,7 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   }
   if (!*is_locked) return has_advanced ? Acquisition::kAdvancing : Acquisition::kBusy;
   header_file_ = std::move(*file);
+  header_mapping_.reset();
   // A power loss leaves all files of a log that never needed a sync empty.
   if (!header && (get_unsent_bytes() > 0 || ::lseek(header_file_->get_descriptor(), 0, SEEK_END) != 0))
     header_result_ = header.error();
@@ -275,6 +307,9 @@ Result<void> SpoolLog::restore_open_segment() {
 // if it were still in the directory of the header that records the progress.
 Result<void> SpoolLog::confirm_segment_loss(uint64_t start_offset) {
   if (auto restored = restore_files(); !restored) return restored;
+  needs_copy_ = has_copy();
+  if (needs_copy_)
+    return make_error(ErrorCode::kUnavailable, "{}{} was replaced by a copy", base_path_, kSpoolHeaderSuffix);
   if (has_ended_ && !locate_header()) {
     header_result_ = make_error(ErrorCode::kDataLoss, "{}{} was removed", base_path_, kSpoolHeaderSuffix);
     return {};
@@ -296,9 +331,15 @@ bool SpoolLog::is_segment_missing(uint64_t start_offset) const {
 
 Result<void> SpoolLog::check_segments() {
   const std::lock_guard lock(mutex_);
+  Result<void> checked = check_original_files();
+  if (!checked && has_copy()) return {};
+  return checked;
+}
+
+Result<void> SpoolLog::check_original_files() {
   if (get_unsent_bytes() == 0) return {};
   // Another sender may remove the files of a log that is not acquired.
-  if (!header_file_) return has_ended_ ? check_listed_directory() : Result<void>();
+  if (!header_file_) return has_ended_ ? check_listed_header() : Result<void>();
   const bool is_header_removed = !locate_header() && header_file_->is_unlinked();
   for (auto segment = find_segment(sent_offset_); segment != segments_.end(); ++segment) {
     if (open_segment_ && std::next(segment) == segments_.end()) break;

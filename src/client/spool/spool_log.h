@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "client/spool/header_mapping.h"
 #include "client/spool/lock_file.h"
 #include "client/spool/refusal_file.h"
 #include "client/spool/spool_format.h"
@@ -29,6 +30,7 @@ struct EndedLogFiles {
   std::map<uint64_t, uint64_t> segment_sizes;  // By start offset.
   std::optional<uint64_t> marker_offset;
   std::shared_ptr<const LockFile> directory;
+  std::shared_ptr<const HeaderMapping> header_mapping;  // May be null.
 };
 
 // One writer's events on disk: a header file and a sequence of segment files, addressed by offsets that count from the
@@ -59,7 +61,12 @@ class SpoolLog {
   Result<Acquisition> try_acquire();
   // Fails if try_acquire has found the header damaged. The events can be sent nevertheless.
   Result<void> check_header() const;
+  // Returns whether try_acquire or read_chunk has failed for a removed file of an ended log, while get_directory has a
+  // copy of that log. They keep failing with kUnavailable until ignore_copy is called.
+  bool needs_copy() const { return needs_copy_; }
+  void ignore_copy();
 
+  const std::string& get_directory() const { return directory_; }
   const std::string& get_story_path() const { return header_.story_path; }
   StoryId get_story_id() const;
   std::string get_header_path() const;
@@ -81,7 +88,7 @@ class SpoolLog {
   void save_sent_offset(uint64_t offset);
   // Fails with kUnavailable for lack of a descriptor, and otherwise with kDataLoss.
   Result<void> sync_files();
-  // Fails with kDataLoss if a closed segment with unsent events was removed.
+  // Fails with kDataLoss if a closed segment with unsent events was removed, and the log has no copy.
   Result<void> check_segments();
   // Removes the files if every event is sent, and returns whether it did. append_event then creates new ones.
   bool try_remove_files();
@@ -103,8 +110,11 @@ class SpoolLog {
   Result<void> create_header(int remaining_retry_count = 3);
   bool locate_header();
   void locate_listed_directory();
-  Result<void> check_listed_directory() const;
-  Result<Acquisition> classify_missing_header() const;
+  bool has_copy() const;
+  bool is_listed_header_missing() const;
+  Result<void> check_listed_header() const;
+  Result<Acquisition> classify_missing_header();
+  Result<void> check_original_files();
   bool is_segment_missing(uint64_t start_offset) const;
   Result<void> restore_files(int remaining_retry_count = 3);
   Result<void> restore_open_segment();
@@ -122,6 +132,7 @@ class SpoolLog {
   const bool has_ended_;                                    // The writer had ended before this object was created.
   mutable std::mutex mutex_;
   SpoolHeader header_;
+  std::shared_ptr<const HeaderMapping> header_mapping_;  // Null once the log is acquired.
   RefusalFile refusal_file_;
   uint64_t sequence_ = 0;
   std::string base_path_;  // Of the files, without a suffix.
@@ -133,6 +144,8 @@ class SpoolLog {
   Result<void> header_result_;   // After a failure, the header file is not written.
   Result<void> refusal_result_;  // Of the last try_remove_files.
   bool has_lost_all_segments_ = false;
+  std::atomic<bool> needs_copy_ = false;
+  bool is_copy_ignored_ = false;
   int read_failure_count_ = 0;
   std::string frame_;
   std::atomic<uint64_t> sent_offset_ = 0;

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
+#include <set>
+
 #include "client/spool/spool_listing.h"
 #include "support/temporary_directory.h"
 #include "unit/client_writer/fake_cluster.h"
@@ -33,11 +36,12 @@ struct BacklogSenderTest : ::testing::Test, FakeCluster, SpoolObserver {
   void handle_result(const SpoolLog&, const SpooledEvent&, AppendResult result) override { EXPECT_TRUE(result); }
   void handle_progress() override {}
   void handle_retry(const Error&) override {}
-  void handle_skipped_data(const Error&) override {}
+  void handle_skipped_data(const Error& error) override { error_codes.push_back(error.code); }
 
   const TemporaryDirectory directory;
   Session& session = start_session();
   std::optional<BacklogSender> sender;
+  std::vector<ErrorCode> error_codes;
 };
 
 TEST_F(BacklogSenderTest, SendsTheLogsOfACachedStoryWithoutACoordinator) {
@@ -66,6 +70,65 @@ TEST_F(BacklogSenderTest, DoesNotSkipALogBecauseOfAnOutdatedCache) {
   coordinator->resume();
   ASSERT_TRUE(simulator.run_until([&] { return sender->is_finished(); }));
   EXPECT_EQ(events.size(), 1);
+}
+
+// The sender has acquired the first of two logs, and both have followed a rename of the spool. A copy has its path.
+struct SpoolCopyTest : BacklogSenderTest {
+  static constexpr size_t kLogEventCount = 10;
+
+  void SetUp() override {
+    BacklogSenderTest::SetUp();
+    const std::string payload(kSpoolSegmentBytes / 4, 'x');
+    std::filesystem::create_directory(path);
+    for (const size_t first_index : {size_t{0}, kLogEventCount}) {
+      SpoolLog log(path, kStoryPath, list_spool(path, "")->highest_sequence);
+      log.save_story_id(story_id);
+      for (size_t index = first_index; index < first_index + kLogEventCount; ++index)
+        ASSERT_TRUE(log.append_event({kUnstamped, std::to_string(index), "", "", payload}));
+    }
+    sender.emplace(session, list_spool(path, "")->ended_logs, /*is_forced=*/false, *this);
+    simulator.run_for(100ms);
+    std::filesystem::rename(path, renamed_path);
+    std::filesystem::copy(renamed_path, path);
+    ASSERT_TRUE(sender->get_logs().front()->check_segments());
+  }
+
+  void expect_stored_events(size_t event_count) {
+    coordinator->resume();
+    ASSERT_TRUE(simulator.run_until([&] { return sender->is_finished(); }));
+    ASSERT_EQ(events.size(), event_count);
+    for (size_t index = 0; index < events.size(); ++index) EXPECT_EQ(events[index].operation_id, std::to_string(index));
+  }
+
+  static std::set<std::filesystem::path> list_segments(const std::string& spool_path) {
+    std::set<std::filesystem::path> paths(std::filesystem::directory_iterator(spool_path), {});
+    std::erase_if(paths, [](const auto& entry) { return entry.extension() != kSpoolSegmentSuffix; });
+    return paths;
+  }
+
+  const std::string path = std::filesystem::path(directory.get_path()) / "spool";
+  const std::string renamed_path = path + ".renamed";
+};
+
+TEST_F(SpoolCopyTest, SendsTheCopyAfterTheOriginalIsRemoved) {
+  std::filesystem::remove_all(renamed_path);
+  for (const auto& log : sender->get_logs()) EXPECT_TRUE(log->check_segments());
+  expect_stored_events(2 * kLogEventCount);
+  EXPECT_TRUE(error_codes.empty());
+  EXPECT_TRUE(std::filesystem::is_empty(path));
+}
+
+TEST_F(SpoolCopyTest, SendsTheCopyDuringTheRemovalOfTheOriginal) {
+  std::filesystem::remove(*std::next(list_segments(renamed_path).begin()));
+  expect_stored_events(2 * kLogEventCount);
+  EXPECT_TRUE(error_codes.empty());
+}
+
+TEST_F(SpoolCopyTest, ReportsTheEventsThatTheCopyLacks) {
+  std::filesystem::remove_all(renamed_path);
+  std::filesystem::remove(*list_segments(path).rbegin());
+  expect_stored_events(2 * kLogEventCount - 2);
+  EXPECT_EQ(error_codes, std::vector{ErrorCode::kDataLoss});
 }
 
 }  // namespace

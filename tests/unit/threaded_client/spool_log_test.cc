@@ -156,13 +156,34 @@ TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentAfterItsDirectoryWasCreat
   EXPECT_EQ(acquisition.error().code, ErrorCode::kDataLoss);
 }
 
-// See journal/bug-spool-removal-unreported.md.
-TEST_F(SpoolDirectoryTest, KnownIssueAListedLogCountsAsSentIfOnlyItsFilesAreRemoved) {
+TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentIfOnlyItsFilesAreRemoved) {
   append_events(1);
   log_.release_locks();
   const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
   for (const auto& entry : std::filesystem::directory_iterator(path_)) std::filesystem::remove(entry);
+  EXPECT_FALSE(log->check_segments());
+  const Result<SpoolLog::Acquisition> acquisition = log->try_acquire();
+  ASSERT_FALSE(acquisition);
+  EXPECT_EQ(acquisition.error().code, ErrorCode::kDataLoss);
+}
+
+// See journal/bug-sent-leftovers-reported-as-lost.md. A damaged header has no mapping, like one on NFS.
+TEST_F(SpoolDirectoryTest, KnownIssueARemovedLogWithoutAMappingCountsAsSent) {
+  append_events(1);
+  log_.release_locks();
+  std::filesystem::resize_file(log_.get_header_path(), 0);
+  const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
+  for (const auto& entry : std::filesystem::directory_iterator(path_)) std::filesystem::remove(entry);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(log->try_acquire()), "try_acquire");
+}
+
+TEST_F(SpoolDirectoryTest, TheTruncationOfAListedHeaderRaisesNoSignal) {
+  append_events(1);
+  log_.release_locks();
+  const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
+  std::filesystem::resize_file(log->get_header_path(), 0);
+  std::filesystem::remove_all(path_);
+  EXPECT_FALSE(log->try_acquire());
 }
 
 TEST_F(SpoolDirectoryTest, AWriterFollowsARenameIfACopyHasTheOldPath) {
@@ -174,25 +195,16 @@ TEST_F(SpoolDirectoryTest, AWriterFollowsARenameIfACopyHasTheOldPath) {
   EXPECT_FALSE(has_damage_);
 }
 
-// See journal/bug-spool-copy-ignored-after-removal.md.
-TEST_F(SpoolDirectoryTest, KnownIssueAnAcquiredLogIgnoresItsCopyAfterTheOriginalIsRemoved) {
-  append_events(10);
-  const std::shared_ptr<SpoolLog> log = acquire_ended_log();
-  std::filesystem::rename(path_, renamed_path_);
-  std::filesystem::copy(renamed_path_, path_);
-  ASSERT_TRUE(log->check_segments());
-  std::filesystem::remove_all(renamed_path_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send_events(*log), 10), "send_events");
-}
-
-// See journal/bug-sent-leftovers-reported-as-lost.md.
-TEST_F(SpoolDirectoryTest, KnownIssueASentLogCountsAsLostAfterItsEmptyDirectoryIsRemoved) {
+TEST_F(SpoolDirectoryTest, ASentLogDoesNotCountAsLostAfterItsEmptyDirectoryIsRemoved) {
   append_events(1);
   log_.release_locks();
   const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
   ASSERT_EQ(send_events(*acquire_ended_log()), 1);
   std::filesystem::remove(path_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log->try_acquire()), "try_acquire");
+  EXPECT_TRUE(log->check_segments());
+  const Result<SpoolLog::Acquisition> acquisition = log->try_acquire();
+  ASSERT_TRUE(acquisition);
+  EXPECT_EQ(*acquisition, SpoolLog::Acquisition::kRemoved);
 }
 
 TEST_F(SpoolDirectoryTest, ARenameDuringTheRemovalOfASentSegmentLeavesNoFile) {
