@@ -18,8 +18,9 @@ Adding the logs to the backlog would have sent `result` before `launch`. A secon
 that backlog too, which [can stall them](bug-backlog-stalls-connected-writer.md), and counts towards `max_spool_bytes`. With one node or etcd down, it is sent as a new client's is.
 Split stories, windows and retentions are not involved.
 
-**Still open.** Each unsent successor holds [two descriptors](bug-spool-descriptors.md). A process therefore queues at most one for every eight descriptors
-of its limit, 128 with a limit of 1,024. Beyond that, a writer leaves the ended logs to a later writer, as before, because appends would otherwise fail.
+**A second defect.** Each unsent successor held [two descriptors](bug-spool-descriptors.md), so a process queued at most one for every eight descriptors
+of its limit, and further leftovers were stored after later events. It now queues all of them, and closes the segments of the logs beyond that number.
+A removal of the directory loses those segments, and is reported. At the hard descriptor limit, `append` now fails instead of overtaking the leftovers.
 
 **Tests.** `test_a_second_writer_of_a_client_sends_the_events_of_ended_writers_first`, `test_writers_of_a_client_and_ended_writers_alternate_in_order`, and
-`test_alternating_writers_of_a_killed_job_lose_no_event_at_a_low_descriptor_limit`, whose check of the order beyond that limit is expected to fail.
+`test_alternating_writers_of_a_killed_job_lose_no_event_at_a_low_descriptor_limit`.

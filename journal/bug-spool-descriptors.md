@@ -8,9 +8,17 @@
 - **Cost.** A closed spool creates its files again for the next event.
 - **Tests.** `test_idle_writers_do_not_exhaust_the_descriptors` and `test_a_sent_spool_is_closed_with_its_last_writer`.
 
-## Still open: an outage with hundreds of stories
+## An outage with hundreds of stories
 
-Each spool with unsent events holds two descriptors, even without a writer. At the limit, `append` fails with "Too many open files" and
+- **Symptom.** With the usual soft limit of 1,024, `append` failed at about 500 stories with unsent events, however high the hard limit was.
+- **Fix.** Once a spool file's descriptor reaches 512, or half of a lower limit, the process raises its soft limit to 2,048 plus four for each open spool file, and moves that
+  descriptor to 1,024 or above. The job keeps the descriptors that `select` accepts. Every file stays open, so locks, renames and removals work as before.
+- **Cost.** One `getrlimit` call for each opened file. Child processes inherit the raised limit.
+- **Test.** `test_an_outage_with_many_stories_can_exceed_the_soft_descriptor_limit`.
+
+## Still open: the hard limit
+
+Each spool with unsent events holds two descriptors, even without a writer. At the hard limit, `append` fails with "Too many open files" and
 returns its event. `test_finished_writers_do_not_exhaust_the_descriptors_during_an_outage` is expected to fail.
 
 The header's descriptor carries the lock that shows that the writer is running. Three designs were considered, and none was built:

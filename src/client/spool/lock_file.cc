@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/resource.h>
+#include <sys/select.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <set>
@@ -43,6 +46,22 @@ struct flock describe_lock(SpoolLock lock) {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(lock), .l_len = 1};
 }
 
+// An outage can need more open files than the usual soft limit of FD_SETSIZE allows. That limit protects callers of
+// select, so further files get descriptors above it, and the application keeps the lower ones. A failure leaves `file`
+// unchanged.
+void move_to_high_descriptor(FileDescriptor& file, size_t open_file_count) {
+  constexpr rlim_t kFirstHighDescriptor = FD_SETSIZE;
+  constexpr rlim_t kLimitPerOpenFile = 4;
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  if (static_cast<rlim_t>(file.get()) < std::min(limit.rlim_cur, kFirstHighDescriptor) / 2) return;
+  const rlimit raised_limit{std::min(limit.rlim_max, 2 * kFirstHighDescriptor + kLimitPerOpenFile * open_file_count),
+                            limit.rlim_max};
+  if (raised_limit.rlim_cur > limit.rlim_cur && ::setrlimit(RLIMIT_NOFILE, &raised_limit) == 0) limit = raised_limit;
+  FileDescriptor duplicate(::fcntl(file.get(), F_DUPFD_CLOEXEC, FD_SETSIZE));
+  if (duplicate && duplicate.get() + kReservedDescriptorCount < limit.rlim_cur) file = std::move(duplicate);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LockFile>> LockFile::open_file(const std::string& path, int flags) {
@@ -51,6 +70,7 @@ Result<std::unique_ptr<LockFile>> LockFile::open_file(const std::string& path, i
   const std::lock_guard lock(get_open_files().mutex);
   file->file_ = FileDescriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | flags, 0600));
   if (!file->file_) return make_errno_error("open", path);
+  move_to_high_descriptor(file->file_, get_open_files().descriptors.size());
   get_open_files().descriptors.insert(&file->file_);
   return file;
 }

@@ -11,10 +11,13 @@ namespace storylog::client {
 // The value is the offset of the locked byte.
 enum class SpoolLock { kWriter = 0, kSender = 1 };
 
+// The highest descriptors below the limit are left to connections.
+constexpr size_t kReservedDescriptorCount = 16;
+
 // An open file whose locks end with this object or its process. A forked child does not keep them.
 class LockFile {
  public:
-  // `flags` are added to O_RDWR.
+  // `flags` are added to O_RDWR. May raise the soft limit on open files.
   static Result<std::unique_ptr<LockFile>> open_file(const std::string& path, int flags);
   // Opens a directory, which cannot be locked. All callers in a process share one descriptor of it.
   static Result<std::shared_ptr<const LockFile>> open_directory(const std::string& path);

@@ -46,10 +46,9 @@ Result<void> sync_open_file(const LockFile& file, const std::string& path) {
 // A log releases its descriptors only once it is sent, so the logs must leave some for the connections. The kernel
 // assigns the lowest free number.
 Result<void> check_descriptor_reserve(const LockFile& file, const std::string& path) {
-  constexpr size_t kMaxReservedCount = 16;
   constexpr size_t kLimitDivisor = 8;
   const size_t limit = get_descriptor_limit();
-  const size_t reserved_count = std::min(kMaxReservedCount, limit / kLimitDivisor);
+  const size_t reserved_count = std::min(kReservedDescriptorCount, limit / kLimitDivisor);
   if (static_cast<size_t>(file.get_descriptor()) < limit - reserved_count) return {};
   return make_error(ErrorCode::kUnavailable,
                     "cannot open {}: Too many open files; the last {} of {} descriptors are reserved for connections",
@@ -401,6 +400,12 @@ Result<void> SpoolLog::append_event(const EventView& event) {
   end_offset_ = segment.end_offset;
   if (size_bytes + frame_.size() >= kSpoolSegmentBytes) open_segment_.reset();
   return {};
+}
+
+void SpoolLog::close_segment() {
+  const std::lock_guard lock(mutex_);
+  // If the segment was removed, its descriptor is the only reference to its events.
+  if (restore_files()) open_segment_.reset();
 }
 
 Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {

@@ -77,6 +77,8 @@ class SpoolLog {
 
   // Requires a valid event with an operation id. After a failure, the log does not contain the event.
   Result<void> append_event(const EventView& event);
+  // Releases the descriptor of the segment that accepts events.
+  void close_segment();
   // Reads from `offset`, which must be below the end offset, to the end of one segment. A segment with damage is
   // kept under a name that ends in ".damaged". Only one thread may call it.
   Result<SpoolChunk> read_chunk(uint64_t offset);

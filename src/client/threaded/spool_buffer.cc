@@ -40,8 +40,8 @@ bool can_keep_idle_buffer() {
   return active_buffer_count <= get_descriptor_limit() / kLimitDivisor;
 }
 
-// A queued log has up to two descriptors, and all of them may keep a quarter of the process's limit.
-bool can_queue_log() {
+// Queued logs keep two descriptors each up to a quarter of the process's limit, and then only that of the header.
+bool can_keep_queued_segment() {
   constexpr size_t kLimitDivisor = 8;
   return queued_log_count < get_descriptor_limit() / kLimitDivisor;
 }
@@ -164,8 +164,7 @@ Result<void> SpoolBuffer::queue_backlog(const client::SpoolListing& listing) {
     queued.backlog_bytes += log->get_unsent_bytes();
   }
   if (queued.backlog.empty()) return {};
-  // The backlog is left to a later writer, since appends would otherwise fail for lack of descriptors.
-  if (last_log_->get_unsent_bytes() > 0 && !can_queue_log()) return {};
+  if (!can_keep_queued_segment()) last_log_->close_segment();
   queued.log = last_log_->create_successor(listing.highest_sequence);
   Result<void> posted = loop_->post_task([this, self = shared_from_this(), queued] {
     // A killed writer has not synced its last events. Their sender reports what a failure here would show.

@@ -434,6 +434,22 @@ def test_finished_writers_do_not_exhaust_the_descriptors_during_an_outage(start_
     assert job.returncode == 0, error_output
 
 
+def test_an_outage_with_many_stories_can_exceed_the_soft_descriptor_limit(start_job, unreachable_endpoint, flush_spool):
+    body = """
+        import resource, select
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 2)  # The notices of the outage would fill the pipe.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 4096))
+        client = storylog.connect()
+        for index in range(1000):
+            client.story(f"lab/{index}").writer().append(index)
+        select.select([open(os.devnull) for _ in range(400)], [], [], 0)  # Needs descriptors below 1,024.
+        input("appended\\n")
+    """
+    job = start_job(unreachable_endpoint, body)
+    assert job.stdout.readline() == "appended\n"
+    assert flush_spool().record["running_writer_count"] == 1000
+
+
 def test_a_sent_spool_is_closed_with_its_last_writer(story, spool):
     story.writer(spool_directory=spool).append(0).result()
     wait_until(lambda: not list(spool.iterdir()), timeout_seconds=9)  # With a writer, it stays open for 10 s.
@@ -633,7 +649,7 @@ def test_writers_of_a_client_and_ended_writers_alternate_in_order(cluster, leave
 
 @pytest.mark.parametrize("writer_count", [10, 80])
 def test_alternating_writers_of_a_killed_job_lose_no_event_at_a_low_descriptor_limit(
-    start_job, unreachable_endpoint, story, spool, flush_spool, request, writer_count
+    start_job, unreachable_endpoint, story, spool, flush_spool, writer_count
 ):
     # Connecting during an outage takes 1 s, so the other writers' clients connect concurrently.
     with ThreadPoolExecutor(writer_count) as pool:
@@ -657,7 +673,4 @@ def test_alternating_writers_of_a_killed_job_lose_no_event_at_a_low_descriptor_l
     flush_spool("--timeout=2m")
     values = read_values(story)
     assert sorted(values) == list(range(2 * writer_count))
-    if writer_count > 16:
-        reason = "journal/bug-next-writer-skips-leftovers.md"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert values == sorted(values)
