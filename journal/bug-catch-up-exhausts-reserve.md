@@ -25,7 +25,7 @@
 
 **Test.** `ExcludedForShareTest.StopsCopyingNearItsReserveWhenItRejoins`.
 
-**Untried.** The keeper [still rejoins](bug-excluded-keeper-copies-logs.md), and can then [stay excluded](bug-excluded-keeper-retains-wal-files.md).
+**Untried.** The keeper [still rejoins](bug-excluded-keeper-copies-logs.md).
 
 ## Open: a keeper that cannot leave uses up its whole reserve
 

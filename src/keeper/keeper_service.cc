@@ -172,6 +172,7 @@ KeeperLoad KeeperService::make_load_report() const {
                     .back_pressure_cause = resource_monitor_.get_exhaustion_cause(),
                     .clock_error = context_.node.clock.get_error_bound()};
   if (report.back_pressure_cause.empty()) report.back_pressure_cause = resource_monitor_.get_share_cause();
+  if (report.back_pressure_cause.empty()) report.back_pressure_cause = resource_monitor_.find_missing_log_cause();
   ChronicleLoads chronicles;
   for (const auto& [partition, replica] : replicas_) {
     report.partitions.push_back(replica.make_load_report());

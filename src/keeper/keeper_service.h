@@ -24,6 +24,8 @@ class KeeperService final : public StateMachineHost {
   uint64_t get_max_catch_up_bytes_per_second() const override {
     return resource_monitor_.get_max_catch_up_bytes_per_second();
   }
+  void set_missing_log_bytes(uint64_t size_bytes) override { resource_monitor_.set_missing_log_bytes(size_bytes); }
+  bool has_disk_space(uint64_t size_bytes) const override { return resource_monitor_.has_disk_space(size_bytes); }
   bool must_remove_replicas() const override;
   bool is_cpu_saturated() const override;
 

@@ -35,12 +35,25 @@ void ResourceMonitor::refresh_disk_space() {
                           });
 }
 
+bool ResourceMonitor::has_disk_space(uint64_t size_bytes) const {
+  return !disk_space_ || size_bytes <= compute_free_amount(disk_space_->available_bytes, get_disk_reserve_bytes());
+}
+
+std::string ResourceMonitor::find_missing_log_cause() const {
+  const uint64_t required_bytes = missing_log_bytes_ + missing_log_bytes_ / 4;  // The logs grow during the catch-up.
+  if (has_disk_space(required_bytes)) return {};
+  return fmt::format(
+      "the disk of {} is nearly full: {} bytes are free, node.disk_reserve_bytes={}, and its partitions need {} bytes",
+      node_.self.name, disk_space_->available_bytes, get_disk_reserve_bytes(), required_bytes);
+}
+
 void ResourceMonitor::update_resource_level(size_t index_bytes, bool is_share_low, const std::string& share_cause) {
   std::string cause = find_exhaustion_cause(index_bytes);
   if (cause.empty() != exhaustion_cause_.empty())
     STORYLOG_LOG(kWarning, "resource exhaustion {}{}", cause.empty() ? "ended" : "started: ", cause);
   exhaustion_cause_ = std::move(cause);
-  if (!exhaustion_cause_.empty() || !share_cause.empty()) exhaustion_hold_down_.record_condition(sample_time_);
+  if (!exhaustion_cause_.empty() || !share_cause.empty() || !find_missing_log_cause().empty())
+    exhaustion_hold_down_.record_condition(sample_time_);
   if (!share_cause.empty() || !exhaustion_hold_down_.is_active(sample_time_)) share_cause_ = share_cause;
   if (resource_level_ != ResourceLevel::kExhausted) exhaustion_start_time_ = sample_time_;
   // Without share_cause_, the keeper removes its replicas, which receive no deletions while it is excluded.

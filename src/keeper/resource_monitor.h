@@ -25,6 +25,13 @@ class ResourceMonitor {
   const CpuMeter& get_cpu_meter() const { return cpu_meter_; }
   Duration get_timer_delay() const { return timer_delay_; }
 
+  // Returns whether the disk has `size_bytes` of free space above its reserve.
+  bool has_disk_space(uint64_t size_bytes) const;
+  // `size_bytes` is what an excluded keeper would copy if it rejoined. It stays at kExhausted until that fits.
+  void set_missing_log_bytes(uint64_t size_bytes) { missing_log_bytes_ = size_bytes; }
+  // Describes the lack of disk space for those bytes, or returns an empty string.
+  std::string find_missing_log_cause() const;
+
   // Updates the results below. `is_share_low` is whether some holder is at or near its share of a resource.
   // `share_cause` is not empty if one exceeds it on this keeper, and is not near it on any peer.
   void update_resource_level(size_t index_bytes, bool is_share_low, const std::string& share_cause);
@@ -54,6 +61,7 @@ class ResourceMonitor {
   Duration timer_delay_{};
   std::optional<DiskSpace> disk_space_;
   bool is_reading_disk_space_ = false;
+  uint64_t missing_log_bytes_ = 0;
   ResourceLevel resource_level_ = ResourceLevel::kNormal;
   std::string exhaustion_cause_;
   std::string share_cause_;

@@ -106,7 +106,9 @@ void EntryStore::insert_committed(const EntryPointer& entry) {
   if (index < trim_index_) return;
   STORYLOG_CHECK(!entry->is_committed, "index={}", index);
   entry->is_committed = true;
-  committed_.insert_or_assign(committed_.end(), index, entry);
+  committed_payload_bytes_ += entry->record.payload_size;
+  if (const EntryPointer replaced = std::exchange(committed_.try_emplace(committed_.end(), index)->second, entry))
+    committed_payload_bytes_ -= replaced->record.payload_size;
   damaged_indexes_.erase(index);
   superseded_indexes_.erase(index);
   cache_.offer_entry(entry);
@@ -147,8 +149,10 @@ void EntryStore::apply_epoch_chain(const std::vector<EpochRecord>& epochs) {
 void EntryStore::discard_abandoned_salvages(const EpochRecord& active_epoch, uint64_t last_number) {
   const uint64_t active_number = active_epoch.base_index >> kSalvageIndexShift;
   if (active_number >= last_number) return;
-  committed_.erase(committed_.lower_bound((active_number + 1) << kSalvageIndexShift),
-                   committed_.lower_bound((last_number + 1) << kSalvageIndexShift));
+  auto iterator = committed_.lower_bound((active_number + 1) << kSalvageIndexShift);
+  const auto end = committed_.lower_bound((last_number + 1) << kSalvageIndexShift);
+  for (; iterator != end; iterator = committed_.erase(iterator))
+    committed_payload_bytes_ -= iterator->second->record.payload_size;
 }
 
 void EntryStore::trim_entries(LogIndex snapshot_index) {
@@ -191,6 +195,7 @@ std::vector<EntryStore::EntryPointer> EntryStore::extract_entries_below(LogIndex
   std::vector<EntryPointer> entries;
   while (!committed_.empty() && committed_.begin()->first < index) {
     entries.push_back(std::move(committed_.extract(committed_.begin()).mapped()));
+    committed_payload_bytes_ -= entries.back()->record.payload_size;
   }
   for (auto* indexes : {&damaged_indexes_, &superseded_indexes_})
     indexes->erase(indexes->begin(), indexes->lower_bound(index));

@@ -61,6 +61,8 @@ class EntryStore {
   LogIndex find_first_missing();
   bool is_damaged(LogIndex index) const { return damaged_indexes_.contains(index); }
   size_t get_backlog_bytes() const { return std::max(unsynced_bytes_, uncommitted_bytes_); }
+  // Returns the size of the committed entries' WAL records.
+  uint64_t get_committed_bytes() const { return committed_payload_bytes_ + committed_.size() * kWalRecordHeaderBytes; }
 
   // Returns a prefix of the range, of about 1 MiB at most: the committed entries, and the uncommitted ones of `epoch`.
   // The prefix is empty if the first entry is absent. Returns nullopt if the prefix needs a disk read.
@@ -105,6 +107,7 @@ class EntryStore {
   WalLocation trim_record_;  // Keeps the file with the newest durable trim record.
   size_t unsynced_bytes_ = 0;
   size_t uncommitted_bytes_ = 0;
+  uint64_t committed_payload_bytes_ = 0;
   CallbackScope scope_;
 };
 

@@ -9,6 +9,7 @@
 #include "metadata/record_cache.h"
 #include "replication/epoch_file.h"
 #include "replication/membership.h"
+#include "replication/missing_logs.h"
 #include "replication/replica.h"
 #include "runtime/periodic_timer.h"
 
@@ -106,6 +107,10 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
         [this](const RecordEpochRequest& request, const Responder<EmptyReply>& responder) {
           serve_request(request, responder);
         });
+    server.register_handler<GetLogSizeRequest>(
+        [this](const GetLogSizeRequest& request, const Responder<LogSizeReply>& responder) {
+          responder.send_result(get_log_size(request.partition));
+        });
     server.register_handler<HandoverRequest>([this](const HandoverRequest& request) {
       Replica* replica = find_replica(request.version.record.id);
       if (replica != nullptr && check_cluster(request.version, ReplyChannel())) replica->handle_handover(request);
@@ -143,6 +148,15 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     });
   }
 
+  Result<LogSizeReply> get_log_size(PartitionId partition) {
+    Replica* replica = find_replica(partition);
+    if (replica == nullptr || !replica->check_readable()) {
+      return make_error(ErrorCode::kUnavailable, "{} has no current replica of partition {}", context_.node.self.name,
+                        partition);
+    }
+    return LogSizeReply{replica->get_state().store.get_committed_bytes()};
+  }
+
   // A keeper of another cluster can reuse a peer's former address, name and partition numbers.
   bool check_cluster(const PartitionVersion& version, const ReplyChannel& channel) const {
     if (version.cluster == context_.node.cluster) return true;
@@ -162,6 +176,21 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     if (const auto removed = removed_versions_.extract(partition))
       replica.get_state().key.adopt_version(removed.mapped());
     return replica;
+  }
+
+  uint64_t poll_missing_log_bytes() {
+    uint64_t size_bytes = 0;
+    for (const auto& [key, assignment] : assignments_->get_entries()) {
+      if (!replicas_.contains(assignment.record.id)) size_bytes += missing_logs_.poll_size_bytes(assignment.record);
+    }
+    return size_bytes;
+  }
+
+  void manage_disk_space() {
+    host_.set_missing_log_bytes(context_.must_remove_replicas ? poll_missing_log_bytes() : 0);
+    context_.wal.set_preallocation(host_.has_disk_space(2 * context_.options.wal_file_bytes));
+    if (context_.must_remove_replicas && replicas_.empty()) context_.wal.discard_all_records();
+    context_.wal.collect_unreferenced_files();
   }
 
   void refresh_node_status() {
@@ -194,7 +223,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
       host_.remove_state_machine(partition);
       iterator = replicas_.erase(iterator);
     }
-    context_.wal.collect_unreferenced_files();
+    manage_disk_space();
     if (on_stopped_ && is_ready_to_stop()) std::exchange(on_stopped_, nullptr)();
   }
 
@@ -207,6 +236,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
   StateMachineHost& host_;
   EpochFile epoch_file_{context_.node.runtime, context_.node.data_directory};
   std::map<PartitionId, Replica> replicas_;
+  MissingLogs missing_logs_{context_};
   // Keeps the epochs of a removed replica fenced against delayed requests.
   std::map<PartitionId, PartitionVersion> removed_versions_;
   std::optional<RecordCache<PartitionRecord>> assignments_;

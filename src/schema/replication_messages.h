@@ -156,6 +156,22 @@ struct RecordEpochRequest {
   STORYLOG_FIELDS((1, member), (2, record))
 };
 
+struct LogSizeReply {
+  uint64_t size_bytes = 0;  // Of the WAL records of the committed, untrimmed entries.
+
+  STORYLOG_FIELDS((1, size_bytes))
+};
+
+// Fails unless the keeper is a member that has caught up.
+struct GetLogSizeRequest {
+  static constexpr MethodId kMethod = 27;
+  using Reply = LogSizeReply;
+
+  PartitionId partition;
+
+  STORYLOG_FIELDS((1, partition))
+};
+
 // A notification. Tells the leader that a reader waits on a follower.
 struct FrequentClosesRequest {
   static constexpr MethodId kMethod = 24;

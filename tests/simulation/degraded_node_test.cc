@@ -437,20 +437,44 @@ struct OversizedCatchUpTest : SmallDiskWithoutSpareTest {
   }
 
   uint64_t get_used_bytes() { return cluster_.get_host("keeper-0").machine.get_disk().get_used_bytes(); }
+
+  void delete_holder() {
+    session_.call_coordinator(DeleteStoryRequest{"holder/window", resolve_story("holder/window").story.id}, 10s,
+                              [](const auto&) {});
+  }
 };
 
-// See journal/bug-excluded-keeper-retains-wal-files.md.
-TEST_F(OversizedCatchUpTest, KnownIssueRejoinsAfterTheEventsAreDeleted) {
+TEST_F(OversizedCatchUpTest, RejoinsAfterTheEventsAreDeleted) {
   expect_appends_within(1s, 15s);
   ASSERT_THAT(operator_.fetch_problems(), Contains(HasSubstr("keeper-0 is excluded")));
+  const uint64_t epoch_count = count_new_epochs();
   expect_appends_within(1s, 70s);
-  session_.call_coordinator(DeleteStoryRequest{"holder/window", resolve_story("holder/window").story.id}, 10s,
-                            [](const auto&) {});
+  EXPECT_EQ(count_new_epochs(), epoch_count);
+  EXPECT_LT(get_used_bytes(), kMiB);
+  delete_holder();
   expect_appends_within(1s, 70s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(operator_.fetch_problems(), IsEmpty()), "keeper-0 is excluded");
+  EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
   cluster_.get_host("keeper-0").process->kill();
   expect_appends_within(1s, 15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(operator_.fetch_problems(), IsEmpty()), "nearly full: 0 bytes are free");
+  EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
+}
+
+// The parameter is whether the keeper restarts while its disk is full.
+struct FullWalTest : OversizedCatchUpTest, testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Restarts, FullWalTest, testing::Bool());
+
+TEST_P(FullWalTest, FreesTheDiskAlthoughAWriteWaitsForSpace) {
+  ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes / 2; }));
+  get_disk_faults("keeper-0").max_available_bytes = 0;
+  if (GetParam()) cluster_.get_host("keeper-0").process->pause();
+  delete_holder();
+  expect_appends_within(1s, 70s);
+  if (GetParam()) cluster_.get_host("keeper-0").process->kill();
+  EXPECT_TRUE(simulator_.run_until([&] { return get_used_bytes() < kReserveBytes / 4; }, 15s));
+  get_disk_faults("keeper-0").max_available_bytes = UINT64_MAX;
+  expect_appends_within(1s, 15s);
+  EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
 }
 
 // See journal/bug-catch-up-exhausts-reserve.md.

@@ -93,6 +93,7 @@ bool Wal::has_corruption_after(IncarnationId writer, const WalLocation& location
 
 WalLocation Wal::append_record(const WalRecord& record, SharedBytes payload) {
   STORYLOG_CHECK(record.payload_size == payload.size());
+  may_have_records_ = true;
   if (current_file_->size_bytes >= file_size_bytes_) start_next_file();
   if (queued_batch_.writes.empty()) start_file_write();
   append_header(record);
@@ -150,6 +151,19 @@ void Wal::collect_unreferenced_files() {
     schedule_batch();
   }
   files_.collect_unreferenced_files();
+}
+
+// A write that waits for space keeps its own file, and its waiters keep others, so collecting files would free nothing.
+void Wal::discard_all_records() {
+  const bool is_writing = sync_start_time_ && !retry_timer_->is_pending();
+  if (!may_have_records_ || is_writing || !files_.try_delete_all_files()) return;
+  may_have_records_ = false;
+  active_batch_.writes.clear();
+  queued_batch_.writes.clear();
+  // An empty file keeps a restart from reusing the numbers, and so the salts, of the deleted ones.
+  current_file_ = files_.take_next_file();
+  start_file_write();
+  schedule_batch();
 }
 
 void Wal::schedule_batch() {
@@ -222,6 +236,7 @@ void Wal::finish_active_batch(const Result<WriteOutcome>& outcome) {
 void Wal::prepare_next_file(const FileWrite& write) {
   constexpr uint64_t kMaxMeanSyncBytes = 256 * kKiB;
   file_sync_count_ = write.offset == 0 ? 0 : file_sync_count_ + 1;
+  if (!is_preallocation_enabled_) return;
   if (write.offset > file_size_bytes_ / 4 && write.offset < file_sync_count_ * kMaxMeanSyncBytes)
     files_.extend_zero_file((write.offset - file_size_bytes_ / 4) * 3 / 2, file_size_bytes_);
 }

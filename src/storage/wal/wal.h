@@ -60,6 +60,11 @@ class Wal {
   // Recycles or deletes the files that no location refers to, except the one being written, which it ends if that is
   // too old. Periodic calls therefore erase every unreferenced record, even if nothing is appended.
   void collect_unreferenced_files();
+  // Deletes every file, and cancels the writes that wait for disk space. Their waiters still run. Requires that no
+  // record is needed. Has no effect while a disk operation is in progress, so call it periodically.
+  void discard_all_records();
+  // Sets whether the next file may be written ahead with zeros. It may by default.
+  void set_preallocation(bool is_enabled) { is_preallocation_enabled_ = is_enabled; }
 
  private:
   struct FileWrite {
@@ -106,6 +111,8 @@ class Wal {
   Batch queued_batch_;
   Batch active_batch_;  // Read by the writer thread while a job is submitted.
   bool is_batch_scheduled_ = false;
+  bool is_preallocation_enabled_ = true;
+  bool may_have_records_ = true;
   std::optional<MonotonicTime> sync_start_time_;
   std::array<Duration, 2> peak_sync_durations_{};  // Of the current interval and the previous one.
   MonotonicTime peak_interval_end_;

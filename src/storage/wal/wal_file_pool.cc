@@ -98,6 +98,18 @@ void WalFilePool::collect_unreferenced_files() {
   }
 }
 
+bool WalFilePool::try_delete_all_files() {
+  if (is_renaming_ || next_extension_time_ == MonotonicTime::max()) return false;
+  std::vector<std::shared_ptr<WalFile>> files = {std::exchange(recycled_file_, nullptr),
+                                                 std::exchange(zero_file_, nullptr)};
+  for (const SpareFile& spare : std::exchange(spare_files_, {})) files.push_back(spare.file);
+  for (const auto& file : std::exchange(files_, {})) files.push_back(file);
+  for (const auto& file : files) {
+    if (file && file->file) delete_file(file);
+  }
+  return true;
+}
+
 void WalFilePool::extend_zero_file(uint64_t target_bytes, uint64_t file_size_bytes) {
   const uint64_t offset = zero_file_ ? zero_file_->size_bytes : 0;
   if (offset >= target_bytes || recycled_file_ || !spare_files_.empty() ||

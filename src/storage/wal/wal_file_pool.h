@@ -40,6 +40,8 @@ class WalFilePool {
 
   // Recycles the files that nothing else refers to, and deletes those that stay unused.
   void collect_unreferenced_files();
+  // Also deletes the files that are referred to. Does nothing and returns false while one is being renamed or extended.
+  bool try_delete_all_files();
 
   // Unless a file is ready to be recycled, extends a file of zeros towards `target_bytes` in the background. With
   // `file_size_bytes`, that file is recycled like any other. A failure only delays this.
