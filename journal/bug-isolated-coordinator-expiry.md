@@ -1,4 +1,4 @@
-# A coordinator that reaches etcd but no other node returns expired events
+# A coordinator that reached etcd but no other node returned expired events
 
 **Found by** an independent tester of the core.
 
@@ -11,8 +11,12 @@ the delay that lets a client's hedged request to another coordinator win.
 time that the others save in etcd, and applies retentions up to it. That time comes with its gaps, so nothing expires early.
 Only a coordinator whose running time lags is affected: plain use, one node down, split stories and long windows are not. Without etcd, the read fails and changes nothing.
 
-**Open.** A client that reaches only the isolated coordinator still reads an event for up to about 7 s after its expiry, which is the age of the saved time.
-Trusting the unconfirmed clock instead could expire events early, which is worse.
+**A second fix.** A client that reached only the isolated coordinator still read an event for up to about 7 s, the age of the saved time. The coordinator now reads
+that time twice a second, and uses its own clock while that is at most 5 s ahead of it. Those 5 s never become part of a gap, so no event returns.
+A clock that is further ahead is ignored, as before.
 
-**Tests.** In `ExpiryAgreementTest`, `IsolatedCoordinatorFollowsTheSavedTime` and `ClientsPreferOtherCoordinatorsToAnIsolatedOne` fail without the fix.
-`KnownIssueHoldsThroughAnIsolatedCoordinator` shows the open part.
+**Cost.** If the monotonic clock of an isolated coordinator also jumps by under 5 s, events expire that much early. If the others' writes to etcd are
+delayed by over about a second, its cutoffs lag until the next one.
+
+**Tests.** In `ExpiryAgreementTest`, `IsolatedCoordinatorFollowsTheSavedTime`, `ClientsPreferOtherCoordinatorsToAnIsolatedOne` and
+`HoldsThroughAnIsolatedCoordinator` fail without the fixes. `RunningTimeTest.ExcludesAJumpOfAnIsolatedCoordinatorsMonotonicClock` covers the opposite mistake.

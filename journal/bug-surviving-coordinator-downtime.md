@@ -19,6 +19,6 @@ another machine, unless no other machine has ever answered.
 
 **Tests.** `RunningTimeTest`. Its four `Excludes...` tests fail without the fix, and the three `Includes...` tests cover the opposite mistake.
 
-**Open.** The condition does not prove that appends succeed. Time [also counts](bug-downtime-with-etcd-counts.md) whenever three nodes agree on it and one of them can save it in etcd, even if all keepers are down.
+**Later.** Time [also counted](bug-downtime-with-etcd-counts.md) whenever three nodes agreed on it and one of them could save it. That fix also made the condition stricter.
 
 **A lead.** `IsolatedMachineDoesNotConfirmItsOwnWallClock` depended on the moment at which its network heals. That was [another bug](bug-delayed-first-clock-sample.md).

@@ -18,6 +18,8 @@ struct ClockReading {
   uint64_t jump_count = 0;
   MachineId machine;
   Timestamp recorded_time;
+  bool is_keeper = false;
+  bool is_cluster_running = false;
 };
 
 struct ClockTarget {

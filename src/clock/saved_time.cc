@@ -25,6 +25,19 @@ void add_gap(std::vector<TimeGap>& gaps, const TimeGap& gap) {
 
 }  // namespace
 
+Timestamp SavedTimeRecord::skip_gaps(Timestamp start, Timestamp end) const {
+  SavedTimeRecord record = *this;
+  record.skip_to_time(time);
+  return storylog::skip_gaps(record.gaps, start, end);
+}
+
+void SavedTimeRecord::skip_to_time(Timestamp later_time) {
+  const TimeGap gap{std::min(time, get_running_through() + kMaxSaveDelay), later_time};
+  if (gap.start < gap.end) gaps.push_back(gap);
+  time = later_time;
+  downtime = {};
+}
+
 SavedTime::SavedTime(Runtime& runtime, MetadataStore& metadata)
     : runtime_(runtime),
       metadata_(metadata),
@@ -52,20 +65,25 @@ void SavedTime::load_time(Callback<void> callback) {
 }
 
 void SavedTime::save_time(Timestamp time, Callback<void> callback) {
-  update_time(time, std::nullopt, std::move(callback));
+  update_time(time, std::nullopt, /*ends_downtime=*/is_cluster_running_, std::move(callback));
+}
+
+void SavedTime::save_jump(Timestamp time, Callback<void> callback) {
+  update_time(time, std::nullopt, /*ends_downtime=*/true, std::move(callback));
 }
 
 void SavedTime::save_start_time(Timestamp time, Callback<void> callback) {
   const Timestamp previous_time = get_time();
-  update_time(time, previous_time, [=, this, callback = std::move(callback)](const Result<void>& saved) {
+  auto on_saved = [=, this, callback = std::move(callback)](const Result<void>& saved) {
     if (!saved || get_time() == time || get_time() == previous_time) return callback(saved);
     callback(make_error(ErrorCode::kUnavailable, "another node has saved the cluster time {}", get_time()));
-  });
+  };
+  update_time(time, previous_time, /*ends_downtime=*/true, std::move(on_saved));
 }
 
 RunningTime SavedTime::get_running_time_until(Timestamp time, bool includes_unsaved_time) const {
   if (!stored_.record) return {};
-  if (!includes_unsaved_time) time = std::min(time, get_time() + kMaxSaveDelay);
+  if (!includes_unsaved_time || !is_cluster_running_) time = std::min(time, get_running_through() + kMaxSaveDelay);
   const std::optional<TimeGap> gap = find_new_gap(*stored_.record, time);
   return {gap ? gap->start : time, stored_.record->gaps};
 }
@@ -75,21 +93,26 @@ Timestamp SavedTime::subtract_running_time(Timestamp time, Duration duration) co
 }
 
 std::optional<TimeGap> SavedTime::find_new_gap(const SavedTimeRecord& record, Timestamp time) const {
-  const Timestamp measured_time = stored_.record ? get_time() + (get_running_time() - read_running_time_) : Timestamp();
-  const TimeGap gap{std::max(record.time, measured_time) + kMaxSaveDelay, time};
+  const Timestamp measured_time =
+      stored_.record ? get_running_through() + (get_running_time() - read_running_time_) : Timestamp();
+  const TimeGap gap{std::max(record.get_running_through(), measured_time) + kMaxSaveDelay, time};
   return gap.start < gap.end ? std::optional(gap) : std::nullopt;
 }
 
-void SavedTime::update_time(Timestamp time, std::optional<Timestamp> expected_time, Callback<void> callback) {
-  const auto raise_time = [this, time, expected_time](std::optional<SavedTimeRecord>& stored, Transaction&) {
+void SavedTime::update_time(Timestamp time, std::optional<Timestamp> expected_time, bool ends_downtime,
+                            Callback<void> callback) {
+  const auto raise_time = [=, this](std::optional<SavedTimeRecord>& stored, Transaction&) {
     SavedTimeRecord record = stored.value_or(SavedTimeRecord{});
-    if (expected_time ? record.time != *expected_time || time <= record.time : time < record.time + kSaveInterval)
+    const Timestamp previous_time = ends_downtime ? record.get_running_through() : record.time;
+    if (expected_time ? record.time != *expected_time || time <= record.time : time < previous_time + kSaveInterval)
       return false;
-    if (const std::optional<TimeGap> gap = find_new_gap(record, time)) {
+    if (const std::optional<TimeGap> gap = find_new_gap(record, time); gap && ends_downtime) {
       if (stored) STORYLOG_LOG(kInfo, "the time from {} to {} does not count towards retention", gap->start, gap->end);
       add_gap(record.gaps, *gap);
     }
-    record.time = time;
+    const Timestamp running_through = ends_downtime ? time : record.get_running_through();
+    record.time = std::max(record.time, time);
+    record.downtime = record.time - running_through;
     stored = std::move(record);
     return true;
   };
@@ -102,8 +125,9 @@ Callback<StoredRecord<SavedTimeRecord>> SavedTime::make_reply_handler(Callback<v
                       callback = std::move(callback)](const Result<StoredRecord<SavedTimeRecord>>& stored) {
     if (!stored) return callback(stored.error());
     if (stored->revision > stored_.revision) {
+      const Timestamp previous_running_through = get_running_through();
       stored_ = *stored;
-      read_running_time_ = start_time;
+      if (get_running_through() != previous_running_through) read_running_time_ = start_time;
     }
     callback({});
   });

@@ -25,10 +25,16 @@ struct SavedTimeRecord {
 
   Timestamp time;
   std::vector<TimeGap> gaps;  // Sorted, disjoint and not above `time`.
+  // For this long before `time`, no node that saved it has seen the cluster run. Those nodes may only be cut off, so
+  // the next one that does see it decides how much of this is a gap.
+  Duration downtime{};
 
-  Timestamp skip_gaps(Timestamp start, Timestamp end) const { return storylog::skip_gaps(gaps, start, end); }
+  Timestamp get_running_through() const { return time - downtime; }
+  // Both treat `downtime` as a gap.
+  Timestamp skip_gaps(Timestamp start, Timestamp end) const;
+  void skip_to_time(Timestamp later_time);
 
-  STORYLOG_FIELDS((1, time), (2, gaps))
+  STORYLOG_FIELDS((1, time), (2, gaps), (3, downtime))
 };
 
 // Destruction discards pending callbacks.
@@ -38,14 +44,18 @@ class SavedTime {
 
   // As of the last finished call; the epoch if none was ever saved.
   Timestamp get_time() const { return stored_.record ? stored_.record->time : Timestamp(); }
+  Timestamp get_running_through() const { return stored_.record ? stored_.record->get_running_through() : Timestamp(); }
 
-  // While `is_cluster_running` is false, this process measures no running time. It is true after construction.
+  // While `is_cluster_running` is false, this process neither measures nor saves running time. It is initially true.
   void set_cluster_running(bool is_cluster_running);
+  bool is_cluster_running() const { return is_cluster_running_; }
 
   void load_time(Callback<void> callback);
   // After a success, the saved time is less than kSaveInterval below `time`.
   void save_time(Timestamp time, Callback<void> callback);
-  // Like save_time, but fails if the saved time is no longer get_time(), which shows that another node runs.
+  // Like save_time, but also ends a downtime.
+  void save_jump(Timestamp time, Callback<void> callback);
+  // Like save_jump, but fails if the saved time is no longer get_time(), which shows that another node runs.
   void save_start_time(Timestamp time, Callback<void> callback);
 
   // See ClusterClock::get_running_time. The result ends at or before `time`.
@@ -60,13 +70,13 @@ class SavedTime {
   void record_tick();
   // Returns the gap between the time that `record` and this node's running time account for, and `time`.
   std::optional<TimeGap> find_new_gap(const SavedTimeRecord& record, Timestamp time) const;
-  void update_time(Timestamp time, std::optional<Timestamp> expected_time, Callback<void> callback);
+  void update_time(Timestamp time, std::optional<Timestamp> expected_time, bool ends_downtime, Callback<void> callback);
   Callback<StoredRecord<SavedTimeRecord>> make_reply_handler(Callback<void> callback);
 
   Runtime& runtime_;
   MetadataStore& metadata_;
   StoredRecord<SavedTimeRecord> stored_;
-  Duration read_running_time_{};  // When the request that returned `stored_` started.
+  Duration read_running_time_{};  // When the request that first returned get_running_through() started.
   bool is_cluster_running_ = true;
   MonotonicTime tick_time_;
   Duration tick_running_time_{};

@@ -28,6 +28,8 @@ constexpr Duration kTieBreakTimeout = 30s;
 constexpr Duration kMajorityTimeout = 45s;
 // How far the confirmed time advances without a new confirmation.
 constexpr Duration kConfirmationDuration = 3s;
+// How often a coordinator that does not see the cluster run reads the time that other nodes save.
+constexpr Duration kReloadInterval = 500ms;
 // Per round. Other nodes follow a round later, so each limit is also the skew that the correction causes.
 constexpr Duration kMaxWallCorrection = 1ms;
 constexpr Duration kJumpCorrection = 40ms;
@@ -35,6 +37,11 @@ constexpr Duration kJumpCorrection = 40ms;
 constexpr Duration kMinStep = 100ms;
 // Includes this node, so that one other clock cannot cause a step.
 constexpr size_t kMinVoterCount = 3;
+
+bool has_running_reference(const std::vector<ClockReading>& readings) {
+  return std::ranges::any_of(
+      readings, [](const ClockReading& reading) { return reading.is_reference && reading.is_cluster_running; });
+}
 
 }  // namespace
 
@@ -52,7 +59,8 @@ SynchronizedClock::SynchronizedClock(Runtime& runtime, RpcServer& server, Metada
       round_timer_(runtime.create_timer()),
       discovery_timer_(runtime.create_timer()),
       discovery_delay_(kStartupInterval),
-      saved_time_(runtime, metadata) {
+      saved_time_(runtime, metadata),
+      reload_timer_(runtime, kReloadInterval, [this] { reload_saved_time(); }) {
   saved_time_.set_cluster_running(false);
   server.register_handler<GetTimeRequest>(
       [this](const GetTimeRequest& request, const Responder<GetTimeReply>& responder) {
@@ -78,10 +86,10 @@ Timestamp SynchronizedClock::subtract_running_time(Duration duration) {
 }
 
 RunningTime SynchronizedClock::get_running_time(bool includes_unsaved_time) {
-  // The saved time is later than the confirmed time if this node reaches the metadata store, but no other node.
-  const Timestamp time =
-      std::max(get_confirmed_time(), std::min(saved_time_.get_time(), get_time() - unconfirmed_lead_));
-  return saved_time_.get_running_time_until(time, includes_unsaved_time);
+  // If this node reaches the metadata store but no other node, the saved time confirms a clock that matches its age.
+  const Timestamp own_time = get_time() - unconfirmed_lead_;
+  const Timestamp time = own_time <= saved_time_.get_time() + kMaxSaveDelay ? own_time : saved_time_.get_time();
+  return saved_time_.get_running_time_until(std::max(get_confirmed_time(), time), includes_unsaved_time);
 }
 
 Duration SynchronizedClock::get_error_bound() {
@@ -102,7 +110,9 @@ GetTimeReply SynchronizedClock::make_time_reply() {
           .jump_count = jump_count_,
           .known_sources = sampler_.list_known_sources(),
           .machine = get_machine_id(self_),
-          .recorded_time = recorded_time_};
+          .recorded_time = recorded_time_,
+          .is_keeper = self_.role == NodeRole::kKeeper,
+          .is_cluster_running = saved_time_.is_cluster_running()};
 }
 
 void SynchronizedClock::accept_jump(const Responder<AcceptClockJumpReply>& responder) {
@@ -117,7 +127,7 @@ void SynchronizedClock::accept_jump(const Responder<AcceptClockJumpReply>& respo
   }
   const Duration offset = ignored_wall_offset_;
   if (offset == Duration::zero()) return responder.send_reply({});
-  saved_time_.save_time(get_time() + offset, [=, this, jump_count = jump_count_](const Result<void>& saved) {
+  saved_time_.save_jump(get_time() + offset, [=, this, jump_count = jump_count_](const Result<void>& saved) {
     if (!saved) return responder.send_error(saved.error());
     if (jump_count == jump_count_) {
       STORYLOG_LOG(kWarning, "accepted a jump of the reference clocks by offset={}", offset);
@@ -140,12 +150,14 @@ void SynchronizedClock::load_saved_time() {
 
 // The next round repeats a failed write.
 void SynchronizedClock::save_time() {
-  if (std::chrono::abs(get_time() - saved_time_.get_time()) < kSaveInterval || std::exchange(is_saving_time_, true))
-    return;
+  const Timestamp previous_time =
+      saved_time_.is_cluster_running() ? saved_time_.get_running_through() : saved_time_.get_time();
+  if (std::chrono::abs(get_time() - previous_time) < kSaveInterval || std::exchange(is_saving_time_, true)) return;
   saved_time_.save_time(get_time(), [this](const Result<void>& /*saved*/) { is_saving_time_ = false; });
 }
 
 void SynchronizedClock::reload_saved_time() {
+  if (!is_reference() || !is_synchronized_ || saved_time_.is_cluster_running()) return;
   if (std::exchange(is_reloading_time_, true)) return;
   saved_time_.load_time([this](const Result<void>& /*loaded*/) { is_reloading_time_ = false; });
 }
@@ -178,17 +190,20 @@ void SynchronizedClock::discover_sources() {
 
 void SynchronizedClock::offer_registered_nodes(const KeyListing& listing) {
   std::vector<TimeSourceAddress> candidates;
+  std::vector<MachineId> machines;
   registered_names_.clear();
-  remote_peers_.clear();
+  registered_keepers_.clear();
   keeper_machines_.clear();
   for (const KeyValue& entry : listing.entries) {
     const Result<NodeRecord> node = deserialize_versioned<NodeRecord>(entry.value);
     if (!node || node->name == self_.name) continue;
     candidates.push_back({node->address, node->role == NodeRole::kCoordinator});
     registered_names_[node->address] = node->name;
-    if (node->role != NodeRole::kCoordinator && !is_same_machine(*node, self_)) remote_peers_.push_back(node->address);
-    if (node->role == NodeRole::kKeeper) keeper_machines_[get_machine_name(*node)].push_back(node->name);
+    if (node->role != NodeRole::kKeeper) continue;
+    keeper_machines_[get_machine_name(*node)].push_back(node->name);
+    registered_keepers_[node->address] = machines.emplace_back(get_machine_id(*node));
   }
+  needs_two_keeper_machines_ = !is_reference() || has_two_machines(machines);
   std::shuffle(candidates.begin(), candidates.end(), std::minstd_rand(runtime_.generate_random()));
   sampler_.offer_sources(candidates);
   registered_nodes_ = std::move(candidates);
@@ -309,19 +324,33 @@ void SynchronizedClock::prepare_cold_start(MonotonicTime now) {
   });
 }
 
-// Coordinators alone, or the nodes of one machine out of several, can outlast a downtime but accept no event.
-bool SynchronizedClock::is_cluster_running(const std::vector<ClockReading>& readings) const {
-  if (readings.size() + 1 < kMinVoterCount || std::ranges::all_of(readings, &ClockReading::is_reference)) return false;
-  const MachineId machine = get_machine_id(self_);
-  const auto is_remote = [&](const ClockReading& reading) { return !is_same_machine(reading.machine, machine); };
-  return std::ranges::any_of(readings, is_remote) || !sampler_.has_answer_from_other_machine(machine);
+// Appends need keepers on two machines. A cluster that has shrunk to fewer still serves reads, and so keeps running.
+void SynchronizedClock::update_cluster_running(const std::vector<ClockReading>& readings) {
+  std::vector<MachineId> machines;
+  if (self_.role == NodeRole::kKeeper) machines.push_back(get_machine_id(self_));
+  for (const ClockReading& reading : readings) {
+    if (reading.is_keeper) machines.push_back(reading.machine);
+  }
+  needs_two_keeper_machines_ = needs_two_keeper_machines_ || has_two_machines(machines);
+  const bool is_serving = needs_two_keeper_machines_ ? has_two_machines(machines)
+                                                     : !std::ranges::all_of(readings, &ClockReading::is_reference);
+  saved_time_.set_cluster_running(is_serving && readings.size() + 1 >= kMinVoterCount);
+  if (is_serving) return;
+  // The running keepers may be no sources of this node.
+  if (is_reference()) {
+    std::vector<Address> keepers;
+    for (const auto& [address, machine] : registered_keepers_) {
+      if (machines.empty() || !is_same_machine(machine, machines.front())) keepers.push_back(address);
+    }
+    sampler_.add_random_keeper(std::move(keepers));
+  } else if (self_.role == NodeRole::kKeeper && !has_running_reference(readings)) {
+    sampler_.replace_random_peer();
+  }
 }
 
 void SynchronizedClock::adjust_clock(MonotonicTime now) {
   std::vector<ClockReading> readings = list_current_readings(now);
-  saved_time_.set_cluster_running(is_cluster_running(readings));
-  // With only local sources, is_cluster_running cannot tell whether the other machines run.
-  if (is_reference()) sampler_.offer_remote_peer(remote_peers_, get_machine_id(self_));
+  update_cluster_running(readings);
   if (!readings.empty() && readings.front().jump_count > jump_count_) {
     jump_count_ = readings.front().jump_count;
     is_absorbing_jump_ = true;
@@ -349,9 +378,10 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
     unconfirmed_lead_ = is_ahead ? -target.offset : Duration::zero();
     STORYLOG_CHECK(unconfirmed_lead_ >= Duration::zero(), "unconfirmed_lead={}", unconfirmed_lead_);
     confirmed_through_ = get_time() - unconfirmed_lead_ + kConfirmationDuration;
-    if (!is_ahead && (is_reference() || std::ranges::none_of(readings, &ClockReading::is_reference))) save_time();
-  } else if (is_reference() && confirmed_through_ < get_time()) {
-    reload_saved_time();
+    const bool is_saved_by_reference = saved_time_.is_cluster_running()
+                                           ? has_running_reference(readings)
+                                           : std::ranges::any_of(readings, &ClockReading::is_reference);
+    if (!is_ahead && (is_reference() || !is_saved_by_reference)) save_time();
   }
   if (target.plausible_wall_offset) {
     reference_error_ = target.error + std::chrono::abs(*target.plausible_wall_offset - target.offset);

@@ -67,8 +67,8 @@ class SynchronizedClock final : public ClusterClock {
   bool have_most_nodes_answered(Duration wait_duration) const;
   std::optional<Timestamp> select_cold_start_time(MonotonicTime now);
   void prepare_cold_start(MonotonicTime now);
-  // Returns whether the other nodes' `readings` show that the cluster runs, so that the time counts towards retention.
-  bool is_cluster_running(const std::vector<ClockReading>& readings) const;
+  // Decides from the other nodes' `readings` whether the cluster runs, so that the time counts towards retention.
+  void update_cluster_running(const std::vector<ClockReading>& readings);
   void adjust_clock(MonotonicTime now);
   void step_forward(MonotonicTime now, Duration step);
   Duration compute_wall_correction(const ClockTarget& target);
@@ -82,7 +82,8 @@ class SynchronizedClock final : public ClusterClock {
   Timestamp recorded_time_;
   TimeSampler sampler_;
   std::vector<TimeSourceAddress> registered_nodes_;  // Other than this one.
-  std::vector<Address> remote_peers_;                // The registered keepers and mergers of other machines.
+  std::map<Address, MachineId> registered_keepers_;
+  bool needs_two_keeper_machines_ = true;  // False if this coordinator knows of keepers on at most one machine.
   std::map<Address, std::string> registered_names_;
   std::map<std::string, std::vector<std::string>> keeper_machines_;  // The registered keepers' names, by machine.
   std::unique_ptr<Timer> round_timer_;
@@ -98,6 +99,7 @@ class SynchronizedClock final : public ClusterClock {
   SlewedClock clock_;
   Timestamp last_time_;
   SavedTime saved_time_;
+  PeriodicTimer reload_timer_;
   bool is_saving_time_ = false;
   bool is_reloading_time_ = false;
   Duration unconfirmed_lead_{};  // Over the other nodes' clocks.

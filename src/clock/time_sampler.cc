@@ -37,17 +37,25 @@ void TimeSampler::replace_random_peer(std::vector<TimeSourceAddress> nodes) {
   offer_source({candidates[runtime_.generate_random() % candidates.size()]});
 }
 
-void TimeSampler::offer_remote_peer(std::vector<Address> remote_peers, const MachineId& machine) {
-  std::vector<Address> local_peers;
+void TimeSampler::add_random_keeper(std::vector<Address> keepers) {
+  std::erase_if(keepers, [this](const Address& address) { return !is_new_source(address); });
+  if (keepers.empty()) return;
+  // Peers with more failures are left for offer_source, whose candidates are known to answer another node.
+  const auto get_rank = [](const Source& source) {
+    return std::pair(source.last_reply.has_value(), source.failure_count);
+  };
+  ptrdiff_t peer_count = 0;
+  std::optional<Address> replaced_peer;
+  bool has_keeper = false;
   for (const auto& [address, source] : sources_) {
-    if (!source.last_reply) continue;
-    if (!is_same_machine(source.last_reply->machine, machine)) return;
-    if (!source.is_reference) local_peers.push_back(address);
+    if (source.is_reference) continue;
+    ++peer_count;
+    const bool is_keeper = source.last_reply && source.last_reply->is_keeper;
+    if (is_keeper && !std::exchange(has_keeper, true)) continue;
+    if (!replaced_peer || get_rank(source) < get_rank(sources_.at(*replaced_peer))) replaced_peer = address;
   }
-  std::erase_if(remote_peers, [this](const Address& address) { return !is_new_source(address); });
-  if (remote_peers.empty()) return;
-  if (std::ssize(local_peers) >= kMaxPeerCount) sources_.erase(local_peers.back());
-  offer_source({remote_peers[runtime_.generate_random() % remote_peers.size()]});
+  if (peer_count >= kMaxPeerCount && replaced_peer) sources_.erase(*replaced_peer);
+  offer_source({keepers[runtime_.generate_random() % keepers.size()]});
 }
 
 std::vector<TimeSourceAddress> TimeSampler::list_known_sources() const {
@@ -71,10 +79,6 @@ bool TimeSampler::have_answered_from(const std::vector<TimeSourceAddress>& nodes
   return std::ranges::all_of(nodes, [&](const TimeSourceAddress& node) {
     return machines_.contains(node.address) && is_same_machine(machines_.at(node.address), machine);
   });
-}
-
-bool TimeSampler::has_answer_from_other_machine(const MachineId& machine) const {
-  return std::ranges::any_of(machines_, [&](const auto& entry) { return !is_same_machine(entry.second, machine); });
 }
 
 bool TimeSampler::have_most_peers_answered(const std::map<Address, std::string>& node_names) const {
@@ -120,7 +124,9 @@ std::vector<ClockReading> TimeSampler::list_readings(MonotonicTime now, Timestam
                         .is_synchronized = reply.is_synchronized,
                         .jump_count = reply.jump_count,
                         .machine = reply.machine,
-                        .recorded_time = reply.recorded_time});
+                        .recorded_time = reply.recorded_time,
+                        .is_keeper = reply.is_keeper,
+                        .is_cluster_running = reply.is_cluster_running});
   }
   return readings;
 }

@@ -24,9 +24,9 @@ class TimeSampler {
   void offer_sources(const std::vector<TimeSourceAddress>& candidates);
   // Adds a random peer that a source knows or that is in `nodes`, and drops a random one if there is no free slot.
   void replace_random_peer(std::vector<TimeSourceAddress> nodes = {});
-  // Unless a source answers from a machine other than `machine`, offers a random one of `remote_peers`. If all slots
-  // have peers that answer, it frees one.
-  void offer_remote_peer(std::vector<Address> remote_peers, const MachineId& machine);
+  // Adds a random one of `keepers` that is no source yet. If there is no free slot, it drops a peer, if possible one
+  // that does not answer, and never the only keeper that does.
+  void add_random_keeper(std::vector<Address> keepers);
   // Returns this node and the sources that answer it, for other nodes to offer to their samplers.
   std::vector<TimeSourceAddress> list_known_sources() const;
   // Includes this node if it is a reference, and references that do not answer.
@@ -34,8 +34,6 @@ class TimeSampler {
   size_t get_source_count() const { return sources_.size(); }
   // Returns whether each of `nodes` has answered, and its last answer came from `machine`.
   bool have_answered_from(const std::vector<TimeSourceAddress>& nodes, const MachineId& machine) const;
-  // Returns whether any current or former source last answered from a machine other than `machine`.
-  bool has_answer_from_other_machine(const MachineId& machine) const;
   // Returns whether more than half of the peers that were ever sampled have answered, or there were none. The former
   // address of a node that answers at another one is no peer. `node_names` has the registered addresses.
   bool have_most_peers_answered(const std::map<Address, std::string>& node_names) const;

@@ -287,8 +287,7 @@ class MetadataRebuild {
     const bool is_ahead = saved->time > input_.wall_time;
     const Timestamp time = saved->time + (is_ahead ? kMaxSavedTimeLag : delay + kMaxSaveDelay + kMirrorWriteMargin);
     if (!is_ahead) start_delay_ = std::max<Duration>(time - input_.wall_time, 0s);
-    saved->gaps.push_back({saved->time, time});
-    saved->time = time;
+    saved->skip_to_time(time);
     image_.put_record(kSavedTimeKey, *saved);
   }
 
@@ -298,8 +297,7 @@ class MetadataRebuild {
     for (const auto& [key, report] : input_.reports) reported_time = std::max(reported_time, report.cluster_time);
     SavedTimeRecord saved = image_.find_record<SavedTimeRecord>(kSavedTimeKey).value_or(SavedTimeRecord{});
     if (reported_time <= saved.time) return;
-    saved.gaps.push_back({saved.time, reported_time});
-    saved.time = reported_time;
+    saved.skip_to_time(reported_time);
     image_.put_record(kSavedTimeKey, saved);
   }
 

@@ -20,9 +20,9 @@ class ClusterClock {
   // Whatever deletes by age must use this or monotonic time. It advances only on coordinators, and may decrease.
   virtual Timestamp subtract_running_time(Duration duration) = 0;
 
-  // Returns the running time until get_confirmed_time() or a later saved time, or until an earlier time if this node
-  // cannot account for the rest. With `includes_unsaved_time`, it has what only this node has measured, which another
-  // may yet save as a gap.
+  // Returns the running time until get_confirmed_time() or a later time that the saved one confirms, or until an
+  // earlier time if this node cannot account for the rest. With `includes_unsaved_time`, it has what only this node has
+  // measured, which another may yet save as a gap.
   virtual RunningTime get_running_time(bool includes_unsaved_time) = 0;
 
   // Returns a bound on the difference from the time references.

@@ -1,4 +1,4 @@
-"""Nodes restart with wall clocks that are days away from the cluster time."""
+"""Nodes restart with wall clocks that are days away from the cluster time, or after a downtime."""
 
 import time
 from datetime import datetime
@@ -80,6 +80,21 @@ def test_cluster_that_restarts_8_days_later_keeps_events_and_resumes_expiry(faul
         lambda record: record["retained_from"] > story.timestamps[-1], "story", "describe", STORY
     )
     assert story.claim_launch("third")["won"]
+
+
+def test_downtime_of_the_keepers_does_not_count_towards_retention(tmp_path):
+    retention_seconds = 60
+    with run_fault_cluster(tmp_path, coordinators=3) as cluster:
+        cluster.run_client_command("story", "create", STORY, f"--retention={retention_seconds}s")
+        timestamps = [result["timestamp"] for result in cluster.append_events(STORY, EVENTS)]
+
+        with cluster.keep_killed(*cluster.list_node_names("keeper")):
+            time.sleep(retention_seconds)
+
+        events = cluster.replay_events(STORY, "--wait=1m", "--timeout=1m")
+        assert [event["timestamp"] for event in events] == timestamps
+        cluster.run_client_command("story", "set-retention", STORY, "1s")
+        cluster.wait_for_record(lambda record: record["retained_from"] > timestamps[-1], "story", "describe", STORY)
 
 
 def test_cluster_works_when_its_clocks_are_corrected_just_after_a_start(fault_cluster):

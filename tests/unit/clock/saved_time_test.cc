@@ -89,6 +89,15 @@ TEST_F(SavedTimeTest, MergingGapsAgesNoEvent) {
   EXPECT_NEAR(measure_cutoff_seconds(100s * starts.size() + 50s, first_start), 950, 2);
 }
 
+TEST(SavedTimeRecordTest, SkippingToALaterTimeTurnsADowntimeIntoAGap) {
+  const Timestamp stop_time = Timestamp() + 100h;
+  SavedTimeRecord record{.time = stop_time + 1h, .downtime = 1h};
+  EXPECT_EQ(record.skip_gaps(record.time - 1min, record.time), stop_time + kMaxSaveDelay - 1min);
+  record.skip_to_time(stop_time + 2h);
+  EXPECT_EQ(record.get_running_through(), stop_time + 2h);
+  EXPECT_EQ(record.skip_gaps(record.time - 1min, record.time), stop_time + kMaxSaveDelay - 1min);
+}
+
 TEST_F(SavedTimeTest, RefusesAStartTimeAfterAnotherNodeHasSaved) {
   SavedTime other_time(process, process.get_metadata());
   wait_for_call([&](const auto& callback) { other_time.load_time(callback); });

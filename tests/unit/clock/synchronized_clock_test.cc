@@ -1,6 +1,5 @@
 #include "clock/synchronized_clock.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/keys.h"
@@ -8,6 +7,11 @@
 
 namespace storylog {
 namespace {
+
+NodeRole get_role(const std::string& name) {
+  if (name.starts_with("merger")) return NodeRole::kMerger;
+  return name.starts_with("keeper") ? NodeRole::kKeeper : NodeRole::kCoordinator;
+}
 
 // A cluster of one coordinator and three keepers whose host clocks differ and drift.
 struct SynchronizedClockTest : testing::Test {
@@ -35,7 +39,7 @@ struct SynchronizedClockTest : testing::Test {
       auto& server = process.emplace<RpcServer>(process);
       const NodeRecord self{.name = name,
                             .address = *server.listen(name + (name.starts_with("keeper") ? keeper_port : ":1")),
-                            .role = name.starts_with("keeper") ? NodeRole::kKeeper : NodeRole::kCoordinator,
+                            .role = get_role(name),
                             .machine = machine_labels.contains(name) ? machine_labels.at(name) : name};
       const auto register_node = [this, self] {
         simulator.get_metadata().put_key(make_node_key(self.name), serialize_versioned(self));
@@ -413,13 +417,176 @@ TEST_F(RunningTimeTest, IncludesTheIsolationOfACoordinator) {
   EXPECT_GT(measure_running_time_since(start), 10min + 9s);
 }
 
-// See journal/bug-downtime-with-etcd-counts.md.
-TEST_F(RunningTimeTest, KnownIssueExcludesADowntimeOfAllButTheCoordinatorsAndTheMetadataStore) {
+TEST_F(RunningTimeTest, ExcludesADowntimeOfAllButTheCoordinatorsAndTheMetadataStore) {
   start_nodes({"coordinator-1", "coordinator-2"});
   const Timestamp start = simulator.get_time();
   for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) stop_node(name);
   simulator.run_for(10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime), "kMaxCountedDowntime");
+  EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime);
+}
+
+TEST_F(RunningTimeTest, ExcludesAJumpOfAnIsolatedCoordinatorsMonotonicClock) {
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) simulator.get_network().cut_link("coordinator-0", name);
+  simulator.run_for(10s);
+  get_host_clock("coordinator-0").set_rate(1e9);
+  simulator.run_for(10us);
+  get_host_clock("coordinator-0").set_rate(1);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_LE(measure_running_time_since(simulator.get_time()), 0s);
+    simulator.run_for(100ms);
+  }
+}
+
+TEST_F(RunningTimeTest, ContinuesWithOneCoordinatorAndTwoKeepers) {
+  const Timestamp start = simulator.get_time();
+  stop_node("keeper-0");
+  simulator.run_for(10min);
+  EXPECT_GT(measure_running_time_since(start), 10min - 100ms);
+}
+
+// Each machine has a coordinator, a keeper and a merger. The metadata store stays available.
+struct ThreeMachinesTest : RunningTimeTest {
+  ThreeMachinesTest() {
+    stop_all_nodes(0s);
+    std::vector<std::string> names;
+    for (const int index : {0, 1, 2}) {
+      for (const std::string& name : list_machine_nodes(index)) {
+        machine_labels[name] = std::to_string(index);
+        names.push_back(name);
+      }
+    }
+    start_nodes(names);
+    simulator.run_for(1min);
+    start = get_saved_record().time;
+  }
+
+  static std::vector<std::string> list_machine_nodes(int index) {
+    return {fmt::format("coordinator-{}", index), fmt::format("keeper-{}", index), fmt::format("merger-{}", index)};
+  }
+
+  void stop_machine(int index) {
+    for (const std::string& name : list_machine_nodes(index)) stop_node(name);
+  }
+
+  SavedTimeRecord get_saved_record() {
+    SimulatedProcess& process = simulator.start_process(fmt::format("reader-{}", ++reader_count));
+    std::optional<SavedTimeRecord> record;
+    read_record<SavedTimeRecord>(process.get_metadata(), kSavedTimeKey,
+                                 [&](const Result<StoredRecord<SavedTimeRecord>>& stored) { record = stored->record; });
+    simulator.run_until([&] { return record.has_value(); });
+    return record.value();
+  }
+
+  // Returns the running time since `start` as a recovery or `archive replay` computes it.
+  Duration measure_saved_running_time(const SavedTimeRecord& record) const {
+    return record.skip_gaps(start, record.time) - start + (record.time - start);
+  }
+
+  // Expects that the running time of coordinator-0 equals its cluster time throughout `duration`, and has no new gap.
+  void expect_current_running_time(Duration duration) {
+    SynchronizedClock& clock = *clocks.at("coordinator-0");
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      simulator.run_for(100ms);
+      ASSERT_EQ(measure_running_time_since(start), clock.get_time() - start) << fmt::format("elapsed={}", elapsed);
+    }
+  }
+
+  void start_more_mergers() {
+    std::vector<std::string> names;
+    for (int index = 3; index < 30; ++index) names.push_back(fmt::format("merger-{}", index));
+    start_nodes(names);
+  }
+
+  Timestamp start;
+  size_t reader_count = 0;
+};
+
+TEST_F(ThreeMachinesTest, RunningTimeExcludesADowntimeOfTwoMachines) {
+  for (const int index : {1, 2}) stop_machine(index);
+  simulator.run_for(10min);
+  const Duration counted_downtime = measure_running_time_since(start);
+  EXPECT_LT(counted_downtime, kMaxCountedDowntime);
+  start_nodes(list_machine_nodes(1));
+  simulator.run_for(1min);
+  EXPECT_GT(measure_running_time_since(start), counted_downtime + 1min);
+  EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime + 1min + 3s);  // start_nodes runs for 3 s.
+}
+
+TEST_F(ThreeMachinesTest, RunningTimeExcludesADowntimeOfTwoKeepers) {
+  for (const char* name : {"keeper-1", "keeper-2"}) stop_node(name);
+  simulator.run_for(10min);
+  EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime);
+}
+
+TEST_F(ThreeMachinesTest, RunningTimeExcludesADowntimeInWhichTheCoordinatorRestarts) {
+  for (const int index : {1, 2}) stop_machine(index);
+  simulator.run_for(1min);
+  stop_node("coordinator-0");
+  start_nodes({"coordinator-0"});
+  simulator.run_for(10min);
+  EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime);
+}
+
+TEST_F(ThreeMachinesTest, SavedTimeAdvancesDuringADowntimeButExpiresNothing) {
+  for (const int index : {1, 2}) stop_machine(index);
+  simulator.run_for(10min);
+  const SavedTimeRecord record = get_saved_record();
+  EXPECT_GT(record.time, simulator.get_time() - kMaxSaveDelay);
+  EXPECT_LT(measure_saved_running_time(record), kMaxCountedDowntime);
+}
+
+TEST_F(ThreeMachinesTest, RunningTimeContinuesWithoutOneMachine) {
+  stop_machine(1);
+  expect_current_running_time(1min);
+}
+
+TEST_F(ThreeMachinesTest, RunningTimeContinuesOnAMachineThatReachesOnlyTheMetadataStore) {
+  for (Duration offset{}; offset < 3s; offset += 200ms) {
+    for (const auto& [source, source_label] : machine_labels) {
+      for (const auto& [target, target_label] : machine_labels) {
+        if ((source_label == "0") != (target_label == "0")) simulator.get_network().cut_link(source, target);
+      }
+    }
+    expect_current_running_time(30s);
+    simulator.get_network().heal_all();
+    expect_current_running_time(10s + offset);
+  }
+}
+
+TEST_F(ThreeMachinesTest, RunningTimeContinuesIfTheCoordinatorsReachOnlyOneOfTwoKeepers) {
+  for (const char* name : {"keeper-2", "merger-0", "merger-1", "merger-2"}) stop_node(name);
+  for (const char* name : {"coordinator-0", "coordinator-1", "coordinator-2"})
+    simulator.get_network().cut_link(name, "keeper-1");
+  simulator.run_for(10min);
+  EXPECT_GT(measure_running_time_since(start), 10min - 5s);
+}
+
+TEST_F(ThreeMachinesTest, CoordinatorFindsTwoKeepersAmongManyMergers) {
+  start_more_mergers();
+  for (const char* name : {"coordinator-1", "coordinator-2"}) stop_node(name);
+  for (int round = 0; round < 9; ++round) {
+    stop_node("coordinator-0");
+    start_nodes({"coordinator-0"});
+    simulator.run_for(10s);
+    start = simulator.get_time();
+    const std::string keeper = fmt::format("keeper-{}", round % 3);
+    stop_node(keeper);
+    simulator.run_for(30s);
+    EXPECT_GT(measure_running_time_since(start), 29s) << "round=" << round;
+    start_nodes({keeper});
+  }
+}
+
+TEST_F(ThreeMachinesTest, KeepersAmongManyMergersSaveRunningTimeWithoutCoordinators) {
+  start_more_mergers();
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) stop_node(name);
+  simulator.run_for(1min);
+  start_nodes({"keeper-0", "keeper-1"});
+  for (const char* name : {"coordinator-0", "coordinator-1", "coordinator-2"}) stop_node(name);
+  simulator.run_for(1min);
+  start = simulator.get_time();
+  simulator.run_for(10min);
+  EXPECT_GT(measure_saved_running_time(get_saved_record()), 10min - kMaxSaveDelay);
 }
 
 // The coordinator's machine has enough keepers to fill all of its slots for peers.

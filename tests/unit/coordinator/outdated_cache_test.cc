@@ -437,12 +437,14 @@ TEST_F(ExpiryAgreementTest, ClientsPreferOtherCoordinatorsToAnIsolatedOne) {
   }
 }
 
-// See journal/bug-isolated-coordinator-expiry.md.
-TEST_F(ExpiryAgreementTest, KnownIssueHoldsThroughAnIsolatedCoordinator) {
+TEST_F(ExpiryAgreementTest, HoldsThroughAnIsolatedCoordinator) {
   cut_first_coordinator_from_nodes();
-  simulator_.run_for(20s);
-  const Timestamp first_expiry = resolve_expiry(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(resolve_expiry(0), first_expiry), "first_expiry");
+  expect_monotonic_expiry(Timestamp(), {1, 0});
+  simulator_.run_for(12s);
+  expect_monotonic_expiry(Timestamp(), {1, 0});
+  simulator_.get_network().heal_link(coordinator_names_[0], coordinator_names_[1]);
+  simulator_.get_network().heal_link(coordinator_names_[1], coordinator_names_[0]);
+  expect_monotonic_expiry(Timestamp(), {1, 0});
 }
 
 // See journal/bug-unsaved-running-time-lost.md.
@@ -480,8 +482,7 @@ TEST_F(OutdatedCacheTest, KnownIssueEventStaysExpiredIfAFormerlyIsolatedCoordina
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
 }
 
-// See journal/bug-extension-in-partition.md.
-TEST_F(ExpiryAgreementTest, KnownIssueHoldsIfAnIsolatedCoordinatorExtendsTheRetention) {
+TEST_F(ExpiryAgreementTest, HoldsIfAnIsolatedCoordinatorExtendsTheRetention) {
   for (simulation::Host& host : cluster_->get_hosts()) {
     if (host.get_name() == coordinator_names_[0] || host.get_name() == coordinator_names_[2]) continue;
     for (const size_t index : {0, 2}) cut_link(coordinator_names_[index], host.get_name());
@@ -493,7 +494,32 @@ TEST_F(ExpiryAgreementTest, KnownIssueHoldsIfAnIsolatedCoordinatorExtendsTheRete
   const Timestamp first_expiry = resolve_expiry(1);
   session_ = sessions_.at(0);
   ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 1h}), Succeeds());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(read_story_record(kStory).expired_through, first_expiry), "first_expiry");
+  EXPECT_GE(read_story_record(kStory).expired_through, first_expiry);
+}
+
+TEST_F(OutdatedCacheTest, DowntimeOfTheKeepersExpiresNothing) {
+  create_story_with_event(40s);
+  for (simulation::Host& host : cluster_->get_hosts()) {
+    if (host.role == NodeRole::kKeeper) stop_node(host.get_name(), 60s);
+  }
+  simulator_.run_for(70s);
+  expect_operation_ids(kStory, {"first"});
+  simulator_.run_for(30s);
+  expect_operation_ids(kStory, {});
+}
+
+TEST_F(ExpiryAgreementTest, HoldsThroughoutADowntimeOfTheKeepers) {
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 20s}), Succeeds());
+  for (Duration downtime = 9s; downtime < 12s; downtime += 700ms) {
+    simulator_.run_for(20s);
+    Timestamp expiry = resolve_expiry(0);
+    for (simulation::Host& host : cluster_->get_hosts()) {
+      if (host.role == NodeRole::kKeeper) stop_node(host.get_name(), downtime);
+    }
+    expect_monotonic_expiry(expiry, {0, 1});
+    expiry = resolve_expiry(1);
+    expect_monotonic_expiry(expiry, {0, 1});
+  }
 }
 
 TEST_F(OutdatedCacheTest, PauseOfAllNodesExpiresNothing) {

@@ -75,6 +75,7 @@ Extent make_extent() {
 TEST(StoredFormats, DecodesSavedTimes) {
   check_record("clock", SavedTimeRecord{.time = kStart});
   check_record("clock_with_gaps", SavedTimeRecord{.time = kStart + 2s, .gaps = {{kStart, kStart + 1s}}});
+  check_record("clock_with_downtime", SavedTimeRecord{.time = kStart, .downtime = 1min});
 }
 
 TEST(StoredFormats, DecodesTopologyRecords) {
