@@ -140,6 +140,8 @@ def test_interrupt_bounds_the_flush_of_an_asyncio_client(cluster, signal_keepers
                 await (await writer.append(""))
                 input("connected\\n")
                 await writer.append("")
+                # Sets a wakeup descriptor. Without one, Python misses a signal that just precedes the loop's poll.
+                asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, print)
                 asyncio.get_running_loop().call_soon(print, "buffered")
                 {last_step}
 
