@@ -11,3 +11,5 @@
   story id than the cached one. Their events stay in the spool. The new writer must wait, or it would overtake the leftovers, and all of these writers share one log.
   Undoing the earlier fix would replace this stall with a permanently wrong order. Sending without the lock would race with the other sender's removal of files.
   `test_a_paused_sender_of_leftovers_does_not_stall_an_earlier_writer` is expected to fail.
+- **Two further designs** were analysed and not built, because each replaces the stall with a wrong order. A read-only second sender would get duplicates, which the writer order does not cover.
+  A separate log for the earlier writers would let their events overtake those that the new writer has already appended, which `test_writers_of_a_client_and_ended_writers_alternate_in_order` forbids.

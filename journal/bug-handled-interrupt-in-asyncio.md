@@ -26,3 +26,6 @@ asyncio does not show which `CancelledError` is due to the signal.
 
 Two rules were considered and not built. Accepting a `SystemExit` with a `CancelledError` in its context would again fail the events of a program that calls `sys.exit(0)`
 after a handled Ctrl-C. Comparing `Task.cancelling()` with the interrupt count would miss a real Ctrl-C whenever something else cancels the main task too.
+
+A third rule would count a Ctrl-C as handled once the main task uses the client without a `CancelledError` in `sys.exc_info()`. An experiment with Python 3.11 refuted it:
+after a real `SIGINT`, a coroutine that a `finally` block awaits sees no exception there once it has caught the error of a future. Its `close` would wait for the writer's timeout.
