@@ -150,6 +150,13 @@ class Reader {
   Result<EventBatch> read_batch() const;
   void read_batch(std::function<void(Result<EventBatch>)> callback) const;
 
+  // Requests the first batch, and waits until the read has started: until that batch or an error is ready, or a follow
+  // has resolved a start that is not final yet. Returns whether the blocking read_batch, which must be the next read,
+  // would return at once.
+  Result<bool> wait_for_start() const;
+  // Runs `callback` once a read_batch call has started the read, possibly inside this call.
+  void notify_when_started(std::function<void()> callback) const;
+
   // Makes a pending call and all later ones fail with kUnavailable.
   void cancel() const;
 

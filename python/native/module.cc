@@ -161,6 +161,10 @@ void bind_reader(py::module_& module) {
       .def("read_batch", [](const Reader& reader) { return run_blocking_call([&] { return reader.read_batch(); }); })
       .def("start_read", [](const Reader& reader, CompletionQueue& queue,
                             uint64_t token) { reader.read_batch(queue.make_callback(token)); })
+      .def("wait_for_start",
+           [](const Reader& reader) { return run_blocking_call([&] { return reader.wait_for_start(); }); })
+      .def("notify_when_started", [](const Reader& reader, CompletionQueue& queue,
+                                     uint64_t token) { reader.notify_when_started(queue.make_notification(token)); })
       .def("cancel", &Reader::cancel);
   py::class_<EventSource>(module, "EventSource").def("scan", &start_scan).def("follow", &start_follow);
   module.def("make_cursor", [](int64_t timestamp, std::string_view story, std::string_view operation_id,

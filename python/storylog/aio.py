@@ -66,16 +66,24 @@ class EventStream(BufferedStream, Generic[_Item]):
 
     async def __aenter__(self) -> Self:
         """Start the read, which resolves "now". Otherwise the first step of the iteration does."""
-        await self._read_batch()
+        pending_batch = self._request_batch()
+        # asyncio would log the error of a batch that the block never awaits.
+        pending_batch.add_done_callback(lambda future: future.exception())
+        await self._dispatcher.start_operation(self._reader.notify_when_started)
+        if pending_batch.done() and self._pending_batch is pending_batch:
+            await self._read_batch()
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
         self.close()
 
-    async def _read_batch(self) -> None:
+    def _request_batch(self) -> asyncio.Future[EventBatch]:
         if self._pending_batch is None:
             self._pending_batch = self._dispatcher.start_operation(self._reader.start_read)
-        pending_batch = self._pending_batch
+        return self._pending_batch
+
+    async def _read_batch(self) -> None:
+        pending_batch = self._request_batch()
         batch = await asyncio.shield(pending_batch)
         if self._pending_batch is pending_batch:  # Otherwise another task has added it.
             self._add_batch(batch)

@@ -44,7 +44,12 @@ class EventStream(BufferedStream, Generic[_Item]):
     def __init__(self, connection: Connection, reader: _native.Reader, yields_progress: bool) -> None:
         super().__init__(reader, yields_progress)
         self._connection = connection
-        self._read_batch()  # Resolves "now" before the caller's next action.
+        try:
+            if reader.wait_for_start():  # Resolves "now" before the caller's next action.
+                self._read_batch()
+        except BaseException:
+            self.close()
+            raise
 
     def __iter__(self) -> Self:
         return self

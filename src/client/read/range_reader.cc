@@ -1,5 +1,7 @@
 #include "client/read/range_reader.h"
 
+#include <algorithm>
+
 #include "client/read/read_planner.h"
 #include "client/read/selecting_scan.h"
 #include "core/coverage.h"
@@ -9,6 +11,8 @@ namespace storylog {
 namespace {
 
 constexpr Duration kLossListingTimeout = 1s;
+// Lets the first batch, or an error of the first requests, precede the notification of an open start.
+constexpr Duration kOpenStartDelay = 250ms;
 
 template <typename Options>
 ReadSpecification specify_read(std::vector<std::string> sources, Options& options) {
@@ -63,6 +67,7 @@ class RangeReader::Implementation {
   void set_id_expiry_observer(std::function<void(Timestamp)> observer) {
     specification_.parameters.id_expiry_observer = std::move(observer);
   }
+  void set_open_start_observer(Task observer) { open_start_observer_ = std::move(observer); }
 
   void read_batch(Callback<EventBatch> callback) {
     STORYLOG_CHECK(!callback_, "another read_batch call is pending");
@@ -91,8 +96,19 @@ class RangeReader::Implementation {
       specification_.requires_fresh_layouts = false;
       if (!plan) return handle_error(plan.error());
       is_story_replay_ = specification_.wait && plan->registries.empty();
+      if (open_start_observer_ && !specification_.wait && has_open_start(*plan))
+        session_.schedule_task(kOpenStartDelay, scope_.bind(std::exchange(open_start_observer_, nullptr)));
       if (!specification_.wait) save_follow_start(plan->parameters);
       scan_ = std::make_unique<SelectingScan>(session_, std::move(*plan), [this] { advance_scan(); });
+    });
+  }
+
+  bool has_open_start(const ReadPlan& plan) const {
+    // The plan lacks the acceptance windows of a chronicle's stories.
+    const Now* const now = specification_.start ? std::get_if<Now>(&*specification_.start) : nullptr;
+    if (now != nullptr && now->offset >= 0ns) return true;
+    return std::ranges::any_of(plan.stories, [&](const StoryLayout& layout) {
+      return plan.parameters.start.timestamp > session_.estimate_cluster_time() - layout.story.acceptance_window;
     });
   }
 
@@ -194,6 +210,7 @@ class RangeReader::Implementation {
   Session& session_;
   ReadSpecification specification_;
   Callback<EventBatch> callback_;
+  Task open_start_observer_;
   std::unique_ptr<ReadPlanner> planner_;
   std::unique_ptr<SelectingScan> scan_;
   std::unique_ptr<Implementation> loss_reader_;
@@ -229,6 +246,10 @@ void RangeReader::set_loss_time_observer(std::function<void(Timestamp)> observer
 
 void RangeReader::set_id_expiry_observer(std::function<void(Timestamp)> observer) {
   implementation_->set_id_expiry_observer(std::move(observer));
+}
+
+void RangeReader::set_open_start_observer(Task observer) {
+  implementation_->set_open_start_observer(std::move(observer));
 }
 
 void RangeReader::read_batch(Callback<EventBatch> callback) { implementation_->read_batch(std::move(callback)); }

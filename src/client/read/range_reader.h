@@ -29,6 +29,9 @@ class RangeReader {
   void set_loss_time_observer(std::function<void(Timestamp)> observer);
   // Passes each ReadShardReply::ids_expired_through to `observer`. Must precede read_batch.
   void set_id_expiry_observer(std::function<void(Timestamp)> observer);
+  // Runs `observer` if a follow has resolved a start that is not final yet, and has no batch shortly afterwards. Must
+  // precede read_batch.
+  void set_open_start_observer(Task observer);
 
   // Only one call may be pending. A replay ends with a batch that
   // has a verdict. A follow never ends, and yields a batch, possibly without events, at least every 100 ms while

@@ -26,21 +26,31 @@ class ReaderState {
           const auto get_reader = [&](const auto& options) {
             return &loop.get_or_create_object<RangeReader>(id, query->paths, options);
           };
-          std::visit(get_reader, query->options)
-              ->read_batch([query, on_batch = std::move(on_batch)](Result<EventBatch> batch) {
-                if (!batch || batch->verdict) query->has_ended = true;
-                on_batch(std::move(batch));
-              });
+          RangeReader* const reader = std::visit(get_reader, query->options);
+          if (!query->has_started) reader->set_open_start_observer([query] { query->report_start(); });
+          reader->read_batch([query, on_batch = std::move(on_batch)](Result<EventBatch> batch) {
+            if (!batch || batch->verdict) query->has_ended = true;
+            on_batch(std::move(batch));
+          });
         },
-        std::move(callback));
+        [query = query_, callback = std::move(callback)](Result<EventBatch> batch) {
+          callback(std::move(batch));
+          query->report_start();
+        });
+  }
+
+  Result<bool> wait_for_start() {
+    if (auto requested = request_batch(); !requested) return requested.error();
+    thread_->wait_for_value(query_->start_completion);
+    return pending_batch_->is_ready();
+  }
+
+  void notify_when_started(Task task) {
+    query_->start_completion.add_observer([task = std::move(task)](std::monostate) { task(); });
   }
 
   Result<EventBatch> read_batch() {
-    if (auto allowed = thread_->check_can_block(); !allowed) return allowed.error();
-    if (!pending_batch_) {
-      pending_batch_ = std::make_shared<Completion<Result<EventBatch>>>();
-      read_batch([completion = pending_batch_](Result<EventBatch> batch) { completion->set_value(std::move(batch)); });
-    }
+    if (auto requested = request_batch(); !requested) return requested.error();
     Result<EventBatch> batch = std::move(thread_->wait_for_value(*pending_batch_));
     pending_batch_.reset();
     return batch;
@@ -56,7 +66,21 @@ class ReaderState {
     std::vector<std::string> paths;
     Options options;
     std::atomic<bool> has_ended = false;
+    std::atomic<bool> has_started = false;
+    Completion<std::monostate> start_completion;
+
+    void report_start() {
+      if (!has_started.exchange(true)) start_completion.set_value({});
+    }
   };
+
+  Result<void> request_batch() {
+    if (auto allowed = thread_->check_can_block(); !allowed) return allowed;
+    if (pending_batch_) return {};
+    pending_batch_ = std::make_shared<Completion<Result<EventBatch>>>();
+    read_batch([completion = pending_batch_](Result<EventBatch> batch) { completion->set_value(std::move(batch)); });
+    return {};
+  }
 
   const std::shared_ptr<ClientThread> thread_;
   const uint64_t id_;
@@ -70,6 +94,12 @@ Result<EventBatch> Reader::read_batch() const { return state_->read_batch(); }
 
 void Reader::read_batch(std::function<void(Result<EventBatch>)> callback) const {
   state_->read_batch(std::move(callback));
+}
+
+Result<bool> Reader::wait_for_start() const { return state_->wait_for_start(); }
+
+void Reader::notify_when_started(std::function<void()> callback) const {
+  state_->notify_when_started(std::move(callback));
 }
 
 void Reader::cancel() const { state_->cancel(); }

@@ -1,4 +1,5 @@
 import array
+import asyncio
 import itertools
 import pickle
 import signal
@@ -275,11 +276,39 @@ def test_error_of_a_with_block_lists_every_failed_event(client, story):
     assert payloads == [b"raised in the block", b"raised by the writer", b"raised by the client"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="follow waits for its first progress mark")
-def test_follow_from_now_returns_before_the_acceptance_window_has_passed(cluster):
+CHRONICLE_WINDOW_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-follow-call-blocks-for-window.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("source", "start"), [("lab/runs", "now"), pytest.param("lab", "now-1ns", marks=CHRONICLE_WINDOW_MARK)]
+)
+def test_follow_from_now_returns_before_the_acceptance_window_has_passed(cluster, source, start):
     # Closing the client ends the blocked call.
     with ThreadPoolExecutor() as executor, storylog.connect(cluster.endpoint, timeout=60) as client:
         client.admin().create_story("lab/runs", acceptance_window=3600)
-        pending_stream = executor.submit(client.story("lab/runs").follow, start="now")
-        wait_until(pending_stream.done, timeout_seconds=3)
+        pending_stream = executor.submit(client.stories([source]).follow, start=start)
+        wait_until(pending_stream.done, timeout_seconds=30)
         pending_stream.result().close()
+
+
+@pytest.mark.parametrize(("source", "start"), [("lab/runs", "now"), ("lab/runs", "now-1s"), ("lab", "now")])
+def test_an_asyncio_follow_starts_before_the_acceptance_window_has_passed(cluster, source, start):
+    async def enter_stream():
+        async with storylog.aio.connect(cluster.endpoint, timeout=60) as client:
+            await client.admin().create_story("lab/runs", acceptance_window=3600)
+            async with client.stories([source]).follow(start=start) as stream:
+                pass
+            with pytest.raises(storylog.UnavailableError):
+                await anext(stream)
+
+    asyncio.run(asyncio.wait_for(enter_stream(), 90))
+
+
+def test_a_follow_that_returns_before_its_first_batch_misses_no_event(client, story):
+    client.admin().create_story(story.path, acceptance_window=3)
+    story.append("earlier")
+    with story.follow(start="now") as stream:
+        story.append("later")
+        assert next(stream).payload == b"later"
