@@ -11,7 +11,7 @@ so it got one of the two replies that it needed.
 **Fix.** A candidate fences itself, records its epoch and reads its uncommitted entries without the network. A member also answers its own probe that way.
 A non-member does not, because [its probe tests its address](bug-keeper-cannot-reach-own-address.md). The handlers and the quorums are unchanged.
 
-**Cost.** None in plain use. With one keeper down or paused, a member whose port is blocked [can now lead](bug-blocked-follower-takes-over.md) until its heartbeats time out and a handover succeeds. With etcd down,
+**Cost.** None in plain use. With one keeper down for over 10 s, a member whose port is blocked [can now lead](bug-blocked-follower-takes-over.md) until its heartbeats time out and a handover succeeds. With etcd down,
 no keeper claims an epoch. Coordinators, split stories, windows and retentions are not involved.
 
 **Test.** `UnreachableOwnAddressTest.ADeadLeaderIsReplaced`.

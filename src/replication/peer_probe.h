@@ -22,6 +22,8 @@ class PeerProbe {
     const ProbeRequest request{state.key.get_version()};
     const Duration timeout = state.context.options.failover_timeout;
     const bool is_member = find_member(get_active_epoch(state.key.get_record()), state.get_node_name()) != nullptr;
+    // See Reconfiguration::may_be_unreachable and must_defer_to_peers.
+    const bool must_test_address = !is_member || state.context.has_missed_commits();
     for (const NodeEndpoint& node : nodes) {
       const auto on_reply = scope_.bind([this, &state, index = peers_.size()](Result<ProbeReply> reply) {
         --pending_count_;
@@ -30,9 +32,8 @@ class PeerProbe {
         state.key.adopt_version(reply->version);
         peers_[index].reply = std::move(*reply);
       });
-      // A non-member's own probe uses the network, which tests its address: see Reconfiguration::must_defer_to_peers.
-      is_member ? state.context.call_keeper(node, request, timeout, on_reply)
-                : state.context.control_rpc.call(node.address, request, timeout, on_reply);
+      must_test_address ? state.context.control_rpc.call(node.address, request, timeout, on_reply)
+                        : state.context.call_keeper(node, request, timeout, on_reply);
       peers_.push_back({node});
     }
   }

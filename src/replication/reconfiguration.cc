@@ -142,8 +142,16 @@ bool Reconfiguration::is_failover_by_non_member() const {
          find_member(get_active_epoch(initial_version_.record), state_.get_node_name()) == nullptr;
 }
 
+bool Reconfiguration::is_own_probe_unanswered() const {
+  return std::ranges::any_of(probe_.get_peers(), [this](const PeerProbe::Peer& peer) {
+    return peer.node.name == state_.get_node_name() && !peer.reply;
+  });
+}
+
 bool Reconfiguration::may_be_unreachable() const {
-  return state_.context.is_unreachable && is_failover_by_non_member();
+  if (state_.context.is_unreachable && is_failover_by_non_member()) return true;
+  return cause_ == ReconfigurationCause::kLeaderSuspected && state_.context.has_missed_commits() &&
+         is_own_probe_unanswered();
 }
 
 // The delay is bounded, because no other keeper may be able to start an epoch. Behind a NAT without hairpinning, for
@@ -158,15 +166,13 @@ bool Reconfiguration::must_defer_to_peers() const {
   if (state_.key.get_version().revision != initial_version_.revision ||
       std::ranges::any_of(probe_.get_peers(), has_leader))
     return false;
-  const auto is_silent_self = [this](const PeerProbe::Peer& peer) {
-    return peer.node.name == state_.get_node_name() && !peer.reply;
-  };
   return (context.resource_level == ResourceLevel::kExhausted && !initial_version_.record.epochs.empty()) ||
-         std::ranges::any_of(probe_.get_peers(), is_silent_self);
+         is_own_probe_unanswered();
 }
 
 // The probe starts before failover_timeout has passed, so a leader that answers but does not commit is judged again.
 void Reconfiguration::handle_confirmed_leader(const ProbeReply& reply) {
+  if (reply.is_leader && reply.has_leader) state_.context.missed_commit_time = state_.context.get_monotonic_time();
   const Duration probe_duration = state_.context.get_monotonic_time() - step_start_time_;
   if (reply.has_leader || probe_duration >= 2 * get_probe_grace_period(state_.context))
     abandon_attempt("a peer has a leader");

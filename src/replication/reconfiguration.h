@@ -59,7 +59,8 @@ class Reconfiguration {
 
   bool may_still_be_slow() const;
   bool is_failover_by_non_member() const;
-  // Returns whether this keeper is not a member, and may be unable to receive requests.
+  bool is_own_probe_unanswered() const;
+  // Returns whether this keeper may suspect the leader only because it is unable to receive requests.
   bool may_be_unreachable() const;
   // Returns whether this non-member still waits for a peer's claim, because it is exhausted or may be unreachable.
   bool must_defer_to_peers() const;

@@ -61,6 +61,12 @@ struct ReplicationContext {
   void record_peer_request() {
     last_peer_request_time = get_monotonic_time();
     is_unreachable = false;
+    missed_commit_time.reset();
+  }
+  // Returns whether a leader has recently committed without this keeper, and no peer's request has arrived since.
+  bool has_missed_commits() const {
+    constexpr Duration kMaxAge = 10s;  // Bounds the delay of a failover that no other keeper can start.
+    return missed_commit_time && get_monotonic_time() - *missed_commit_time < kMaxAge;
   }
   Duration get_time_since_peer_request() const { return get_monotonic_time() - last_peer_request_time; }
 
@@ -79,6 +85,7 @@ struct ReplicationContext {
   bool is_stopping = false;
   MonotonicTime last_peer_request_time = get_monotonic_time();
   bool is_unreachable = false;  // The heartbeats for a leader have timed out, and no peer's request has arrived since.
+  std::optional<MonotonicTime> missed_commit_time;
   HoldDownTimer slow_leader_hold_down{std::min(options.leader_return_delay, HoldDownTimer::kMaxDuration)};
   // These are refreshed every FailureDetector::kCheckInterval.
   ResourceLevel resource_level = ResourceLevel::kNormal;

@@ -83,6 +83,35 @@ TEST_P(UnreachableLeaderTest, DoesNotTakeOverAfterItsRestart) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UnreachableLeaderTest, testing::Range(1, 9));
 
+// Keeper 1 accepts no packets, and there is no spare.
+class BlockedFollowerTest : public UnreachableLeaderTest {
+ protected:
+  void expect_no_takeover(Duration pause_delay, size_t paused_index, Duration pause_duration) {
+    get_machine(3).cut_power();
+    simulator_.run_for(2s);
+    ASSERT_TRUE(get_keeper(0).is_leading());
+    simulator_.get_network().block_incoming_connections(get_name(1));
+    const auto has_taken_over = [&] { return get_keeper(1).is_leading(); };
+    ASSERT_FALSE(simulator_.run_until(has_taken_over, pause_delay));
+    get_process(paused_index).pause();
+    EXPECT_FALSE(simulator_.run_until(has_taken_over, pause_duration));
+    get_process(paused_index).resume();
+    EXPECT_FALSE(simulator_.run_until(has_taken_over, 1500ms));
+    EXPECT_TRUE(get_keeper(0).is_leading() || get_keeper(2).is_leading());
+    EXPECT_LT(measure_freeze(5s), 300ms);
+  }
+};
+
+TEST_P(BlockedFollowerTest, DoesNotTakeOverAsAMember) { expect_no_takeover(300ms, 2, 500ms); }
+
+TEST_P(BlockedFollowerTest, DoesNotTakeOverAfterItsRemoval) { expect_no_takeover(15s, 2, 500ms); }
+
+TEST_P(BlockedFollowerTest, DoesNotTakeOverDuringALongPause) { expect_no_takeover(300ms, 2, 5s); }
+
+TEST_P(BlockedFollowerTest, DoesNotReplaceAPausedLeader) { expect_no_takeover(300ms, 0, 500ms); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BlockedFollowerTest, testing::Range(1, 9));
+
 class UnreachableOwnAddressTest : public PartitionFixture {
  protected:
   void SetUp() override { assign_homes({0, 1, 2}); }
@@ -136,19 +165,12 @@ TEST_F(RefusedConnectionsTest, KnownIssueALeaderWithoutIncomingConnectionsIsRepl
 }
 
 // See journal/bug-blocked-follower-takes-over.md.
-TEST_F(RefusedConnectionsTest, KnownIssueAFollowerWithoutIncomingConnectionsDoesNotTakeOver) {
-  get_machine(3).cut_power();
+TEST_F(RefusedConnectionsTest, KnownIssueAFollowerThatAcceptsNoNewConnectionDoesNotTakeOver) {
   simulator_.run_for(2s);
-  ASSERT_TRUE(get_keeper(0).is_leading());
-  simulator_.get_network().block_incoming_connections(get_name(1));
-  const auto has_taken_over = [&] { return get_keeper(1).is_leading(); };
-  ASSERT_FALSE(simulator_.run_until(has_taken_over, 300ms));
-  get_process(2).pause();
-  const bool took_over_during_pause = simulator_.run_until(has_taken_over, 500ms);
-  get_process(2).resume();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(took_over_during_pause || simulator_.run_until(has_taken_over, 1s)),
-                          "has_taken_over");
-  EXPECT_TRUE(simulator_.run_until([&] { return get_keeper(0).is_leading() || get_keeper(2).is_leading(); }, 5s));
+  ASSERT_TRUE(nodes_[1].server->listen(get_name(1) + ":2"));
+  get_process(0).pause();
+  ASSERT_TRUE(simulator_.run_until([&] { return get_keeper(1).is_leading() || get_keeper(2).is_leading(); }, 5s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(1).is_leading()), "is_leading");
 }
 
 }  // namespace
