@@ -28,7 +28,7 @@ In the tester's scripts, the full keeper keeps its 62 MiB, and the failovers tak
 ## Open: the rejoin of a keeper that is out for a share
 
 It rejoins about 2 s after a peer fails, or after two minutes without a replacement. After its replacement, it can also get a partition again, probably because
-the removal of its replicas ends its exclusion. If the entries do not fit, it copies until it is excluded again, which [takes part of its reserve, or all of a small one](bug-catch-up-exhausts-reserve.md). Appends continue.
+the removal of its replicas ends its exclusion. If the entries do not fit, it copies until it is excluded again, which [takes part of its reserve](bug-catch-up-exhausts-reserve.md). Appends continue.
 
 **A failed attempt** kept it replaceable while a peer is down. With four keepers it still rejoined. **Untried:** it could ask for the size of the missed entries before it rejoins.
 

@@ -26,6 +26,7 @@ class KeeperService final : public StateMachineHost {
   }
   void set_missing_log_bytes(uint64_t size_bytes) override { resource_monitor_.set_missing_log_bytes(size_bytes); }
   bool has_disk_space(uint64_t size_bytes) const override { return resource_monitor_.has_disk_space(size_bytes); }
+  DiskReserve get_disk_reserve() const override { return resource_monitor_.get_disk_reserve(); }
   bool must_remove_replicas() const override;
   bool is_cpu_saturated() const override;
 

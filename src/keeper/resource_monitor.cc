@@ -39,6 +39,12 @@ bool ResourceMonitor::has_disk_space(uint64_t size_bytes) const {
   return !disk_space_ || size_bytes <= compute_free_amount(disk_space_->available_bytes, get_disk_reserve_bytes());
 }
 
+DiskReserve ResourceMonitor::get_disk_reserve() const {
+  if (!disk_space_) return {};
+  const uint64_t free_bytes = std::min(disk_space_->available_bytes, get_disk_reserve_bytes());
+  return {.used_bytes = get_disk_reserve_bytes() - free_bytes, .free_bytes = free_bytes};
+}
+
 std::string ResourceMonitor::find_missing_log_cause() const {
   const uint64_t required_bytes = missing_log_bytes_ + missing_log_bytes_ / 4;  // The logs grow during the catch-up.
   if (has_disk_space(required_bytes)) return {};
@@ -73,8 +79,9 @@ bool ResourceMonitor::needs_back_pressure() const {
 
 uint64_t ResourceMonitor::get_max_catch_up_bytes_per_second() const {
   constexpr uint64_t kMinBytesPerSecond = 4 * kMiB;
+  if (!disk_space_) return UINT64_MAX;
   // With back pressure, the keeper copies only the partitions that could not exclude it.
-  if (!disk_space_ || needs_back_pressure()) return UINT64_MAX;
+  if (needs_back_pressure()) return std::max(disk_space_->available_bytes / 2, kMinBytesPerSecond);
   return std::max(compute_free_amount(disk_space_->available_bytes, get_disk_reserve_bytes()), kMinBytesPerSecond);
 }
 
@@ -100,11 +107,9 @@ std::string ResourceMonitor::find_exhaustion_cause(size_t index_bytes) const {
     return fmt::format("{} has used {} bytes, the index's share of keeper.memory_bytes, for unpublished events",
                        node_.self.name, options_.index_bytes);
   }
-  if (!disk_space_) return {};
-  const uint64_t reserve_bytes = get_disk_reserve_bytes();
-  if (disk_space_->available_bytes >= reserve_bytes) return {};
+  if (get_disk_reserve().used_bytes == 0) return {};
   return fmt::format("the disk of {} is nearly full: {} bytes are free, and node.disk_reserve_bytes={}",
-                     node_.self.name, disk_space_->available_bytes, reserve_bytes);
+                     node_.self.name, disk_space_->available_bytes, get_disk_reserve_bytes());
 }
 
 }  // namespace storylog::keeper

@@ -8,6 +8,7 @@
 #include "keeper/admission/resource_holders.h"
 #include "keeper/cpu_meter.h"
 #include "keeper/keeper_options.h"
+#include "replication/disk_reserve.h"
 #include "replication/hold_down_timer.h"
 #include "role/node_context.h"
 #include "schema/resource_level.h"
@@ -27,6 +28,7 @@ class ResourceMonitor {
 
   // Returns whether the disk has `size_bytes` of free space above its reserve.
   bool has_disk_space(uint64_t size_bytes) const;
+  DiskReserve get_disk_reserve() const;
   // `size_bytes` is what an excluded keeper would copy if it rejoined. It stays at kExhausted until that fits.
   void set_missing_log_bytes(uint64_t size_bytes) { missing_log_bytes_ = size_bytes; }
   // Describes the lack of disk space for those bytes, or returns an empty string.

@@ -11,13 +11,18 @@ namespace {
 
 constexpr Duration kFetchTimeout = 1s;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kDiskSpaceRetryDelay = 1s;
+
+// Returns whether the partition may be unavailable until this keeper has caught up.
+bool is_required(const ReplicaState& state) {
+  const PartitionRecord& record = state.key.get_record();
+  return is_loss_accepted(record) || record.claimant == state.context.node.self.incarnation;
+}
 
 // Each new epoch would otherwise make an excluded keeper copy the entries that it has no room for.
 bool is_excluded(const ReplicaState& state) {
-  const PartitionRecord& record = state.key.get_record();
-  return state.context.resource_level == ResourceLevel::kExhausted && !is_loss_accepted(record) &&
-         find_member(get_active_epoch(record), state.get_node_name()) == nullptr &&
-         record.claimant != state.context.node.self.incarnation;
+  return state.context.resource_level == ResourceLevel::kExhausted && !is_required(state) &&
+         find_member(get_active_epoch(state.key.get_record()), state.get_node_name()) == nullptr;
 }
 
 // Never calls `callback` before it returns.
@@ -78,6 +83,7 @@ void CatchUp::fetch_missing_entries() {
   if (std::exchange(missing_index_, first_index) != first_index) sources_without_entry_.clear();
   is_entry_missing_ =
       first_index <= std::max(state_.catch_up_index, state_.applied_index) || store.is_damaged(first_index);
+  if (!is_entry_missing_ || state_.context.disk_reserve.used_bytes == 0) used_reserve_bytes_ = 0;
   if (!is_entry_missing_ || is_excluded(state_)) return;
   const std::vector<NodeEndpoint> sources = list_sources();
   if (sources.empty()) return;
@@ -101,6 +107,16 @@ void CatchUp::skip_to_snapshot(LogIndex snapshot_index) {
   state_.schedule_update();
 }
 
+// A member needs part of its reserve to commit new entries, so a catch-up leaves at least as much as it takes.
+bool CatchUp::try_charge_reserve(const LogEntry& entry) {
+  const DiskReserve& reserve = state_.context.disk_reserve;
+  if (reserve.used_bytes == 0 || is_required(state_)) return true;
+  const uint64_t size_bytes = entry.content.get_stored_bytes().size();
+  if (used_reserve_bytes_ + 2 * size_bytes > reserve.free_bytes) return false;
+  used_reserve_bytes_ += size_bytes;
+  return true;
+}
+
 void CatchUp::handle_reply(const std::string& source_name, const Result<FetchedEntries>& fetched) {
   ReplicationContext& context = state_.context;
   if (!fetched || (fetched->entries.empty() && fetched->trim_index <= missing_index_)) {
@@ -111,15 +127,21 @@ void CatchUp::handle_reply(const std::string& source_name, const Result<FetchedE
   }
   if (fetched->trim_index > missing_index_) skip_to_snapshot(fetched->trim_index);
   size_t size_bytes = 0;
+  Duration min_delay{};
   for (const LogEntry& entry : fetched->entries) {
+    // The snapshot at the source's trim index replaces all entries that were copied so far.
+    if (entry.index != fetched->trim_index && !try_charge_reserve(entry)) {
+      min_delay = kDiskSpaceRetryDelay;
+      break;
+    }
     state_.store.add_entry(Epoch(), entry);
     size_bytes += entry.content.payload.size();
   }
   state_.schedule_update();
   const Duration transfer_time(size_bytes * std::nano::den / std::max<uint64_t>(context.catch_up_bytes_per_second, 1));
   context.next_catch_up_time = std::max(context.next_catch_up_time, context.get_monotonic_time()) + transfer_time;
-  context.wal.wait_for_sync(scope_.bind([this, resume_time = context.next_catch_up_time] {
-    resume_after(std::max(resume_time - state_.context.get_monotonic_time(), 0ns));
+  context.wal.wait_for_sync(scope_.bind([this, min_delay, resume_time = context.next_catch_up_time] {
+    resume_after(std::max(resume_time - state_.context.get_monotonic_time(), min_delay));
   }));
 }
 

@@ -37,6 +37,7 @@ class CatchUp {
  private:
   std::vector<NodeEndpoint> list_sources() const;
   void skip_to_snapshot(LogIndex snapshot_index);
+  bool try_charge_reserve(const LogEntry& entry);
   void resume_after(Duration delay);
   void handle_reply(const std::string& source_name, const Result<FetchedEntries>& fetched);
 
@@ -45,6 +46,8 @@ class CatchUp {
   size_t source_index_ = 0;
   LogIndex missing_index_ = 0;
   std::set<std::string> sources_without_entry_;
+  uint64_t used_reserve_bytes_ =
+      0;  // What the current catch-up has copied since the free space fell below the reserve.
   bool is_entry_missing_ = false;
   bool is_fetching_ = false;
   std::unique_ptr<Timer> timer_;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "replication/disk_reserve.h"
 #include "replication/entry_store.h"
 #include "replication/hold_down_timer.h"
 #include "replication/replication_options.h"
@@ -91,6 +92,7 @@ struct ReplicationContext {
   ResourceLevel resource_level = ResourceLevel::kNormal;
   bool must_remove_replicas = false;
   uint64_t catch_up_bytes_per_second = options.catch_up_bytes_per_second;
+  DiskReserve disk_reserve;
   bool is_cpu_saturated = false;
   Duration follower_latency{};
 };

@@ -190,6 +190,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     host_.set_missing_log_bytes(context_.must_remove_replicas ? poll_missing_log_bytes() : 0);
     context_.wal.set_preallocation(host_.has_disk_space(2 * context_.options.wal_file_bytes));
     if (context_.must_remove_replicas && replicas_.empty()) context_.wal.discard_all_records();
+    if (context_.disk_reserve.used_bytes > 0) context_.wal.delete_spare_files(context_.disk_reserve.used_bytes);
     context_.wal.collect_unreferenced_files();
   }
 
@@ -200,6 +201,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     }
     context_.catch_up_bytes_per_second =
         std::min(context_.options.catch_up_bytes_per_second, host_.get_max_catch_up_bytes_per_second());
+    context_.disk_reserve = host_.get_disk_reserve();
     context_.is_cpu_saturated = host_.is_cpu_saturated();
     context_.follower_latency = {};
     for (const auto& [partition, replica] : replicas_) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "replication/disk_reserve.h"
 #include "replication/replicated_log.h"
 #include "replication/replication_options.h"
 #include "role/node_context.h"
@@ -27,6 +28,7 @@ class StateMachineHost {
   virtual void set_missing_log_bytes(uint64_t /*size_bytes*/) {}
   // Returns whether the disk has `size_bytes` of free space above its reserve.
   virtual bool has_disk_space(uint64_t /*size_bytes*/) const { return true; }
+  virtual DiskReserve get_disk_reserve() const { return {}; }
   // Returns the highest rate at which the keeper may copy older entries, given its free disk space.
   virtual uint64_t get_max_catch_up_bytes_per_second() const { return UINT64_MAX; }
   // Returns whether the keeper's CPU load explains a high latency.

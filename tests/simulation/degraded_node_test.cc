@@ -427,13 +427,17 @@ struct OversizedCatchUpTest : SmallDiskWithoutSpareTest {
   static constexpr uint64_t kReserveBytes = 8 * kMiB;
 
   void SetUp() override {
+    isolate_keeper_and_limit_disk();
+    simulator_.get_network().reconnect_machine("keeper-0");
+  }
+
+  void isolate_keeper_and_limit_disk() {
     session_.call_coordinator(CreateStoryRequest{"holder/window", {.acceptance_window = 10min}}, 1s,
                               [](const auto&) {});
     simulator_.run_for(1s);
     simulator_.get_network().isolate_machine("keeper-0");
     for (int round = 0; round < 12; ++round) append_large_events("holder/window");
     get_disk_faults("keeper-0") = {.capacity_bytes = 2 * kReserveBytes};
-    simulator_.get_network().reconnect_machine("keeper-0");
   }
 
   uint64_t get_used_bytes() { return cluster_.get_host("keeper-0").machine.get_disk().get_used_bytes(); }
@@ -477,13 +481,40 @@ TEST_P(FullWalTest, FreesTheDiskAlthoughAWriteWaitsForSpace) {
   EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
 }
 
-// See journal/bug-catch-up-exhausts-reserve.md.
-TEST_F(OversizedCatchUpTest, KnownIssueKeepsPartOfItsReserveWhileAPeerIsDown) {
-  ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes / 2; }));
-  simulator_.get_network().isolate_machine("keeper-1");
-  simulator_.run_for(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(operator_.fetch_problems(), Each(testing::Not(HasSubstr("cannot sync its WAL")))),
-                          "keeper-0 cannot sync its WAL");
+// A peer fails during that catch-up, so the keeper cannot leave.
+struct RequiredCatchUpTest : OversizedCatchUpTest {
+  void SetUp() override {
+    isolate_keeper_and_limit_disk();
+    simulator_.run_for(300ms);  // The keeper's previous sample of its free space is 1 TiB.
+    simulator_.get_network().reconnect_machine("keeper-0");
+    ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes / 2; }));
+    simulator_.get_network().isolate_machine("keeper-1");
+    simulator_.run_for(15s);
+  }
+};
+
+TEST_F(RequiredCatchUpTest, KeepsPartOfItsReserveWhileAPeerIsDown) {
+  EXPECT_THAT(operator_.fetch_problems(), Each(testing::Not(HasSubstr("cannot sync its WAL"))));
+  for (size_t index = 0; index < writers_.size(); ++index) {
+    RangeReader reader(session_, {make_path(index)}, ReplayOptions{.timeout = 2s});
+    std::optional<Result<EventBatch>> batch;
+    reader.read_batch([&](Result<EventBatch> read) { batch = std::move(read); });
+    ASSERT_TRUE(simulator_.run_until([&] { return batch.has_value(); }));
+    EXPECT_TRUE(*batch) << batch->error().message;
+  }
+}
+
+TEST_F(RequiredCatchUpTest, ResumesWhenTheDiskHasRoom) {
+  get_disk_faults("keeper-0") = {};
+  simulator_.run_for(5s);
+  EXPECT_THAT(operator_.fetch_problems(), Each(testing::Not(HasSubstr("keeper-0"))));
+}
+
+TEST_F(RequiredCatchUpTest, AcceptsAppendsAfterTheEventsAreDeleted) {
+  delete_holder();
+  simulator_.run_for(70s);
+  EXPECT_THAT(operator_.fetch_problems(), Each(testing::Not(HasSubstr("keeper-0"))));
+  expect_appends_within(1s, 5s);
 }
 
 TEST_F(SmallDiskWithColocatedSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }

@@ -63,6 +63,8 @@ class Wal {
   // Deletes every file, and cancels the writes that wait for disk space. Their waiters still run. Requires that no
   // record is needed. Has no effect while a disk operation is in progress, so call it periodically.
   void discard_all_records();
+  // Deletes the files that wait to be reused, if that frees at least `min_bytes`.
+  void delete_spare_files(uint64_t min_bytes) { files_.try_delete_spare_files(min_bytes); }
   // Sets whether the next file may be written ahead with zeros. It may by default.
   void set_preallocation(bool is_enabled) { is_preallocation_enabled_ = is_enabled; }
 

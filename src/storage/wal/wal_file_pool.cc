@@ -14,6 +14,8 @@ constexpr std::string_view kFileSuffix = ".wal";
 constexpr Duration kSpareLifetime = 15s;
 constexpr uint64_t kExtensionBytes = kMiB;
 
+uint64_t get_allocated_bytes(const WalFile& file) { return std::max(file.size_bytes, file.recycled_size_bytes); }
+
 Result<void> write_zeros(FileSystem& file_system, WalFile& wal_file, uint64_t size_bytes) {
   if (!wal_file.file) {
     auto opened = file_system.open_file(wal_file.path, OpenMode::kTruncate);
@@ -98,14 +100,25 @@ void WalFilePool::collect_unreferenced_files() {
   }
 }
 
-bool WalFilePool::try_delete_all_files() {
+bool WalFilePool::try_delete_spare_files(uint64_t min_bytes) {
   if (is_renaming_ || next_extension_time_ == MonotonicTime::max()) return false;
-  std::vector<std::shared_ptr<WalFile>> files = {std::exchange(recycled_file_, nullptr),
-                                                 std::exchange(zero_file_, nullptr)};
-  for (const SpareFile& spare : std::exchange(spare_files_, {})) files.push_back(spare.file);
-  for (const auto& file : std::exchange(files_, {})) files.push_back(file);
-  for (const auto& file : files) {
-    if (file && file->file) delete_file(file);
+  std::vector<std::shared_ptr<WalFile>> files = {recycled_file_, zero_file_};
+  std::erase(files, nullptr);
+  for (const SpareFile& spare : spare_files_) files.push_back(spare.file);
+  uint64_t total_bytes = 0;
+  for (const auto& file : files) total_bytes += get_allocated_bytes(*file);
+  if (total_bytes < min_bytes) return false;
+  recycled_file_.reset();
+  zero_file_.reset();
+  spare_files_.clear();
+  for (const auto& file : files) delete_file(file);
+  return true;
+}
+
+bool WalFilePool::try_delete_all_files() {
+  if (!try_delete_spare_files(0)) return false;
+  for (const auto& file : std::exchange(files_, {})) {
+    if (file->file) delete_file(file);
   }
   return true;
 }
@@ -136,6 +149,7 @@ void WalFilePool::recycle_file(std::shared_ptr<WalFile> spare) {
   recycled_file_ = allocate_file_name();
   recycled_file_->is_recycled = true;
   recycled_file_->previous_size_bytes = spare->size_bytes;
+  recycled_file_->recycled_size_bytes = get_allocated_bytes(*spare);
   worker_->compute_result(
       [this, spare, target_path = recycled_file_->path] {
         if (auto erased = erase_previous_records(*spare); !erased) return erased;

@@ -18,6 +18,7 @@ struct WalFile {
   bool is_recycled = false;          // It exists already, with a durable name.
   bool is_recovered = false;         // An earlier process wrote it.
   uint64_t previous_size_bytes = 0;  // Of the records of its previous use. Only zeros follow them.
+  uint64_t recycled_size_bytes = 0;  // Its size on the disk when it was recycled.
 };
 
 // Returns the numbers and paths of the files in `directory`, in order. Blocks.
@@ -40,7 +41,10 @@ class WalFilePool {
 
   // Recycles the files that nothing else refers to, and deletes those that stay unused.
   void collect_unreferenced_files();
-  // Also deletes the files that are referred to. Does nothing and returns false while one is being renamed or extended.
+  // Deletes the files that wait to be reused. Returns false instead if they have less than `min_bytes` in total, or if
+  // one is being renamed or extended.
+  bool try_delete_spare_files(uint64_t min_bytes);
+  // Likewise, but also deletes the files that are referred to.
   bool try_delete_all_files();
 
   // Unless a file is ready to be recycled, extends a file of zeros towards `target_bytes` in the background. With
