@@ -72,3 +72,19 @@ def test_damaged_id_files_are_rebuilt(start_cluster, damage):
             path.write_bytes(bytes(path.stat().st_size))
     cluster.start_nodes()
     check_retries(cluster, events, timestamps)
+
+
+def test_story_is_created_without_mergers_after_keeper_restarts(start_cluster, request):
+    cluster = start_cluster(settings=FAST_TIERS)
+    # The chronicle's registry is published and trimmed before these later events.
+    publish_events(cluster, "archived_through")
+    for keeper in cluster.list_nodes("keeper"):
+        cluster.restart_node(keeper["name"])
+        cluster.run_client_command("status", "--wait", "60s")
+    for merger in cluster.list_nodes("merger"):
+        cluster.kill_node(merger["name"])
+    cluster.run_client_command("append", "other/story", "x", "--timeout", "60s")
+    result = cluster.run_client_command("append", "ids/new", "x", "--timeout", "10s", expected_status=None)
+    reason = "journal/bug-creation-needs-merger.md"
+    request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+    assert result.exit_status == 0

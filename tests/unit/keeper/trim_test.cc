@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/keeper/keeper_fixture.h"
 
 namespace storylog::keeper {
@@ -198,6 +200,23 @@ TEST_F(KeeperTrimTest, RefusesNewEventsWhileAFollowersDiskIsNearlyFull) {
   machine.get_disk().get_faults().capacity_bytes = kGiB;
   simulator_.run_for(1s);
   EXPECT_THAT(try_append({{"a"}}), IsAccepted());
+}
+
+using KeeperTombstoneTest = KeeperFixture;
+
+// See journal/bug-tombstones-fill-shard-tables.md.
+TEST_F(KeeperTombstoneTest, KnownIssueTombstonesOfOneChronicleFillTheShardTable) {
+  const auto create_shard = [&](uint64_t id, std::string path) {
+    const auto reply = call_leader(
+        kFirstPartition,
+        CreateShardRequest{{StoryId{id}, std::move(path), kWindow, story_.created_at}, {ShardId{id}, kFirstPartition}});
+    return reply && !reply->rejection;
+  };
+  // With the longest paths, about 29,000 shards fill the table.
+  for (uint64_t id = 1000; id < 40'000 && create_shard(id, fmt::format("{:0128}/{:0128}", 0, id)); ++id)
+    ASSERT_THAT(call_leader(kFirstPartition, EndShardRequest{kFirstPartition, ShardId{id}}), IsAccepted());
+  const bool is_created = create_shard(999, "other/story");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_created), "is_created");
 }
 
 }  // namespace
