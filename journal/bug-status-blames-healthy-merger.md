@@ -15,9 +15,16 @@ split stories, long windows and retentions are unaffected.
 
 **Test.** `PausedMergerTest.StatusHasTheReportAndWatermarksOfTheOtherMerger` fails without the fix.
 
-**Untried.** A node runs its checks one after another, so the report is still late if the others take over 200 ms, as with a slow archive.
+## A slow archive
 
-## Open: a slow archive
+**Found by** an independent tester of this fix.
 
-An independent tester of this fix found the false report again with a round trip of 120 ms to S3 (6 of 6, with no watermarks), but not with 40 ms. The archive's probe and the wait
-for the holder run in sequence, and exceed the coordinator's 800 ms. No fix was attempted, and there is no test yet.
+**Symptom.** The false report returned with a round trip of 120 ms to S3 (6 of 6, with no watermarks), but not with 40 ms.
+
+**Cause.** The archive's probe started only after the wait for the holder, and together they exceeded the coordinator's 800 ms.
+
+**Fix.** The probe runs concurrently with the other checks. Those keep their order, which follows an event from a merged file to its upload copies. There is no cost.
+
+**Test.** `PausedMergerWithArchiveTest.StatusHasTheReportAndWatermarksOfTheOtherMergerDespiteASlowArchive`.
+
+**Untried.** A paused merger while the other one's disk or its read of etcd takes over 200 ms. Those checks still add to the wait for the holder.

@@ -19,14 +19,19 @@ class HealthChecks {
   void add_check(std::function<void(Problems&)> check);
   // `check` calls its argument once, possibly before it returns. The node counts as not answering until then.
   void add_asynchronous_check(std::function<void(ProblemsCallback)> check) { checks_.push_back(std::move(check)); }
+  // Like add_asynchronous_check, for a slow `check` whose order relative to the others does not matter.
+  void add_concurrent_check(std::function<void(ProblemsCallback)> check) {
+    concurrent_checks_.push_back(std::move(check));
+  }
 
-  // Runs the checks one after another.
-  void run_checks(const ProblemsCallback& callback) const { run_checks_from(0, {}, callback); }
+  // Starts all concurrent checks at once, and meanwhile runs the others one after another.
+  void run_checks(const ProblemsCallback& callback) const;
 
  private:
   void run_checks_from(size_t index, const Problems& earlier_problems, const ProblemsCallback& callback) const;
 
   std::vector<std::function<void(ProblemsCallback)>> checks_;
+  std::vector<std::function<void(ProblemsCallback)>> concurrent_checks_;
 };
 
 }  // namespace storylog

@@ -11,7 +11,8 @@ constexpr size_t kMaxThreadCount = 64;
 
 ArchiveHealthCheck::ArchiveHealthCheck(Tiers& tiers)
     : tiers_(tiers), probe_(tiers.runtime, "the archive", std::bind_front(&ArchiveHealthCheck::run_probes, this)) {
-  tiers.health->add_asynchronous_check([this](const HealthChecks::ProblemsCallback& callback) {
+  // The probe and the wait for a file's other holder can each take most of the coordinator's timeout.
+  tiers.health->add_concurrent_check([this](const HealthChecks::ProblemsCallback& callback) {
     probe_.check_dependency([this, callback](const Result<void>& /*result*/) {
       const std::optional<Error> problem = find_problem();
       callback(problem ? Problems{"cannot use the archive: " + problem->message} : Problems());

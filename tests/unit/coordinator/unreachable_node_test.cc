@@ -95,5 +95,26 @@ TEST_F(PausedMergerTest, StatusHasTheReportAndWatermarksOfTheOtherMerger) {
   for (const StoryProgress& story : status->stories) EXPECT_GT(story.merged_through, Timestamp()) << story.path;
 }
 
+class PausedMergerWithArchiveTest : public PausedMergerTest {
+ protected:
+  PausedMergerWithArchiveTest() { scenario_.has_archive = true; }
+};
+
+TEST_F(PausedMergerWithArchiveTest, StatusHasTheReportAndWatermarksOfTheOtherMergerDespiteASlowArchive) {
+  SimulatedProcess& merger = *cluster_->get_host("merger-0").process;
+  merger.resume();
+  simulator_.run_for(10s);  // Both mergers then hold merged files.
+  merger.pause();
+  cluster_->get_host("merger-1").machine.get_disk().get_faults().hung_pool_name = "archive-probe";
+  const Result<ClusterStatus> status = fetch_status(2s);
+  ASSERT_THAT(status, Succeeds());
+  EXPECT_THAT(status->problems, testing::UnorderedElementsAre(
+                                    testing::HasSubstr("merger-0 did not confirm its health"),
+                                    testing::HasSubstr("merger-1 cannot use the archive"),
+                                    testing::HasSubstr("merger-1 has files whose other holder did not answer")));
+  ASSERT_FALSE(status->stories.empty());
+  for (const StoryProgress& story : status->stories) EXPECT_GT(story.merged_through, Timestamp()) << story.path;
+}
+
 }  // namespace
 }  // namespace storylog
