@@ -18,10 +18,31 @@ void add_times(TimeSet& target, const TimeSet& source, Timestamp min_time = Time
   for (const auto& [end, start] : source.get_starts_by_end()) target.add_range(std::max(start, min_time), end);
 }
 
+// Returns whether the newest cached record proves that the plan for the last events reads only merged segments.
+bool has_last_events_in_merged_tier(Catalog& catalog, const ReadTierRequest& request) {
+  if (request.selection.mode != SelectionMode::kLast || !is_empty_filter(request.filter) ||
+      request.includes_lost_ranges || request.tier)
+    return false;
+  const CatalogRecordPointer record = catalog.find_newest_record(request.story);
+  if (!record) return false;
+  uint64_t event_count = 0;  // After the last archived extent.
+  for (const Extent& extent : find_extents_from(record->extents, request.position.timestamp)) {
+    if (extent.start >= request.end) break;
+    if (extent.level > 0 && !extent.excludes_loss) return false;  // survey_extents reads this manifest.
+    if (extent.file && extent.is_archived()) {
+      event_count = 0;
+    } else if (extent.file && extent.end <= request.end) {
+      event_count += extent.event_count;
+    }
+  }
+  return event_count >= request.selection.last_count;
+}
+
 // The plan of an id lookup comes from the id index, wherever the events are.
 bool may_use_archive(Catalog& catalog, const ReadTierRequest& request) {
   return request.selection.mode != SelectionMode::kOperationIds &&
-         starts_in_archive(catalog, request.story, request.position.timestamp, request.end);
+         starts_in_archive(catalog, request.story, request.position.timestamp, request.end) &&
+         !has_last_events_in_merged_tier(catalog, request);
 }
 
 }  // namespace

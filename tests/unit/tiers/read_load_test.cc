@@ -95,31 +95,55 @@ TEST_F(ReadLoad, ReadsOfAStalledArchiveDoNotBlockReadsOfMergedRanges) {
   }
 }
 
-// See journal/bug-archive-stall-blocks-last.md.
-TEST_F(ReadLoad, KnownIssueReadsOfAStalledArchiveBlockTheLastMergedEvent) {
-  constexpr int kStalledReadCount = 50;
-  options_.archive_after = 20s;
-  start_cluster();
-  append_events(8, 64 * kKiB, false);  // Too large for the segment cache.
-  wait_until_archived();
-  const Timestamp archived_through = get_catalog_record().merged_through;
-  append_events();
-  wait_until_merged();
-  find_owner().machine.get_disk().get_faults().hung_pool_name = "archive-read";
-  const auto read_last_event = [&](const EventFilter& filter, Timestamp end, const Callback<ReadTierReply>& callback) {
-    ReadTierRequest request{.filter = filter, .selection = {SelectionMode::kLast, 1}};
+// The story has archived and merged events, and stalled reads occupy all planning slots of the archive.
+class StalledArchiveTest : public ReadLoad {
+ protected:
+  void stall_archive_reads(const EventFilter& filter, uint64_t last_count, bool includes_merged_range) {
+    constexpr int kStalledReadCount = 50;
+    options_.archive_after = 20s;
+    start_cluster();
+    append_events(8, 64 * kKiB, false);  // Too large for the segment cache.
+    wait_until_archived();
+    const Timestamp archived_through = get_catalog_record().merged_through;
+    append_events();
+    wait_until_merged();
+    find_owner().machine.get_disk().get_faults().hung_pool_name = "archive-read";
+    ASSERT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/false));
+    ASSERT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/true));
+    ReadTierRequest request{.filter = filter, .selection = {SelectionMode::kLast, last_count}};
+    request.end = includes_merged_range ? end_ : archived_through;
+    for (int index = 0; index < kStalledReadCount; ++index)
+      send_request(request, [](const Result<ReadTierReply>& reply) { EXPECT_FALSE(reply); });
+    simulator_.run_for(500ms);
+  }
+
+  void send_request(ReadTierRequest request, const Callback<ReadTierReply>& callback) {
     request.story = layout_.story.id;
-    request.end = end;
     session_->get_rpc_client().call(layout_.mergers.front().address, request, 2s, callback);
-  };
-  const auto can_read_merged_event = [&] {
-    return wait_for_result<ReadTierReply>(std::bind_front(read_last_event, EventFilter(), end_)).has_value();
-  };
-  ASSERT_TRUE(can_read_merged_event());
-  for (int index = 0; index < kStalledReadCount; ++index)
-    read_last_event({.run_ids = {""}}, archived_through, [](const Result<ReadTierReply>& /*reply*/) {});
-  simulator_.run_for(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read_merged_event()), "can_read_merged_event");
+  }
+
+  bool can_read_merged_event(bool includes_lost_ranges) {
+    ReadTierRequest request{.selection = {SelectionMode::kLast, 1}};
+    request.end = end_;
+    request.includes_lost_ranges = includes_lost_ranges;
+    return wait_for_result<ReadTierReply>([&](auto callback) { send_request(request, callback); }).has_value();
+  }
+};
+
+TEST_F(StalledArchiveTest, LastMergedEventIsReadable) {
+  stall_archive_reads({.run_ids = {""}}, 1, /*includes_merged_range=*/false);
+  EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/false));
+}
+
+TEST_F(StalledArchiveTest, LastCountAboveTheMergedEventCountOccupiesNoMergedSlot) {
+  stall_archive_reads({}, 100'000, /*includes_merged_range=*/true);
+  EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/false));
+}
+
+// See journal/bug-archive-stall-blocks-last.md.
+TEST_F(StalledArchiveTest, KnownIssueLastIsBlockedIfItMustDecodeEventsToCountThem) {
+  stall_archive_reads({.run_ids = {""}}, 1, /*includes_merged_range=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/true)), "can_read_merged_event");
 }
 
 TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesBothHoldersAndSurvivesTheFailureOfOne) {
