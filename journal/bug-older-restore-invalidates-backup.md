@@ -11,6 +11,6 @@
   empty location in this case too. The live archive is not affected.
 - **Most promising fix.** Select the recovery with the latest saved time if it has a `last_restore`, and every recovery with a higher position ends before the end of the unknown range of that restore.
   `MetadataImage::remove_abandoned_ranges` already ignores the segments in that range. A rehearsal stays refused, because its original has no later restore. The checks for truncation must then skip the abandoned
-  objects, and the next restore needs a generation above theirs. First settle the lead about [abandoned `rewritten/` objects](bug-undetected-mixed-histories.md), because more mixed locations would be restored.
+  objects, and the next restore needs a generation above theirs.
 - **Test.** `ReusedBackupLocationTest.KnownIssueBackupAfterAnOlderRestoreInvalidatesTheLocation`.
 - **Untried.** A marker for each recovery, so that the runbook's block can stop before it copies if the location has a marker that the archive lacks. That would keep USUAL restorable, but repair no mixed location.

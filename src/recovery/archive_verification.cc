@@ -128,22 +128,53 @@ class Verifier {
         verify_archived_file(store_, file, original ? std::optional(original->size_bytes) : std::nullopt);
     if (!verified && verified.error().code != ErrorCode::kDataLoss) return verified.error();
     if (!verified) return add_unreadable_file(file, original, verified.error());
+    add_intact_object(file, verified->draft);
+    return verified->successor_key.empty() ? Result<void>() : verify_other_successors(file, verified->successor_key);
+  }
+
+  // Readers use them for the entries that the successor at `verified_key` lacks.
+  Result<void> verify_other_successors(SegmentFileId file, const std::string& verified_key) {
+    const Result<std::vector<ArchiveObject>> successors = list_rewritten_objects(store_, file);
+    if (!successors) return successors.error();
+    for (const ArchiveObject& successor : *successors) {
+      if (successor.key == verified_key) continue;
+      const Result<void> verified = verify_additional_entries(successor);
+      if (!verified && verified.error().code != ErrorCode::kDataLoss && verified.error().code != ErrorCode::kNotFound)
+        return verified.error();
+    }
+    return {};
+  }
+
+  Result<void> verify_additional_entries(const ArchiveObject& successor) {
+    const Result<SegmentFileTable> table = read_object_table(store_, successor);
+    if (!table) return table.error();
+    const auto is_verified = [&](const SegmentFileEntry& entry) {
+      const std::scoped_lock lock(mutex_);
+      return intact_entries_.contains(EntryKey(successor.file, entry.extent.bytes.offset));
+    };
+    if (std::ranges::all_of(table->entries, is_verified)) return {};
+    const Result<SegmentFileDraft> draft = read_verified_object(store_, successor);
+    if (!draft) return draft.error();
+    add_intact_object(successor.file, *draft);
+    return {};
+  }
+
+  void add_intact_object(SegmentFileId file, const SegmentFileDraft& draft) {
     const std::scoped_lock lock(mutex_);
     ++counts_.object_count;
-    counts_.verified_bytes += verified->draft.content.size();
+    counts_.verified_bytes += draft.content.size();
     uint64_t packed_offset = 0;
-    for (const auto& [story, extent, source_file] : verified->draft.table.entries) {
+    for (const auto& [story, extent, source_file] : draft.table.entries) {
       const EntryKey key(file, extent.bytes.offset);
       if (extent.level == 0) {
         intact_times_[story] += make_interval(extent.start, extent.end);
         intact_entries_.try_emplace(key);
       } else if (Result<Manifest> manifest =
-                     decode_manifest(story, verified->draft.content.substr(packed_offset, extent.bytes.size_bytes))) {
+                     decode_manifest(story, draft.content.substr(packed_offset, extent.bytes.size_bytes))) {
         intact_entries_.try_emplace(key, std::move(manifest->extents));
       }
       packed_offset += extent.bytes.size_bytes;
     }
-    return {};
   }
 
   Result<void> add_verified_times(const ArchivedStory& story, const Extent& extent) {

@@ -40,6 +40,13 @@ Result<uint64_t> find_packed_offset(const std::vector<SegmentFileEntry>& entries
   return make_error(ErrorCode::kDataLoss, "the archived entry at offset={} was removed", range.offset);
 }
 
+Result<void> check_ranges_present(const std::vector<SegmentFileEntry>& entries, std::span<const ByteRange> ranges) {
+  for (const ByteRange range : ranges) {
+    if (const Result<uint64_t> offset = find_packed_offset(entries, range); !offset) return offset.error();
+  }
+  return {};
+}
+
 Result<std::vector<ArchiveObject>> select_file_objects(const Result<std::vector<ObjectInfo>>& listing) {
   if (!listing) return listing.error();
   std::vector<ArchiveObject> objects;
@@ -79,13 +86,14 @@ Result<SegmentFileDraft> verify_or_delete_successor(ObjectStore& store, const Ar
 }
 
 // Defines when an archived file is lost, for readers and all verifiers. The file's object is the original, or if that
-// is missing, the oldest successor with an intact table. The file is lost (kDataLoss) if it has no such object, or if
-// `read_object` finds that object damaged. Any other error proves nothing, and kNotFound is never returned.
+// is missing, the oldest successor with an intact table that has `ranges`. The file is lost (kDataLoss) if it has no
+// such object, or if `read_object` finds that object damaged. Any other error proves nothing, and kNotFound is never
+// returned.
 //
 // `read_object` reads the object that `rewritten` names, or the original if that is null.
 template <typename Read>
 std::invoke_result_t<Read> read_archived_file(ObjectStore& store, SegmentFileId file, RewrittenFilePointer& rewritten,
-                                              const Read& read_object) {
+                                              std::span<const ByteRange> ranges, const Read& read_object) {
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
     auto result = read_object();
     if (result || result.error().code != ErrorCode::kNotFound) return result;
@@ -97,6 +105,9 @@ std::invoke_result_t<Read> read_archived_file(ObjectStore& store, SegmentFileId 
     // A truncated object can remain beside an intact one.
     for (const ArchiveObject& object : *objects) {
       table = read_object_table(store, object);
+      if (table) {
+        if (auto present = check_ranges_present(table->entries, ranges); !present) table = present.error();
+      }
       if (table) rewritten = std::make_shared<RewrittenFile>(RewrittenFile{object, std::move(table->entries)});
       if (table || table.error().code != ErrorCode::kDataLoss) break;
     }
@@ -131,15 +142,16 @@ Result<std::string> read_archived_ranges(ObjectStore& store, SegmentFileId file,
   const auto read_range = [&](ByteRange range) -> Result<std::string> {
     if (!rewritten) return store.read_object(make_archive_key(file), range.offset, range.size_bytes);
     const Result<uint64_t> offset = find_packed_offset(rewritten->entries, range);
-    return offset ? store.read_object(rewritten->object.key, *offset, range.size_bytes) : offset.error();
+    if (!offset) return Error{ErrorCode::kNotFound, offset.error().message};  // Another successor may have the entry.
+    return store.read_object(rewritten->object.key, *offset, range.size_bytes);
   };
-  return read_archived_file(store, file, rewritten, [&] { return read_byte_ranges(ranges, read_range); });
+  return read_archived_file(store, file, rewritten, ranges, [&] { return read_byte_ranges(ranges, read_range); });
 }
 
 Result<VerifiedFile> verify_archived_file(ObjectStore& store, SegmentFileId file,
                                           std::optional<uint64_t> original_size_bytes) {
   RewrittenFilePointer rewritten;
-  Result<SegmentFileDraft> draft = read_archived_file(store, file, rewritten, [&]() -> Result<SegmentFileDraft> {
+  Result<SegmentFileDraft> draft = read_archived_file(store, file, rewritten, {}, [&]() -> Result<SegmentFileDraft> {
     if (rewritten) return read_verified_object(store, rewritten->object);
     if (!original_size_bytes) return Error{ErrorCode::kNotFound, "the original object is not listed"};
     return read_verified_object(store, {file, make_archive_key(file), *original_size_bytes});

@@ -5,6 +5,7 @@
 // The older object stays until the new one has outlasted its grace period. Each upload of a rewritten object has its
 // own key, so a key that is intact at both ends of the period is the same upload.
 // Mergers that race or crash may leave several objects of one file; each of them has every entry that has not expired.
+// A restored backup may also have the successor of an abandoned history, which lacks the entries that expired there.
 #pragma once
 
 #include <memory>
@@ -42,9 +43,8 @@ std::string make_archive_key(SegmentFileId file);
 // location, or null for the original object; the call updates it.
 Result<std::string> read_archived_ranges(ObjectStore& store, SegmentFileId file, const std::vector<ByteRange>& ranges,
                                          RewrittenFilePointer& rewritten);
-// Verifies the whole object that read_archived_ranges would read. Like that function, it returns kDataLoss if the file
-// is lost, and another error if that is unknown. `original_size_bytes` is absent if a listing lacks the original
-// object.
+// Verifies the whole object that read_archived_ranges prefers. Like that function, it returns kDataLoss if the file is
+// lost, and another error if that is unknown. `original_size_bytes` is absent if a listing lacks the original object.
 Result<VerifiedFile> verify_archived_file(ObjectStore& store, SegmentFileId file,
                                           std::optional<uint64_t> original_size_bytes);
 

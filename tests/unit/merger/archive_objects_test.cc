@@ -119,6 +119,27 @@ TEST_F(ArchiveObjects, VerifiesTheObjectThatReadersUse) {
   EXPECT_EQ(verify_file().error().code, ErrorCode::kUnavailable);
 }
 
+// A restored backup can have a successor from an abandoned history, in which other stories were deleted.
+TEST_F(ArchiveObjects, ReadsAnEntryThatTheLargestSuccessorLacks) {
+  const ArchiveObject original = list_objects().at(0);
+  ASSERT_TRUE(rewrite_archive_object(store_, original, {entries_[1], entries_[2]}, ++upload_id_));
+  ASSERT_TRUE(replace_object(original, {entries_[0]}));
+  const Result<std::string> bytes = read_ranges({{0, 1}, {2, 2}});
+  ASSERT_TRUE(bytes) << bytes.error().message;
+  EXPECT_EQ(*bytes, "aaa");
+}
+
+TEST_F(ArchiveObjects, ReadsAnEntryThatTheCachedAndDeletedSuccessorLacks) {
+  const ArchiveObject original = list_objects().at(0);
+  const ArchiveObject abandoned = *rewrite_archive_object(store_, original, {entries_[1], entries_[2]}, ++upload_id_);
+  ASSERT_TRUE(replace_object(original, {entries_[0]}));
+  ASSERT_TRUE(read_ranges({{8, 4}}));
+  ASSERT_TRUE(store_.delete_object(abandoned.key));
+  const Result<std::string> bytes = read_ranges({{0, 4}});
+  ASSERT_TRUE(bytes) << bytes.error().message;
+  EXPECT_EQ(*bytes, "aaaa");
+}
+
 TEST_F(ArchiveObjects, KeepsADamagedObject) {
   store_.get_objects().begin()->second.front() ^= 1;
   EXPECT_EQ(replace_object(list_objects().at(0), {entries_[1]}).error().code, ErrorCode::kDataLoss);

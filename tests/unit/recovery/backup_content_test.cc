@@ -593,6 +593,25 @@ TEST_F(ReusedBackupLocationTest, KnownIssueTwoHistoriesWithAscendingRevisionsAre
   EXPECT_THAT(get_verification_error(), testing::HasSubstr("mixes two histories"));
 }
 
+TEST_F(BackupContentTest, EntryThatOnlyASmallerSuccessorHasIsNoLoss) {
+  SegmentFileDraft draft{.table = {.stories = {story_}}};
+  for (const StoryId story : {story_.id, StoryId{1001}, StoryId{1002}}) {
+    const std::vector<EventView> events = {{.timestamp = make_time(0), .operation_id = "id"}};
+    draft.add_segment(encode_segment(story, make_time(0), make_time(10), events, build_id_section(events)));
+  }
+  const Extent last = store_file(std::move(draft), {++file_count_});
+  const ArchiveObject original{last.file, make_archive_key(last.file), get_object(last).size()};
+  const std::vector<SegmentFileEntry> entries = read_object_table(store_, original)->entries;
+  publish_extents(story_, {entries[0].extent});
+  ASSERT_TRUE(rewrite_archive_object(store_, original, {entries[1], entries[2]}, 1));
+  const ArchiveObject successor = *rewrite_archive_object(store_, original, {entries[0]}, 2);
+  ASSERT_TRUE(finish_rewrite(store_, original, successor));
+  EXPECT_THAT(list_lost_keys(), IsEmpty());
+  expect_story(story_, {entries[0].extent});
+  store_.get_objects().at(successor.key).front() ^= 1;
+  EXPECT_THAT(list_lost_keys(), ElementsAre(original.key));
+}
+
 TEST_F(BackupContentTest, RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies) {
   const Extent intact = store_segment(story_, 0, 10);
   get_object(store_segment(story_, 0, 10))[0] ^= 1;
