@@ -21,3 +21,11 @@ The etcd client cancels every request after 3 s. A longer timeout there would de
 A timeout of the activation that grows with the claim's duration was tried, and failed because a fast claim often precedes a slow activation.
 
 **Tests.** `SlowMetadataTest`: transactions of 2.5 s pass only with the fix, and those of 7 s are expected to fail. The restart of all keepers has no test.
+
+**With the condition**, on real processes behind a proxy that delayed every reply of etcd, a killed leader stopped appends for about two delays. No acknowledged event was lost.
+
+| Delay | Stall |
+|---|---|
+| 1, 2 and 2.8 s | 2.2, 4.3 and 5.8 s |
+| Random, from 1 to 3 s | 3.1 to 4.8 s in three runs |
+| 3.2 s, above the etcd client's timeout | Over 40 s, until the delay ended |

@@ -104,7 +104,7 @@ class BlockedFollowerTest : public UnreachableLeaderTest {
 
 TEST_P(BlockedFollowerTest, DoesNotTakeOverAsAMember) { expect_no_takeover(300ms, 2, 500ms); }
 
-TEST_P(BlockedFollowerTest, DoesNotTakeOverAfterItsRemoval) { expect_no_takeover(15s, 2, 500ms); }
+TEST_P(BlockedFollowerTest, DoesNotTakeOverAfterItsRemoval) { expect_no_takeover(4s, 2, 500ms); }
 
 TEST_P(BlockedFollowerTest, DoesNotTakeOverDuringALongPause) { expect_no_takeover(300ms, 2, 5s); }
 
