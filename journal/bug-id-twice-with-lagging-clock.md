@@ -11,7 +11,7 @@
 - No retention is shortened while a range is open for under 250 ms. That needed no faulty clock.
 
 **Fix.** A coordinator's confirmation of an expiry has its time. A leader defers the story's new events while its clock is over 250 ms behind that time,
-and the shards of a split story pass it on in their registrations. A replay now checks every range that stays open for over 25 ms.
+and the shards of a split story pass it on in their registrations. A replay checks every range that may still be open.
 
 **Cost.** Three optional fields. A replay whose range closes after 25 to 250 ms remembers up to 200,000 ids, as longer ones did.
 
@@ -27,13 +27,19 @@ and the shards of a split story pass it on in their registrations. A replay now 
 **Untried.** A failover of the id owner while another shard's clock lags, since the time is not logged. A lag above `tiers.collect_interval`, after which
 the mergers free an id without a coordinator. A reader whose estimate of the cluster time is ahead.
 
-## Open
+## A range that is due within 25 ms
 
-A replay of a story without a retention is unchecked if its range is due to close within 25 ms, as with the default end and window. It has an id twice if `set-retention` and the
-reuse both happen before that range closes. A leader's lag of up to 250 ms extends that interval.
-`LaggingClockTest.KnownIssueReplayHasAnIdTwiceIfTheRetentionIsShortenedJustBeforeItsRangeCloses` is expected to fail.
+The first fix left a story without a retention unchecked if its range was due within 25 ms, as with the default end and window. The replay had an id twice if
+`set-retention` and the reuse both happened before that range closed. A leader's lag of up to 250 ms extended that interval.
+
+**Fix.** The exemption is gone: a replay checks each story whose range ends above `compute_min_new_timestamp`.
+
+**Cost.** A replay until now hashes up to 200,000 ids, which take about 2 MiB outside the read budget. A Python `scan` of 200,000 events of 100 bytes took 22 to 38 ms more CPU time (10 to 24%), on an overloaded machine.
+Beyond that count, it asks a coordinator once about each story that has events in its last 250 ms, and has [the same refusal](bug-id-twice-in-one-replay.md#after-the-deletion-of-the-expired-events) as a replay of a longer open range.
+
+**Test.** `LaggingClockTest.ReplayHasNoIdTwiceIfTheRetentionIsShortenedJustBeforeItsRangeCloses`.
 
 | Rejected option, not built | Reason |
 |---|---|
-| Check every replay | Each would hash its ids and hold megabytes outside the read budget |
+| Look ids up only after a shard has reported `ids_expired_through` | A slow replay of any size could end with `EXPIRED` after a later `set-retention` |
 | Delay a reuse for 500 ms after `set-retention` | A supplied timestamp would leave its acceptance window meanwhile, which is likelier than the bug |

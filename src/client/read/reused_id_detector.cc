@@ -12,8 +12,6 @@ namespace {
 
 constexpr size_t kMaxIdCount = 400'000;
 constexpr Duration kClockMargin = 250ms;
-// A range that closes sooner, such as one that ends now with the default window, counts as closed.
-constexpr Duration kMinOpenDuration = 25ms;
 
 // A caller can choose an id of the generated form with any time, so the result is clamped to prevent overflows.
 std::optional<Timestamp> parse_id_time(const Event& event) {
@@ -57,10 +55,9 @@ Error make_reused_id_error(const Event& event) {
 }
 
 void ReusedIdDetector::add_story(const StoryLayout& layout, Timestamp cluster_time) {
-  const Duration window = layout.story.acceptance_window;
   Story story;
-  if (end_ - cluster_time > kMinOpenDuration - window)
-    story.open_from = compute_min_new_timestamp(layout.story, cluster_time);
+  if (const Timestamp open_from = compute_min_new_timestamp(layout.story, cluster_time); open_from < end_)
+    story.open_from = open_from;
   const std::optional<Duration> retention = layout.may_be_outdated ? kMinRetention : layout.retention;
   if (retention) story.min_distance = compute_min_reuse_distance(layout.story, *retention);
   if (!retention && !story.open_from) return;

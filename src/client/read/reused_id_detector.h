@@ -54,7 +54,7 @@ class ReusedIdDetector {
     std::shared_ptr<const StoryLayout> layout;
     Duration min_distance =
         Duration::max();  // Between the timestamps of two events with one id, by the initial retention.
-    // Present if its range stays open for so long that the retention may be shortened meanwhile.
+    // Present if its range may still be open, in which case the retention may be shortened before it closes.
     std::optional<Timestamp> open_from;
     Timestamp first_time = Timestamp::max();  // Of its events that may lose their ids.
     UnrememberedEvents unremembered;

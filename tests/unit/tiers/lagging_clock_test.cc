@@ -1,6 +1,5 @@
 // A leader whose clock stands still receives an operation id that has expired during a replay.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/read/range_reader.h"
 #include "schema/admin_messages.h"
@@ -142,8 +141,7 @@ TEST_F(LaggingClockTest, ReplayOfABrieflyOpenRangeHasNoIdTwice) {
   EXPECT_EQ(count_repeated_ids(), 0);
 }
 
-// See journal/bug-id-twice-with-lagging-clock.md.
-TEST_F(LaggingClockTest, KnownIssueReplayHasAnIdTwiceIfTheRetentionIsShortenedJustBeforeItsRangeCloses) {
+TEST_F(LaggingClockTest, ReplayHasNoIdTwiceIfTheRetentionIsShortenedJustBeforeItsRangeCloses) {
   start_cluster();
   start_appends(0, kIdCount);
   simulator_.run_for(3s);
@@ -154,7 +152,8 @@ TEST_F(LaggingClockTest, KnownIssueReplayHasAnIdTwiceIfTheRetentionIsShortenedJu
   simulator_.run_for(100ms);
   set_keeper_clock_rates(1);
   wait_for_appends();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_repeated_ids(), 0), "count_repeated_ids");
+  EXPECT_EQ(stored_count_, 2 * kIdCount);
+  EXPECT_EQ(count_repeated_ids(), 0);
 }
 
 }  // namespace
