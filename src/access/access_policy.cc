@@ -142,6 +142,10 @@ void AccessPolicy::add_keeper_rules() {
   allow_any_token<ResolveNowRequest>();
   allow_any_token<DescribeShardRequest>();
   allow_any_token<FenceClaimsRequest>();
+
+  add_rule<GetShardsRequest>([](const TokenRights& rights, const GetShardsRequest& request) {
+    return check_resolution(rights, {.path = request.path});
+  });
 }
 
 void AccessPolicy::add_merger_rules() {

@@ -1,5 +1,7 @@
 #include "client/route_table.h"
 
+#include <algorithm>
+
 #include "client/session.h"
 #include "schema/route_messages.h"
 
@@ -85,6 +87,7 @@ void RouteTable::poll_for_route(PartitionId partition, Entry& entry) {
     if (std::exchange(entry.has_failed_poll, false) || !entry.route || is_fallback_due)
       poll_coordinator(partition, entry);
   }
+  if (entry.is_polling_coordinator && now >= entry.next_lookup_time) look_up_route(partition, entry);
   entry.poll_timer->start(kPollInterval, [this, partition, &entry] { poll_for_route(partition, entry); });
 }
 
@@ -96,19 +99,53 @@ void RouteTable::poll_keepers(const PartitionRoute& route, Entry& entry) {
                                    [this, &entry, address = keeper.address](const Result<PartitionRoute>& reply) {
                                      entry.polled_keepers.erase(address);
                                      entry.has_failed_poll |= !reply;
-                                     if (reply) update_route(*reply);
+                                     if (reply) {
+                                       entry.failed_keepers.erase(address);
+                                       update_route(*reply);
+                                     } else {
+                                       entry.failed_keepers.insert(address);
+                                     }
                                    });
   }
 }
 
 void RouteTable::poll_coordinator(PartitionId partition, Entry& entry) {
   if (std::exchange(entry.is_polling_coordinator, true)) return;
+  entry.next_lookup_time = session_.get_runtime().get_monotonic_time() + kFallbackLookupInterval;
   session_.call_coordinator(GetRouteRequest{partition}, kRouteWatchTimeout,
                             [this, &entry](const Result<PartitionRoute>& reply) {
                               entry.is_polling_coordinator = false;
                               if (reply) adopt_cluster(reply->cluster);
                               if (reply) update_route(*reply);
                             });
+}
+
+void RouteTable::look_up_route(PartitionId partition, Entry& entry) {
+  const auto has_failed = [&entry](const NodeEndpoint& keeper) {
+    return entry.failed_keepers.contains(keeper.address);
+  };
+  if (entry.route && !std::ranges::all_of(entry.route->keepers, has_failed)) return;
+  entry.next_lookup_time = session_.get_runtime().get_monotonic_time() + kFallbackLookupInterval;
+  const std::optional<Address> keeper = select_next_keeper(entry.lookup_keeper_index);
+  if (!keeper) return;
+  const GetRouteRequest request{
+      .partition = partition, .known_epoch = entry.route ? entry.route->epoch : Epoch(), .allows_lookup = true};
+  session_.get_rpc_client().call(*keeper, request, kRouteWatchTimeout, [this](Result<PartitionRoute> reply) {
+    if (!reply) return;
+    reply->cluster = {};  // Only a coordinator's reply can reveal a restore.
+    update_route(*reply);
+  });
+}
+
+std::optional<Address> RouteTable::select_next_keeper(std::optional<size_t>& keeper_index) {
+  std::set<Address> addresses;
+  for (const auto& [partition, entry] : entries_) {
+    if (!entry.route) continue;
+    for (const NodeEndpoint& keeper : entry.route->keepers) addresses.insert(keeper.address);
+  }
+  if (addresses.empty()) return std::nullopt;
+  keeper_index = (keeper_index ? *keeper_index + 1 : session_.get_runtime().generate_random()) % addresses.size();
+  return *std::next(addresses.begin(), static_cast<ptrdiff_t>(*keeper_index));
 }
 
 }  // namespace storylog::client

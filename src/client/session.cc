@@ -4,11 +4,13 @@
 
 #include "client/read/shared_read_state.h"
 #include "runtime/post_result.h"
+#include "schema/route_messages.h"
 
 namespace storylog {
 namespace {
 
 constexpr size_t kMaxCachedLayoutCount = 65536;
+constexpr Duration kShardLookupTimeout = 1s;
 
 }  // namespace
 
@@ -47,6 +49,35 @@ void Session::resolve_story(const ResolveStoryRequest& request, Duration timeout
 
 void Session::fetch_story_layout(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback) {
   join_resolution(request, timeout, resolutions_.get_last_number() + 1, std::move(callback));
+}
+
+void Session::fetch_story_shards(const ResolveStoryRequest& request, StoryLayout known_layout, Duration timeout,
+                                 Callback<StoryLayout> callback) {
+  const Duration interval = std::clamp<Duration>(timeout / 4, 50ms, client::kFallbackLookupInterval);
+  const auto lookup =
+      std::make_shared<ShardLookup>(ShardLookup{request, std::move(known_layout), interval, std::move(callback)});
+  fetch_story_layout(request, timeout, [lookup](Result<StoryLayout> layout) {
+    if (lookup->callback) std::exchange(lookup->callback, nullptr)(std::move(layout));
+  });
+  schedule_shard_lookup(lookup);
+}
+
+void Session::schedule_shard_lookup(const std::shared_ptr<ShardLookup>& lookup) {
+  const auto on_reply = [this, lookup, restore_count = restore_count_](const Result<GetShardsReply>& reply) {
+    const ResolveStoryRequest& request = lookup->request;
+    if (!lookup->callback || !reply || restore_count != restore_count_) return;
+    StoryLayout& layout =
+        has_cached_layout(request.path, reply->story) ? layouts_.at(request.path) : lookup->known_layout;
+    if (layout.story.id != reply->story || (request.expected_story && request.expected_story != reply->story)) return;
+    layout.shards = reply->shards;
+    std::exchange(lookup->callback, nullptr)(layout);
+  };
+  schedule_task(lookup->interval, [this, lookup, on_reply] {
+    if (!lookup->callback) return;
+    if (const std::optional<Address> keeper = routes_.select_next_keeper(lookup->keeper_index))
+      rpc_client_.call(*keeper, GetShardsRequest{lookup->request.path}, kShardLookupTimeout, on_reply);
+    schedule_shard_lookup(lookup);
+  });
 }
 
 void Session::join_resolution(const ResolveStoryRequest& request, Duration timeout, uint64_t first_fresh_number,

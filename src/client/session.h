@@ -58,6 +58,10 @@ class Session {
   void resolve_story(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback);
   // Always asks a coordinator. The cached layout remains if that fails.
   void fetch_story_layout(const ResolveStoryRequest& request, Duration timeout, Callback<StoryLayout> callback);
+  // Like fetch_story_layout, for a caller that needs only the current shards. While no coordinator answers, a keeper
+  // supplies them, and the result's other fields are those of the cached layout, or else of `known_layout`.
+  void fetch_story_shards(const ResolveStoryRequest& request, StoryLayout known_layout, Duration timeout,
+                          Callback<StoryLayout> callback);
   bool has_cached_layout(const std::string& path, StoryId story) const;
   // Returns the cached copy, whose `expired_through` does not decrease if a coordinator with an older cache answers.
   const StoryLayout& cache_layout(const std::string& path, StoryLayout layout);
@@ -115,6 +119,15 @@ class Session {
   // The fields of a ResolveStoryRequest, and its timeout.
   using ResolutionKey = std::tuple<std::string, bool, StoryId, Duration>;
 
+  struct ShardLookup {
+    ResolveStoryRequest request;
+    StoryLayout known_layout;
+    Duration interval;
+    Callback<StoryLayout> callback;  // Empty once it has run.
+    std::optional<size_t> keeper_index;
+  };
+
+  void schedule_shard_lookup(const std::shared_ptr<ShardLookup>& lookup);
   // `first_fresh_number` is that of the first resolution to start after the call began.
   void join_resolution(const ResolveStoryRequest& request, Duration timeout, uint64_t first_fresh_number,
                        Callback<StoryLayout> callback);

@@ -101,8 +101,13 @@ void KeeperService::register_handlers() {
   server.register_handler<GetRouteRequest>([this](GetRouteRequest request, Responder<PartitionRoute> responder) {
     PartitionReplica* replica = find_replica(request.partition);
     if (replica != nullptr) return replica->handle_request(request, std::move(responder));
+    if (request.allows_lookup) return lookup_service_.handle_request(request, responder);
     responder.send_error({ErrorCode::kNotFound, make_no_replica_rejection(request.partition).message});
   });
+  server.register_handler<GetShardsRequest>(
+      [this](const GetShardsRequest& request, const Responder<GetShardsReply>& responder) {
+        lookup_service_.handle_request(request, responder);
+      });
   server.register_handler<BackPressureNotice>([this](const BackPressureNotice& notice) {
     if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice);
   });

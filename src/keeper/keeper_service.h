@@ -4,6 +4,7 @@
 #include <map>
 
 #include "keeper/admission/quota_file.h"
+#include "keeper/fallback_lookup_service.h"
 #include "keeper/partition_replica.h"
 #include "keeper/read/follow_service.h"
 #include "keeper/resource_monitor.h"
@@ -57,6 +58,7 @@ class KeeperService final : public StateMachineHost {
   std::map<PartitionId, PartitionReplica> replicas_;
   std::map<std::string, std::string> excess_holders_;  // See find_excess_holders.
   FollowService follow_service_{context_.node, [this](PartitionId partition) { return find_feed_index(partition); }};
+  FallbackLookupService lookup_service_{context_};
   std::unique_ptr<Timer> release_timer_ = context_.node.runtime.create_timer();
   PeriodicTimer maintenance_timer_;
   CallbackScope scope_;

@@ -1,7 +1,12 @@
-// The request by which a client learns a partition's route.
+// The requests by which a client learns a partition's route, and a story's shards while no coordinator answers.
 #pragma once
 
+#include <string>
+#include <vector>
+
+#include "core/names.h"
 #include "rpc/message.h"
+#include "schema/story.h"
 #include "schema/topology.h"
 
 namespace storylog {
@@ -15,8 +20,31 @@ struct GetRouteRequest {
   PartitionId partition;
   Epoch known_epoch;
   Duration max_wait{};
+  bool allows_lookup = false;  // A keeper without a replica answers from its cache or the metadata store instead.
 
-  STORYLOG_FIELDS((1, partition), (2, known_epoch), (3, max_wait))
+  STORYLOG_FIELDS((1, partition), (2, known_epoch), (3, max_wait), (4, allows_lookup))
 };
+
+struct GetShardsReply {
+  StoryId story;
+  std::vector<ShardDescriptor> shards;
+
+  STORYLOG_FIELDS((1, story), (2, shards))
+};
+
+// Any keeper answers from the metadata store, with kNotFound unless `path` names an active story or registry.
+struct GetShardsRequest {
+  static constexpr MethodId kMethod = 69;
+  using Reply = GetShardsReply;
+
+  std::string path;
+
+  STORYLOG_FIELDS((1, path))
+};
+
+// Validates the path of a GetShardsRequest or a ResolveStoryRequest.
+inline Result<void> validate_resolved_path(std::string_view path) {
+  return is_registry_path(path) ? validate_name("chronicle name", get_chronicle_name(path)) : validate_story_path(path);
+}
 
 }  // namespace storylog

@@ -61,6 +61,7 @@ TEST_P(ArbitraryRequestTest, ReadRequestsDoNoHarm) {
     send_request<ReadShardRequest>(NodeRole::kKeeper);
     send_request<ResolveNowRequest>(NodeRole::kKeeper);
     send_request<GetRouteRequest>(NodeRole::kKeeper);
+    send_request<GetShardsRequest>(NodeRole::kKeeper);
     send_request<FollowRequest>(NodeRole::kKeeper);
     send_request<ReadTierRequest>(NodeRole::kMerger);
     send_request<GetWatermarksRequest>(NodeRole::kMerger);

@@ -107,8 +107,9 @@ void NowResolver::handle_failure(ShardQuery query, const Error& error) {
     return finish_resolution(make_error(error.code, "cannot resolve now for {}: {}", query.story.path, error.message));
   }
   query.timeout = std::min(2 * query.timeout, remaining_time);
-  session_.fetch_story_layout(
-      {.path = query.story.path, .expected_story = query.story.id}, std::min(kLayoutTimeout, remaining_time),
+  session_.fetch_story_shards(
+      {.path = query.story.path, .expected_story = query.story.id}, {.story = query.story},
+      std::min(kLayoutTimeout, remaining_time),
       scope_.bind([this, query](const Result<StoryLayout>& layout) { retry_query(query, layout); }));
 }
 

@@ -200,8 +200,12 @@ void StoryReader::handle_data_loss(const Error& error) {
 }
 
 void StoryReader::fetch_layout(Callback<StoryLayout> callback) {
-  context_.get_session().fetch_story_layout({.path = get_path(), .expected_story = story_.layout.story.id},
-                                            context_.get_parameters().timeout, std::move(callback));
+  Session& session = context_.get_session();
+  const ResolveStoryRequest request{.path = get_path(), .expected_story = story_.layout.story.id};
+  const Duration timeout = context_.get_parameters().timeout;
+  if (!expiration_ && std::ranges::any_of(shard_sources_, &ShardSource::is_reported_unknown))
+    return session.fetch_story_shards(request, story_.layout, timeout, std::move(callback));
+  session.fetch_story_layout(request, timeout, std::move(callback));
 }
 
 void StoryReader::refresh_layout() {

@@ -216,7 +216,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   void refresh_layout() override {
     if (std::exchange(is_resolving_, true)) return;
-    session_.fetch_story_layout({story_path_, true}, kLayoutRefreshTimeout,
+    session_.fetch_story_shards({story_path_, true}, {}, kLayoutRefreshTimeout,
                                 scope_.bind([this](const Result<StoryLayout>& layout) { handle_layout(layout); }));
   }
 

@@ -21,10 +21,6 @@ namespace {
 constexpr size_t kMaxCreationWaiterCount = 32'768;
 constexpr size_t kMaxPathReadCount = 256;
 
-Result<void> validate_resolved_path(std::string_view path) {
-  return is_registry_path(path) ? validate_name("chronicle name", get_chronicle_name(path)) : validate_story_path(path);
-}
-
 StoryStatus make_story_status(StoryId story, const std::optional<StoryRecord>& record) {
   if (!record) return {.story = story, .is_deleted = true};
   return {.story = story, .expired_through = record->expired_through, .retention = record->retention};

@@ -21,7 +21,7 @@ NODE_ONLY_METHODS = [
     152,
     9999,
 ]
-APPEND, READ_SHARD, RESOLVE_NOW, FOLLOW, DESCRIBE_SHARD = 40, 41, 42, 44, 51
+APPEND, READ_SHARD, RESOLVE_NOW, FOLLOW, DESCRIBE_SHARD, GET_SHARDS = 40, 41, 42, 44, 51, 69
 RESOLVE_STORY, GET_STORY, READ_TIER, GET_WATERMARKS = 80, 81, 120, 121
 
 # The right that each command needs.
@@ -115,6 +115,18 @@ def test_admin_token_cannot_call_the_methods_of_nodes(secure_cluster, node_name)
     for method in NODE_ONLY_METHODS:
         code, reply = secure_cluster.call_method(secure_cluster.admin_token, node_name, method)
         assert code == PERMISSION_DENIED and b"requires a node certificate" in reply, method
+
+
+def test_a_keeper_lists_shards_only_with_a_right_to_their_chronicle(secure_cluster, chronicle):
+    request = encode_message(f"{chronicle}/story".encode())
+    expected_codes = {
+        f"--read={chronicle}": None,
+        f"--write={chronicle}": None,
+        f"--admin={chronicle}-own": PERMISSION_DENIED,
+    }
+    for right, expected_code in expected_codes.items():
+        token = secure_cluster.create_token(right)["token"]
+        assert secure_cluster.call_method(token, "keeper-0", GET_SHARDS, request)[0] == expected_code, right
 
 
 def test_ids_are_checked_against_the_real_chronicle(secure_cluster, chronicle):
