@@ -15,6 +15,7 @@ by the second one's timestamp plus that lag, and by every acknowledgement of the
 The acknowledgement alone would have excused any duplicate with a slow reply. The lag excuses no replay that has both events, which was [a real bug](bug-id-twice-with-lagging-clock.md).
 An independent tester noted that the lag is the sum over the whole run, so it is a generous bound for an unacknowledged duplicate.
 The tester also found that a replay without a verdict was excused, which it no longer is.
+A second reader found that a replay could still have both events if their timestamps were a retention apart. Each replay is now checked for repeated ids, unless data was lost or the story was created again.
 
 **Cost.** None outside the tests.
 

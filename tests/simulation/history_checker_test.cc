@@ -75,6 +75,19 @@ TEST_F(HistoryCheckerTest, AcceptsAnExpiredIdThatALaggingKeeperStoresAgain) {
   expect_violation("exactly once");
 }
 
+TEST_F(HistoryCheckerTest, DetectsAReplayWithBothEventsOfAnExpiredId) {
+  history.retentions["c/s"] = std::chrono::seconds(8);
+  const AppendCall original = history.appends[0];
+  AppendCall& reuse = history.appends.emplace_back(original);
+  reuse.content.payload_hash = 3;
+  reuse.timestamp = reuse.return_time = original.timestamp + std::chrono::seconds(10);
+  ReadCall& read = history.reads[0];
+  read.events.push_back({{reuse.timestamp, reuse.story, reuse.operation_id, reuse.content}});
+  expect_violation("exactly once");
+  read.is_follow = true;
+  EXPECT_THAT(check_history(history), testing::IsEmpty());
+}
+
 TEST_F(HistoryCheckerTest, AcceptsAnOmissionAtTheDefaultStartOfAChronicleOnlyIfItIsReported) {
   ReadCall& read = history.reads[0];
   read.events.erase(read.events.begin());

@@ -296,10 +296,14 @@ class HistoryChecker {
 
   void check_returned_events(const ReadCall& read) {
     const StoredEvent* previous = nullptr;
+    std::set<std::pair<std::string_view, std::string_view>> replayed_ids;
     for (const auto& [event, is_provisional, previous_complete_through] : read.events) {
       std::string_view problem;
       if (previous != nullptr && *previous >= event) {
         problem = "one order: repeated or misordered";
+      } else if (!read.is_follow && !history_.may_lose_data && !history_.recreated_stories.contains(event.story) &&
+                 !replayed_ids.emplace(event.story, event.operation_id).second) {
+        problem = "exactly once: a replay repeats the id of";
       } else if (!final_events_.contains(event)) {
         problem = "durable: later lost";
       } else if (event.timestamp < previous_complete_through) {
