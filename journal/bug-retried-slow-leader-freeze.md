@@ -16,3 +16,14 @@ affected, nor is the first attempt after a leader's crash. Without etcd, no epoc
 
 **Tests:** `FailoverTest.ReplacesLeaderThatCannotAnnounceItsEpochAfterOneTimeout` and `DoesNotRankACandidateBehindAnUnfinishedClaimant`.
 `LowBandwidthLeader.NoScheduleExceedsTheFreezeLimit` checks all 400 of those seeds. On fe97376 without the fix, three of them fail, with 346 to 381 ms.
+
+## A takeover that is slow before it stalls
+
+Seed 378 later froze for 345 ms. The slow keeper's probe took 19 ms, just below its limit of 20 ms. Its fence, fetch and carry-over then took 13, 31 and 64 ms.
+Only then did its link stall, and the followers' timeout start.
+
+**Fix.** A formerly slow leader's probe must succeed in half that time. An attempt that ends there has fenced nothing.
+
+**Cost.** With round trips of 10 to 20 ms, such a keeper leads again only once its hold-down is no longer recent.
+
+**Remaining.** This makes the case rarer, but does not exclude it: a link can also become slow after a fast probe.

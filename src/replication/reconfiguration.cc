@@ -57,6 +57,9 @@ Duration get_probe_grace_period(const ReplicationContext& context) {
          (context.get_expected_disk_delay() > timeout ? timeout / 4 : 0ms);
 }
 
+// The later steps of a takeover send larger messages, so on a slow link each takes longer than the probe.
+Duration get_return_probe_timeout(const ReplicationContext& context) { return get_probe_grace_period(context) / 2; }
+
 }  // namespace
 
 Reconfiguration::Reconfiguration(ReplicaState& state, CatchUp& catch_up, const StateMachine& state_machine,
@@ -72,7 +75,9 @@ Reconfiguration::Reconfiguration(ReplicaState& state, CatchUp& catch_up, const S
       step_start_time_(state.context.get_monotonic_time()),
       epoch_{.number = {initial_version_.record.last_claimed_epoch.value + 1}, .has_wal_progress = true},
       grace_timer_(state.context.node.runtime.create_timer()) {
-  grace_timer_->start(get_probe_grace_period(state.context), state.schedule_update);
+  grace_timer_->start(
+      is_return_of_slow_leader() ? get_return_probe_timeout(state.context) : get_probe_grace_period(state.context),
+      state.schedule_update);
 }
 
 void Reconfiguration::enter_step(Step step) {
@@ -125,14 +130,18 @@ void Reconfiguration::advance_steps() {
   }
 }
 
+bool Reconfiguration::is_return_of_slow_leader() const {
+  return cause_ == ReconfigurationCause::kHandover &&
+         state_.context.slow_leader_hold_down.was_recently_active(state_.context.get_monotonic_time());
+}
+
 // The partition is fenced during the later steps, each of which would be as slow as the probe.
 bool Reconfiguration::may_still_be_slow() const {
   const MonotonicTime now = state_.context.get_monotonic_time();
   const auto is_silent_member = [this](const PeerProbe::Peer& peer) {
     return !peer.reply && find_member(get_active_epoch(initial_version_.record), peer.node.name) != nullptr;
   };
-  return cause_ == ReconfigurationCause::kHandover && state_.context.slow_leader_hold_down.was_recently_active(now) &&
-         now - step_start_time_ >= get_probe_grace_period(state_.context) &&
+  return is_return_of_slow_leader() && now - step_start_time_ >= get_return_probe_timeout(state_.context) &&
          std::ranges::any_of(probe_.get_peers(), is_silent_member);
 }
 
