@@ -8,7 +8,7 @@ to save the time after the alarm, all three returned the event again. That happe
 **Cause.** The coordinator measures no running time during the cut, and saves it as a [gap](running-time.md). The others have applied that period as unsaved
 running time. The events expire again after the duration of the cut at most.
 
-**Open.** Three fixes were analysed, and none was built:
+**Open.** Three fixes were analysed. The last was built, but not merged, because no independent tester had tried it:
 
 | Option | Obstacle |
 |---|---|

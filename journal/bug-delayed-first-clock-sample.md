@@ -27,4 +27,7 @@ also blocks a start far ahead. Only the mutated condition blocks a wall clock th
 ## Open: the second round is delayed too
 
 An independent tester of this fix delayed one node's replies by 0.4 s and the others' by 0.95 s. The reported clock error grew by about 0.17 s per restart (6 of 6, also before the fix),
-because the second round is accepted whatever its error. No fix was attempted, and there is no test yet.
+because the second round is accepted whatever its error. `DelayedStartTest.KnownIssueDoesNotShiftTheClusterTime` shows it.
+
+A fix was built, in which such a coordinator's clock has no vote until precise samples or its wall clock confirm it, for 10 minutes at most.
+It was not merged, because it changes how every node selects its time, and no independent tester had tried it.

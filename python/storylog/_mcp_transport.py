@@ -5,13 +5,13 @@ import io
 import json
 import re
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Any, cast
 
 import anyio
 from mcp.server.stdio import stdio_server
 from mcp.shared.message import SessionMessage
-from mcp.types import INVALID_REQUEST, ErrorData, JSONRPCError, JSONRPCMessage
+from mcp.types import INVALID_REQUEST, CancelledNotificationParams, ErrorData, JSONRPCError, JSONRPCMessage
 from pydantic import ValidationError
 
 # Matches an escaped backslash and a whole pair too, so that neither is taken for an unpaired surrogate.
@@ -51,15 +51,28 @@ def _make_refusal(line: str) -> JSONRPCError | None:
     return None
 
 
+def _parse_cancelled_id(line: str) -> int | str | None:
+    with contextlib.suppress(ValueError, LookupError, TypeError, RecursionError):
+        message = json.loads(line)
+        if message["method"] == "notifications/cancelled" and "id" not in message:
+            return CancelledNotificationParams.model_validate(message["params"]).requestId
+    return None
+
+
 @contextlib.asynccontextmanager
-async def open_standard_streams() -> AsyncIterator[tuple[Any, Any]]:
-    """Yield the streams of requests and of replies."""
+async def open_standard_streams(cancel_call: Callable[[int | str], None]) -> AsyncIterator[tuple[Any, Any]]:
+    """Yield the streams of requests and of replies.
+
+    Cancellations go to `cancel_call`, because the MCP library ends the server if one coincides with a reply.
+    """
 
     async def read_lines() -> AsyncIterator[str]:
         async for raw_line in anyio.wrap_file(io.TextIOWrapper(sys.stdin.buffer, encoding="utf-8", errors="replace")):
             line = _replace_unpaired_surrogates(raw_line)
             if refusal := _make_refusal(line):
                 await replies.send(SessionMessage(JSONRPCMessage(refusal)))
+            elif (request_id := _parse_cancelled_id(line)) is not None:
+                cancel_call(request_id)
             else:
                 yield line
 

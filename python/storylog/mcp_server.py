@@ -7,9 +7,10 @@ import json
 import sys
 from typing import Annotated, Any
 
+from anyio import CancelScope
 from mcp.server.fastmcp import FastMCP
 from mcp.server.fastmcp.exceptions import ToolError
-from mcp.types import Tool, ToolAnnotations
+from mcp.types import RequestId, Tool, ToolAnnotations
 from pydantic import Field
 
 from . import aio
@@ -161,6 +162,10 @@ class _Tools:
 class _StrictServer(FastMCP):
     """Refuses unknown arguments, which FastMCP ignores."""
 
+    def __init__(self) -> None:
+        super().__init__("storylog", log_level="WARNING")
+        self._cancel_scopes: dict[RequestId, CancelScope] = {}
+
     async def list_tools(self) -> list[Tool]:
         tools = await super().list_tools()
         for tool in tools:
@@ -175,17 +180,27 @@ class _StrictServer(FastMCP):
                     raise InvalidArgumentError(
                         f"unknown argument {unknown_names[0]!r}; {name} takes {', '.join(parameters)}"
                     )
-        return await super().call_tool(name, arguments)
+        request_id = self._mcp_server.request_context.request_id
+        with CancelScope() as self._cancel_scopes[request_id]:
+            try:
+                return await super().call_tool(name, arguments)
+            finally:
+                self._cancel_scopes.pop(request_id, None)
+        raise ToolError("Request cancelled")
+
+    def _cancel_call(self, request_id: RequestId) -> None:
+        if scope := self._cancel_scopes.get(request_id):
+            scope.cancel()
 
     async def run_stdio_async(self) -> None:
-        async with open_standard_streams() as (requests, replies):
+        async with open_standard_streams(self._cancel_call) as (requests, replies):
             await self._mcp_server.run(requests, replies, self._mcp_server.create_initialization_options())
 
 
 async def _serve_tools(endpoint: str | None) -> None:
     async with aio.connect(endpoint, timeout=10) as client:
         tools = _Tools(client)
-        server = _StrictServer("storylog", log_level="WARNING")
+        server = _StrictServer()
         read_only = ToolAnnotations(readOnlyHint=True)
         server.add_tool(tools.list_stories, annotations=read_only, structured_output=False)
         server.add_tool(tools.get_usage, annotations=read_only, structured_output=False)

@@ -105,7 +105,7 @@ Duration SimulatedNetwork::enqueue_packet(const std::string& source, const std::
   link.idle_time = std::max(link.idle_time, now);
   if (const uint64_t rate = link.faults.sent_bytes_per_second)
     link.idle_time += Duration(size_bytes * std::nano::den / rate);
-  return link.idle_time - now + link.faults.delay + links_[target].faults.delay;
+  return link.idle_time - now + link.faults.delay + links_[target].faults.delay + links_[target].faults.receive_delay;
 }
 
 Duration SimulatedNetwork::draw_latency() {

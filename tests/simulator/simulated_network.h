@@ -27,6 +27,7 @@ struct NetworkFaults {
 struct LinkFaults {
   Duration delay{};                    // Each way.
   uint64_t sent_bytes_per_second = 0;  // Zero is unlimited. All connections share one queue.
+  Duration receive_delay{};            // Only towards the machine, in addition to `delay`.
 };
 
 // The network between all machines. An address is "MACHINE_NAME:PORT"; listen ignores the host that it is given.

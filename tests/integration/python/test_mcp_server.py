@@ -2,6 +2,7 @@ import asyncio
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -209,3 +210,41 @@ def test_pages_of_a_chronicle_list_its_deleted_story(run_session, client, story,
 
     assert [event["payload"] for page in pages for event in page["events"]] == list("abc")
     assert [page["skipped_stories"] for page in pages] == [[deleted_path]] * len(pages)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-mcp-reply-size.md")
+def test_size_limit_includes_skipped_stories(run_session, client, story, chronicle_name):
+    story.append("payload")
+    admin = client.admin(timeout=120)
+    paths = [f"{chronicle_name}/{index:0128}" for index in range(550)]
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(admin.create_story, paths))
+        list(executor.map(admin.delete_story, paths))
+
+    result = run_session(lambda session: session.call_tool("replay", {"path": chronicle_name, "last": 1}))
+
+    assert not result.isError and len(result.content[0].text.encode()) < 70_000
+
+
+def test_survives_cancellation_of_finishing_calls(shared_cluster, story):
+    """Cancellations follow their calls after 0 to 31 further calls, so that many coincide with a result."""
+    story.append("first")
+    parameters = {"protocolVersion": "2025-03-26", "capabilities": {}, "clientInfo": {"name": "test", "version": "1"}}
+    messages = [{"id": "first", "method": "initialize", "params": parameters}, {"method": "notifications/initialized"}]
+    call = {"name": "append", "arguments": {"story": story.path, "payload": "payload"}}
+    for request_id in range(1600):
+        messages.append({"id": request_id, "method": "tools/call", "params": call})
+        cancelled_id = request_id - request_id // 50 % 32
+        messages.append({"method": "notifications/cancelled", "params": {"requestId": cancelled_id}})
+
+    server = subprocess.run(
+        [sys.executable, "-m", "storylog.mcp_server", "--endpoint", shared_cluster.endpoint],
+        cwd=Path(storylog.__file__).parents[1],
+        input="".join(json.dumps({"jsonrpc": "2.0"} | message) + "\n" for message in messages),
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+
+    assert "Request already responded to" not in server.stderr, f"after {len(server.stdout.splitlines())} replies"
+    server.check_returncode()

@@ -1,5 +1,6 @@
 #include "clock/synchronized_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/keys.h"
@@ -236,6 +237,37 @@ TEST_F(IsolatedMachineTest, DelayedFirstSampleSufficesIfNoOtherFollows) {
   simulator.run_for(2s);
   EXPECT_EQ(synchronized_count, 2);
   EXPECT_LT(measure_error_ms(), 251);
+}
+
+// The parameter says whether the coordinator's requests or their replies take 400 ms.
+struct DelayedStartTest : SynchronizedClockTest, testing::WithParamInterface<bool> {
+  DelayedStartTest() { get_host_clock("keeper-1").set_rate(1); }
+
+  void set_delay(Duration delay) {
+    for (const std::string name : {"coordinator-0", "keeper-0", "keeper-1", "keeper-2"}) {
+      if (name.starts_with("keeper") == GetParam())
+        simulator.get_network().set_link_faults(name, {.receive_delay = delay});
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(DelaysRequests, DelayedStartTest, testing::Bool());
+
+TEST_P(DelayedStartTest, KnownIssueDoesNotShiftTheClusterTime) {
+  Duration max_shift{};
+  for (const Duration duration : {0s, 10s, 60s}) {
+    stop_node("coordinator-0");
+    simulator.run_for(2s);
+    set_delay(400ms);
+    start_nodes({"coordinator-0"});
+    simulator.run_for(duration);
+    set_delay(0s);
+    for (int index = 0; index < 100; ++index) {
+      simulator.run_for(100ms);
+      max_shift = std::max(max_shift, std::chrono::abs(clocks.at("keeper-0")->get_time() - simulator.get_time()));
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_shift, 11ms), "max_shift");
 }
 
 TEST_F(SynchronizedClockTest, StartingNodesFindTheOnlyRunningOnes) {
