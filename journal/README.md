@@ -132,6 +132,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 [Remaining limits](remaining-limits.md) says which recorded defects are no bugs, and has the untried leads.
 
+- [abandoned-successor-hides-entries](bug-abandoned-successor-hides-entries.md): A rewritten object of an abandoned history made live stories read as lost
 - [accept-jump-on-last-machine](bug-accept-jump-on-last-machine.md): The documents advised `clock accept-jump` for a single remaining machine
 - [accept-loss-aborts](bug-accept-loss-aborts.md): `story accept-loss '*'` stopped at a deleted story
 - [accept-loss-skips-empty-chronicle](bug-accept-loss-skips-empty-chronicle.md): `accept-loss` skipped a chronicle whose stories were all deleted
@@ -142,7 +143,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [archive-replay-after-restore](bug-archive-replay-after-restore.md): After a restore, `archive replay` of a chronicle was never complete
 - [archive-replay-downtime](bug-archive-replay-downtime.md): `archive replay` counted downtime as retention
 - [archive-replay-verdicts](bug-archive-replay-verdicts.md): Wrong verdicts of `archive replay`
-- [archive-stall-blocks-last](bug-archive-stall-blocks-last.md): Open: reads of a stalled archive block `last` in a story with archived events
+- [archive-stall-blocks-last](bug-archive-stall-blocks-last.md): Reads of a stalled archive blocked `last` in a story with archived events
 - [archive-stall-blocks-merged-reads](bug-archive-stall-blocks-merged-reads.md): Reads of a stalled archive blocked reads of merged ranges
 - [asyncio-append-order](bug-asyncio-append-order.md): asyncio appends that waited for buffer space were overtaken
 - [asyncio-cancellation](bug-asyncio-cancellation.md): An asyncio cancellation withdrew buffered events after 1 s
@@ -156,7 +157,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [backup-revives-abandoned-deletion](bug-backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
 - [bad-certificate-blocks-host-name](bug-bad-certificate-blocks-host-name.md): A bad certificate at a host name's first address failed every new client
 - [batch-refusals](bug-batch-refusals.md): One event's refusal failed its whole batch
-- [blocked-follower-takes-over](bug-blocked-follower-takes-over.md): A follower with a blocked port deposes a healthy leader (open)
+- [blocked-follower-takes-over](bug-blocked-follower-takes-over.md): A follower with a blocked port deposed a healthy leader
 - [builds-repeat-with-full-etcd](bug-builds-repeat-with-full-etcd.md): Mergers repeated builds while etcd refused writes
 - [cached-claim-after-abandoned-segments](bug-cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
 - [catch-up-exhausts-reserve](bug-catch-up-exhausts-reserve.md): A catch-up used up a small disk reserve
@@ -178,6 +179,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [coordinator-misses-recovery](bug-coordinator-misses-recovery.md): A coordinator that missed a recovery kept running, and accepted revoked tokens
 - [coordinators-disagree-on-expiry](bug-coordinators-disagree-on-expiry.md): Coordinators disagreed on an expiry at the start of an outage of etcd
 - [corrupt-gzip-stream](bug-corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
+- [creation-needs-merger](bug-creation-needs-merger.md): Creating or deleting a story can need a merger
 - [creation-stalls-on-cut-link](bug-creation-stalls-on-cut-link.md): One cut link between a coordinator and a leader stalled the creation of stories
 - [cut-coordinator-hides-mergers](bug-cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
 - [cut-coordinator-saves-gap](bug-cut-coordinator-saves-gap.md): Expired events return if a coordinator was cut off while etcd refused writes
@@ -191,7 +193,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [deleting-story-fails-later-reads](bug-deleting-story-fails-later-reads.md): Deleting a story with a future timestamp failed its chronicle's later reads
 - [deleting-story-readable](bug-deleting-story-readable.md): A chronicle's replay returned a deleted story's events
 - [deleting-story-stores-id-again](bug-deleting-story-stores-id-again.md): A retry got a new timestamp while its story was being deleted
-- [downtime-with-etcd-counts](bug-downtime-with-etcd-counts.md): A downtime counts towards retention if etcd and three nodes outlast it
+- [downtime-with-etcd-counts](bug-downtime-with-etcd-counts.md): A downtime counted towards retention if etcd and three nodes outlasted it
 - [drain-after-reboot](bug-drain-after-reboot.md): A drain counted a rebooted machine as two machines
 - [drained-merger-cannot-be-removed](bug-drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
 - [empty-endpoint](bug-empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
@@ -202,20 +204,20 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [example-evaluation-conflict](bug-example-evaluation-conflict.md): A run of the example could never finish once two agents had chosen different learning rates
 - [excluded-keeper-copies-logs](bug-excluded-keeper-copies-logs.md): After a peer's crash, an excluded keeper copied logs until its disk was full
 - [excluded-keeper-retains-deleted-events](bug-excluded-keeper-retains-deleted-events.md): A keeper that was out for a share retained deleted events
-- [excluded-keeper-retains-wal-files](bug-excluded-keeper-retains-wal-files.md): A keeper without replicas stays excluded because of its unused WAL files
+- [excluded-keeper-retains-wal-files](bug-excluded-keeper-retains-wal-files.md): A keeper without replicas stayed excluded because of its unused WAL files
 - [exit-in-signal-handler](bug-exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
 - [exit-without-writer](bug-exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
 - [expired-despite-skipping](bug-expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
 - [expired-read-discards-layouts](bug-expired-read-discards-layouts.md): Without coordinators, one expired read ended a client's use of its stories
 - [expiry-after-clock-jump](bug-expiry-after-clock-jump.md): Expired events are returned again directly after `clock accept-jump` (open)
 - [expiry-undone-by-set-retention](bug-expiry-undone-by-set-retention.md): A longer retention revived expired events, and a finished claim was won again
-- [extension-in-partition](bug-extension-in-partition.md): Extending a retention through a partitioned coordinator revives expired events
+- [extension-in-partition](bug-extension-in-partition.md): Extending a retention through a partitioned coordinator revived expired events
 - [finish-inside-lost-range](bug-finish-inside-lost-range.md): A claim whose finish survived inside a lost range was won again
 - [finished-recovery-keeps-tokens](bug-finished-recovery-keeps-tokens.md): `recover` without `--keep-tokens` succeeded although the tokens had been kept
 - [first-append-not-retried](bug-first-append-not-retried.md): A new client's append was not retried across a failover
 - [first-second-escapes-quota](bug-first-second-escapes-quota.md): Events from the second of a story's creation escaped the byte quota
 - [follow-across-restore](bug-follow-across-restore.md): A follow took a story that a restore had lost for a deleted one
-- [follow-call-blocks-for-window](bug-follow-call-blocks-for-window.md): Python's `follow(start="now")` blocks for one acceptance window
+- [follow-call-blocks-for-window](bug-follow-call-blocks-for-window.md): Python's `follow(start="now")` blocked for one acceptance window
 - [follow-expires-with-live-story](bug-follow-expires-with-live-story.md): A paused follow of a list ended although one of its stories always existed
 - [follow-omissions](bug-follow-omissions.md): A follow did not report what it had omitted
 - [follow-reports-loss-early](bug-follow-reports-loss-early.md): A follow reported `DATA_LOSS` before the intact events below the lost range
@@ -236,10 +238,10 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-lagging-clock](bug-id-twice-with-lagging-clock.md): A replay had an operation id twice if its keeper's clock lagged, or its range was about to close
 - [id-twice-with-outdated-layout](bug-id-twice-with-outdated-layout.md): A replay with an outdated layout had an operation id twice
-- [idle-writer-misses-removed-leftovers](bug-idle-writer-misses-removed-leftovers.md): A writer without unsent events does not raise for removed leftovers
+- [idle-writer-misses-removed-leftovers](bug-idle-writer-misses-removed-leftovers.md): A writer without unsent events did not raise for removed leftovers
 - [interrupt-of-runnable-task](bug-interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [interrupted-acceptance](bug-interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
-- [isolated-coordinator-expiry](bug-isolated-coordinator-expiry.md): A coordinator that reaches etcd but no other node returns expired events
+- [isolated-coordinator-expiry](bug-isolated-coordinator-expiry.md): A coordinator that reached etcd but no other node returned expired events
 - [isolated-etcd-member-behind-host-name](bug-isolated-etcd-member-behind-host-name.md): With one host name for all etcd members, nodes stayed with an isolated member
 - [json-stream-not-streamed](bug-json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
 - [keeper-cannot-reach-own-address](bug-keeper-cannot-reach-own-address.md): Keepers that could not connect to their own addresses started no partition
@@ -270,6 +272,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [lost-story-unavailable](bug-lost-story-unavailable.md): A connected client's replay of a lost story timed out after a restore
 - [lost-take-with-surviving-steps](bug-lost-take-with-surviving-steps.md): A claim whose take was lost was won again although later steps survived
 - [masked-matrix-payload](bug-masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
+- [mcp-cancellation-crash](bug-mcp-cancellation-crash.md): The MCP server crashed if a call was cancelled as it finished
+- [mcp-reply-size](bug-mcp-reply-size.md): An MCP reply can exceed 64 KiB (open)
 - [mcp-unparsed-request](bug-mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [merger-cut-link](bug-merger-cut-link.md): One cut link stopped merging, and then appends, while `status` was healthy
 - [merger-stop-waits-for-archive](bug-merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
@@ -335,7 +339,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [second-restore-false-loss](bug-second-restore-false-loss.md): After a second restore, a new story turned an accepted range into a larger loss
 - [segment-index-sizes](bug-segment-index-sizes.md): A segment index dictated the size of allocations
 - [selection-across-a-loss](bug-selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
-- [sent-leftovers-reported-as-lost](bug-sent-leftovers-reported-as-lost.md): A writer raises `DATA_LOSS` for leftovers that another process has sent
+- [sent-leftovers-reported-as-lost](bug-sent-leftovers-reported-as-lost.md): A writer raised `DATA_LOSS` for leftovers that another process had sent
 - [short-writers-keep-removed-shard](bug-short-writers-keep-removed-shard.md): Writers with a timeout below 1 s never replaced a removed shard in the client's cache
 - [signal-during-finalization](bug-signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
 - [simulated-operator-omits-accept-jump](bug-simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
@@ -345,7 +349,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [slow-backup-repeats-ids](bug-slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [slow-etcd-stalls-failover](bug-slow-etcd-stalls-failover.md): A slow etcd stalls a failover (open)
 - [spool-backlog-not-synced](bug-spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
-- [spool-copy-ignored-after-removal](bug-spool-copy-ignored-after-removal.md): A sender skips leftovers if their spool is replaced by a copy and the original is removed
+- [spool-copy-ignored-after-removal](bug-spool-copy-ignored-after-removal.md): A sender skipped leftovers if their spool is replaced by a copy and the original is removed
 - [spool-descriptors](bug-spool-descriptors.md): Finished spooling writers exhausted the job's file descriptors
 - [spool-false-data-loss](bug-spool-false-data-loss.md): After a power loss, `spool flush` reported `DATA_LOSS` for stored events
 - [spool-full-disk-refusal](bug-spool-full-disk-refusal.md): A spool on a full disk could not drain past a refused event
@@ -369,12 +373,13 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [story-count-quota-exceeded](bug-story-count-quota-exceeded.md): Concurrent `story create` calls exceeded the story quota
 - [streamed-append-status](bug-streamed-append-status.md): The status of a streamed append claimed more than was stored
 - [stuck-handoff-status](bug-stuck-handoff-status.md): `status` missed a shard with a stuck handoff
-- [successor-route-needs-coordinator](bug-successor-route-needs-coordinator.md): Without coordinators, a connected client cannot append to a story that was split earlier
+- [successor-route-needs-coordinator](bug-successor-route-needs-coordinator.md): Without coordinators, a connected client could not use a story that was split earlier
 - [superseded-torn-metadata](bug-superseded-torn-metadata.md): A torn, superseded metadata object blocked a restore
 - [surviving-coordinator-downtime](bug-surviving-coordinator-downtime.md): A downtime counted towards retention if one coordinator outlasted it
 - [thread-limit-abort](bug-thread-limit-abort.md): At the thread limit, the client aborted its job
 - [tier-replay-ignored-wait](bug-tier-replay-ignored-wait.md): A replay of one tier with a future end ignored `wait` and `timeout`
 - [tls-fork](bug-tls-fork.md): With TLS, a forked child could hang in `connect`
+- [tombstones-fill-shard-tables](bug-tombstones-fill-shard-tables.md): One chronicle's tombstones fill the shard tables
 - [two-nearly-full-keepers](bug-two-nearly-full-keepers.md): Two nearly full keepers both left
 - [undetected-mixed-histories](bug-undetected-mixed-histories.md): A location with two histories passes verification if their revisions ascend (open)
 - [unknown-range-future-events](bug-unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty

@@ -86,7 +86,10 @@ The files of the bugs have more.
   timestamp less than 500 ms ahead can delay its reader's next stamp by that much.
   Many slow HTTP uploads. A spool on NFS, or with a lost header and a recreated story.
 - **Mergers.** While one merger is cut off from the others, some stories stop merging, and `status` can name reachable mergers as unconfirmed.
-- **Drains.** Seed 900014526 fails on 486cacb, because the removal of a merger exceeds the simulation's timeout. It finishes at second 145. The cause of the delay is unknown.
+- **Drains.** Seed 900014526 fails on 486cacb, because the removal of a merger exceeds the simulation's timeout. It finishes 122 s after that merger's restart,
+  which matches one default `archive_grace`. That cause was not verified.
+- **After a restore.** In 2 of 5 restores of a backup that was interrupted among the summaries, `list_claims` timed out while it scanned the lost ranges.
+- **Under overload.** At load averages of 65 and 159, `test_lagging_follow_reports_a_lost_story_whose_path_is_unused` and `test_long_lived_clients_read_no_removed_event` each timed out once.
 - **Never run.** Sliced id indexes under real faults, etcd 3.6, NFS and Amazon S3.
 - **Disks.** Once, a cluster took 55 s to recover after a keeper's disk reads had hung.
 - **Seen once.** `write_backup` raised `EXPIRED` under deletions and cut links. With etcd and one coordinator killed together, another returned an expired event.
