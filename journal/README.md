@@ -234,6 +234,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [handoff-across-cut-link](bug-handoff-across-cut-link.md): One cut link between two leaders blocked a handoff
 - [hidden-rejection-cause](bug-hidden-rejection-cause.md): A keeper without a replica hid the cause of a failed call
 - [host-name-not-hedged](bug-host-name-not-hedged.md): A paused coordinator behind one host name delayed each new client by 2 to 7 s
+- [http-slow-reader](bug-http-slow-reader.md): An HTTP replay is cut off although its client reads (open)
 - [id-read-after-accepted-loss](bug-id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
 - [id-twice-in-one-replay](bug-id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-lagging-clock](bug-id-twice-with-lagging-clock.md): A replay had an operation id twice if its keeper's clock lagged, or its range was about to close

@@ -15,6 +15,6 @@ and the others in their next round of the clock, about a second later. Until the
 | Omit the 5 s from every gap | Expired events would return after each restart |
 | Each confirmation of the story cache reads the saved time, and lookups wait for the step | It changes every lookup of a story with a retention |
 
-A fix that keeps the cutoffs continuous was built. It was not merged, because no independent tester had tried it.
+Another fix, which keeps the cutoffs continuous, was built. It was not merged, because no independent tester had tried it.
 
 **Test.** `ExpiryAgreementTest.KnownIssueHoldsDirectlyAfterAnAcceptedClockJump`. It also checks that the cutoffs agree before the jump, and from 10 s after it.

@@ -22,7 +22,7 @@ affected, nor is the first attempt after a leader's crash. Without etcd, no epoc
 Seed 378 later froze for 345 ms. The slow keeper's probe took 19 ms, just below its limit of 20 ms. Its fence, fetch and carry-over then took 13, 31 and 64 ms.
 Only then did its link stall, and the followers' timeout start.
 
-**Fix.** A formerly slow leader's probe must succeed in half that time. An attempt that ends there has fenced nothing.
+**Fix.** A formerly slow leader's probe must succeed in half that time. An attempt that ends there has fenced nothing. The test's seeds pass, and so do 600 to 1,399.
 
 **Cost.** With round trips of 10 to 20 ms, such a keeper leads again only once its hold-down is no longer recent.
 

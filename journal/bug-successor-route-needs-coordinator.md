@@ -12,6 +12,7 @@
   A keeper has at most two such reads of etcd in flight.
 - **Tests.** tests/integration/python/test_coordinator_outage.py, and `CoordinatorOutageTest` for removed shards, a failed keeper, etcd and a recreated story.
 - **Limit.** If etcd is down as well, a removed shard cannot be replaced, and a route is found only if a known keeper has a replica or has cached it.
+  `CoordinatorOutageTest.KnownIssueAppendsReplaceARemovedShardWithoutTheMetadataStore` shows the first case.
 
 | Rejected option | Reason |
 |---|---|

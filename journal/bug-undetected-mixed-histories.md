@@ -6,17 +6,12 @@
 - **Cause.** [`check_single_history`](bug-backup-after-upgrade-rollback.md) detects only a saved time that falls as the revision rises, or two saved times of one revision. By the second backup, the live history
   had passed the abandoned revisions, and the archive had deleted its superseded metadata objects. The revisions and times are then those of two backups of one history.
   The comparison of different recoveries has the same limit once the live one has the highest position.
-- **Not fixed.** No fix was attempted. A false positive of a stricter check would make a valid backup unrestorable. The runbook and the page on archive storage now state
+- **Not fixed.** A check that refuses an earlier running time inside a later gap was written, but not validated or merged. A false positive of a stricter check would make a valid backup unrestorable. The runbook and the page on archive storage now state
   which mixes are detected.
 - **Most promising fix.** `check_single_history` already reads every object of the recovery, so let it also compare irreversible state: a deleted story id never becomes active again. That needs no new format,
   and covers the tester's case. Histories that differ only in their events need recorded ancestry, such as a random id that each upgrade adds to the metadata and that every later snapshot must have.
 - **Test.** `ReusedBackupLocationTest.KnownIssueTwoHistoriesWithAscendingRevisionsAreAccepted`.
-- **Untried: a possible loss.** This lead comes from reading the code, and has no reproduction or test. A restored mixed location keeps the abandoned history's `rewritten/` object, and once the original is gone,
-  readers prefer the largest successor (`list_rewritten_objects`, `read_archived_file`). A later deletion might therefore make a live story `DATA_LOSS`:
-  1. One object has a small story A and a large story B. The abandoned history deletes A, and its successor with only B is backed up.
-  2. The live history has both stories, and backs up the original into the same location, which is then restored.
-  3. The restored cluster deletes B, writes a successor with only A, and deletes the original.
-  4. A read of A selects the larger, abandoned successor, and fails with "the archived entry at offset=... was removed" without trying the other.
+- **A related bug.** A restored mixed location could [make live stories read as lost](bug-abandoned-successor-hides-entries.md).
 
   The collector deletes a successor whose entries are all obsolete, so a lasting failure probably needs a third, live story in the object, and the abandoned successor to stay the largest after its own rewrite.
   A possible fix is to try the other successors when the selected one lacks the entry.

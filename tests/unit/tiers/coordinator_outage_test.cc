@@ -1,4 +1,6 @@
 // A client whose cached layout has a removed shard continues while the coordinators are unreachable.
+#include <gtest/gtest-spi.h>
+
 #include "client/claims/claim_operation.h"
 #include "client/read/range_reader.h"
 #include "schema/admin_messages.h"
@@ -111,6 +113,14 @@ TEST_F(CoordinatorOutageTest, SuccessorsRoutesNeedNoMetadataStore) {
   start_outage();
   simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
   expect_appends();
+}
+
+TEST_F(CoordinatorOutageTest, KnownIssueAppendsReplaceARemovedShardWithoutTheMetadataStore) {
+  ASSERT_NO_FATAL_FAILURE(remove_first_shard());
+  start_outage();
+  simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+  const bool is_stored = static_cast<bool>(append_event());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
 }
 
 TEST_F(CoordinatorOutageTest, ShardsOfARecreatedStoryAreNotAdopted) {
