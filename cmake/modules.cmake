@@ -11,11 +11,11 @@ endfunction()
 # Builds the sources of the current directory, and of its subdirectories that have no CMakeLists.txt, as the static
 # library storylog_<name>. The remaining arguments are its dependencies.
 function(storylog_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc */*.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB nested_lists CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */CMakeLists.txt)
   foreach(nested_list ${nested_lists})
     cmake_path(GET nested_list PARENT_PATH directory)
-    file(GLOB nested_sources ${directory}/*.cc)
+    file(GLOB_RECURSE nested_sources ${directory}/*.cc)
     list(REMOVE_ITEM sources ${nested_sources})
   endforeach()
   add_library(storylog_${name} STATIC ${sources})

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "client/read/read_planner.h"
+#include "client/read/plan/read_planner.h"
 #include "core/names.h"
 #include "core/serialization.h"
 #include "merger/catalog/catalog_edits.h"

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "client/read/event_interleaving.h"
+#include "client/read/scan/event_interleaving.h"
 #include "core/logging.h"
 
 namespace storylog {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "archive_reader/archive_source.h"
-#include "client/read/event_selector.h"
+#include "client/read/scan/event_selector.h"
 
 namespace storylog {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "client/read/page_buffer.h"
+#include "client/read/sources/page_buffer.h"
 #include "merger/files/archive_objects.h"
 #include "recovery/archived_stories.h"
 #include "storage/segment/window_decoder.h"

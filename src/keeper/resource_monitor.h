@@ -8,8 +8,8 @@
 #include "keeper/admission/resource_holders.h"
 #include "keeper/cpu_meter.h"
 #include "keeper/keeper_options.h"
-#include "replication/disk_reserve.h"
-#include "replication/hold_down_timer.h"
+#include "replication/failover/hold_down_timer.h"
+#include "replication/log/disk_reserve.h"
 #include "role/node_context.h"
 #include "schema/resource_level.h"
 

@@ -10,8 +10,8 @@
 #include "metadata/machine.h"
 #include "metadata/unknown_time.h"
 #include "recovery/proven_expiry.h"
-#include "replication/epoch_file.h"
-#include "replication/membership.h"
+#include "replication/failover/epoch_file.h"
+#include "replication/failover/membership.h"
 #include "schema/coordinator_messages.h"
 #include "schema/token_messages.h"
 

@@ -5,7 +5,7 @@
 #include "merger/files/segment_directory.h"
 #include "metadata/mirror/local_mirror.h"
 #include "recovery/time_recorder.h"
-#include "replication/epoch_file.h"
+#include "replication/failover/epoch_file.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {

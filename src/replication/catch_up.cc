@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "core/coverage.h"
-#include "replication/entry_batch.h"
-#include "replication/membership.h"
+#include "replication/failover/membership.h"
+#include "replication/log/entry_batch.h"
 
 namespace storylog {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
-#include "replication/entry_batch.h"
-#include "replication/membership.h"
+#include "replication/failover/membership.h"
+#include "replication/log/entry_batch.h"
 
 namespace storylog {
 

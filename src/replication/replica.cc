@@ -4,7 +4,7 @@
 #include "core/logging.h"
 #include "metadata/machine.h"
 #include "metadata/partition_route.h"
-#include "replication/entry_batch.h"
+#include "replication/log/entry_batch.h"
 
 namespace storylog {
 namespace {

@@ -3,11 +3,11 @@
 #include <memory>
 #include <optional>
 
-#include "replication/commit_mark_writer.h"
-#include "replication/failure_detector.h"
+#include "replication/failover/failure_detector.h"
+#include "replication/failover/reconfiguration.h"
 #include "replication/follower.h"
-#include "replication/log_relocation.h"
-#include "replication/reconfiguration.h"
+#include "replication/log/commit_mark_writer.h"
+#include "replication/log/log_relocation.h"
 #include "replication/replication_service.h"
 
 namespace storylog {

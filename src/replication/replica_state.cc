@@ -5,7 +5,7 @@
 #include "core/logging.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
-#include "replication/membership.h"
+#include "replication/failover/membership.h"
 
 namespace storylog {
 

@@ -4,9 +4,9 @@
 #include <memory>
 #include <optional>
 
-#include "replication/disk_reserve.h"
-#include "replication/entry_store.h"
-#include "replication/hold_down_timer.h"
+#include "replication/failover/hold_down_timer.h"
+#include "replication/log/disk_reserve.h"
+#include "replication/log/entry_store.h"
 #include "replication/replication_options.h"
 #include "role/node_context.h"
 #include "rpc/rpc_client.h"

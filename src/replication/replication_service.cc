@@ -7,9 +7,9 @@
 #include "metadata/keys.h"
 #include "metadata/machine.h"
 #include "metadata/record_cache.h"
-#include "replication/epoch_file.h"
-#include "replication/membership.h"
-#include "replication/missing_logs.h"
+#include "replication/failover/epoch_file.h"
+#include "replication/failover/membership.h"
+#include "replication/failover/missing_logs.h"
 #include "replication/replica.h"
 #include "runtime/periodic_timer.h"
 

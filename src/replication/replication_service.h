@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "replication/disk_reserve.h"
+#include "replication/log/disk_reserve.h"
 #include "replication/replicated_log.h"
 #include "replication/replication_options.h"
 #include "role/node_context.h"

@@ -1,1 +1,2 @@
-storylog_add_library(role storylog_metadata storylog_rpc)
+add_library(storylog_role INTERFACE)
+target_link_libraries(storylog_role INTERFACE storylog_metadata storylog_rpc)

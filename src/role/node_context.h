@@ -7,9 +7,9 @@
 
 #include "core/duration_histogram.h"
 #include "metadata/metadata_store.h"
-#include "role/health_checks.h"
 #include "rpc/rpc_server.h"
 #include "runtime/cluster_clock.h"
+#include "runtime/health_checks.h"
 #include "runtime/runtime.h"
 #include "schema/story.h"
 #include "schema/topology.h"

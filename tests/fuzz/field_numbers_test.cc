@@ -21,7 +21,7 @@
 #include "metadata/cluster_record.h"
 #include "metadata/mirror/mirror_objects.h"
 #include "recovery/recovery_records.h"
-#include "replication/epoch_file.h"
+#include "replication/failover/epoch_file.h"
 #include "storage/segment/segment_file.h"
 #include "storage/segment/segment_index.h"
 

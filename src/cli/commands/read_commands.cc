@@ -7,7 +7,7 @@
 #include "cli/connection.h"
 #include "cli/deferred_interrupt.h"
 #include "cli/read_options.h"
-#include "client/read/event_selector.h"
+#include "client/read/scan/event_selector.h"
 #include "json/json_forms.h"
 #include "runtime/linux/linux_runtime.h"
 #include "storylog/client.h"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "client/read/read_planner.h"
-#include "client/read/selecting_scan.h"
+#include "client/read/plan/read_planner.h"
+#include "client/read/scan/selecting_scan.h"
 #include "core/coverage.h"
 #include "core/logging.h"
 

@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "client/read/follow_pacer.h"
+#include "client/read/follow/follow_pacer.h"
 #include "client/read/read_budget.h"
-#include "client/read/verdict_tracker.h"
+#include "client/read/scan/verdict_tracker.h"
 #include "client/session.h"
 #include "core/time_set.h"
 #include "runtime/callback_scope.h"

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "client/claims/claim_view.h"
-#include "client/read/chronicle_cache.h"
-#include "client/read/partition_feed.h"
+#include "client/read/follow/partition_feed.h"
+#include "client/read/plan/chronicle_cache.h"
 
 namespace storylog {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "replication/membership.h"
+#include "replication/failover/membership.h"
 #include "schema/coordinator_messages.h"
 #include "schema/keeper_control_messages.h"
 #include "schema/merger_messages.h"

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "merger/tiers.h"
-#include "role/dependency_probe.h"
+#include "runtime/dependency_probe.h"
 
 namespace storylog {
 

@@ -1,1 +1,1 @@
-storylog_add_library(etcd storylog_json storylog_role storylog_tls)
+storylog_add_library(etcd storylog_json storylog_metadata storylog_rpc storylog_tls)

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "metadata/etcd/gateway_client.h"
-#include "role/dependency_probe.h"
 #include "runtime/concurrent_loop.h"
+#include "runtime/dependency_probe.h"
 
 namespace storylog::etcd {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "metadata/etcd/etcd_store.h"
-#include "role/health_checks.h"
+#include "runtime/health_checks.h"
 
 namespace storylog::etcd {
 

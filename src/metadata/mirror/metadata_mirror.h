@@ -7,7 +7,7 @@
 
 #include "metadata/mirror/mirror_objects.h"
 #include "metadata/prefix_watcher.h"
-#include "role/health_checks.h"
+#include "runtime/health_checks.h"
 
 namespace storylog {
 

@@ -1,7 +1,7 @@
 #include "simulation/harness/recorded_read.h"
 
 #include "client/claims/claim_step.h"
-#include "client/read/event_selector.h"
+#include "client/read/scan/event_selector.h"
 #include "core/coverage.h"
 #include "core/logging.h"
 

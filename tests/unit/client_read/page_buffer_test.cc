@@ -1,4 +1,4 @@
-#include "client/read/page_buffer.h"
+#include "client/read/sources/page_buffer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/read/page_decoder.h"
+#include "client/read/sources/page_decoder.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/read/reused_id_detector.h"
+#include "client/read/scan/reused_id_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/read/verdict_tracker.h"
+#include "client/read/scan/verdict_tracker.h"
 
 #include <gmock/gmock.h>
 

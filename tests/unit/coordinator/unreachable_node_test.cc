@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "metadata/keys.h"
-#include "replication/membership.h"
+#include "replication/failover/membership.h"
 #include "unit/coordinator/cluster_fixture.h"
 
 namespace storylog {

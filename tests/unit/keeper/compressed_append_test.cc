@@ -1,6 +1,6 @@
 #include <random>
 
-#include "client/read/page_decoder.h"
+#include "client/read/sources/page_decoder.h"
 #include "core/compressed_batch.h"
 #include "core/zstd_frame.h"
 #include "unit/keeper/keeper_fixture.h"

@@ -1,4 +1,4 @@
-#include "client/read/page_decoder.h"
+#include "client/read/sources/page_decoder.h"
 #include "core/compressed_batch.h"
 #include "unit/keeper/keeper_fixture.h"
 

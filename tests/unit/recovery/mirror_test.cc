@@ -2,7 +2,7 @@
 
 #include "metadata/cluster_record.h"
 #include "metadata/mirror/metadata_mirror.h"
-#include "replication/epoch_file.h"
+#include "replication/failover/epoch_file.h"
 #include "simulator/simulator.h"
 
 namespace storylog {

@@ -1,4 +1,4 @@
-#include "replication/entry_pacer.h"
+#include "replication/leader/entry_pacer.h"
 #include "schema/tick.h"
 #include "unit/replication/partition_fixture.h"
 

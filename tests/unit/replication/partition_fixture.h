@@ -3,7 +3,7 @@
 #include <array>
 
 #include "metadata/keys.h"
-#include "replication/membership.h"
+#include "replication/failover/membership.h"
 #include "simulator/simulator.h"
 #include "unit/replication/recording_keeper.h"
 

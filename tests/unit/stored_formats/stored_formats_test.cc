@@ -15,7 +15,7 @@
 #include "merger/maintenance/archive_scrubber.h"
 #include "metadata/mirror/mirror_objects.h"
 #include "node/data_directory.h"
-#include "replication/epoch_file.h"
+#include "replication/failover/epoch_file.h"
 #include "runtime/files.h"
 #include "schema/coordinator_messages.h"
 #include "schema/replication_messages.h"

@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "client/read/hedged_call.h"
 #include "client/read/range_reader.h"
+#include "client/read/sources/hedged_call.h"
 #include "merger/merge/story_plan.h"
 #include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"

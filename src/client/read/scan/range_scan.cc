@@ -1,0 +1,165 @@
+#include "client/read/scan/range_scan.h"
+
+#include <algorithm>
+
+#include "client/read/scan/event_interleaving.h"
+#include "core/names.h"
+
+namespace storylog {
+
+RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
+    : context_(session, std::move(plan.parameters), std::move(on_update)) {
+  context_.set_source_count(plan.stories.size() + plan.registries.size(), plan.deleted_paths.size());
+  for (const std::string& path : plan.deleted_paths) {
+    context_.get_tracker().add_skipped_story(path);
+    watch_path({.path = path});
+    if (const auto& followed = context_.get_parameters().followed_stories) (*followed)[path] = {};
+  }
+  for (const auto* layouts : {&plan.stories, &plan.registries}) {
+    for (const StoryLayout& layout : *layouts) {
+      for (const TimeRange& range : layout.unknown_ranges)
+        context_.report_lost_range(layout.story.path, {std::max(range.start, layout.expired_through), range.end});
+    }
+  }
+  for (StoryLayout& layout : plan.stories) add_story(std::move(layout), StoryRole::kNamed);
+  for (StoryLayout& layout : plan.registries) {
+    registries_.push_back(std::make_unique<RegistryReader>(context_, std::move(layout), [this](StoryLayout member) {
+      add_story(std::move(member), StoryRole::kChronicleMember);
+    }));
+  }
+}
+
+void RangeScan::watch_path(const StoryDescriptor& deleted_story) {
+  const std::string registry_path = std::string(get_chronicle_name(deleted_story.path)) + '/';
+  const auto on_story = [this](StoryLayout layout) {
+    context_.add_recreated_source();
+    add_story(std::move(layout), StoryRole::kRecreated);
+  };
+  watchers_.try_emplace(registry_path, context_, registry_path, on_story).first->second.watch_path(deleted_story);
+}
+
+void RangeScan::add_story(StoryLayout layout, StoryRole role) {
+  StoryPosition start = get_story_position(context_.get_parameters().start, layout.story.path);
+  // The registry lists an earlier story with the same path separately.
+  if (role != StoryRole::kNamed) {
+    start = std::max(start, {layout.story.created_at, {}});
+    const Timestamp retained_from = std::max(layout.story.created_at, layout.expired_through);
+    for (const TimeRange& range : layout.unknown_ranges)
+      context_.report_lost_range(layout.story.path, {std::max(range.start, retained_from), range.end});
+  }
+  if (start.timestamp < layout.expired_through) {
+    context_.report_expired_range(layout.story, role == StoryRole::kNamed ? Timestamp() : layout.story.created_at,
+                                  layout.expired_through);
+  }
+  start = std::max(start, {layout.expired_through, {}});
+  context_.record_story_start(layout.story.path, start.timestamp);
+  if (!context_.is_follow() && !context_.get_parameters().ignores_retention)
+    reused_ids_.add_story(layout, context_.get_session().estimate_cluster_time());
+  if (const auto& followed = context_.get_parameters().followed_stories;
+      followed && role != StoryRole::kChronicleMember)
+    (*followed)[layout.story.path] = layout.story.id;
+  const StoryId story = layout.story.id;
+  story_indexes_[story] = ++story_count_;
+  stories_.try_emplace(story_count_, context_, std::move(layout), role, story_count_, start);
+  apply_tombstone(story);
+}
+
+void RangeScan::apply_tombstone(StoryId story) {
+  const Tombstone* tombstone = context_.find_tombstone(story);
+  const auto index = story_indexes_.find(story);
+  if (tombstone != nullptr && index != story_indexes_.end()) stories_.at(index->second).set_tombstone(*tombstone);
+}
+
+void RangeScan::remove_story(StoryIndex index) {
+  if (const auto story = stories_.extract(index)) story_indexes_.erase(story.mapped().get_story_id());
+}
+
+std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
+  const std::optional<Error>& error = context_.get_error();
+  context_.get_allowance().start_update(takes_batch);
+  for (const StoryIndex index : context_.take_discarded_stories()) remove_story(index);
+  for (const auto& registry : registries_) {
+    if (!error) registry->advance_registry();
+  }
+  for (const StoryDescriptor& story : context_.take_deleted_sources()) watch_path(story);
+  for (auto& [path, watcher] : watchers_) {
+    if (!error) watcher.advance_registry();
+  }
+  for (const StoryId story : context_.take_ended_stories()) apply_tombstone(story);
+  if (!error) context_.check_deferred_error();
+  if (!error) context_.check_remaining_sources();
+  if (error) return takes_batch ? std::optional<Result<EventBatch>>(*error) : std::nullopt;
+
+  std::optional<Result<EventBatch>> batch = takes_batch ? take_batch() : std::nullopt;
+  mark_waiting_stories();
+  evict_latest_buffers();
+  for (const auto& registry : registries_) registry->request_pages();
+  for (auto& [path, watcher] : watchers_) watcher.request_pages();
+  for (const StoryIndex index : context_.take_due_stories()) update_story(index);
+  while (const std::optional<StoryIndex> index = context_.take_resumable_story()) update_story(*index);
+  context_.update_demand();
+  if (batch) context_.get_allowance().record_batch_delivery();
+  context_.get_allowance().finish_update();
+  return batch;
+}
+
+std::optional<Result<EventBatch>> RangeScan::take_batch() {
+  if (id_lookup_.has_batch()) return id_lookup_.take_batch();
+  VerdictTracker& tracker = context_.get_tracker();
+  const uint32_t max_bytes = context_.get_parameters().get_batch_size_bytes();
+  OrderKey frontier = tracker.get_frontier();
+  const std::vector<PageBuffer*> buffers = select_buffers(tracker, max_bytes, frontier);
+  EventBatch batch;
+  interleave_events(buffers, frontier, max_bytes, batch);
+  for (const PageBuffer* buffer : buffers) context_.mark_story_due(buffer->get_story_index());
+
+  Result<std::vector<ReuseCandidates>> candidates = reused_ids_.check_events(batch.events);
+  if (!candidates) return candidates.error();
+  const Result<bool> has_news = tracker.finish_batch(batch);
+  if (!has_news) return has_news.error();
+  if (!*has_news) return std::nullopt;
+  raise_min_timestamp(batch);
+  if (candidates->empty()) return batch;
+  id_lookup_.start_check(std::move(batch), std::move(*candidates));
+  return std::nullopt;
+}
+
+void RangeScan::raise_min_timestamp(const EventBatch& batch) {
+  Session& session = context_.get_session();
+  session.raise_min_timestamp(batch.complete_through);
+  // An event may lie above complete_through, and its keeper's clock may be ahead of the next append's keeper.
+  const auto stamps_end =
+      std::ranges::upper_bound(batch.events, session.estimate_cluster_time() + kMaxStampLead, {}, &Event::timestamp);
+  if (stamps_end != batch.events.begin()) session.raise_min_timestamp(std::prev(stamps_end)->timestamp);
+}
+
+// The subscriptions of a replay end with its wait.
+void RangeScan::mark_waiting_stories() {
+  if (context_.is_follow()) return;
+  const MonotonicTime now = context_.get_session().get_runtime().get_monotonic_time();
+  if (now < context_.get_parameters().wait_deadline || std::exchange(has_passed_wait_deadline_, true)) return;
+  for (const auto& [index, story] : stories_) context_.mark_story_due(index);
+}
+
+// The interleaving needs these last.
+void RangeScan::evict_latest_buffers() {
+  VerdictTracker::BufferedIndex& sources = context_.get_tracker().get_buffered_sources();
+  ReadUsage& usage = context_.get_usage();
+  // Otherwise the first story would fetch again, and take a new grant.
+  const bool was_suspended = usage.is_suspended;
+  usage.is_suspended |= usage.evicts_usable_events;
+  for (size_t previous_bytes = 0; usage.buffered_bytes > usage.max_buffered_bytes && !sources.empty();) {
+    if (std::exchange(previous_bytes, usage.buffered_bytes) == usage.buffered_bytes) break;
+    update_story(static_cast<PageBuffer&>(*sources.rbegin()).get_story_index());
+  }
+  if (std::exchange(usage.evicts_usable_events, false)) usage.is_suspended = was_suspended;
+}
+
+void RangeScan::update_story(StoryIndex index) {
+  const auto story = stories_.find(index);
+  if (story == stories_.end()) return;
+  story->second.request_pages();
+  if (story->second.is_exhausted()) remove_story(index);
+}
+
+}  // namespace storylog

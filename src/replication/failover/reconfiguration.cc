@@ -1,0 +1,412 @@
+#include "replication/failover/reconfiguration.h"
+
+#include <algorithm>
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "metadata/keys.h"
+#include "metadata/machine.h"
+#include "metadata/records.h"
+#include "replication/failover/failure_detector.h"
+#include "replication/failover/membership.h"
+
+namespace storylog {
+namespace {
+
+constexpr Duration kStepTimeout = 2s;
+// Covers a transaction that exceeds the etcd client's timeout, and the read that then finds its outcome.
+constexpr Duration kMetadataStepTimeout = 6s;
+constexpr Duration kSlowClaimDuration = 200ms;
+// A candidate that is further behind catches up first, so that it does not keep the partition fenced meanwhile.
+constexpr LogIndex kMaxCandidateLag = 256;
+
+bool have_same_incarnations(const std::vector<EpochMember>& left, const std::vector<EpochMember>& right) {
+  return std::ranges::is_permutation(left, right, {}, &EpochMember::incarnation, &EpochMember::incarnation);
+}
+
+// Only a leader that answers gets more time, so slow disks do not delay the replacement of a paused or isolated one.
+bool confirms_leader(const ProbeReply& reply, const ReplicaState& state) {
+  if (reply.has_leader) return true;
+  const ReplicationContext& context = state.context;
+  const Duration disk_delay =
+      std::max(context.get_expected_disk_delay(), kSyncsPerCommit * context.wal.get_sync_delay());
+  return reply.is_leader && state.last_commit_time &&
+         context.get_monotonic_time() - *state.last_commit_time < context.options.failover_timeout + disk_delay;
+}
+
+bool should_exclude(const NodeEndpoint& node, const ReplicaStatus& status, const PeerProbe& probe,
+                    const ReplicaState& state) {
+  if (status.resource_level != ResourceLevel::kExhausted) return false;
+  const PartitionRecord& record = state.key.get_record();
+  if (record.epochs.empty()) return may_displace_members(state.context.resource_level, false);
+  const auto is_member = [&](const NodeEndpoint& peer) {
+    return find_member(get_active_epoch(record), peer.name) != nullptr;
+  };
+  const auto is_normal_member = [&](const PeerProbe::Peer& peer) {
+    return peer.reply && peer.reply->status.resource_level == ResourceLevel::kNormal && is_member(peer.node);
+  };
+  return !is_member(node) ||
+         may_displace_members(state.context.resource_level, std::ranges::any_of(probe.get_peers(), is_normal_member));
+}
+
+// Returns how long an attempt waits for silent keepers once the others suffice.
+// A busy leader needs longer to answer, and a failover on slow disks takes far longer than this anyway.
+Duration get_probe_grace_period(const ReplicationContext& context) {
+  const Duration timeout = context.options.failover_timeout;
+  return FailureDetector::get_probe_duration(timeout) +
+         (context.get_expected_disk_delay() > timeout ? timeout / 4 : 0ms);
+}
+
+// The later steps of a takeover send larger messages, so on a slow link each takes longer than the probe.
+Duration get_return_probe_timeout(const ReplicationContext& context) { return get_probe_grace_period(context) / 2; }
+
+}  // namespace
+
+Reconfiguration::Reconfiguration(ReplicaState& state, CatchUp& catch_up, const StateMachine& state_machine,
+                                 ReconfigurationCause cause)
+    : state_(state),
+      catch_up_(catch_up),
+      state_machine_(state_machine),
+      cause_(cause),
+      initial_version_(state.key.get_version()),
+      keepers_(list_eligible_keepers(initial_version_.record)),
+      probe_(state, keepers_),
+      quorum_(initial_version_.record),
+      step_start_time_(state.context.get_monotonic_time()),
+      epoch_{.number = {initial_version_.record.last_claimed_epoch.value + 1}, .has_wal_progress = true},
+      grace_timer_(state.context.node.runtime.create_timer()) {
+  grace_timer_->start(
+      is_return_of_slow_leader() ? get_return_probe_timeout(state.context) : get_probe_grace_period(state.context),
+      state.schedule_update);
+}
+
+void Reconfiguration::enter_step(Step step) {
+  STORYLOG_CHECK(step > step_, "step {} follows step {}", static_cast<int>(step), static_cast<int>(step_));
+  step_ = step;
+  step_start_time_ = state_.context.get_monotonic_time();
+  scope_.cancel_callbacks();
+  state_.schedule_update();
+}
+
+void Reconfiguration::fail_attempt(Error error) {
+  if (step_ > Step::kProbe)
+    STORYLOG_LOG(kInfo, "partition={} abandoned epoch={}: {}", state_.partition, epoch_.number, error.message);
+  error_ = std::move(error);
+  enter_step(Step::kFinished);
+}
+
+Result<std::unique_ptr<Leader>> Reconfiguration::take_result() {
+  if (error_) return *error_;
+  return std::move(leader_);
+}
+
+bool Reconfiguration::holds_last_claim() const {
+  const PartitionRecord& record = state_.key.get_record();
+  return record.last_claimed_epoch == epoch_.number && record.claimant == state_.context.node.self.incarnation;
+}
+
+void Reconfiguration::advance_steps() {
+  if (is_finished()) return;
+  if (has_claim() && !holds_last_claim()) {
+    STORYLOG_COVER("replication.claim_superseded");
+    return abandon_attempt("another keeper claimed a later epoch");
+  }
+  if (step_ == Step::kActivate && get_active_epoch(state_.key.get_record()).number == epoch_.number)
+    return enter_step(Step::kFinished);
+  // Other candidates wait for the holder of a claim, so it gets more time only if the claim was slow.
+  const bool may_be_slow =
+      step_ == Step::kClaim || (was_claim_slow_ && (step_ == Step::kFence || step_ == Step::kActivate));
+  const Duration timeout = may_be_slow ? kMetadataStepTimeout : kStepTimeout;
+  // A salvage copies the whole log on this keeper's disk, and cannot wait for a peer.
+  if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout) {
+    return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
+  }
+  if (step_ == Step::kProbe && !must_defer_to_peers()) return evaluate_probe();
+  if (step_ == Step::kFetch) evaluate_fetch();
+  if (step_ == Step::kSalvage) evaluate_salvage();
+  if (step_ == Step::kCarryOver && leader_->get_quorum_index() >= epoch_.checkpoint_index) {
+    enter_step(Step::kRecord);
+    record_epoch();
+  }
+}
+
+bool Reconfiguration::is_return_of_slow_leader() const {
+  return cause_ == ReconfigurationCause::kHandover &&
+         state_.context.slow_leader_hold_down.was_recently_active(state_.context.get_monotonic_time());
+}
+
+// The partition is fenced during the later steps, each of which would be as slow as the probe.
+bool Reconfiguration::may_still_be_slow() const {
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  const auto is_silent_member = [this](const PeerProbe::Peer& peer) {
+    return !peer.reply && find_member(get_active_epoch(initial_version_.record), peer.node.name) != nullptr;
+  };
+  return is_return_of_slow_leader() && now - step_start_time_ >= get_return_probe_timeout(state_.context) &&
+         std::ranges::any_of(probe_.get_peers(), is_silent_member);
+}
+
+// Such a keeper receives no entries, so it always suspects the leader, and would precede the members in a failover.
+bool Reconfiguration::is_failover_by_non_member() const {
+  return cause_ == ReconfigurationCause::kLeaderSuspected &&
+         find_member(get_active_epoch(initial_version_.record), state_.get_node_name()) == nullptr;
+}
+
+bool Reconfiguration::is_own_probe_unanswered() const {
+  return std::ranges::any_of(probe_.get_peers(), [this](const PeerProbe::Peer& peer) {
+    return peer.node.name == state_.get_node_name() && !peer.reply;
+  });
+}
+
+bool Reconfiguration::may_be_unreachable() const {
+  if (state_.context.is_unreachable && is_failover_by_non_member()) return true;
+  return cause_ == ReconfigurationCause::kLeaderSuspected && state_.context.has_missed_commits() &&
+         is_own_probe_unanswered();
+}
+
+// The delay is bounded, because no other keeper may be able to start an epoch. Behind a NAT without hairpinning, for
+// example, no non-member answers its own probe.
+bool Reconfiguration::must_defer_to_peers() const {
+  const ReplicationContext& context = state_.context;
+  if (!is_failover_by_non_member() || context.get_monotonic_time() - step_start_time_ >= kStepTimeout / 2) return false;
+  // In these two cases, evaluate_probe claims no epoch.
+  const auto has_leader = [this](const PeerProbe::Peer& peer) {
+    return peer.reply && confirms_leader(*peer.reply, state_);
+  };
+  if (state_.key.get_version().revision != initial_version_.revision ||
+      std::ranges::any_of(probe_.get_peers(), has_leader))
+    return false;
+  return (context.resource_level == ResourceLevel::kExhausted && !initial_version_.record.epochs.empty()) ||
+         is_own_probe_unanswered();
+}
+
+// The probe starts before failover_timeout has passed, so a leader that answers but does not commit is judged again.
+void Reconfiguration::handle_confirmed_leader(const ProbeReply& reply) {
+  if (reply.is_leader && reply.has_leader) state_.context.missed_commit_time = state_.context.get_monotonic_time();
+  const Duration probe_duration = state_.context.get_monotonic_time() - step_start_time_;
+  if (reply.has_leader || probe_duration >= 2 * get_probe_grace_period(state_.context))
+    abandon_attempt("a peer has a leader");
+}
+
+void Reconfiguration::evaluate_probe() {
+  if (state_.key.get_version().revision != initial_version_.revision)
+    return abandon_attempt("the partition record changed");
+  if (may_still_be_slow()) return abandon_attempt("this keeper's link may still be slow");
+  const ReplicationContext& context = state_.context;
+  FenceQuorum expected_quorum(initial_version_.record);
+  // If the snapshot that this keeper needs is lost, it stays behind any peer that has an outdated log.
+  const bool can_catch_up = !is_loss_accepted(initial_version_.record) || catch_up_.check_recoverable();
+  std::vector<Candidate> available;
+  for (const auto& [node, reply] : probe_.get_peers()) {
+    if (!reply) continue;
+    const ReplicaStatus& status = reply->status;
+    if (cause_ == ReconfigurationCause::kLeaderSuspected && confirms_leader(*reply, state_))
+      return handle_confirmed_leader(*reply);
+    // A spare keeps the entries that it copied for an abandoned epoch, although no recorded epoch names it.
+    const bool can_extend_salvage =
+        is_loss_accepted(initial_version_.record) && status.durable_index >= state_.store.find_first_missing();
+    if (can_extend_salvage || (can_catch_up && status.durable_index > state_.applied_index + kMaxCandidateLag)) {
+      catch_up_.add_source(node);
+      state_.catch_up_index = std::max(state_.catch_up_index, status.durable_index);
+      return abandon_attempt("this keeper must catch up first");
+    }
+    expected_quorum.add_reply(node.name, {.incarnation = status.incarnation});
+    // A keeper whose clock is far behind would refuse this keeper's entries.
+    const Duration clock_offset = std::chrono::abs(status.cluster_time - context.node.clock.get_time());
+    const Duration probe_duration = context.get_monotonic_time() - step_start_time_;
+    if (context.is_available(status) && clock_offset <= context.node.clock.get_max_offset() + probe_duration) {
+      available.push_back(
+          {{node, status.incarnation, status.disk}, reply->machine, should_exclude(node, status, probe_, state_)});
+    }
+  }
+  std::ranges::stable_sort(available, {}, &Candidate::is_fallback);
+  const NodeRecord& self = context.node.self;
+  const Candidate leader{{{self.name, self.address}, self.incarnation, self.disk}, get_machine_id(self)};
+  epoch_.members = select_members(initial_version_.record, leader, available);
+  const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached() && !may_be_unreachable();
+  const bool is_urgent = cause_ == ReconfigurationCause::kLeaderSuspected || cause_ == ReconfigurationCause::kHandover;
+  if (!probe_.is_finished() &&
+      !(can_proceed && is_urgent && context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context)))
+    return;
+  if (epoch_.members.size() == 1 && available.size() > 1) return abandon_attempt(describe_single_keeper_machine(self));
+  if (!can_proceed) return abandon_attempt("too few keepers are reachable");
+  // Its claim gives a former home a role, so it would otherwise fence every epoch and activate none.
+  if (!has_eligible_members(initial_version_.record, epoch_)) return abandon_attempt("this keeper is not eligible");
+  if (cause_ == ReconfigurationCause::kMembersDiffer &&
+      have_same_incarnations(epoch_.members, get_active_epoch(initial_version_.record).members)) {
+    if (!is_home(initial_version_.record, self.name)) hand_over_to_home(available);
+    return abandon_attempt("the members would not change");
+  }
+  claim_epoch();
+}
+
+// A home on this leader's machine cannot join the epoch, so it never becomes a follower that could take over.
+void Reconfiguration::hand_over_to_home(const std::vector<Candidate>& available) {
+  const auto is_home_member = [this](const EpochMember& member) {
+    return is_home(initial_version_.record, member.node.name);
+  };
+  const auto home = std::ranges::find_if(available, is_home_member, &Candidate::member);
+  if (home == available.end() || home->is_fallback || std::ranges::any_of(epoch_.members, is_home_member)) return;
+  state_.context.control_rpc.notify(home->member.node.address, HandoverRequest{initial_version_});
+}
+
+void Reconfiguration::claim_epoch() {
+  enter_step(Step::kClaim);
+  PartitionRecord record = initial_version_.record;
+  record.last_claimed_epoch = epoch_.number;
+  record.claimant = state_.context.node.self.incarnation;
+  if (is_loss_accepted(record))
+    record.salvage_number = std::max(record.salvage_number, record.epochs.back().base_index >> kSalvageIndexShift) + 1;
+  state_.key.compare_and_swap(record, scope_.bind([this] {
+    if (!holds_last_claim()) return abandon_attempt("the claim failed");
+    was_claim_slow_ = state_.context.get_monotonic_time() - step_start_time_ >= kSlowClaimDuration;
+    enter_step(Step::kFence);
+    for (const NodeEndpoint& node : keepers_) {
+      if (find_member(get_active_epoch(initial_version_.record), node.name) != nullptr) send_fence(node);
+    }
+    evaluate_fence_replies();  // The first epoch has no predecessor to fence.
+  }));
+}
+
+void Reconfiguration::send_fence(const NodeEndpoint& node) {
+  ++pending_fence_count_;
+  state_.context.call_keeper(node, FenceRequest{state_.key.get_version()}, state_.context.options.failover_timeout * 2,
+                             scope_.bind([this, node](const Result<FenceReply>& reply) {
+                               --pending_fence_count_;
+                               if (reply) handle_fence_reply(node, *reply);
+                               evaluate_fence_replies();
+                             }));
+}
+
+void Reconfiguration::handle_fence_reply(const NodeEndpoint& node, const FenceReply& reply) {
+  ClusterClock& clock = state_.context.node.clock;
+  // The new members would refuse entries from the future, so the quorum must do without this reply.
+  if (reply.last_clock > clock.get_time() + clock.get_max_offset()) {
+    STORYLOG_COVER("replication.fence_reply_clock_ahead");
+    STORYLOG_LOG(kWarning, "partition={} ignores the log of {}, whose clock {} is in the future", state_.partition,
+                 node.name, reply.last_clock);
+  } else if (reply.node_name == node.name) {
+    quorum_.add_reply(node.name, reply);
+  }
+}
+
+void Reconfiguration::read_commit_mark() {
+  const auto on_read = [this](const Result<StoredRecord<CommitMark>>& stored) {
+    if (!stored && stored.error().code != ErrorCode::kDataLoss) return abandon_attempt(stored.error().message);
+    if (!stored) STORYLOG_LOG(kError, "{}", stored.error());
+    commit_mark_ = stored && stored->record ? *stored->record : CommitMark();
+    evaluate_fence_replies();
+  };
+  read_record<CommitMark>(state_.context.node.metadata, make_commit_mark_key(state_.partition), scope_.bind(on_read));
+}
+
+void Reconfiguration::evaluate_fence_replies() {
+  if (!quorum_.is_reached()) {
+    if (pending_fence_count_ == 0) abandon_attempt("too few members were fenced");
+    return;
+  }
+  if (!commit_mark_ && !quorum_.has_continuous_quorum()) return read_commit_mark();
+  plan_ = quorum_.plan_carry_over(commit_mark_.value_or(CommitMark()));
+  STORYLOG_CHECK(plan_.seal_index <= plan_.log_end, "seal_index={} log_end={}", plan_.seal_index, plan_.log_end);
+  if (!plan_.completeness && !is_loss_accepted(initial_version_.record))
+    return fail_attempt(plan_.completeness.error());
+  enter_step(Step::kFetch);
+  epoch_.base_index = plan_.seal_index;
+  epoch_.checkpoint_index = plan_.log_end + 1;
+  state_.store.commit_entries(get_active_epoch(initial_version_.record).number, plan_.seal_index);
+  state_.catch_up_index = std::max(state_.catch_up_index, plan_.seal_index);
+  catch_up_.prefer_source(plan_.source_name);
+  fetch_carried_entries();
+}
+
+void Reconfiguration::fetch_carried_entries() {
+  const LogIndex first_index = plan_.seal_index + carried_entries_.size() + 1;
+  if (first_index > plan_.log_end) return state_.schedule_update();
+  STORYLOG_COVER("replication.carry_over");
+  const NodeEndpoint& source = *std::ranges::find(keepers_, plan_.source_name, &NodeEndpoint::name);
+  fetch_entries(
+      state_, source, get_active_epoch(initial_version_.record).number, first_index, plan_.log_end,
+      scope_.bind([this](const Result<FetchedEntries>& fetched) {
+        if (!fetched || fetched->entries.empty()) {
+          STORYLOG_COVER("replication.carry_over_fetch_failed");
+          return abandon_attempt(fmt::format("cannot fetch the uncommitted entries from {}", plan_.source_name));
+        }
+        carried_entries_.insert(carried_entries_.end(), fetched->entries.begin(), fetched->entries.end());
+        step_start_time_ = state_.context.get_monotonic_time();
+        fetch_carried_entries();
+      }));
+}
+
+void Reconfiguration::evaluate_fetch() {
+  const bool may_salvage = is_loss_accepted(initial_version_.record);
+  const bool has_sealed_entries = state_.applied_index >= plan_.seal_index;
+  const Result<void> recoverable = catch_up_.check_recoverable();
+  if (!has_sealed_entries && !recoverable && !may_salvage) return fail_attempt(recoverable.error());
+  const bool must_wait = !has_sealed_entries || (may_salvage && catch_up_.is_entry_missing());
+  if ((must_wait && recoverable) || plan_.seal_index + carried_entries_.size() < plan_.log_end) return;
+  if (may_salvage && (!plan_.completeness || !recoverable || is_loss_assumed(initial_version_.record))) {
+    enter_step(Step::kSalvage);
+    salvage_.emplace(state_, catch_up_, state_.key.get_record().salvage_number, std::exchange(carried_entries_, {}));
+  } else {
+    enter_step(Step::kCarryOver);
+    leader_ = std::make_unique<Leader>(state_, epoch_, std::exchange(carried_entries_, {}));
+  }
+}
+
+void Reconfiguration::evaluate_salvage() {
+  const Result<bool> is_finished = salvage_->is_finished();
+  if (!is_finished) return fail_attempt(is_finished.error());
+  if (!*is_finished) return;
+  STORYLOG_COVER("replication.log_salvaged");
+  STORYLOG_LOG(kWarning, "partition={} starts epoch={} without its entries after {}", state_.partition, epoch_.number,
+               salvage_->get_last_clock());
+  enter_step(Step::kCarryOver);
+  epoch_.base_index = salvage_->get_last_index();
+  const LogEntry loss_entry{epoch_.base_index + 1, salvage_->get_last_clock(), state_machine_.make_loss_content()};
+  epoch_.checkpoint_index = loss_entry.index + 1;
+  leader_ = std::make_unique<Leader>(state_, epoch_, std::vector{loss_entry});
+}
+
+PartitionRecord Reconfiguration::make_activating_record() const {
+  PartitionRecord record = state_.key.get_record();
+  const EpochRecord& fenced_epoch = get_active_epoch(initial_version_.record);
+  STORYLOG_CHECK(holds_last_claim() && get_active_epoch(record).number == fenced_epoch.number);
+  STORYLOG_CHECK(
+      epoch_.base_index >= fenced_epoch.base_index && epoch_.checkpoint_index > fenced_epoch.checkpoint_index,
+      "base_index={} checkpoint_index={}", epoch_.base_index, epoch_.checkpoint_index);
+  if (salvage_) {
+    record.epochs.clear();
+    record.trim_index = salvage_->get_first_index();
+    record.unrepaired_epoch = epoch_.number;
+  }
+  record.epochs.push_back(epoch_);
+  record.trim_index = std::max(record.trim_index, state_.store.get_first_needed_index());
+  while (record.epochs.size() > 1 && record.epochs[1].base_index < record.trim_index)
+    record.epochs.erase(record.epochs.begin());
+  std::erase_if(record.lost_nodes, [this](const std::string& name) { return find_member(epoch_, name) != nullptr; });
+  return record;
+}
+
+// See EpochFile for the invariant.
+void Reconfiguration::record_epoch() {
+  constexpr size_t kCopyCount = 2;
+  const auto on_reply = scope_.bind([this](const Result<EmptyReply>& reply) {
+    if (!reply || ++recorded_count_ < kCopyCount) return;
+    enter_step(Step::kActivate);
+    activate_epoch();
+  });
+  const PartitionRecord record = make_activating_record();
+  for (const EpochMember& member : epoch_.members) {
+    state_.context.call_keeper(member.node, RecordEpochRequest{member.incarnation, record}, kStepTimeout, on_reply);
+  }
+}
+
+void Reconfiguration::activate_epoch() {
+  const PartitionRecord& record = state_.key.get_record();
+  if (!holds_last_claim() || get_active_epoch(record).number == epoch_.number) return state_.schedule_update();
+  // A keeper that the record has ceased to name counts as drained, so its disk may be discarded at any time.
+  if (!has_eligible_members(record, epoch_)) return abandon_attempt("a member is no longer eligible");
+  // A change by the balancer fails the swap but leaves the claim valid, so the next call repeats it.
+  state_.key.compare_and_swap(make_activating_record(), scope_.bind([this] { activate_epoch(); }));
+}
+
+}  // namespace storylog

@@ -1,0 +1,271 @@
+#include "replication/leader/leader.h"
+
+#include <algorithm>
+
+#include "core/coverage.h"
+#include "core/logging.h"
+#include "replication/failover/membership.h"
+
+namespace storylog {
+namespace {
+
+constexpr LogIndex kMaxUncommittedEntries = 16;
+constexpr Duration kMinSlowDuration = 1s;
+constexpr Duration kMinReportedSlowDuration = 3s;
+
+}  // namespace
+
+Leader::Leader(ReplicaState& state, EpochRecord epoch, const std::vector<LogEntry>& carried_entries)
+    : state_(state),
+      epoch_(std::move(epoch)),
+      log_end_(epoch_.base_index),
+      synced_index_(epoch_.base_index),
+      clock_(carried_entries.empty() ? state.applied_clock : carried_entries.back().clock),
+      pacer_(state.context.options.idle_interval),
+      latencies_(epoch_.members.size(), state.context.options.failover_timeout / 4, state.context.get_monotonic_time()),
+      entry_timer_(state.context.node.runtime.create_timer()) {
+  STORYLOG_CHECK(epoch_.members.size() >= 2 &&
+                 epoch_.members.front().incarnation == state.context.node.self.incarnation);
+  for (const LogEntry& entry : carried_entries) append_entry(entry);
+  for (size_t index = 1; index < epoch_.members.size(); ++index) {
+    followers_.push_back(std::make_unique<FollowerStream>(state_, epoch_, epoch_.members[index], log_end_,
+                                                          [this] { update_commit_index(); }));
+  }
+  append_entry({epoch_.checkpoint_index, advance_clock()});
+}
+
+void Leader::append_entry(const LogEntry& entry) {
+  STORYLOG_CHECK(entry.index == log_end_ + 1 && entry.content.payload.size() <= kMaxEntryBytes,
+                 "index={} log_end={} size_bytes={}", entry.index, log_end_, entry.content.payload.size());
+  log_end_ = entry.index;
+  const EntryPacer::Instant now = read_clocks();
+  pacer_.record_entry(now);
+  latencies_.record_entry(entry.index, now.monotonic_time);
+  state_.store.add_entry(epoch_.number, entry);
+  state_.context.wal.wait_for_sync(scope_.bind([this, index = entry.index] {
+    STORYLOG_CHECK(index == synced_index_ + 1, "index={} synced_index={}", index, synced_index_);
+    synced_index_ = index;
+    update_commit_index();
+  }));
+  for (const auto& follower : followers_) {
+    follower->set_normal_peers(are_members_normal_except(follower->get_member().node.name));
+    follower->send_entries();
+  }
+}
+
+LogIndex Leader::get_quorum_index() const {
+  LogIndex highest = synced_index_;
+  LogIndex second_highest = 0;
+  for (const auto& follower : followers_) {
+    second_highest = std::max(second_highest, std::min(highest, follower->get_synced_index()));
+    highest = std::max(highest, follower->get_synced_index());
+  }
+  return second_highest;
+}
+
+void Leader::update_commit_index() {
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  latencies_.record_sync(0, synced_index_, now);
+  for (size_t index = 0; index < followers_.size(); ++index)
+    latencies_.record_sync(index + 1, followers_[index]->get_synced_index(), now);
+  if (get_active_epoch(state_.key.get_record()).number != epoch_.number) return state_.schedule_update();
+  STORYLOG_CHECK(get_quorum_index() >= epoch_.checkpoint_index && get_quorum_index() <= log_end_,
+                 "quorum_index={} checkpoint_index={} log_end={}", get_quorum_index(), epoch_.checkpoint_index,
+                 log_end_);
+  state_.advance_commit_index(epoch_.number, get_quorum_index());
+  schedule_entry();
+}
+
+void Leader::start_serving(StateMachine& state_machine) {
+  STORYLOG_CHECK(state_.applied_index == log_end_ && state_.applied_clock <= clock_, "applied_index={} log_end={}",
+                 state_.applied_index, log_end_);
+  state_machine_ = &state_machine;
+  request_frequent_closes();  // Readers that waited through the failover do not know the new leader yet.
+  schedule_entry();
+}
+
+Timestamp Leader::advance_clock() {
+  clock_ = std::max(clock_, state_.context.node.clock.get_time());
+  return clock_;
+}
+
+EntryPacer::Instant Leader::read_clocks() const {
+  return {state_.context.get_monotonic_time(), state_.context.node.clock.get_time()};
+}
+
+void Leader::request_entry(EntryTiming timing) {
+  const EntryPacer::Instant now = read_clocks();
+  if (const Duration tick = pacer_.get_tick(); tick > 0ns && timing != EntryTiming::kImmediate)
+    state_.context.node.keeper_statistics->tick_offset.add_sample(now.cluster_time.time_since_epoch() % tick);
+  pacer_.request_entry(timing, now);
+  schedule_entry();
+}
+
+void Leader::set_tick(Duration tick) {
+  pacer_.set_tick(tick);
+  schedule_entry();
+}
+
+void Leader::request_frequent_closes() {
+  pacer_.request_frequent_closes(state_.context.get_monotonic_time());
+  schedule_entry();
+}
+
+void Leader::flush_entry() {
+  EntryContent content = state_machine_->take_entry_content();
+  append_entry({log_end_ + 1, advance_clock(), std::move(content)});
+  schedule_entry();
+}
+
+std::optional<MonotonicTime> Leader::get_next_entry_time() const {
+  const LogIndex uncommitted_count = log_end_ - get_quorum_index();
+  if (!is_serving() || uncommitted_count >= kMaxUncommittedEntries) return std::nullopt;
+  return pacer_.get_due_time(uncommitted_count > 0);
+}
+
+void Leader::schedule_entry() {
+  const std::optional<MonotonicTime> due_time = get_next_entry_time();
+  if (!due_time || is_check_posted_) return;
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  if (*due_time <= now) {
+    is_check_posted_ = true;
+    state_.context.node.runtime.post_task(scope_.bind([this] {
+      is_check_posted_ = false;
+      add_entry_if_due();
+    }));
+  } else if (!entry_timer_->is_pending() || *due_time < timer_deadline_) {
+    timer_deadline_ = *due_time;
+    entry_timer_->start(*due_time - now, [this] { add_entry_if_due(); });
+  }
+}
+
+void Leader::add_entry_if_due() {
+  const std::optional<MonotonicTime> due_time = get_next_entry_time();
+  if (due_time && *due_time <= state_.context.get_monotonic_time()) return flush_entry();
+  schedule_entry();
+}
+
+bool Leader::are_members_normal_except(std::string_view node_name) const {
+  const auto is_normal = [&](const auto& follower) {
+    return follower->get_resource_level() == ResourceLevel::kNormal || follower->get_member().node.name == node_name;
+  };
+  return (state_.context.resource_level == ResourceLevel::kNormal || state_.get_node_name() == node_name) &&
+         std::ranges::all_of(followers_, is_normal);
+}
+
+bool Leader::try_suspend_follower(std::string_view node_name) {
+  constexpr Duration kSuspensionDuration = 300ms;
+  const auto is_named = [&](const auto& follower) { return follower->get_member().node.name == node_name; };
+  const auto follower = std::ranges::find_if(followers_, is_named);
+  if (follower == followers_.end()) return false;
+  const auto can_replace = [&](const auto& other) {
+    return !is_named(other) && other->get_ready_duration() && other->get_resource_level() != ResourceLevel::kExhausted;
+  };
+  const bool is_dispensable = may_displace_followers() && std::ranges::any_of(followers_, can_replace);
+  if (is_dispensable) STORYLOG_COVER("replication.follower_suspended");
+  (*follower)->set_suspension_end(state_.context.get_monotonic_time() + (is_dispensable ? kSuspensionDuration : 0ns));
+  (*follower)->send_entries();
+  return is_dispensable;
+}
+
+bool Leader::has_failed_follower() const { return std::ranges::any_of(followers_, &FollowerStream::has_failed); }
+
+bool Leader::may_displace_followers() const {
+  const auto is_normal = [](const auto& follower) { return follower->get_resource_level() == ResourceLevel::kNormal; };
+  return may_displace_members(state_.context.resource_level, std::ranges::any_of(followers_, is_normal));
+}
+
+bool Leader::has_displaceable_follower() const {
+  return may_displace_followers() && std::ranges::any_of(followers_, [](const auto& follower) {
+           return follower->get_resource_level() == ResourceLevel::kExhausted;
+         });
+}
+
+void Leader::compare_latencies() {
+  ReplicationContext& context = state_.context;
+  const MonotonicTime now = context.get_monotonic_time();
+  Duration peer_latency{};
+  for (const auto& follower : followers_)
+    peer_latency = std::max(peer_latency, follower->get_status().follower_latency);
+  // The load would move with the leadership, so only the balancer can relieve a saturated CPU.
+  latencies_.compare_latencies(context.is_cpu_saturated ? 0ns : peer_latency, now);
+  if (!is_persistently_slow()) return;
+  STORYLOG_COVER("replication.slow_leader");
+  if (!context.slow_leader_hold_down.is_active(now)) {
+    STORYLOG_LOG(kWarning, "this keeper gives up its leadership: its disk takes {}, its followers {}, and theirs {}",
+                 latencies_.get_min_latency(0), latencies_.get_follower_latency(), peer_latency);
+  }
+  context.slow_leader_hold_down.record_condition(now);
+}
+
+bool Leader::is_persistently_slow() const {
+  // If the previous leader was slow too, the cause is the partition's load.
+  const auto was_slow = [](const auto& follower) { return follower->get_status().declines_leadership; };
+  Duration link_duration = latencies_.get_slow_link_duration();
+  // The link was slow for one latency before that could be measured, and a full queue makes this latency seconds long.
+  if (link_duration > 0ns) link_duration += latencies_.get_follower_latency();
+  return std::max(latencies_.get_slow_duration(0), link_duration) >= kMinSlowDuration &&
+         std::ranges::none_of(followers_, was_slow);
+}
+
+void Leader::report_slow_members(Problems& problems) const {
+  for (size_t index = 0; index < epoch_.members.size(); ++index) {
+    if (latencies_.get_slow_duration(index) < kMinReportedSlowDuration) continue;
+    if (index > 0 && followers_[index - 1]->is_suspended()) continue;
+    const Duration latency = std::chrono::floor<std::chrono::milliseconds>(latencies_.get_min_latency(index));
+    const bool is_disk =
+        index == 0 || kSyncsPerCommit * followers_[index - 1]->get_status().peak_sync_duration >= latency;
+    problems.push_back(fmt::format("reports that the {} of {} is slow: it takes {} to sync an entry of partition {}",
+                                   is_disk ? "disk" : "link or CPU", epoch_.members[index].node.name, latency,
+                                   state_.partition));
+  }
+}
+
+bool Leader::is_degraded(const ReplicaStatus& status) const {
+  return is_persistently_slow() || (state_.context.resource_level == ResourceLevel::kExhausted &&
+                                    status.resource_level == ResourceLevel::kNormal);
+}
+
+bool Leader::must_step_down() const {
+  const ReplicationContext& context = state_.context;
+  return context.is_stopping || !is_home(state_.key.get_record(), state_.get_node_name()) ||
+         std::ranges::all_of(followers_, &FollowerStream::is_clock_ahead);
+}
+
+const EpochMember* Leader::find_follower_without_heartbeats() const {
+  const ReplicationContext& context = state_.context;
+  const Duration timeout = context.options.follower_timeout + context.options.failover_timeout;
+  if (context.get_time_since_peer_request() < timeout || context.is_cpu_saturated) return nullptr;
+  std::vector<const EpochMember*> members;
+  for (const auto& follower : followers_) {
+    if (follower->get_ready_duration() >= timeout) members.push_back(&follower->get_member());
+  }
+  // The choice is random, because one of the followers may be unable to start an epoch.
+  return members.empty() ? nullptr : members[context.node.runtime.generate_random() % members.size()];
+}
+
+const EpochMember* Leader::select_successor() const {
+  const PartitionRecord& record = state_.key.get_record();
+  const EpochMember* degraded_successor = nullptr;
+  for (size_t index = 1; index < epoch_.members.size(); ++index) {
+    const FollowerStream& follower = *followers_[index - 1];
+    const EpochMember& member = follower.get_member();
+    const std::optional<Duration> ready_duration = follower.get_ready_duration();
+    if (!ready_duration || !is_home(record, member.node.name)) continue;
+    const bool is_required = must_step_down() || follower.has_much_faster_disk();
+    const ReplicaStatus& status = follower.get_status();
+    if (status.declines_leadership || follower.get_resource_level() == ResourceLevel::kExhausted ||
+        latencies_.get_slow_duration(index) > 0ns) {
+      if (is_required) degraded_successor = &member;
+      continue;
+    }
+    const bool is_preferred = member.node.name == record.homes.front().name && !follower.is_clock_ahead();
+    const Duration healthy_duration = std::min(*ready_duration, latencies_.get_normal_duration(index));
+    if (is_required || is_degraded(status) ||
+        (is_preferred && healthy_duration >= state_.context.options.leader_return_delay))
+      return &member;
+  }
+  return degraded_successor;
+}
+
+}  // namespace storylog

@@ -1,0 +1,367 @@
+#include "replication/log/entry_store.h"
+
+#include "core/coverage.h"
+#include "core/hash.h"
+#include "core/logging.h"
+#include "replication/log/entry_batch.h"
+#include "storage/wal/wal_range.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxReadBytes = kMiB;
+constexpr size_t kMaxReadEntryCount = 1024;
+
+std::vector<BlockBoundary> list_blocks(const EntryContent& content) {
+  if (!content.is_compressed()) return {};
+  return *list_block_boundaries(content.compressed_payload.view(), kMaxEntryBytes);
+}
+
+size_t sum_sizes(const std::vector<PayloadRange>& payload_ranges) {
+  size_t size_bytes = 0;
+  for (const PayloadRange& payload_range : payload_ranges) size_bytes += payload_range.size;
+  return size_bytes;
+}
+
+// `blocks` is empty to read the stored bytes as they are.
+WalRange locate_payload_range(const WalLocation& location, const std::vector<BlockBoundary>& blocks,
+                              const PayloadRange& payload_range) {
+  WalRange range{location.file->file, location.payload_offset + payload_range.offset,
+                 payload_range.size,  std::nullopt,
+                 payload_range.size,  payload_range.checksum};
+  if (blocks.empty()) return range;
+  const auto first = std::ranges::upper_bound(blocks, payload_range.offset, {}, &BlockBoundary::content_offset) - 1;
+  const auto end =
+      std::ranges::lower_bound(blocks, payload_range.offset + payload_range.size, {}, &BlockBoundary::content_offset);
+  range.file_offset = location.payload_offset + first->stored_offset;
+  range.stored_size = end->stored_offset - first->stored_offset;
+  range.content_offset = payload_range.offset - first->content_offset;
+  return range;
+}
+
+}  // namespace
+
+struct EntryStore::DiskRead {
+  std::string output;
+  std::vector<WalRange> ranges;
+  std::vector<LogIndex> range_indexes;
+
+  void add_range(LogIndex index, WalRange range) {
+    range.output_offset = output.size();
+    output.append(range.size, '\0');
+    ranges.push_back(std::move(range));
+    range_indexes.push_back(index);
+  }
+};
+
+EntryStore::EntryStore(PartitionId partition, Wal& wal, EntryCache& cache, WorkerPool& readers)
+    : partition_(partition), wal_(wal), cache_(cache), readers_(readers) {}
+
+void EntryStore::recover_record(const WalRecord& record, WalLocation location) {
+  if (record.type == WalRecordType::kTrim) {
+    if (record.index < trim_index_) return;
+    // No entry may record that the snapshot committed, and the log cannot be applied from an earlier index.
+    if (record.epoch) commit_entries(record.epoch, record.index);
+    extract_entries_below(record.index);
+    trim_record_ = std::move(location);
+    return;
+  }
+  insert_entry(
+      std::make_shared<StoredEntry>(StoredEntry{.record = record, .location = std::move(location), .is_synced = true}));
+  if (record.epoch) commit_entries(record.epoch, record.commit_index);
+}
+
+void EntryStore::add_entry(Epoch epoch, const LogEntry& entry) {
+  const SharedBytes& payload = entry.content.get_stored_bytes();
+  const WalRecord record{
+      .partition = partition_,
+      .epoch = epoch,
+      .index = entry.index,
+      .clock = entry.clock,
+      .commit_index = get_commit_index(epoch),
+      .payload_checksum = compute_hash64(payload.view()),
+      .payload_size = static_cast<uint32_t>(payload.size()),
+      .type = entry.content.is_snapshot ? WalRecordType::kSnapshotEntry : WalRecordType::kEntry,
+      .encoding = entry.content.is_compressed() ? WalEncoding::kCompressedBlocks : WalEncoding::kPlain};
+  auto stored = std::make_shared<StoredEntry>(
+      StoredEntry{record, wal_.append_record(record, payload), list_blocks(entry.content), entry.content});
+  insert_entry(stored);
+  unsynced_bytes_ += payload.size();
+  wal_.wait_for_sync(scope_.bind([this, stored] {
+    unsynced_bytes_ -= stored->record.payload_size;
+    stored->is_synced = true;
+    cache_.offer_entry(stored);
+  }));
+}
+
+void EntryStore::insert_entry(const EntryPointer& entry) {
+  const WalRecord& record = entry->record;
+  if (!record.epoch) return insert_committed(entry);
+  if (uncommitted_.emplace(std::pair(record.epoch, record.index), entry).second)
+    uncommitted_bytes_ += record.payload_size;
+}
+
+void EntryStore::insert_committed(const EntryPointer& entry) {
+  const LogIndex index = entry->record.index;
+  if (index < trim_index_) return;
+  STORYLOG_CHECK(!entry->is_committed, "index={}", index);
+  entry->is_committed = true;
+  committed_payload_bytes_ += entry->record.payload_size;
+  if (const EntryPointer replaced = std::exchange(committed_.try_emplace(committed_.end(), index)->second, entry))
+    committed_payload_bytes_ -= replaced->record.payload_size;
+  damaged_indexes_.erase(index);
+  superseded_indexes_.erase(index);
+  cache_.offer_entry(entry);
+}
+
+EntryStore::UncommittedEntries::iterator EntryStore::erase_uncommitted(UncommittedEntries::iterator iterator) {
+  STORYLOG_CHECK(uncommitted_bytes_ >= iterator->second->record.payload_size);
+  uncommitted_bytes_ -= iterator->second->record.payload_size;
+  return uncommitted_.erase(iterator);
+}
+
+void EntryStore::commit_entries(Epoch epoch, LogIndex commit_index) {
+  commit_indexes_[epoch] = std::max(get_commit_index(epoch), commit_index);
+  const auto end = uncommitted_.upper_bound({epoch, commit_index});
+  for (auto iterator = uncommitted_.lower_bound({epoch, 0}); iterator != end; iterator = erase_uncommitted(iterator)) {
+    insert_committed(iterator->second);
+  }
+}
+
+void EntryStore::apply_epoch_chain(const std::vector<EpochRecord>& epochs) {
+  if (epochs.empty()) return;
+  for (size_t index = 1; index < epochs.size(); ++index)
+    commit_entries(epochs[index - 1].number, epochs[index].base_index);
+  const Epoch active_epoch = epochs.back().number;
+  while (!uncommitted_.empty() && uncommitted_.begin()->first.first < active_epoch)
+    erase_uncommitted(uncommitted_.begin());
+  commit_indexes_.erase(commit_indexes_.begin(), commit_indexes_.lower_bound(active_epoch));
+
+  for (const EpochRecord& epoch : epochs) {
+    const auto end = committed_.lower_bound(epoch.checkpoint_index);
+    for (auto iterator = committed_.upper_bound(epoch.base_index); iterator != end; ++iterator) {
+      const Epoch stored_epoch = iterator->second->record.epoch;
+      if (stored_epoch && stored_epoch < epoch.number) superseded_indexes_.insert(iterator->first);
+    }
+  }
+}
+
+void EntryStore::discard_abandoned_salvages(const EpochRecord& active_epoch, uint64_t last_number) {
+  const uint64_t active_number = active_epoch.base_index >> kSalvageIndexShift;
+  if (active_number >= last_number) return;
+  auto iterator = committed_.lower_bound((active_number + 1) << kSalvageIndexShift);
+  const auto end = committed_.lower_bound((last_number + 1) << kSalvageIndexShift);
+  for (; iterator != end; iterator = committed_.erase(iterator))
+    committed_payload_bytes_ -= iterator->second->record.payload_size;
+}
+
+void EntryStore::trim_entries(LogIndex snapshot_index) {
+  if (snapshot_index > trim_index_) write_trim_record(snapshot_index);
+}
+
+void EntryStore::write_trim_record(LogIndex snapshot_index) {
+  const EntryPointer snapshot = find_entry(Epoch(), snapshot_index);
+  const WalRecord record{.partition = partition_,
+                         .epoch = snapshot ? snapshot->record.epoch : Epoch(),
+                         .index = snapshot_index,
+                         .payload_checksum = compute_hash64(""),
+                         .type = WalRecordType::kTrim};
+  const WalLocation location = wal_.append_record(record, {});
+  // The entries keep their files until the trim record is durable; otherwise recovery could find an unexplained gap.
+  wal_.wait_for_sync(
+      scope_.bind([this, location, entries = extract_entries_below(snapshot_index)] { trim_record_ = location; }));
+}
+
+std::optional<uint64_t> EntryStore::find_file_number(LogIndex index) const {
+  const EntryPointer entry = find_entry(Epoch(), index);
+  return entry ? std::optional(entry->location.file->number) : std::nullopt;
+}
+
+LogIndex EntryStore::get_recorded_commit_index(LogIndex index) const {
+  const EntryPointer entry = find_entry(Epoch(), index);
+  return entry && entry->record.epoch ? entry->record.commit_index : 0;
+}
+
+void EntryStore::rewrite_entry(const LogEntry& entry) {
+  const EntryPointer original = find_entry(Epoch(), entry.index);
+  if (!original) return;
+  add_entry(Epoch(), entry);
+  wal_.wait_for_sync([original] {});  // Keeps its file until the copy is durable.
+}
+
+std::vector<EntryStore::EntryPointer> EntryStore::extract_entries_below(LogIndex index) {
+  STORYLOG_CHECK(index >= trim_index_, "index={} trim_index={}", index, trim_index_);
+  trim_index_ = index;
+  std::vector<EntryPointer> entries;
+  while (!committed_.empty() && committed_.begin()->first < index) {
+    entries.push_back(std::move(committed_.extract(committed_.begin()).mapped()));
+    committed_payload_bytes_ -= entries.back()->record.payload_size;
+  }
+  for (auto* indexes : {&damaged_indexes_, &superseded_indexes_})
+    indexes->erase(indexes->begin(), indexes->lower_bound(index));
+  raise_first_needed_index(index);
+  return entries;
+}
+
+void EntryStore::raise_first_needed_index(LogIndex snapshot_index) {
+  first_needed_index_ = std::max(first_needed_index_, snapshot_index);
+}
+
+LogIndex EntryStore::get_commit_index(Epoch epoch) const {
+  const auto iterator = commit_indexes_.find(epoch);
+  return iterator == commit_indexes_.end() ? 0 : iterator->second;
+}
+
+const WalRecord* EntryStore::find_last_uncommitted(Epoch epoch, LogIndex index) const {
+  const WalRecord* last_record = nullptr;
+  for (auto iterator = uncommitted_.upper_bound({epoch, index}); iterator != uncommitted_.end(); ++iterator) {
+    if (iterator->first != std::pair(epoch, ++index)) break;
+    last_record = &iterator->second->record;
+  }
+  return last_record;
+}
+
+bool EntryStore::may_have_lost_entries(const EpochRecord& epoch, LogIndex log_end, IncarnationId writer) const {
+  const WalProgress& progress = wal_.get_progress();
+  if (epoch.has_wal_progress && !progress.covers_incarnation(writer)) return true;
+  // Entries below the trim index are committed, but no remaining record needs to say so.
+  if (progress.get_log_end(partition_, epoch.number) > std::max(log_end, trim_index_)) {
+    STORYLOG_COVER("replication.log_end_missing");
+    return true;
+  }
+  const EntryPointer last_entry = find_entry(epoch.number, log_end);
+  const bool is_original_copy = last_entry && last_entry->record.epoch == epoch.number;
+  return epoch.number == damaged_epoch_ ||
+         wal_.has_corruption_after(writer, is_original_copy ? last_entry->location : WalLocation());
+}
+
+LogIndex EntryStore::find_first_missing() {
+  first_absent_index_ = std::max(first_absent_index_, first_needed_index_);
+  while (committed_.contains(first_absent_index_)) ++first_absent_index_;
+  LogIndex index = first_absent_index_;
+  for (const auto* indexes : {&damaged_indexes_, &superseded_indexes_}) {
+    const auto iterator = indexes->lower_bound(first_needed_index_);
+    if (iterator != indexes->end()) index = std::min(index, *iterator);
+  }
+  return index;
+}
+
+EntryStore::EntryPointer EntryStore::find_entry(Epoch epoch, LogIndex index) const {
+  if (const auto iterator = uncommitted_.find({epoch, index}); iterator != uncommitted_.end()) return iterator->second;
+  const auto iterator = committed_.find(index);
+  return iterator == committed_.end() ? nullptr : iterator->second;
+}
+
+std::vector<EntryStore::EntryPointer> EntryStore::list_entries(Epoch epoch, LogIndex first_index,
+                                                               LogIndex last_index) const {
+  std::vector<EntryPointer> entries;
+  size_t size_bytes = 0;
+  for (LogIndex index = first_index;
+       index <= last_index && size_bytes < kMaxReadBytes && entries.size() < kMaxReadEntryCount; ++index) {
+    EntryPointer entry = find_entry(epoch, index);
+    if (!entry || (entry->is_committed && is_damaged(index))) break;
+    size_bytes += entry->record.payload_size;
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
+std::optional<std::vector<LogEntry>> EntryStore::find_cached_entries(Epoch epoch, LogIndex first_index,
+                                                                     LogIndex last_index) const {
+  std::vector<LogEntry> entries;
+  for (const EntryPointer& entry : list_entries(epoch, first_index, last_index)) {
+    if (!entry->content) return std::nullopt;
+    entries.push_back({entry->record.index, entry->record.clock, *entry->content});
+  }
+  return entries;
+}
+
+void EntryStore::read_entries(Epoch epoch, LogIndex first_index, LogIndex last_index,
+                              Callback<std::vector<LogEntry>> callback) {
+  std::vector<LogEntry> entries;
+  std::vector<EntryPointer> evicted_entries;
+  DiskRead read;
+  for (const EntryPointer& entry : list_entries(epoch, first_index, last_index)) {
+    const WalRecord& record = entry->record;
+    entries.push_back({record.index, record.clock, entry->content.value_or(EntryContent())});
+    if (entry->content) continue;
+    STORYLOG_CHECK(entry->is_synced, "entry {} left the cache before it was synced", record.index);
+    evicted_entries.push_back(entry);
+    const PayloadRange payload{record.index, 0, record.payload_size, static_cast<uint32_t>(record.payload_checksum)};
+    read.add_range(record.index, locate_payload_range(entry->location, {}, payload));
+  }
+  auto decode_output = [first_index, evicted_entries = std::move(evicted_entries), entries = std::move(entries),
+                        callback = std::move(callback)](Result<std::string> output) mutable {
+    if (!output) return callback(output.error());
+    SharedBytes remaining(std::move(*output));
+    for (const EntryPointer& entry : evicted_entries) {
+      const WalRecord& record = entry->record;
+      auto content =
+          decode_entry_content(remaining.substr(0, record.payload_size), record.type == WalRecordType::kSnapshotEntry,
+                               record.encoding == WalEncoding::kCompressedBlocks);
+      STORYLOG_CHECK(content, "entry {} passed its checksum: {}", record.index, content.error());
+      entry->blocks = list_blocks(*content);
+      entries[record.index - first_index].content = std::move(*content);
+      remaining = remaining.substr(record.payload_size);
+    }
+    callback(std::move(entries));
+  };
+  read_from_disk(epoch, std::move(read), std::move(decode_output));
+}
+
+std::optional<std::string> EntryStore::find_cached_payload_ranges(
+    const std::vector<PayloadRange>& payload_ranges) const {
+  std::string output;
+  output.reserve(sum_sizes(payload_ranges));
+  const StoredEntry* entry = nullptr;
+  for (const PayloadRange& payload_range : payload_ranges) {
+    if (entry == nullptr || entry->record.index != payload_range.index)
+      entry = committed_.at(payload_range.index).get();
+    if (!entry->content) return std::nullopt;
+    output.append(entry->content->payload.view().substr(payload_range.offset, payload_range.size));
+  }
+  return output;
+}
+
+void EntryStore::read_payload_ranges(const std::vector<PayloadRange>& payload_ranges, Callback<std::string> callback) {
+  DiskRead read;
+  read.output.reserve(sum_sizes(payload_ranges));
+  const StoredEntry* entry = nullptr;
+  for (const PayloadRange& payload_range : payload_ranges) {
+    if (entry == nullptr || entry->record.index != payload_range.index)
+      entry = committed_.at(payload_range.index).get();
+    if (entry->content) {
+      read.output.append(entry->content->payload.view().substr(payload_range.offset, payload_range.size));
+    } else {
+      read.add_range(payload_range.index, locate_payload_range(entry->location, entry->blocks, payload_range));
+    }
+  }
+  read_from_disk(Epoch(), std::move(read), std::move(callback));
+}
+
+void EntryStore::read_from_disk(Epoch epoch, DiskRead read, Callback<std::string> callback) {
+  const auto shared_read = std::make_shared<DiskRead>(std::move(read));
+  readers_.compute_result(
+      [shared_read] { return read_wal_ranges(shared_read->ranges, shared_read->output); },
+      scope_.bind([this, epoch, shared_read, callback = std::move(callback)](const std::vector<size_t>& failed_ranges) {
+        if (failed_ranges.empty()) return callback(std::move(shared_read->output));
+        for (const size_t range : failed_ranges) mark_damaged(epoch, shared_read->range_indexes[range]);
+        callback(make_error(ErrorCode::kUnavailable,
+                            "entry {} of partition {} is damaged on this keeper and is being repaired",
+                            shared_read->range_indexes[failed_ranges.front()], partition_));
+      }));
+}
+
+void EntryStore::mark_damaged(Epoch epoch, LogIndex index) {
+  STORYLOG_COVER("replication.damaged_entry");
+  // Only recovered uncommitted entries lack their content, so this never shortens a continuous member's log.
+  const auto iterator = uncommitted_.find({epoch, index});
+  if (iterator != uncommitted_.end() && !iterator->second->content) {
+    erase_uncommitted(iterator);
+    damaged_epoch_ = epoch;
+  } else if (committed_.contains(index) && damaged_indexes_.insert(index).second) {
+    STORYLOG_LOG(kError, "partition={} index={} is unreadable or fails its checksum", partition_, index);
+  }
+}
+
+}  // namespace storylog
