@@ -1,7 +1,7 @@
 # What the fixes of 0.4.0 cost on the data path
 
 01fac01 (0.3.0) and 00c9f1c alternated three times on an otherwise idle 32-core AMD EPYC virtual machine.
-The only intended cost is the [second fsync](bug-log-end-evidence.md) for each batch of a log.
+The only intended cost is the [second fsync](bugs/log-end-evidence.md) for each batch of a log.
 
 ```sh
 K='--keepers 14 --processes 15 --follower-processes 1'

@@ -23,8 +23,8 @@ decides only when an epoch starts and who is asked to join it.
 |---|---|
 | Treat an exhausted keeper as a stopping one | Rejected. When the mergers are down all keepers fill together, and no epoch would be left to commit the trims |
 | Replace an exhausted member whenever a spare has room | Rejected. One huge partition would fill every spare in turn |
-| Exclude it only under a leader that is well below its own limits | Chosen. Six disks that fill together cause no new epoch. [Later](bug-leader-near-its-limit.md), any member with room came to suffice |
-| Keep the excluded home's replica | Rejected. It gets no trims, so its memory would never be freed. [Later](bug-two-nearly-full-keepers.md) chosen for a keeper that is still within its limits |
+| Exclude it only under a leader that is well below its own limits | Chosen. Six disks that fill together cause no new epoch. [Later](bugs/leader-near-its-limit.md), any member with room came to suffice |
+| Keep the excluded home's replica | Rejected. It gets no trims, so its memory would never be freed. [Later](bugs/two-nearly-full-keepers.md) chosen for a keeper that is still within its limits |
 | Remove a slow follower | Rejected. It delays no commit, and the leader can measure it only while it is a member |
 | Compare average latencies | Rejected. One burst raises an average, so the minimum of four samples must be high for a second |
 | Judge a leader's link by its followers' latency alone | Rejected. That also describes a busy cluster, so it is compared with the latency in the partitions that they lead |

@@ -49,13 +49,13 @@ A tester who had written none of them gave the verdicts.
 | Writer order exempts a retry that follows lost events | Strict enough: it needs damage beyond the fault model, and a read that proves the loss |
 | The tick test repeats its load until a lower bound is met | It could hide a mostly broken tick, on which no promise depends. One run of the load must now meet the bound |
 | The balancer's model runs seeds 1 to 4 | Seeds 10 and 15 of 24 exceed its limit of 2% delayed events, with 2.35% and 3.26%. That is a speed goal |
-| The history checker excuses removed events at a chronicle's default start | 0.3.0's checker required `EXPIRED`, [against the manual](bug-expired-despite-skipping.md). The excuse also allowed a silent gap in a follow, and one before a later deletion. Now every such read must list the story, after its deletion was requested or the event may have expired |
+| The history checker excuses removed events at a chronicle's default start | 0.3.0's checker required `EXPIRED`, [against the manual](bugs/expired-despite-skipping.md). The excuse also allowed a silent gap in a follow, and one before a later deletion. Now every such read must list the story, after its deletion was requested or the event may have expired |
 | The lease checker did not bound checkpoints | Bounded: one per take with a condition, one per 100 ms of a call, and one per call if its number is late. Only the first kind may have a consecutive number |
-| The simulated operator runs `clock accept-jump` | Kept. The start without a majority was [a bug](bug-cold-start-by-a-minority.md), and the manual prescribes the command. The harness computes the majority from its own permanent losses, and only beyond the fault model. Any other wait still fails a seed, with the same timeout |
+| The simulated operator runs `clock accept-jump` | Kept. The start without a majority was [a bug](bugs/cold-start-by-a-minority.md), and the manual prescribes the command. The harness computes the majority from its own permanent losses, and only beyond the fault model. Any other wait still fails a seed, with the same timeout |
 | `SplitStoryTest` did not bound the latency before its warm-up | Restored, with the original load and limit. The warm-up has that limit too |
 | `test_lost_merged_files` accepts the registry's range before the story's | As strict: the status must still list the story as lost. No order is promised, and the registry's range was always accepted elsewhere in the status |
 | `ReusedIdTest` compared durations instead of requiring no lookup | Restored: it requires both |
-| `ReusedIdTest` no longer required that a replay returns a new id after the mergers' deletion | Restored as an expected failure. The replay [cannot tell that id from a reused one](bug-id-twice-in-one-replay.md#after-the-deletion-of-the-expired-events) |
+| `ReusedIdTest` no longer required that a replay returns a new id after the mergers' deletion | Restored as an expected failure. The replay [cannot tell that id from a reused one](bugs/id-twice-in-one-replay.md#after-the-deletion-of-the-expired-events) |
 | `LowBandwidthLeader` ran 12 seeds | Restored: it runs all 400, which takes about 8 CPU-minutes |
 | `TwoSmallDisksTest` let both keepers stay out for 70 s | They must now be back after 5 s, and every partition keeps two members meanwhile. The expected failure before it required that the second keeper is a member after 2 s. That is not restored: the return takes up to 3 s, which no promise limits |
 | 5ab603a dropped a coordinator's restart during a deletion, and a follow's limit of 10 s after a restore | Both restored |
@@ -67,9 +67,9 @@ Its parts ran separately, on a loaded machine.
 | Part | Result |
 |---|---|
 | Packaging, both sanitized Python suites, 600 s per fuzzer, an hour of the fault campaign | Passed |
-| 2,000 seeds with small limits | Seed 858 found [a bug](bug-oversized-publication.md). Seed 798 has a read of 163 s, and passes with a longer timeout |
-| 1,000 sanitized seeds | Seven exceeded the CPU limit. Six of them pass in a release build, and [1799503588](bug-simulation-cpu-limit.md) only with longer limits |
-| 78 mutations | `lone_coordinator_trusts_clock` was not detected, and has [a new test](bug-delayed-first-clock-sample.md) |
+| 2,000 seeds with small limits | Seed 858 found [a bug](bugs/oversized-publication.md). Seed 798 has a read of 163 s, and passes with a longer timeout |
+| 1,000 sanitized seeds | Seven exceeded the CPU limit. Six of them pass in a release build, and [1799503588](bugs/simulation-cpu-limit.md) only with longer limits |
+| 78 mutations | `lone_coordinator_trusts_clock` was not detected, and has [a new test](bugs/delayed-first-clock-sample.md) |
 
 ## Untried leads
 

@@ -266,5 +266,5 @@ Four failed. At least one more was still running when the run was stopped, and w
 |---|---|---|
 | 301080184 | **Wrong answer beyond the fault model.** After a power loss, recovery did not add pipelined records to the progress file. Damage to that WAL's end then went undetected while the other copy was wiped | Fixed: `RecoveryAddsPipelinedRecordsToALaggingProgressFile`. By the code, the gap remains if no record of a new epoch has a commit index yet |
 | 300450227 | etcd was emptied three times within a second. A delayed write of the cluster id probably restored an earlier recovery, which the nodes then refused | Fixed: `DelayedWriteOfTheClusterIdDoesNotReplaceAnotherRecovery` |
-| 301240083 | Two follows of 137 stories fill a merger's `ScanPlanner` with 1,024 plans. A plan then outlasts the client's attempt, and the retries sustain the overload | [Fixed](bug-plan-overload.md) in 0.4.0 |
-| 300200052 | CPU time limit. A story is resharded hundreds of times, and simulated time advances | [Not a hang](bug-simulation-cpu-limit.md) |
+| 301240083 | Two follows of 137 stories fill a merger's `ScanPlanner` with 1,024 plans. A plan then outlasts the client's attempt, and the retries sustain the overload | [Fixed](bugs/plan-overload.md) in 0.4.0 |
+| 300200052 | CPU time limit. A story is resharded hundreds of times, and simulated time advances | [Not a hang](bugs/simulation-cpu-limit.md) |

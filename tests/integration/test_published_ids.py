@@ -85,6 +85,6 @@ def test_story_is_created_without_mergers_after_keeper_restarts(start_cluster, r
         cluster.kill_node(merger["name"])
     cluster.run_client_command("append", "other/story", "x", "--timeout", "60s")
     result = cluster.run_client_command("append", "ids/new", "x", "--timeout", "10s", expected_status=None)
-    reason = "journal/bug-creation-needs-merger.md"
+    reason = "journal/bugs/creation-needs-merger.md"
     request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
     assert result.exit_status == 0

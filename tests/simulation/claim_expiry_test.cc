@@ -87,7 +87,7 @@ TEST_F(ClaimExpiryTest, TimestampTellsAFormerOwnerFromANewOneWithItsName) {
   EXPECT_TRUE(run_operation(first, {kStory, {claim_id, "first", 1, claim.timestamp}, ClaimAction::kFinish}));
 }
 
-// See journal/bug-claim-two-results.md.
+// See journal/bugs/claim-two-results.md.
 TEST_F(ClaimExpiryTest, KnownIssueFormerOwnerWithTheNewOwnersNameAndGenerationFinishes) {
   wait_for_expiry(take_claim(first, "first")->timestamp);
   ASSERT_TRUE(take_claim(second, "first")->won);
@@ -260,7 +260,7 @@ TEST_F(ClaimExpiryTest, ContinuesALongClaimOfRelease030) {
 }
 
 // The next two tests show that the upgrade checklist's step is necessary and sufficient.
-// See journal/bug-upgraded-claim-two-owners.md.
+// See journal/bugs/upgraded-claim-two-owners.md.
 TEST_F(ClaimExpiryTest, LeaseOfRelease030EndsEarlyUnlessExpiryIsSuspended) {
   const Timestamp expires_at = hold_claim_as_release_030(kRetention - 1s, kRetention - 3s);
   simulator.run_for(kRetention / 2);

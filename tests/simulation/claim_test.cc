@@ -275,7 +275,7 @@ struct AbandonedClaimTest : ClaimTest {
   }
 };
 
-// See journal/bug-conditional-claims.md.
+// See journal/bugs/conditional-claims.md.
 TEST_F(AbandonedClaimTest, KnownIssueStaleTakeBlocksOtherTakes) {
   const ClaimResult result = take_claim(start_session(), "second", {.timeout = 1s});
   const bool has_won = result && result->won;

@@ -402,7 +402,7 @@ TEST_F(ExcludedForShareTest, CopiesNoLogInAFailover) {
   EXPECT_FALSE(is_leader(keeper));
 }
 
-// See journal/bug-excluded-keeper-copies-logs.md.
+// See journal/bugs/excluded-keeper-copies-logs.md.
 TEST_F(ExcludedForShareTest, KnownIssueKeepsItsReserveWhileAPeerIsDown) {
   simulator_.get_network().isolate_machine(leader);
   expect_appends_within(1s, 10s);

@@ -135,7 +135,7 @@ TEST_F(LongWindowTest, LostRangeInTheFutureStaysOpenAndHoldsNoStampBack) {
   EXPECT_THAT(*replay_ids({.skip_lost = true}), testing::Contains("new"));
 }
 
-// See journal/bug-long-window-after-loss.md.
+// See journal/bugs/long-window-after-loss.md.
 TEST_F(LongWindowTest, KnownIssueSplitStoryTakesCallerChosenIdsAfterALoss) {
   create_story(kStory, 1h);
   call_coordinator(ReshardStoryRequest{kStory, 2});
@@ -256,7 +256,7 @@ TEST_F(LongWindowTest, FutureEventOfADeletedStoryIsErased) {
   }
 }
 
-// See journal/bug-later-event-before-deletion.md.
+// See journal/bugs/later-event-before-deletion.md.
 TEST_F(LongWindowTest, KnownIssueLaterEventBeforeTwoDeletionsDoesNotDelayTheErasure) {
   constexpr std::string_view kPayload = "a secret payload";
   const PartitionId partition = create_story(kStory, 1h).shards.front().partition;
@@ -268,7 +268,7 @@ TEST_F(LongWindowTest, KnownIssueLaterEventBeforeTwoDeletionsDoesNotDelayTheEras
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_files_with(kPayload), IsEmpty()), "list_files_with");
 }
 
-// See journal/bug-long-window-retains-log.md.
+// See journal/bugs/long-window-retains-log.md.
 TEST_F(LongWindowTest, KnownIssueEarlierEventRetainsNoMergedEventsOfOtherChronicles) {
   constexpr std::string_view kPayload = "a merged payload";
   create_story(kStory, 1h);

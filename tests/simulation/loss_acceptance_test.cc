@@ -332,7 +332,7 @@ class ArchivedLostRangeTest : public SurvivingStepTest {
                            .node_options = {.data_directory = "/data"}}) {}
 };
 
-// See journal/bug-new-claims-need-archive.md.
+// See journal/bugs/new-claims-need-archive.md.
 TEST_F(ArchivedLostRangeTest, KnownIssueNewClaimSucceedsWithoutTheArchive) {
   ASSERT_NO_FATAL_FAILURE(store_claims(ClaimAction::kFinish));
   ASSERT_NO_FATAL_FAILURE(accept_loss_of_log());

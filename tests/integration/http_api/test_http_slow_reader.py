@@ -23,6 +23,6 @@ def test_a_slow_reader_keeps_its_connection(start_cluster, request):
                     time.sleep(0.03)  # About 200 KB per http.idle_timeout.
 
     assert line_count > 0
-    reason = "journal/bug-http-slow-reader.md"
+    reason = "journal/bugs/http-slow-reader.md"
     request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
     assert line_count == event_count + 1

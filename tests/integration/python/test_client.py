@@ -277,7 +277,7 @@ def test_error_of_a_with_block_lists_every_failed_event(client, story):
 
 
 CHRONICLE_WINDOW_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-follow-call-blocks-for-window.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/follow-call-blocks-for-window.md"
 )
 
 

@@ -212,7 +212,7 @@ def test_pages_of_a_chronicle_list_its_deleted_story(run_session, client, story,
     assert [page["skipped_stories"] for page in pages] == [[deleted_path]] * len(pages)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-mcp-reply-size.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/mcp-reply-size.md")
 def test_size_limit_includes_skipped_stories(run_session, client, story, chronicle_name):
     story.append("payload")
     admin = client.admin(timeout=120)

@@ -587,7 +587,7 @@ def test_a_second_writer_of_a_client_sends_the_events_of_ended_writers_first(lea
     assert read_values(story) == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-backlog-stalls-connected-writer.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/backlog-stalls-connected-writer.md")
 def test_a_paused_sender_of_leftovers_does_not_stall_an_earlier_writer(leave_events, story, spool):
     first_writer = story.writer(spool_directory=spool)
     leave_events({story.path: make_events(1)})

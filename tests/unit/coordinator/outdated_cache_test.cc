@@ -385,7 +385,7 @@ TEST_F(ExpiryAgreementTest, HoldsIfAResumedCoordinatorRemovesTheRetention) {
   }
 }
 
-// See journal/bug-expiry-after-clock-jump.md.
+// See journal/bugs/expiry-after-clock-jump.md.
 TEST_F(ExpiryAgreementTest, KnownIssueHoldsDirectlyAfterAnAcceptedClockJump) {
   ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 30s}), Succeeds());
   for (simulation::Host& host : cluster_->get_hosts()) host.machine.get_clock().step_wall_time(1h);
@@ -447,7 +447,7 @@ TEST_F(ExpiryAgreementTest, HoldsThroughAnIsolatedCoordinator) {
   expect_monotonic_expiry(Timestamp(), {1, 0});
 }
 
-// See journal/bug-unsaved-running-time-lost.md.
+// See journal/bugs/unsaved-running-time-lost.md.
 TEST_F(OutdatedCacheTest, KnownIssueEventStaysExpiredIfCoordinatorsRestartWithUnsavedTime) {
   create_story_with_event(50s);
   simulator_.get_metadata().get_faults().transaction_delay = 1h;
@@ -462,7 +462,7 @@ TEST_F(OutdatedCacheTest, KnownIssueEventStaysExpiredIfCoordinatorsRestartWithUn
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
 }
 
-// See journal/bug-cut-coordinator-saves-gap.md.
+// See journal/bugs/cut-coordinator-saves-gap.md.
 TEST_F(OutdatedCacheTest, KnownIssueEventStaysExpiredIfAFormerlyIsolatedCoordinatorSavesTheTimeFirst) {
   create_story_with_event(50s);
   simulator_.get_metadata().get_faults().transaction_delay = 1h;
@@ -550,7 +550,7 @@ TEST_F(OutdatedCacheTest, RetentionRemovedThroughANewCoordinatorExpiresNothing) 
   expect_operation_ids(kStory, {"first"});
 }
 
-// See journal/bug-outdated-story-cache.md for both.
+// See journal/bugs/outdated-story-cache.md for both.
 TEST_F(OutdatedCacheTest, KnownIssueEventExpiresWithoutMetadataStore) {
   create_story_with_event(5s);
   simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);

@@ -10,7 +10,8 @@ namespace {
 
 constexpr const char* kStory = "lab/sweep";
 
-// The leader of kStory reaches every node except the coordinators. See journal/bug-cut-keeper-blocks-administration.md.
+// The leader of kStory reaches every node except the coordinators. See
+// journal/bugs/cut-keeper-blocks-administration.md.
 class CutOffLeaderTest : public ClusterFixture {
  protected:
   void SetUp() override {

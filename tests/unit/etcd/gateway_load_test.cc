@@ -176,7 +176,7 @@ TEST_F(GatewayLoadTest, ReplacesATokenOnWhichANewEtcdBlocks) {
   EXPECT_EQ(member_.password_check_count, 2);
 }
 
-// See journal/bug-paused-coordinator-blocks-host-name.md.
+// See journal/bugs/paused-coordinator-blocks-host-name.md.
 TEST_F(GatewayLoadTest, ClientReplacesItsConnectionToAnIsolatedMember) {
   member_.isolates_new_connections = true;
   std::optional<bool> has_succeeded;

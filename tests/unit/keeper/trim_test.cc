@@ -204,7 +204,7 @@ TEST_F(KeeperTrimTest, RefusesNewEventsWhileAFollowersDiskIsNearlyFull) {
 
 using KeeperTombstoneTest = KeeperFixture;
 
-// See journal/bug-tombstones-fill-shard-tables.md.
+// See journal/bugs/tombstones-fill-shard-tables.md.
 TEST_F(KeeperTombstoneTest, KnownIssueTombstonesOfOneChronicleFillTheShardTable) {
   const auto create_shard = [&](uint64_t id, std::string path) {
     const auto reply = call_leader(

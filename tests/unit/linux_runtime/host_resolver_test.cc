@@ -85,7 +85,7 @@ TEST(HostResolverTest, ChildDoesNotUseTheResolverStateOfItsParent) {
   }));
 }
 
-// See journal/bug-fork-during-host-lookup.md.
+// See journal/bugs/fork-during-host-lookup.md.
 TEST(HostResolverTest, KnownIssueChildInheritsTheStateOfASlowLookup) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fork_during_blocked_lookup()), "fork_during_blocked_lookup");
 }

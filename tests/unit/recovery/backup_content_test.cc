@@ -320,7 +320,7 @@ TEST_F(BackupContentTest, SegmentBelowTheLostExtentIsUsedWithoutLastRestore) {
                         store_segment(story_, 30, 51, /*is_lost=*/true), store_segment(story_, 51, 60)});
 }
 
-// See journal/bug-verify-rejects-previous-release-backup.md.
+// See journal/bugs/verify-rejects-previous-release-backup.md.
 TEST_F(BackupContentTest, KnownIssueAbandonedSegmentIsUsedWithoutLastRestoreAndLostExtent) {
   record_restore(10, 50);
   image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
@@ -560,7 +560,7 @@ class ReusedBackupLocationTest : public BackupContentTest {
   }
 };
 
-// See journal/bug-older-restore-invalidates-backup.md.
+// See journal/bugs/older-restore-invalidates-backup.md.
 TEST_F(ReusedBackupLocationTest, KnownIssueBackupAfterAnOlderRestoreInvalidatesTheLocation) {
   store_snapshot({0, {100}}, 10);
   image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{6}}});
@@ -576,7 +576,7 @@ TEST_F(ReusedBackupLocationTest, KnownIssueBackupAfterAnOlderRestoreInvalidatesT
   EXPECT_EQ(get_verification_error(), "");
 }
 
-// See journal/bug-undetected-mixed-histories.md.
+// See journal/bugs/undetected-mixed-histories.md.
 TEST_F(ReusedBackupLocationTest, KnownIssueTwoHistoriesWithAscendingRevisionsAreAccepted) {
   store_snapshot({0, {10}}, 10);
   set_story_state(StoryState::kDeleted);

@@ -83,7 +83,7 @@ TEST_P(LogEndTest, ReportsDataLossIfTheEvidenceIsDamagedToo) {
   EXPECT_TRUE(reports_data_loss());
 }
 
-// See journal/bug-keeper-failure-after-recovery.md.
+// See journal/bugs/keeper-failure-after-recovery.md.
 TEST_P(LogEndTest, WaitsForTheThirdKeeperAfterARestartBecauseAnotherMayBeRolledBack) {
   run_until_next_commit();
   const DiskImage image = get_machine(1).get_disk().take_snapshot();
@@ -130,7 +130,7 @@ TEST_F(LogRollbackTest, OneCurrentDiskSatisfiesTheCommitMark) {
   EXPECT_TRUE(wait_until_stable());
 }
 
-// See journal/bug-log-end-evidence.md.
+// See journal/bugs/log-end-evidence.md.
 TEST_F(LogRollbackTest, KnownIssueRollbackOfAllDisksWithinOneRunIsDataLoss) {
   roll_back_disks(3, 1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(0).get_log()->check_readable()), "check_readable");

@@ -44,7 +44,7 @@ TEST_F(SlowMetadataTest, ACandidateThatLosesTheStoreAfterAFastClaimIsReplacedAft
   EXPECT_LT(simulator_.get_time() - cut_time, 3s);
 }
 
-// See journal/bug-slow-etcd-stalls-failover.md.
+// See journal/bugs/slow-etcd-stalls-failover.md.
 TEST_F(SlowMetadataTest, KnownIssueADeadLeaderIsReplacedIfTransactionsExceedTheMetadataStepTimeout) {
   set_transaction_delay(7s);
   get_machine(0).cut_power();

@@ -125,7 +125,7 @@ TEST_F(UnreachableOwnAddressTest, KeeperStartsTheFirstEpochIfNoPeerDoes) {
   EXPECT_TRUE(simulator_.run_until([&] { return get_keeper(0).is_leading(); }, 3s));
 }
 
-// See journal/bug-no-failover-behind-nat.md.
+// See journal/bugs/no-failover-behind-nat.md.
 TEST_F(UnreachableOwnAddressTest, ADeadLeaderIsReplaced) {
   for (const size_t index : homes_) {
     simulator_.get_network().block_self_connections(get_name(index));
@@ -145,7 +145,7 @@ TEST_F(UnreachableOwnAddressTest, ADeadLeaderIsReplaced) {
 
 using RefusedConnectionsTest = PartitionFixture;
 
-// See journal/bug-leader-without-incoming-connections.md.
+// See journal/bugs/leader-without-incoming-connections.md.
 TEST_F(RefusedConnectionsTest, KnownIssueALeaderThatAcceptsNoNewConnectionIsReplaced) {
   simulator_.run_for(2s);
   // This closes the advertised port, and keeps the established connections.
@@ -154,7 +154,7 @@ TEST_F(RefusedConnectionsTest, KnownIssueALeaderThatAcceptsNoNewConnectionIsRepl
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(0).is_leading()), "is_leading");
 }
 
-// See journal/bug-leader-without-incoming-connections.md.
+// See journal/bugs/leader-without-incoming-connections.md.
 TEST_F(RefusedConnectionsTest, KnownIssueALeaderWithoutIncomingConnectionsIsReplacedWithinOneSecond) {
   simulator_.run_for(2s);
   ASSERT_TRUE(get_keeper(0).is_leading());
@@ -164,7 +164,7 @@ TEST_F(RefusedConnectionsTest, KnownIssueALeaderWithoutIncomingConnectionsIsRepl
   EXPECT_TRUE(simulator_.run_until(has_successor, 2500ms));
 }
 
-// See journal/bug-blocked-follower-takes-over.md.
+// See journal/bugs/blocked-follower-takes-over.md.
 TEST_F(RefusedConnectionsTest, KnownIssueAFollowerThatAcceptsNoNewConnectionDoesNotTakeOver) {
   simulator_.run_for(2s);
   ASSERT_TRUE(nodes_[1].server->listen(get_name(1) + ":2"));

@@ -167,7 +167,7 @@ TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentIfOnlyItsFilesAreRemoved)
   EXPECT_EQ(acquisition.error().code, ErrorCode::kDataLoss);
 }
 
-// See journal/bug-sent-leftovers-reported-as-lost.md. A damaged header has no mapping, like one on NFS.
+// See journal/bugs/sent-leftovers-reported-as-lost.md. A damaged header has no mapping, like one on NFS.
 TEST_F(SpoolDirectoryTest, KnownIssueARemovedLogWithoutAMappingCountsAsSent) {
   append_events(1);
   log_.release_locks();

@@ -65,7 +65,7 @@ TEST_F(LossStatusTest, ArchiveObjectCanBeCopiedBackAfterAnAcceptance) {
   expect_all_events();
 }
 
-// See journal/bug-lost-object-cannot-be-accepted.md.
+// See journal/bugs/lost-object-cannot-be-accepted.md.
 TEST_F(LossStatusTest, KnownIssueAcceptedLossOfAnArchiveObjectStaysInTheStatus) {
   accept_loss_of_archive_object();
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch_problems(), testing::IsEmpty()), "missing or damaged");

@@ -140,7 +140,7 @@ TEST_F(StalledArchiveTest, LastCountAboveTheMergedEventCountOccupiesNoMergedSlot
   EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/false));
 }
 
-// See journal/bug-archive-stall-blocks-last.md.
+// See journal/bugs/archive-stall-blocks-last.md.
 TEST_F(StalledArchiveTest, KnownIssueLastIsBlockedIfItMustDecodeEventsToCountThem) {
   stall_archive_reads({.run_ids = {""}}, 1, /*includes_merged_range=*/false);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/true)), "can_read_merged_event");
@@ -301,7 +301,7 @@ TEST_F(ReadLoad, ShedsPlansThatWouldOutlastTheirCallers) {
   EXPECT_EQ(page_count + overload_count, kReadCount);
 }
 
-// See journal/bug-equal-timestamps.md.
+// See journal/bugs/equal-timestamps.md.
 TEST_F(ReadLoad, KnownIssueABuildHoldsAllEventsOfOneTimestamp) {
   constexpr size_t kEventCount = 5 * kTargetBuildBytes / kMaxPayloadBytes;
   start_cluster({.acceptance_window = 10s});

@@ -159,7 +159,7 @@ TEST_F(ReusedIdTest, ReplayEndsBeforeAnIdWhoseEventTheMergersMayHaveDeleted) {
   EXPECT_GT(get_lookup_count(), 0);
 }
 
-// See journal/bug-id-twice-in-one-replay.md.
+// See journal/bugs/id-twice-in-one-replay.md.
 TEST_F(ReusedIdTest, KnownIssueReplayReturnsANewIdAfterTheMergersHaveDeletedItsEarlierEvents) {
   start_cluster();
   start_replay(kStoryPath, kRetainedEventCount, 3min);

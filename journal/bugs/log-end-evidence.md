@@ -1,0 +1,59 @@
+# A shortened log could go unnoticed after a power loss
+
+**Found** by reading [the design](../missing-log-end.md); the manual listed both cases. **Symptom:** with the other copies lost, a
+complete read lacked acknowledged events if
+
+1. a power loss or one damaged slot cost `wal_progress` its last 100 ms, and the log lost the same entries, or
+2. the whole data directory was rolled back to a copy from the keeper's last run.
+
+## Case 1 is fixed
+
+**Cause.** The evidence was synced only every 100 ms, and its newest state was in one slot.
+
+**Fix.** Each batch stores it in two slots, and syncs them before any acknowledgement. The format is unchanged.
+
+**Cost:** a second fsync for each batch. The earlier microbenchmark had 506 instead of 248 µs per commit. With 2,000 events/s on a
+heavily loaded host, two alternating runs each had a median acknowledgement of 23.0 and 24.6 ms instead of 22.3 and 22.5 ms.
+The figures of docs/performance.md were not measured again. The simulator delays a disk job and not each fsync, so it does not show this cost.
+
+**Tests:** `LogEndTest.KeepsEveryEntryOrReportsDataLossAfterAllLogsAndOneSlotAreDamagedInAPowerLoss` and
+`ProgressNamesEverySyncedRecordAndOnlyDurableOnes`, which no longer exempts power losses. Neither does the simulation's damage to log ends.
+
+`SplitStoryTest.OwnerGetsOneRegistrationPerShardAndTick` exceeded its limit for one of eight seeds, both before and after this change:
+a keeper with a single writer was below the rate at which it has a tick. The test now has twice the rate, a second of warm-up, and
+the same limits. An independent reviewer judged it slightly weaker, in efficiency only: it no longer covers keepers that have no tick yet.
+Of 12 seeds, the old load exceeded the limit of 1,500 requests in 3 (at most 1,660), the doubled load without warm-up in 2, and the new form in none.
+
+## Case 2 cannot be fixed on the keepers
+
+Take an epoch with the members A and B, and these two histories:
+
+- Both lose power at the time T, and A's disk is destroyed. That is within the fault model, so B must continue with its log.
+- Both continue after T and acknowledge more events. Then A's disk is destroyed, and B's is rolled back to T.
+
+Afterwards, every byte on every keeper is the same, so no rule can report only the second. Evidence in etcd could, but only if it is
+written before each acknowledgement, and appends must continue while etcd is down. Reporting both would turn one lost disk into
+`DATA_LOSS`. A rollback to before a restart or a change of epoch is detected.
+
+## Case 2 is fixed, except for the last 10 s
+
+**Fix.** Each leader writes a `CommitMark` to etcd: its epoch and its last committed entry with content. It does so at once, but at most every 10 s. If a fence relies on
+restarted members, the candidate reads the mark, and reports `DATA_LOSS` unless the longest log reaches it. The marked entry is committed, so that report is never false.
+
+**Cost:** one etcd write per active partition every 10 s, so 90 a second for 900 keepers, and one read when a partition restarts.
+
+| Condition | Effect |
+|---|---|
+| Plain use, a split story, a long window, a retention, coordinators down | Only those writes. No append waits for one, and an idle partition has none |
+| One node down | The fence has continuous members, and reads no mark |
+| etcd down | The mark ages until etcd returns. Mirrors omit it, so a recovered etcd has none |
+
+**Tests:** `LogRollbackTest.RollbackOfAllDisksBeyondTheCommitMarkIsDataLoss` and `OneCurrentDiskSatisfiesTheCommitMark`.
+
+## The rest cannot be fixed
+
+An event that was acknowledged after the last mark can still be lost unnoticed. Extend the two histories: from T on, A and B reach only each other and a writer,
+which then exits. Appends must continue without etcd, coordinators, mergers and the third keeper, so the second history acknowledges events. Afterwards no
+byte in the whole cluster differs, and the first history must read as complete. So the second does too. A shorter interval would only narrow the case.
+
+**Test:** `LogRollbackTest.KnownIssueRollbackOfAllDisksWithinOneRunIsDataLoss` rolls back by 1 s.

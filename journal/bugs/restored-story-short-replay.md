@@ -1,0 +1,30 @@
+# After a restore, a complete replay became a shorter complete one
+
+**Found by** an independent tester of the operator's tools.
+
+**Symptom.** A story was newer than the backup, and a job created it again after the restore. `replay(end=T)` had been complete
+with 10 events, and was now complete with none.
+
+**Cause.** The default start was the new story's creation, lowered to `end`, so the empty range missed the unknown range.
+
+**Fix.** If a read ends at or before the creation, its default start is that of the first unknown range, so it is `DATA_LOSS`.
+That covers every end that could be complete before the restore. `archive replay` uses the same function. A default replay up to a
+later end still starts at the creation, as its verdict says; see [unknown-time.md](../unknown-time.md).
+
+**Cost.** None.
+
+**Test.** `test_story_that_is_newer_than_the_backup_has_an_unknown_past`.
+
+## The fix failed reads of every later story
+
+**Found by** an independent tester of the fix. In a cluster that was ever restored, `replay(end=T)` of any story created after `T`
+was `DATA_LOSS`, however late `T` was, because every later story inherits the unknown ranges. The default start now moves only if
+`end` is also no later than the range's end. The same test checks it.
+
+## Why the default replay stays complete
+
+After the path is created again, `replay()` returns the new story, and its verdict's `start` is the new creation. No answer about
+a range has changed: every read that overlaps the unknown range is `DATA_LOSS`. It is the rule for a story that was deleted and
+created again, and the runbook of 0.3.0 limits the error to "a new story's read from before its creation". The cluster cannot tell
+such a path from one that was never used, so the only alternative fails the default replay of every future story. A reader that
+must notice the loss gives a start, or resumes from its cursor.
