@@ -11,7 +11,7 @@ namespace storylog {
 
 // The version of the records that every release reads first: in etcd, in a data directory and in a metadata mirror.
 // Raise it in each release that stores anything that the previous one would misread, which includes ignoring a field.
-constexpr uint8_t kDataVersion = 3;
+constexpr uint8_t kDataVersion = 4;
 
 constexpr const char* kClusterKey = "cluster";
 // No node uses an etcd that has this key.
