@@ -23,5 +23,11 @@ install(FILES ${client_archive} DESTINATION lib)
 install(FILES cmake/storylog-config.cmake ${PROJECT_BINARY_DIR}/storylog-config-version.cmake
         DESTINATION lib/cmake/storylog)
 install(DIRECTORY deploy/ DESTINATION share/storylog PATTERN debian EXCLUDE)
-install(FILES CHANGELOG.md DESTINATION share/doc/storylog)
-install(DIRECTORY docs examples DESTINATION share/doc/storylog PATTERN __pycache__ EXCLUDE)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/storylog)
+install(DIRECTORY docs examples journal DESTINATION share/doc/storylog PATTERN __pycache__ EXCLUDE)
+# The manual links to the deployment files and the headers by their paths in the source tree.
+set(manual_links_directory ${PROJECT_BINARY_DIR}/manual_links)
+file(MAKE_DIRECTORY ${manual_links_directory}/include)
+file(CREATE_LINK ../../storylog ${manual_links_directory}/deploy SYMBOLIC)
+file(CREATE_LINK ../../../../include/storylog ${manual_links_directory}/include/storylog SYMBOLIC)
+install(DIRECTORY ${manual_links_directory}/ DESTINATION share/doc/storylog)

@@ -3,6 +3,19 @@
 Each entry records one design decision or set of measurements: the problem, the options, their numbers, and the wrong guesses.
 An entry describes the code of its time. The [manual](../docs/README.md) describes today's.
 
+## Read these first
+
+1. [narrow-window](narrow-window.md): a range closes through a log entry, so clocks decide only when
+2. [replication](replication.md): three replicas, two fsyncs, and epochs in etcd
+3. [cluster-clock](cluster-clock.md): the time that all nodes share
+4. [id-registration](id-registration.md): exactly once on a story with many shards
+5. [id-index](id-index.md): exactly once at any age
+6. [tier-catalog](tier-catalog.md): moving a range between tiers during a read
+7. [verdict-tracker](verdict-tracker.md): who decides that an answer is complete
+8. [tick](tick.md): the trade between latency and CPU time
+9. [flow-control](flow-control.md): what happens under overload
+10. [simulation](simulation.md): how all of this is tested
+
 ## Replication and durability
 
 - [replication](replication.md): Why failover uses epochs in etcd

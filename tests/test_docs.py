@@ -3,6 +3,7 @@
 import re
 
 from support.cli import REPOSITORY_ROOT
+from support.markdown import list_anchors, list_links
 
 DOCS_DIRECTORY = REPOSITORY_ROOT / "docs"
 SOURCE_DIRECTORIES = [".ci", "bench", "cmake", "deploy", "docs", "examples", "include", "journal", "python"]
@@ -15,22 +16,6 @@ def list_source_files(pattern):
     for directory in SOURCE_DIRECTORIES:
         paths += (REPOSITORY_ROOT / directory).rglob(pattern)
     return [path for path in paths if path.is_file() and path.suffix != ".pyc"]
-
-
-def read_prose(path):
-    return re.sub(r"^ *```.*?^ *```$", "", path.read_text(), flags=re.MULTILINE | re.DOTALL)
-
-
-def list_anchors(path):
-    """The anchors that GitHub gives the headings."""
-    headings = re.findall(r"^#+ (.*)$", read_prose(path), re.MULTILINE)
-    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
-
-
-def list_links(path):
-    """The relative links of a page, as pairs of the target's path and anchor."""
-    links = re.findall(r"\]\((?!\w+://)([^)#\s]*)#?([^)\s]*)\)", read_prose(path))
-    return [((path.parent / target).resolve() if target else path, anchor) for target, anchor in links]
 
 
 def is_valid_target(path, anchor):

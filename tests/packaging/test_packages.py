@@ -9,6 +9,7 @@ import sys
 import pytest
 
 from support.cli import REPOSITORY_ROOT
+from support.markdown import list_links
 from support.secure_cluster import SecureCluster
 
 EXAMPLES_DIRECTORY = REPOSITORY_ROOT / "examples"
@@ -79,6 +80,15 @@ def test_tarball_is_relocatable(find_package, cluster, tmp_path):
     for header in prefix.glob("include/storylog/*"):
         includes = [line.split()[1] for line in header.read_text().splitlines() if line.startswith("#include")]
         assert all(name.startswith('"storylog/') or "." not in name for name in includes)
+
+
+def test_links_of_the_packaged_manual_lead_to_files(find_package, tmp_path):
+    run_command("tar", "--extract", "--strip-components=1", "--file", find_package(".tar.gz"), "-C", tmp_path)
+    manual_directory = tmp_path / "share/doc/storylog"
+    patterns = ["*.md", "docs/*.md", "docs/user/*.md", "docs/operator/*.md"]
+    pages = [page for pattern in patterns for page in manual_directory.glob(pattern)]
+    assert {"README.md", "known-issues.md"} <= {page.name for page in pages}
+    assert [(page, path) for page in pages for path, _ in list_links(page) if not path.exists()] == []
 
 
 def test_debian_package_passes_lintian(find_package):
