@@ -23,7 +23,7 @@ struct ClaimStatus {
   std::string operation_id;
   ClaimState state = ClaimState::kFree;
   std::string owner;        // Empty if the claim is free.
-  uint64_t generation = 0;  // The number of calls that have won the claim.
+  uint64_t generation = 0;  // Rises with each win, and never repeats.
   Timestamp timestamp;      // Of the winning call's event. The epoch if the claim is free.
   std::optional<Timestamp> expires_at;
   std::string run_id;                  // Of the winning call.
@@ -60,8 +60,7 @@ struct ClaimHolder {
   std::string operation_id;
   std::string owner;
   uint64_t generation = 0;
-  // If set, must equal ClaimStatus::timestamp. A claim whose events have expired starts again at generation 1, so this
-  // tells its former owner from a new one with the same name.
+  // If set, must equal ClaimStatus::timestamp.
   std::optional<Timestamp> timestamp{};
 };
 

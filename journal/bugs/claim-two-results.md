@@ -38,11 +38,10 @@ and reshards under a retention of 1.5 s: 400 seeds passed, and the 8 in the suit
 step count has no allowance for extra steps any more, since checkpoints are recognizable, and has gained a lower bound. Tests that
 held a lease of 1 h under a retention of 20 s now use 19 s.
 
-**What remains.** A forgotten claim starts again at generation 1, because nothing of it is stored. If the new owner has the former
-one's name, both have the same id, owner and generation. A Python `Claim` and a C++ `ClaimHolder` now also carry the take's timestamp,
-but a call with only those three values can still update the new claim, which keeps one result
-(`KnownIssueFormerOwnerWithTheNewOwnersNameAndGenerationFinishes`). That call equals the one that the new owner's job makes,
-which must succeed from any process. Only another generation could tell them apart.
+**Generations restarted, until 0.4.0.** A forgotten claim started again at generation 1, so a former owner with the new owner's name could
+finish it by id, owner and generation. A take that may have missed an earlier one, through an expiry, a deletion or a loss, now gets the time in
+microseconds as its generation (`FormerOwnerWithTheNewOwnersNameCannotFinish`). That is the first option below, which 0.4.0 had rejected: a wrong
+result weighs more than a generation that counts.
 
 | Rejected option | Reason |
 |---|---|

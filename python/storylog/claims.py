@@ -36,7 +36,7 @@ class ClaimStatus:
     """The next `claim` call wins a free or expired claim."""
     owner: str | None
     generation: int
-    """The number of calls that have won the claim."""
+    """Rises with each win, and never repeats."""
     timestamp: int | None
     """Of the winning call's event."""
     expires_at: int | None

@@ -76,6 +76,7 @@ TEST_P(ClaimContentionTest, LeasesOfDifferentOwnersNeverOverlap) {
     if (step->second.owner == previous->second.owner) continue;
     EXPECT_GE(step->second.timestamp, previous->second.expires_at)
         << step->second.owner << " follows " << previous->second.owner;
+    EXPECT_GT(step->second.generation, previous->second.generation);
   }
 }
 

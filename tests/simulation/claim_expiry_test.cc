@@ -1,6 +1,4 @@
 // Claims whose events expire.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/claim_fixture.h"
 
 namespace storylog::simulation {
@@ -78,21 +76,35 @@ TEST_F(ClaimExpiryTest, ReplacedOwnerCannotFinishAfterItsStepsHaveExpired) {
   }
 }
 
-TEST_F(ClaimExpiryTest, TimestampTellsAFormerOwnerFromANewOneWithItsName) {
-  const Timestamp old_timestamp = take_claim(first, "first")->timestamp;
-  wait_for_expiry(old_timestamp);
-  const Claim claim = *take_claim(second, "first");
-  ASSERT_TRUE(claim.won);
-  EXPECT_FALSE(run_operation(first, {kStory, {claim_id, "first", 1, old_timestamp}, ClaimAction::kFinish}));
-  EXPECT_TRUE(run_operation(first, {kStory, {claim_id, "first", 1, claim.timestamp}, ClaimAction::kFinish}));
+TEST_F(ClaimExpiryTest, FormerOwnerWithTheNewOwnersNameCannotFinish) {
+  Claim former = *take_claim(first, "first");
+  EXPECT_EQ(former.generation, 1);
+  for (int round = 0; round < 2; ++round) {
+    wait_for_expiry(former.timestamp);
+    const Claim claim = *take_claim(start_session(), "first");
+    ASSERT_TRUE(claim.won);
+    EXPECT_GT(claim.generation, former.generation);
+    EXPECT_LT(claim.generation, uint64_t{1} << 53);
+    for (const ClaimHolder& holder : {ClaimHolder{claim_id, "first", former.generation},
+                                      ClaimHolder{claim_id, "first", claim.generation, former.timestamp}})
+      EXPECT_EQ(run_operation(start_session(), {kStory, holder, ClaimAction::kFinish}).error().code,
+                ErrorCode::kLeaseLost);
+    former = claim;
+  }
+  EXPECT_TRUE(run_operation(first, {kStory, {claim_id, "first", former.generation}, ClaimAction::kFinish}));
 }
 
-// See journal/bugs/claim-two-results.md.
-TEST_F(ClaimExpiryTest, KnownIssueFormerOwnerWithTheNewOwnersNameAndGenerationFinishes) {
-  wait_for_expiry(take_claim(first, "first")->timestamp);
-  ASSERT_TRUE(take_claim(second, "first")->won);
-  const bool is_finished = update_claim(first, ClaimAction::kFinish).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_finished), "is_finished");
+TEST_F(ClaimExpiryTest, GenerationRisesInARecreatedStory) {
+  uint64_t generation = take_claim(first, "first")->generation;
+  ASSERT_TRUE(run_operation(second, {kStory, {"other", "second"}}));  // Caches the layout of the first story.
+  for (Session* session : {&second, &start_session()}) {
+    call_coordinator(DeleteStoryRequest{kStory, call_coordinator(DescribeStoryRequest{kStory}).layout.story.id});
+    call_coordinator(CreateStoryRequest{kStory});
+    const ClaimResult claim = take_claim(*session, "first");
+    ASSERT_TRUE(claim) << claim.error().message;
+    EXPECT_GT(claim->generation, generation);
+    generation = claim->generation;
+  }
 }
 
 TEST_F(ClaimExpiryTest, EitherAFinishOrAConcurrentTakeSucceedsAfterTheExpiry) {

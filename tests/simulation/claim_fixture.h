@@ -39,11 +39,13 @@ struct ClaimTest : testing::Test {
   }
 
   ClaimResult take_claim(Session& session, const std::string& owner, const ClaimOptions& options = {}) {
-    return run_operation(session, {kStory, {claim_id, owner}, ClaimAction::kTake, options});
+    ClaimResult claim = run_operation(session, {kStory, {claim_id, owner}, ClaimAction::kTake, options});
+    if (claim && claim->won && &session == &first) first_generation = claim->generation;
+    return claim;
   }
 
   ClaimResult update_claim(Session& session, ClaimAction action, const ClaimOptions& options = {}) {
-    return run_operation(session, {kStory, {claim_id, "first", 1}, action, options});
+    return run_operation(session, {kStory, {claim_id, "first", first_generation}, action, options});
   }
 
   void renew_claim(size_t count, Duration interval) {
@@ -89,6 +91,7 @@ struct ClaimTest : testing::Test {
   }
 
   std::string claim_id = std::string(kMaxNameBytes, 'x');
+  uint64_t first_generation = 1;  // Of the last take_claim call that the session `first` has won.
   Simulator simulator;
   const Scenario scenario = make_claim_scenario();
   WorkloadState workload;

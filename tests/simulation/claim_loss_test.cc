@@ -84,7 +84,7 @@ TEST_P(ClaimLossTest, OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner) {
   const ClaimResult take = take_claim(second, "second");
   ASSERT_TRUE(take) << take.error().message;
   ASSERT_TRUE(take->won);
-  ASSERT_EQ(take->generation, 1);
+  ASSERT_GT(take->generation, 1);
   const ClaimResult finish = update_claim(first, ClaimAction::kFinish);
   ASSERT_FALSE(finish);
   EXPECT_EQ(finish.error().code, ErrorCode::kLeaseLost);

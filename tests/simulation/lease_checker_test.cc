@@ -65,6 +65,11 @@ TEST_F(LeaseCheckerTest, DetectsEarlyTakeover) {
   expect_violation("lease: a takeover");
 }
 
+TEST_F(LeaseCheckerTest, DetectsGenerationThatFalls) {
+  history.leases[0].status.value().generation = 3;
+  expect_violation("generations rise");
+}
+
 TEST_F(LeaseCheckerTest, DetectsFinishOfReplacedOwner) {
   add_call(ClaimAction::kFinish, 1);
   expect_violation("one result");

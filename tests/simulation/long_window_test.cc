@@ -126,9 +126,10 @@ TEST_F(LongWindowTest, LostRangeInTheFutureStaysOpenAndHoldsNoStampBack) {
   // The acceptance still applies while the mergers publish the range, and afterwards.
   for (int round = 0; round < 8; ++round, simulator_.run_for(20s)) {
     const std::string claim_id = std::to_string(round);
-    EXPECT_TRUE(run_claim({kStory, {claim_id, "first"}})->won) << round;
+    const Claim claim = *run_claim({kStory, {claim_id, "first"}});
+    EXPECT_TRUE(claim.won) << round;
     EXPECT_FALSE(run_claim({kStory, {claim_id, "second"}})->won) << round;
-    EXPECT_TRUE(run_claim({kStory, {claim_id, "first", 1}, ClaimAction::kFinish})) << round;
+    EXPECT_TRUE(run_claim({kStory, {claim_id, "first", claim.generation}, ClaimAction::kFinish})) << round;
     EXPECT_TRUE(append_event(kStory, {.operation_id = "new"})->duplicate) << round;
     EXPECT_EQ(replay_ids({.start = lost_timestamp, .end = lost_timestamp + 1ns}).error().code, ErrorCode::kDataLoss);
   }

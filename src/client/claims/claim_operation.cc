@@ -35,6 +35,8 @@ std::optional<Timestamp> find_take_time(const client::ClaimView& view) {
   return step == nullptr ? std::nullopt : std::optional(step->take_timestamp);
 }
 
+uint64_t compute_generation(Timestamp time) { return static_cast<uint64_t>(get_nanoseconds(time) / 1000); }
+
 // A shorter retention could end the claim during its lease.
 Duration compute_required_retention(const ClaimStep& step) {
   return step.lease ? step.lease_delay + *step.lease + client::kRetentionMargin : 0ns;
@@ -104,9 +106,17 @@ void ClaimOperation::start_operation() {
   deadline_ = session_.get_runtime().get_monotonic_time() + request_.options.timeout;
   const client::ClaimView* cached = session_.get_read_state().claims.find_view(request_.story_path, view_.claim_id);
   if (cached != nullptr) view_ = *cached;
-  if (request_.action == ClaimAction::kTake && !view_.newest) return decide_take();
+  if (request_.action == ClaimAction::kTake && !view_.newest) return start_first_take();
   if (request_.action != ClaimAction::kTake && is_holder()) return append_step(make_next_step());
   start_search(0, find_take_time(view_));
+}
+
+void ClaimOperation::start_first_take() {
+  resolve_story([this](const StoryLayout& layout) {
+    if (client::may_have_forgotten_claims(layout)) return start_search(0, std::nullopt);
+    story_created_at_ = layout.story.created_at;
+    decide_take();
+  });
 }
 
 void ClaimOperation::start_search(client::StepNumber stored_number, std::optional<Timestamp> start,
@@ -156,6 +166,10 @@ void ClaimOperation::handle_snapshot(client::ClaimSnapshot snapshot) {
   view_ = snapshot.views.front();
   view_time_ = snapshot.time;
   max_intact_from_ = snapshot.max_intact_from;
+  const ClaimStep* effective = view_.find_effective_step();
+  may_have_missed_take_ = effective != nullptr
+                              ? snapshot.lost_through > effective->take_timestamp
+                              : snapshot.may_have_forgotten_claims || snapshot.lost_through != Timestamp();
   // No search finds an event with a supplied timestamp in the future.
   if (view_time_ != Timestamp() && conflict_timestamp_ > view_time_ + kMaxStampLead) {
     const client::StepNumber next_number = view_.newest ? view_.newest->compute_next_number() : 0;
@@ -295,6 +309,8 @@ ClaimStep ClaimOperation::make_next_step() const {
   step.kinds = options.kinds;
   step.payload = options.payload;
   if (step.action == ClaimAction::kTake) {
+    // No generation exceeds its take's stamp in microseconds, so this one exceeds those that the search has missed.
+    if (may_have_missed_take_) step.generation = std::max(step.generation, compute_generation(view_time_));
     ++step.generation;
     step.run_id = options.run_id;
     step.take_number = step.number;
@@ -324,6 +340,7 @@ void ClaimOperation::send_step(const ClaimStep& step) {
   const Timestamp known_through = std::max(view_.newest ? view_.newest->timestamp : Timestamp(), view_time_);
   // So the stamp follows the previous step and, for a takeover, the expiry, whatever any clock shows.
   session_.raise_min_timestamp(known_through);
+  if (step.is_take() && may_have_missed_take_) session_.raise_min_timestamp(known_through + 1us);
   // After a loss, a free id does not prove that the step extends the claim: the view's step may be lost and the claim
   // won again, or a step with this id may be lost while later ones survive. One search decides that for each loss. The
   // keeper's bound may lie in the future, and so above `view_time_`.
@@ -331,12 +348,13 @@ void ClaimOperation::send_step(const ClaimStep& step) {
   // Any other step with this number was stored from `required_ids_from` on.
   writer_ = std::make_unique<StoryWriter>(
       session_, request_.story_path,
-      StoryWriterOptions{.timeout = request_.options.timeout,
-                         .required_ids_from = view_.newest ? view_.compute_anchor_time() : view_time_,
-                         .required_retention = compute_required_retention(step),
-                         .checked_change_count = checked_change_count_,
-                         .max_deadline = compute_max_stamp(step).value_or(Timestamp::max()),
-                         .required_intact_from = intact_from});
+      StoryWriterOptions{
+          .timeout = request_.options.timeout,
+          .required_ids_from = view_.newest ? view_.compute_anchor_time() : std::max(view_time_, story_created_at_),
+          .required_retention = compute_required_retention(step),
+          .checked_change_count = checked_change_count_,
+          .max_deadline = compute_max_stamp(step).value_or(Timestamp::max()),
+          .required_intact_from = intact_from});
 
   std::string nonce = fmt::format("{:016x}", session_.get_runtime().generate_random());
   nonce += fmt::format("{:016x}", session_.get_runtime().generate_random());

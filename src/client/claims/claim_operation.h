@@ -36,6 +36,7 @@ class ClaimOperation {
 
   Result<void> validate_request() const;
   void start_operation();
+  void start_first_take();
   void start_search(client::StepNumber stored_number, std::optional<Timestamp> start,
                     std::optional<Duration> timeout = std::nullopt);
   void retry_search();
@@ -68,9 +69,11 @@ class ClaimOperation {
   ClaimCallback callback_;
   Phase phase_ = Phase::kReading;
   bool is_cancelled_ = false;
-  bool is_stale_ = false;                         // The call's condition has failed.
-  bool is_recording_condition_ = false;           // The take is stored and evaluated, and a checkpoint follows it.
-  bool may_have_lost_step_ = false;               // An unanswered attempt may have stored a step in a lost range.
+  bool is_stale_ = false;                // The call's condition has failed.
+  bool is_recording_condition_ = false;  // The take is stored and evaluated, and a checkpoint follows it.
+  bool may_have_lost_step_ = false;      // An unanswered attempt may have stored a step in a lost range.
+  bool may_have_missed_take_ = false;    // A take that the last search did not find may have expired or been lost.
+  Timestamp story_created_at_;           // Of the story in which a take needs no search.
   std::optional<uint64_t> checked_change_count_;  // See AppendRequest.
   Timestamp lost_through_;  // The end of the last loss that a keeper reported before the latest search.
   Timestamp max_intact_from_ = Timestamp::max();  // See ClaimSnapshot.

@@ -292,6 +292,7 @@ void ClaimSearch::update_expiry(Timestamp retained_from) {
                                                 std::ranges::any_of(layout->unknown_ranges, [](const TimeRange& range) {
                                                   return range.start < range.end;
                                                 });
+                           may_have_forgotten_claims_ = may_have_forgotten_claims(*layout);
                            const Timestamp expiry = std::max(layout->expired_through, retained_from);
                            if (expiry > created_at_) expired_through_ = std::max(expired_through_, expiry);
                            start_lookup();
@@ -369,6 +370,8 @@ ClaimSnapshot ClaimSearch::make_snapshot() {
       .time = end_.value_or(Timestamp()), .open_from = open_from_, .expired_through = expired_through_};
   if (step_index_) snapshot.max_intact_from = step_index_->get_intact_from();
   const Timestamp lost_through = lost_starts_by_end_.empty() ? Timestamp() : lost_starts_by_end_.rbegin()->first;
+  snapshot.lost_through = lost_through;
+  snapshot.may_have_forgotten_claims = may_have_forgotten_claims_ || expired_through_ != Timestamp();
   for (auto& [claim_id, entry] : entries_) {
     ClaimView& view = entry.view;
     view.is_complete =

@@ -32,7 +32,14 @@ struct ClaimSnapshot {
   // By claim id, why a newest take's condition has no outcome: kExpired, kDataLoss, or kUnavailable if it is pending.
   std::map<std::string, Error> condition_errors{};
   Timestamp max_intact_from = Timestamp::max();  // That of the SurvivingStepIndex, which may be older than `time`.
+  Timestamp lost_through{};                      // The end of the last lost range.
+  bool may_have_forgotten_claims = false;
 };
+
+// Returns whether events under the story's path have expired, or were deleted or lost with an earlier story.
+inline bool may_have_forgotten_claims(const StoryLayout& layout) {
+  return layout.expired_through != Timestamp() || !layout.unknown_ranges.empty();
+}
 
 // Finds the newest step of claims, with a number of lookups that is logarithmic in their step count, and evaluates its
 // condition. Destruction is allowed inside the callback.
@@ -97,6 +104,7 @@ class ClaimSearch {
   std::shared_ptr<SurvivingStepIndex> step_index_;
   uint64_t scan_request_id_ = 0;
   bool may_be_lost_story_ = false;  // A recovery may have lost a story with this path, and its claims.
+  bool may_have_forgotten_claims_ = false;
   std::unique_ptr<RangeReader> reader_;
   std::vector<ClaimView*> unchecked_views_;
   std::map<std::string, ConditionCheck> condition_checks_;  // By claim id.

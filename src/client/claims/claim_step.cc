@@ -160,10 +160,8 @@ std::string encode_step(const ClaimStep& step, std::string_view nonce) {
   std::string output(kPayloadPrefix);
   append_json_string(output, step.owner);
   append_member(output, "nonce", nonce);
-  if (step.number != 0) {
-    append_member(output, "id", step.claim_id);
-    append_action(output, step);
-  }
+  if (step.number != 0) append_member(output, "id", step.claim_id);
+  if (step.number != 0 || step.generation != 1) append_action(output, step);
   if (!step.is_checkpoint && step.action != ClaimAction::kTake) append_take_reference(output, step);
   if (step.number_base != 0) append_member(output, "number_base", fmt::to_string(step.number_base));
   if (step.previous) append_previous_step(output, *step.previous);

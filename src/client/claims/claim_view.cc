@@ -28,8 +28,8 @@ Timestamp ClaimView::compute_anchor_time() const {
 
 ClaimStatus ClaimView::make_status(Timestamp now) const {
   ClaimStatus status{.operation_id = claim_id, .complete = is_complete};
-  if (newest) status.generation = newest->generation - (is_stale ? 1 : 0);
   const ClaimStep* step = find_effective_step();
+  if (step != nullptr) status.generation = step->generation;
   if (step == nullptr || step->action == ClaimAction::kRelease) return status;
   status.owner = step->owner;
   status.timestamp = step->take_timestamp;

@@ -49,7 +49,7 @@ def check_generations(records):
                 yield "one_winner", [previous, status]
         elif status["generation"] <= previous["generation"]:
             yield "one_winner", [previous, status]
-        elif previous["state"] == "finished":
+        elif previous["state"] == "finished" and records[0]["story"] != EXPIRING_STORY:
             yield "one_result", [previous, status]
 
 
@@ -94,7 +94,7 @@ def check_claim(records, probe_times):
     yield from check_owners(records)
     yield from check_takeovers(records)
     yield from check_conditions(records, probe_times)
-    if records[0]["story"] != EXPIRING_STORY:  # There, generations start again once the claim's events have expired.
-        yield from check_generations(records)
+    yield from check_generations(records)
+    if records[0]["story"] != EXPIRING_STORY:  # There, a claim is free again once its events have expired.
         yield from check_recency(records)
         yield from check_lost_leases(records)

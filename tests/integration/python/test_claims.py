@@ -51,8 +51,8 @@ def test_former_owner_cannot_update_a_claim_that_started_again_under_its_name(cl
     client.admin().create_story(story.path, retention=4)
     first = story.claim("launch", "agent")
     second = wait_until(lambda: other_story.claim("launch", "agent"))
-    assert (first.generation, second.generation) == (1, 1)
-    for call in (first.finish, first.renew, first.release):
+    assert second.generation > first.generation == 1
+    for call in (first.finish, first.renew, first.release, lambda: story.finish_claim("launch", "agent", 1)):
         with pytest.raises(storylog.LeaseLostError):
             call()
 

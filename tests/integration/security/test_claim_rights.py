@@ -70,7 +70,7 @@ def test_token_claims_in_a_story_with_expired_events(secure_cluster, chronicle):
     token = secure_cluster.create_token(f"--write={chronicle}", f"--read={chronicle}")["token"]
     with secure_cluster.connect_client(token) as client:
         assert client.story(path).claim("launch", "first").won
-        assert wait_until(lambda: client.story(path).claim("launch", "second")).generation == 1
+        assert wait_until(lambda: client.story(path).claim("launch", "second")).generation > 1
 
 
 def test_write_only_token_learns_no_stored_content(secure_cluster, chronicle):

@@ -48,6 +48,7 @@ class LeaseChecker {
       if (call->stale && history_.has_final_replay && !has_matching_event(*call, Timestamp::max()))
         report_violation("unchanged since: no event explains", *call);
     }
+    check_generation_order();
     check_step_count();
     check_checkpoint_count();
   }
@@ -89,6 +90,14 @@ class LeaseChecker {
       return report_violation("one winner: no winning call explains", call);
     if (has_matching_event(*take, status.timestamp))
       report_violation("unchanged since: a matching event precedes the winner of", call);
+  }
+
+  void check_generation_order() {
+    const auto is_reversed = [](const auto& lower, const auto& higher) {
+      return lower.second->timestamp >= higher.second->timestamp;
+    };
+    if (std::ranges::adjacent_find(winners_, is_reversed) != winners_.end())
+      report_violation("generations rise: a later take has a lower generation for", *calls_.front());
   }
 
   void check_takeover(const LeaseCall& call, const ClaimStatus& status, Timestamp expires_at) {
