@@ -29,11 +29,15 @@ class EtcdOperator:
     def get_peer_url(self, name):
         return self.get_option(name, "--initial-advertise-peer-urls")
 
-    def run_etcdctl(self, *arguments, name="etcd-0"):
-        """Repeats a command on one member until it succeeds, and returns its output."""
+    def make_etcdctl_command(self, *arguments, name="etcd-0"):
         command = ["etcdctl", f"--endpoints={self.members[name]['address']}", *arguments]
         for option, file_name in {"cacert": "ca.crt", "cert": "node.crt", "key": "node.key"}.items():
             command.append(f"--{option}={self.cluster.directory}/certificates/{file_name}")
+        return command
+
+    def run_etcdctl(self, *arguments, name="etcd-0"):
+        """Repeats a command on one member until it succeeds, and returns its output."""
+        command = self.make_etcdctl_command(*arguments, name=name)
 
         def attempt_command():
             process = subprocess.run(command, stdout=subprocess.PIPE, text=True)

@@ -13,6 +13,7 @@ ARCHIVE_DIRECTORY = Path(__file__).parent / "clusters"
 RECORD_FILE_NAME = "client_record.json"
 BUSY_STORY = "lab/split"
 SPOOLED_STORY = "lab/spooled"
+WINDOW_STORY = "lab/window"
 
 
 def make_event(story, index):
@@ -23,8 +24,8 @@ def make_event(story, index):
     return {**event, "run_id": f"run-{index % 5}", "payload": f"step {index} " + "loss " * (index % 200)}
 
 
-def list_claims(cluster, *claim_ids):
-    statuses = cluster.run_client_command("claims", "list", BUSY_STORY, *claim_ids).records
+def list_claims(cluster, *claim_ids, story=BUSY_STORY):
+    statuses = cluster.run_client_command("claims", "list", story, *claim_ids, "--timeout=60s").records
     return {status["operation_id"]: status for status in statuses}
 
 

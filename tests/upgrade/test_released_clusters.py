@@ -9,11 +9,14 @@ from upgrade.released_cluster import (
     ARCHIVE_DIRECTORY,
     BUSY_STORY,
     SPOOLED_STORY,
+    WINDOW_STORY,
     list_claims,
     make_event,
     unpack_cluster,
 )
 
+# Releases before 0.3.0 had neither leases nor spools.
+RECENT_ARCHIVE_NAMES = ["0.3.0-killed.tar.xz", "0.4.0-killed.tar.xz"]
 FAST_TIERS = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms", "tiers.collect_interval": "1s"}
 
 
@@ -65,6 +68,20 @@ def check_claims(cluster, record):
     if expected_statuses := record.get("long_claims"):
         assert list_claims(cluster, *expected_statuses) == expected_statuses
         assert list_claims(cluster).items() >= expected_statuses.items()
+    for story, expected_statuses in record.get("conditional_claims", {}).items():
+        assert list_claims(cluster, *expected_statuses, story=story) == expected_statuses
+    for claim_id, expected in record.get("pending_claims", {}).items():
+        status = list_claims(cluster, claim_id, story=WINDOW_STORY)[claim_id]
+        assert [status["state"], status["owner"], status["generation"]] == expected
+        assert status["complete"]
+
+
+def check_retentions(cluster, record):
+    for story, expected_events in record.get("retained_events", {}).items():
+        assert cluster.replay_events(story) == expected_events
+        assert b"EXPIRED" in cluster.run_client_command("replay", story, "--start=0", expected_status=1).stdout
+    if change := record.get("pending_retention"):
+        assert cluster.run_client_command("story", "describe", change["story"]).record.items() >= change.items()
 
 
 def check_metadata(cluster, record):
@@ -87,6 +104,7 @@ def check_cluster(cluster, record):
     check_events(cluster, record)
     check_selections(cluster, record)
     check_claims(cluster, record)
+    check_retentions(cluster, record)
     check_metadata(cluster, record)
 
 
@@ -125,8 +143,9 @@ def test_released_cluster_survives_the_loss_of_etcd_after_its_first_start(releas
     check_cluster(cluster, record)
 
 
-def test_long_claims_of_a_release_continue(tmp_path):
-    with unpack_cluster(ARCHIVE_DIRECTORY / "0.3.0-killed.tar.xz", tmp_path) as (cluster, record):
+@pytest.mark.parametrize("archive_name", RECENT_ARCHIVE_NAMES)
+def test_long_claims_of_a_release_continue(tmp_path, archive_name):
+    with unpack_cluster(ARCHIVE_DIRECTORY / archive_name, tmp_path) as (cluster, record):
         cluster.start_nodes()
         for claim_id, status in record["long_claims"].items():
             is_winnable = status["state"] in ("free", "expired")
@@ -139,8 +158,9 @@ def test_long_claims_of_a_release_continue(tmp_path):
         assert {status["state"] for status in list_claims(cluster, *record["long_claims"]).values()} == {"finished"}
 
 
-def test_spool_of_a_release_is_sent_once_and_in_order(tmp_path):
-    with unpack_cluster(ARCHIVE_DIRECTORY / "0.3.0-killed.tar.xz", tmp_path) as (cluster, record):
+@pytest.mark.parametrize("archive_name", RECENT_ARCHIVE_NAMES)
+def test_spool_of_a_release_is_sent_once_and_in_order(tmp_path, archive_name):
+    with unpack_cluster(ARCHIVE_DIRECTORY / archive_name, tmp_path) as (cluster, record):
         cluster.start_nodes()
         cluster.run_client_command("spool", "flush", f"--directory={tmp_path / 'spool'}", "--timeout=60s")
         events = cluster.replay_events(SPOOLED_STORY)

@@ -8,13 +8,14 @@ import itertools
 import json
 import os
 import signal
+import subprocess
 import sys
 import tarfile
 import tempfile
 import threading
 from pathlib import Path
 
-from support.cluster import run_cluster
+from support.etcd import EtcdOperator
 from support.streaming import read_record, stream_command
 from support.waiting import wait_until
 from upgrade.released_cluster import (
@@ -22,6 +23,7 @@ from upgrade.released_cluster import (
     BUSY_STORY,
     RECORD_FILE_NAME,
     SPOOLED_STORY,
+    WINDOW_STORY,
     AdminCluster,
     list_claims,
     make_event,
@@ -29,6 +31,8 @@ from upgrade.released_cluster import (
 
 STORIES = ["lab/single", "lab/split", "lab/recreated"]
 LONG_CLAIM_IDS = ["long/held", "long/free", "long/expired", "long/finished"]
+RETAINED_STORIES = ["lab/retained", "lab/extended"]
+BASE_PORT = 20_000  # Below support.cluster.BASE_PORTS.
 TO_ARCHIVE = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms"}
 
 
@@ -69,6 +73,76 @@ def end_long_claims(cluster, record):
     record["long_claims"] = list_claims(cluster, *LONG_CLAIM_IDS)
 
 
+def write_conditional_claims(cluster, record, name):
+    """Adds claims that have won, were stale, or were released and then stale, to a split and to a retained story."""
+    for story in (BUSY_STORY, "lab/recreated"):
+
+        def take_claim(outcome, *arguments, story=story):
+            arguments += ("--lease=365d", "--run-id=run-1", '--payload={"rate":0.5}', f"--owner=agent-{outcome}")
+            return cluster.run_client_command("claim", story, f"{name}/{outcome}", *arguments, expected_status=None)
+
+        released = take_claim("released").record
+        holder = ("--owner=agent-released", f"--generation={released['generation']}")
+        cluster.run_client_command("claims", "release", story, f"{name}/released", *holder)
+        cluster.run_client_command("append", story, "--kind=probe", "makes two claims stale")
+        condition = f"--unchanged-since={released['timestamp']}"
+        assert take_claim("won", condition, "--kind=absent").record["won"]
+        for outcome in ("stale", "released"):
+            assert take_claim(outcome, condition, "--kind=probe").record["stale"]
+        claim_ids = [f"{name}/{outcome}" for outcome in ("won", "stale", "released")]
+        record["conditional_claims"].setdefault(story, {}).update(list_claims(cluster, *claim_ids, story=story))
+
+
+def write_pending_claims(cluster, record):
+    """Leaves two conditional takes whose callers were killed, and whose range is still open."""
+    start = cluster.run_client_command("append", WINDOW_STORY, "starts the range").record
+    for claim_id, kind in (("pending/won", "absent"), ("pending/stale", "late")):
+        arguments = ("--owner=agent", f"--unchanged-since={start['timestamp']}", f"--kind={kind}", "--timeout=2m")
+        with stream_command(cluster, "claim", WINDOW_STORY, claim_id, *arguments):
+            replay = ("replay", WINDOW_STORY, f"--operation-id={claim_id}", "--wait=0s")
+            wait_until(lambda: len(cluster.run_client_command(*replay, expected_status=None).records) > 1)  # noqa: B023
+    late_event = ("--kind=late", f"--timestamp={start['timestamp']}", "makes a take stale")
+    cluster.run_client_command("append", WINDOW_STORY, *late_event)
+    record["pending_claims"] = {"pending/won": ["held", "agent", 1], "pending/stale": ["free", None, 0]}
+
+
+def write_retained_stories(cluster, record):
+    """Each story gets an event that has expired, and one that stays until the cluster has run for another hour."""
+    for story in RETAINED_STORIES:
+        expired = cluster.run_client_command("append", story, "expired").record
+        cluster.run_client_command("story", "set-retention", story, "1s")
+        cluster.wait_for_watermark_above(story, "retained_from", expired["timestamp"])
+        cluster.run_client_command("story", "set-retention", story, "1h")
+        cluster.run_client_command("append", story, "retained")
+        record["retained_events"][story] = cluster.replay_events(story)
+
+
+def interrupt_retention_change(cluster, record):
+    """Pauses the coordinators after the first of the two writes with which 0.4.0 extends a retention."""
+    story = "lab/extended"
+    coordinator_pids = [node["pid"] for node in cluster.list_nodes("coordinator")]
+    etcd = EtcdOperator(cluster)
+    key = f"/storylog/stories/{story}"
+
+    def read_entry():
+        return json.loads(etcd.run_etcdctl("get", key, "--write-out=json"))["kvs"][0]
+
+    entry = read_entry()
+    watch = etcd.make_etcdctl_command("watch", key, f"--rev={entry['mod_revision']}", "--write-out=json")
+    with subprocess.Popen(watch, stdout=subprocess.PIPE) as watcher:
+        watcher.stdout.readline()
+        with stream_command(cluster, "story", "set-retention", story, "3650d"):
+            watcher.stdout.readline()
+            for pid in coordinator_pids:
+                os.kill(pid, signal.SIGSTOP)
+        watcher.kill()
+    record["pending_retention"] = {"story": story, "retention": "3650d"}
+    record["summaries"] = [
+        {"story": story} if summary["story"] == story else summary for summary in record["summaries"]
+    ]
+    return lambda: read_entry()["version"] == entry["version"] + 1
+
+
 def wait_for_tier(cluster, record, watermark):
     for story in STORIES:
         cluster.wait_for_watermark_above(story, watermark, record["claims"][-1]["timestamp"])
@@ -88,12 +162,16 @@ def write_removed_stories(cluster):
 
 def write_all_tiers(cluster, has_spool):
     record = {"acknowledgements": {story: [] for story in STORIES}, "claims": [], "long_claims": {}}
+    record |= {"conditional_claims": {}, "retained_events": {}}
     write_removed_stories(cluster)
+    write_retained_stories(cluster, record)
+    cluster.run_client_command("story", "create", WINDOW_STORY, "--acceptance-window=20s")
     for round_index in range(20):  # Enough extents for a manifest page.
         append_round(cluster, record, f"archive-{round_index}", 20)
         wait_for_tier(cluster, record, "archived_through")
         if round_index == 10:
             extend_long_claims(cluster, record, 30)
+            write_conditional_claims(cluster, record, "archived")
             cluster.run_client_command("story", "reshard", BUSY_STORY, "--shards=2")
     cluster.stop_nodes()
     cluster.start_nodes({"tiers.archive_after": "365d"})
@@ -109,6 +187,7 @@ def write_all_tiers(cluster, has_spool):
     append_round(cluster, record, "keeper", 300)
     extend_long_claims(cluster, record, 20)
     end_long_claims(cluster, record)
+    write_conditional_claims(cluster, record, "recent")
     record["replays"] = {story: cluster.run_client_command("replay", story).records for story in STORIES}
     record["summaries"] = cluster.run_client_command("story", "list").records
     return record
@@ -119,6 +198,7 @@ def kill_under_load(cluster, record):
     with stream_command(cluster, "follow", BUSY_STORY) as follower:
         record["cursor"] = read_record(follower, "cursor")
     pids = [node["pid"] for node in cluster.list_nodes()]
+    write_pending_claims(cluster, record)
 
     def write_events(stream, first_index):
         with contextlib.suppress(BrokenPipeError):
@@ -128,7 +208,10 @@ def kill_under_load(cluster, record):
     with stream_command(cluster, "append", BUSY_STORY, "--file=-") as writer:
         thread = threading.Thread(target=write_events, args=(writer.stdin, len(acknowledgements)))
         thread.start()
-        acknowledgements += [read_record(writer, "timestamp") for _ in range(1000)]
+        acknowledgements += [read_record(writer, "timestamp") for _ in range(500)]
+        is_change_pending = interrupt_retention_change(cluster, record)
+        acknowledgements += [read_record(writer, "timestamp") for _ in range(500)]
+        assert is_change_pending(), "the coordinators were paused too late; run this program again"
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
         writer.kill()
@@ -176,12 +259,14 @@ def pack_cluster(directory, record, archive_path):
 def main(version):
     ARCHIVE_DIRECTORY.mkdir(exist_ok=True)
     for ending, end_cluster, is_secure in (("stopped", write_tokens, True), ("killed", kill_under_load, False)):
-        with (
-            tempfile.TemporaryDirectory() as directory,
-            run_cluster(Path(directory), TO_ARCHIVE, AdminCluster, is_secure=is_secure) as cluster,
-        ):
-            record = write_all_tiers(cluster, has_spool=not is_secure)
-            end_cluster(cluster, record)
+        with tempfile.TemporaryDirectory() as directory:
+            cluster = AdminCluster(Path(directory), BASE_PORT)
+            try:
+                cluster.start_nodes(TO_ARCHIVE, is_secure)
+                record = write_all_tiers(cluster, has_spool=not is_secure)
+                end_cluster(cluster, record)
+            finally:
+                cluster.stop_nodes()
             pack_cluster(cluster.directory, record, ARCHIVE_DIRECTORY / f"{version}-{ending}.tar.xz")
 
 
