@@ -42,7 +42,7 @@ Result<void> validate_event(const EventView& event) {
 bool can_affect_claim(const EventView& event) {
   constexpr size_t kHashEnd = kClaimStepPrefix.size() + 32;
   const std::string_view id = event.operation_id;
-  if (event.kind == kClaimKind) return true;
+  if (is_claim_kind(event.kind)) return true;
   return id.starts_with(kClaimStepPrefix) &&
          id.find_first_not_of("0123456789abcdef", kClaimStepPrefix.size()) == kHashEnd && id[kHashEnd] == '/';
 }

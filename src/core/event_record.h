@@ -15,8 +15,10 @@
 
 namespace storylog {
 
-// The kind of a claim's event, whose payload is the JSON object {"owner": OWNER, "nonce": NONCE}.
+// The kinds of a claim's events. See schema/claim_event.h.
 constexpr std::string_view kClaimKind = "claim";
+constexpr std::string_view kClaimRenewalKind = "claim-renewal";
+inline bool is_claim_kind(std::string_view kind) { return kind == kClaimKind || kind == kClaimRenewalKind; }
 // The id of each later event of a claim is this prefix, 32 hexadecimal digits, a slash and a number.
 constexpr std::string_view kClaimStepPrefix = "claim/";
 

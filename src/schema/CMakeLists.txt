@@ -1,1 +1,1 @@
-storylog_add_library(schema storylog_rpc)
+storylog_add_library(schema storylog_json storylog_rpc)

@@ -121,13 +121,16 @@ struct AppendRequest {
   std::optional<Error> claim_refusal;
   // While the partition's log is lost, the request gets a rejection that the writer retries, instead of kDataLoss.
   bool waits_for_reopening = false;
+  // From ChangeClaimReply. If set, the new events are deferred with kStampBoundReached unless all their stamps are
+  // below it, and a supplied timestamp is an error. Duplicates and a passed `deadline` are reported as without it.
+  std::optional<Timestamp> stamp_bound;
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
                   (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
                   (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from), (41, required_retention),
                   (42, required_intact_from), (45, checked_change_count), (50, claim_refusal),
-                  (60, waits_for_reopening))
+                  (60, waits_for_reopening), (100, stamp_bound))
 };
 
 }  // namespace storylog

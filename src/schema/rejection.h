@@ -17,10 +17,11 @@ enum class RejectionReason : uint8_t {
   kShardEnded = 3,     // Not used for reads, which an ended shard still serves.
   kOutOfSequence = 4,  // The request named by `previous_sequence` was not processed by this leader.
   kOverloaded = 5,
-  kUnavailable = 6,        // A dependency of the request, such as an id file or the clock, is not ready.
-  kInvalidIdHorizon = 7,   // See AppendRequest.
-  kIdOwnerEnded = 8,       // The shard that AppendRequest::id_owner names has ended.
-  kUnknownDictionary = 9,  // The request must be compressed without its dictionary.
+  kUnavailable = 6,         // A dependency of the request, such as an id file or the clock, is not ready.
+  kInvalidIdHorizon = 7,    // See AppendRequest.
+  kIdOwnerEnded = 8,        // The shard that AppendRequest::id_owner names has ended.
+  kUnknownDictionary = 9,   // The request must be compressed without its dictionary.
+  kStampBoundReached = 15,  // See AppendRequest::stamp_bound.
 };
 
 // The request had no effect and will have none.

@@ -345,6 +345,13 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
       shard.ids->load_surviving_ids(partition_.keeper.session, shard.record, partition_clock);
     check_storage(append, shard, refusals);
   }
+  // Each stamp raises the partition clock by one nanosecond.
+  if (const std::optional<Timestamp>& bound = call.request.stamp_bound;
+      bound && may_store && !refusals.interrupts_sequence() &&
+      std::max(partition_clock + Duration(call.event_count), required_clock) >= *bound) {
+    refusals.defer_events({RejectionReason::kStampBoundReached, fmt::format("stamp_bound={} is reached", *bound)},
+                          [&](size_t index) { return append.is_new_event(shard, index); });
+  }
   if (refusals.try_refuse_request(call.responder)) return 0ns;
 
   if (!may_store || partition_clock >= required_clock || !append.needs_stamp(shard, refusals)) {

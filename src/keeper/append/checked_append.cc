@@ -39,6 +39,8 @@ Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
     if (auto valid = validate_event(event); !valid) {
       return make_error(ErrorCode::kInvalidArgument, "event {}: {}", events_.size(), valid.error().message);
     }
+    if (call_.request.stamp_bound && event.timestamp != kUnstamped)
+      return make_error(ErrorCode::kInvalidArgument, "event {}: a fenced writer supplies no timestamp", events_.size());
     const IdFingerprint fingerprint = compute_id_fingerprint(event.operation_id);
     const std::optional<GeneratedId> generated_id = parse_generated_id(event.operation_id);
     const bool follows_writer = !generated_id && shard.record.shard.routes_by_writer;

@@ -57,6 +57,29 @@ TEST_F(EventRefusalTest, RequiredIdsRefuseOnlyNewEvents) {
   EXPECT_EQ(expect_refused_around_duplicate(request, kRefused).refusal->code, ErrorCode::kExpired);
 }
 
+TEST_F(EventRefusalTest, StampBoundDefersOnlyNewEventsUntilTheDeadline) {
+  AppendRequest request = make_append_request();
+  request.stamp_bound = simulator_.get_time();
+  EXPECT_EQ(expect_refused_around_duplicate(request, kDeferred).deferral->reason, RejectionReason::kStampBoundReached);
+  request = make_append_request();
+  request.deadline = simulator_.get_time();
+  request.stamp_bound = request.deadline;
+  expect_refused_around_duplicate(request, kDeadlinePassed);
+  EXPECT_THAT(read_final_ids(), ElementsAre("stored"));
+}
+
+TEST_F(EventRefusalTest, StampBoundAppliesToTheStampsAndNotToTheClock) {
+  const auto append_fenced = [this](Duration min_lead, Timestamp timestamp) {
+    AppendRequest request = make_append_request();
+    request.min_timestamp = simulator_.get_time() + min_lead;
+    request.stamp_bound = simulator_.get_time() + 50ms;
+    return wait_for_reply(send_append(request, {{"fenced", timestamp}}));
+  };
+  EXPECT_THAT(append_fenced(50ms - 1ns, kUnstamped), IsRejected(RejectionReason::kStampBoundReached));
+  EXPECT_THAT(append_fenced(0ms, simulator_.get_time()), IsError(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(list_outcomes(*append_fenced(10ms, kUnstamped)), ElementsAre(Pair(kStored, _)));
+}
+
 TEST_F(EventRefusalTest, BackPressureDefersOnlyNewEventsAndNoLaterRequestOvertakesThem) {
   start_back_pressure();
   const AppendRequest request = make_append_request();
