@@ -18,8 +18,7 @@ struct ClockReading {
   uint64_t jump_count = 0;
   MachineId machine;
   Timestamp recorded_time;
-  bool is_keeper = false;
-  bool is_cluster_running = false;
+  bool is_provisional = false;
 };
 
 struct ClockTarget {

@@ -28,8 +28,6 @@ constexpr Duration kTieBreakTimeout = 30s;
 constexpr Duration kMajorityTimeout = 45s;
 // How far the confirmed time advances without a new confirmation.
 constexpr Duration kConfirmationDuration = 3s;
-// How often a coordinator that does not see the cluster run reads the time that other nodes save.
-constexpr Duration kReloadInterval = 500ms;
 // Per round. Other nodes follow a round later, so each limit is also the skew that the correction causes.
 constexpr Duration kMaxWallCorrection = 1ms;
 constexpr Duration kJumpCorrection = 40ms;
@@ -37,11 +35,6 @@ constexpr Duration kJumpCorrection = 40ms;
 constexpr Duration kMinStep = 100ms;
 // Includes this node, so that one other clock cannot cause a step.
 constexpr size_t kMinVoterCount = 3;
-
-bool has_running_reference(const std::vector<ClockReading>& readings) {
-  return std::ranges::any_of(
-      readings, [](const ClockReading& reading) { return reading.is_reference && reading.is_cluster_running; });
-}
 
 }  // namespace
 
@@ -59,9 +52,7 @@ SynchronizedClock::SynchronizedClock(Runtime& runtime, RpcServer& server, Metada
       round_timer_(runtime.create_timer()),
       discovery_timer_(runtime.create_timer()),
       discovery_delay_(kStartupInterval),
-      saved_time_(runtime, metadata),
-      reload_timer_(runtime, kReloadInterval, [this] { reload_saved_time(); }) {
-  saved_time_.set_cluster_running(false);
+      saved_time_(metadata) {
   server.register_handler<GetTimeRequest>(
       [this](const GetTimeRequest& request, const Responder<GetTimeReply>& responder) {
         const bool is_from_node = responder.get_rights() == nullptr;
@@ -79,17 +70,6 @@ Timestamp SynchronizedClock::get_time() {
 
 Timestamp SynchronizedClock::get_confirmed_time() {
   return std::min(get_time() - unconfirmed_lead_, confirmed_through_);
-}
-
-Timestamp SynchronizedClock::subtract_running_time(Duration duration) {
-  return saved_time_.subtract_running_time(get_confirmed_time(), duration);
-}
-
-RunningTime SynchronizedClock::get_running_time(bool includes_unsaved_time) {
-  // If this node reaches the metadata store but no other node, the saved time confirms a clock that matches its age.
-  const Timestamp own_time = get_time() - unconfirmed_lead_;
-  const Timestamp time = own_time <= saved_time_.get_time() + kMaxSaveDelay ? own_time : saved_time_.get_time();
-  return saved_time_.get_running_time_until(std::max(get_confirmed_time(), time), includes_unsaved_time);
 }
 
 Duration SynchronizedClock::get_error_bound() {
@@ -111,8 +91,7 @@ GetTimeReply SynchronizedClock::make_time_reply() {
           .known_sources = sampler_.list_known_sources(),
           .machine = get_machine_id(self_),
           .recorded_time = recorded_time_,
-          .is_keeper = self_.role == NodeRole::kKeeper,
-          .is_cluster_running = saved_time_.is_cluster_running()};
+          .is_provisional = is_provisional_};
 }
 
 void SynchronizedClock::accept_jump(const Responder<AcceptClockJumpReply>& responder) {
@@ -127,7 +106,7 @@ void SynchronizedClock::accept_jump(const Responder<AcceptClockJumpReply>& respo
   }
   const Duration offset = ignored_wall_offset_;
   if (offset == Duration::zero()) return responder.send_reply({});
-  saved_time_.save_jump(get_time() + offset, [=, this, jump_count = jump_count_](const Result<void>& saved) {
+  saved_time_.save_time(get_time() + offset, [=, this, jump_count = jump_count_](const Result<void>& saved) {
     if (!saved) return responder.send_error(saved.error());
     if (jump_count == jump_count_) {
       STORYLOG_LOG(kWarning, "accepted a jump of the reference clocks by offset={}", offset);
@@ -150,16 +129,8 @@ void SynchronizedClock::load_saved_time() {
 
 // The next round repeats a failed write.
 void SynchronizedClock::save_time() {
-  const Timestamp previous_time =
-      saved_time_.is_cluster_running() ? saved_time_.get_running_through() : saved_time_.get_time();
-  if (std::chrono::abs(get_time() - previous_time) < kSaveInterval || std::exchange(is_saving_time_, true)) return;
+  if (get_time() - saved_time_.get_time() < kSaveInterval || std::exchange(is_saving_time_, true)) return;
   saved_time_.save_time(get_time(), [this](const Result<void>& /*saved*/) { is_saving_time_ = false; });
-}
-
-void SynchronizedClock::reload_saved_time() {
-  if (!is_reference() || !is_synchronized_ || saved_time_.is_cluster_running()) return;
-  if (std::exchange(is_reloading_time_, true)) return;
-  saved_time_.load_time([this](const Result<void>& /*loaded*/) { is_reloading_time_ = false; });
 }
 
 // Once synchronized, only coordinators keep listing the nodes. The others learn of new sources from time messages.
@@ -190,20 +161,15 @@ void SynchronizedClock::discover_sources() {
 
 void SynchronizedClock::offer_registered_nodes(const KeyListing& listing) {
   std::vector<TimeSourceAddress> candidates;
-  std::vector<MachineId> machines;
   registered_names_.clear();
-  registered_keepers_.clear();
   keeper_machines_.clear();
   for (const KeyValue& entry : listing.entries) {
     const Result<NodeRecord> node = deserialize_versioned<NodeRecord>(entry.value);
     if (!node || node->name == self_.name) continue;
     candidates.push_back({node->address, node->role == NodeRole::kCoordinator});
     registered_names_[node->address] = node->name;
-    if (node->role != NodeRole::kKeeper) continue;
-    keeper_machines_[get_machine_name(*node)].push_back(node->name);
-    registered_keepers_[node->address] = machines.emplace_back(get_machine_id(*node));
+    if (node->role == NodeRole::kKeeper) keeper_machines_[get_machine_name(*node)].push_back(node->name);
   }
-  needs_two_keeper_machines_ = !is_reference() || has_two_machines(machines);
   std::shuffle(candidates.begin(), candidates.end(), std::minstd_rand(runtime_.generate_random()));
   sampler_.offer_sources(candidates);
   registered_nodes_ = std::move(candidates);
@@ -238,7 +204,8 @@ std::vector<ClockReading> SynchronizedClock::list_current_readings(MonotonicTime
 ClockReading SynchronizedClock::read_own_clock(MonotonicTime now) const {
   return {.wall_offset = runtime_.get_wall_time() - clock_.get_time(now),
           .is_reference = is_reference(),
-          .machine = get_machine_id(self_)};
+          .machine = get_machine_id(self_),
+          .is_provisional = is_provisional_};
 }
 
 bool SynchronizedClock::try_initialize(MonotonicTime now) {
@@ -249,6 +216,7 @@ bool SynchronizedClock::try_initialize(MonotonicTime now) {
     clock_.set_time(now, clock_.get_time(now) + target.offset);
     jump_count_ = readings.front().jump_count;
     reference_error_ = std::ranges::max(readings, {}, &ClockReading::error).error;
+    is_provisional_ = is_reference() && reference_error_ > kMaxFirstReadingError;
     // The other nodes would follow a coordinator that starts from a delayed sample.
     return std::exchange(has_sampled_time_, true) || reference_error_ <= kMaxFirstReadingError;
   }
@@ -324,33 +292,8 @@ void SynchronizedClock::prepare_cold_start(MonotonicTime now) {
   });
 }
 
-// Appends need keepers on two machines. A cluster that has shrunk to fewer still serves reads, and so keeps running.
-void SynchronizedClock::update_cluster_running(const std::vector<ClockReading>& readings) {
-  std::vector<MachineId> machines;
-  if (self_.role == NodeRole::kKeeper) machines.push_back(get_machine_id(self_));
-  for (const ClockReading& reading : readings) {
-    if (reading.is_keeper) machines.push_back(reading.machine);
-  }
-  needs_two_keeper_machines_ = needs_two_keeper_machines_ || has_two_machines(machines);
-  const bool is_serving = needs_two_keeper_machines_ ? has_two_machines(machines)
-                                                     : !std::ranges::all_of(readings, &ClockReading::is_reference);
-  saved_time_.set_cluster_running(is_serving && readings.size() + 1 >= kMinVoterCount);
-  if (is_serving) return;
-  // The running keepers may be no sources of this node.
-  if (is_reference()) {
-    std::vector<Address> keepers;
-    for (const auto& [address, machine] : registered_keepers_) {
-      if (machines.empty() || !is_same_machine(machine, machines.front())) keepers.push_back(address);
-    }
-    sampler_.add_random_keeper(std::move(keepers));
-  } else if (self_.role == NodeRole::kKeeper && !has_running_reference(readings)) {
-    sampler_.replace_random_peer();
-  }
-}
-
 void SynchronizedClock::adjust_clock(MonotonicTime now) {
   std::vector<ClockReading> readings = list_current_readings(now);
-  update_cluster_running(readings);
   if (!readings.empty() && readings.front().jump_count > jump_count_) {
     jump_count_ = readings.front().jump_count;
     is_absorbing_jump_ = true;
@@ -367,7 +310,7 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
     if (readings.size() >= kMinVoterCount) step_forward(now, lead);
     return;
   }
-  const ClockTarget target = select_clock_target(readings, options_);
+  const ClockTarget target = select_target(readings);
   const bool is_ahead = target.offset < -options_.max_offset;
   if (is_ahead) {
     STORYLOG_LOG(kWarning,
@@ -378,16 +321,25 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
     unconfirmed_lead_ = is_ahead ? -target.offset : Duration::zero();
     STORYLOG_CHECK(unconfirmed_lead_ >= Duration::zero(), "unconfirmed_lead={}", unconfirmed_lead_);
     confirmed_through_ = get_time() - unconfirmed_lead_ + kConfirmationDuration;
-    const bool is_saved_by_reference = saved_time_.is_cluster_running()
-                                           ? has_running_reference(readings)
-                                           : std::ranges::any_of(readings, &ClockReading::is_reference);
-    if (!is_ahead && (is_reference() || !is_saved_by_reference)) save_time();
+    if (!is_ahead && (is_reference() || std::ranges::none_of(readings, &ClockReading::is_reference))) save_time();
   }
   if (target.plausible_wall_offset) {
     reference_error_ = target.error + std::chrono::abs(*target.plausible_wall_offset - target.offset);
     reference_time_ = now;
   }
   clock_.start_correction(now, target.offset + (is_reference() ? compute_wall_correction(target) : Duration::zero()));
+}
+
+ClockTarget SynchronizedClock::select_target(std::vector<ClockReading> readings) {
+  const bool matches_wall_clock = std::chrono::abs(readings.back().wall_offset) <= kMaxFirstReadingError;
+  if (!std::ranges::all_of(readings, &ClockReading::is_provisional))
+    std::erase_if(readings, std::mem_fn(&ClockReading::is_provisional));
+  const auto confirms_time = [](const ClockReading& reading) {
+    return !reading.is_provisional && std::chrono::abs(reading.offset) + reading.error <= kMaxFirstReadingError;
+  };
+  if (matches_wall_clock || 2 * std::ranges::count_if(readings, confirms_time) > std::ssize(readings))
+    is_provisional_ = false;
+  return select_clock_target(readings, options_);
 }
 
 void SynchronizedClock::step_forward(MonotonicTime now, Duration step) {

@@ -28,8 +28,10 @@ namespace storylog {
 // - get_time never decreases in a process: the clock steps only forward, and loses a lead by running slower.
 // - It steps only to the time of a majority, or to a jump that an operator accepted, because a time in the future
 //   would close ranges for good. One wrong clock therefore moves no other.
-// - get_confirmed_time is never above get_time, and stops a few seconds after other clocks last agreed. Expiry uses
-//   it, so an isolated node with a wrong clock deletes nothing.
+// - get_confirmed_time is never above get_time, and stops a few seconds after other clocks last agreed. The running
+//   time uses it, so an isolated node with a wrong clock deletes nothing.
+// - No node follows a provisional reading while it has another, so a coordinator that starts from delayed samples does
+//   not shift the cluster time.
 class SynchronizedClock final : public ClusterClock {
  public:
   // Calls `on_synchronized` once; get_time is meaningless before. It waits for other nodes without limit.
@@ -39,8 +41,6 @@ class SynchronizedClock final : public ClusterClock {
 
   Timestamp get_time() override;
   Timestamp get_confirmed_time() override;
-  Timestamp subtract_running_time(Duration duration) override;
-  RunningTime get_running_time(bool includes_unsaved_time) override;
   Duration get_error_bound() override;
   Duration get_max_offset() const override { return options_.max_offset; }
 
@@ -54,7 +54,6 @@ class SynchronizedClock final : public ClusterClock {
 
   void load_saved_time();
   void save_time();
-  void reload_saved_time();
   void discover_sources();
   void offer_registered_nodes(const KeyListing& listing);
   void start_round();
@@ -67,9 +66,9 @@ class SynchronizedClock final : public ClusterClock {
   bool have_most_nodes_answered(Duration wait_duration) const;
   std::optional<Timestamp> select_cold_start_time(MonotonicTime now);
   void prepare_cold_start(MonotonicTime now);
-  // Decides from the other nodes' `readings` whether the cluster runs, so that the time counts towards retention.
-  void update_cluster_running(const std::vector<ClockReading>& readings);
   void adjust_clock(MonotonicTime now);
+  // Returns the time to follow, and ends the own provisional mark once it is confirmed. The last reading is the own.
+  ClockTarget select_target(std::vector<ClockReading> readings);
   void step_forward(MonotonicTime now, Duration step);
   Duration compute_wall_correction(const ClockTarget& target);
 
@@ -82,8 +81,6 @@ class SynchronizedClock final : public ClusterClock {
   Timestamp recorded_time_;
   TimeSampler sampler_;
   std::vector<TimeSourceAddress> registered_nodes_;  // Other than this one.
-  std::map<Address, MachineId> registered_keepers_;
-  bool needs_two_keeper_machines_ = true;  // False if this coordinator knows of keepers on at most one machine.
   std::map<Address, std::string> registered_names_;
   std::map<std::string, std::vector<std::string>> keeper_machines_;  // The registered keepers' names, by machine.
   std::unique_ptr<Timer> round_timer_;
@@ -99,12 +96,11 @@ class SynchronizedClock final : public ClusterClock {
   SlewedClock clock_;
   Timestamp last_time_;
   SavedTime saved_time_;
-  PeriodicTimer reload_timer_;
   bool is_saving_time_ = false;
-  bool is_reloading_time_ = false;
   Duration unconfirmed_lead_{};  // Over the other nodes' clocks.
   Timestamp confirmed_through_;
   bool is_synchronized_ = false;
+  bool is_provisional_ = false;  // See GetTimeReply.
   uint64_t jump_count_ = 0;
   bool is_absorbing_jump_ = false;
   Duration ignored_wall_offset_{};  // Non-zero while the references' wall clocks are implausible.

@@ -37,27 +37,6 @@ void TimeSampler::replace_random_peer(std::vector<TimeSourceAddress> nodes) {
   offer_source({candidates[runtime_.generate_random() % candidates.size()]});
 }
 
-void TimeSampler::add_random_keeper(std::vector<Address> keepers) {
-  std::erase_if(keepers, [this](const Address& address) { return !is_new_source(address); });
-  if (keepers.empty()) return;
-  // Peers with more failures are left for offer_source, whose candidates are known to answer another node.
-  const auto get_rank = [](const Source& source) {
-    return std::pair(source.last_reply.has_value(), source.failure_count);
-  };
-  ptrdiff_t peer_count = 0;
-  std::optional<Address> replaced_peer;
-  bool has_keeper = false;
-  for (const auto& [address, source] : sources_) {
-    if (source.is_reference) continue;
-    ++peer_count;
-    const bool is_keeper = source.last_reply && source.last_reply->is_keeper;
-    if (is_keeper && !std::exchange(has_keeper, true)) continue;
-    if (!replaced_peer || get_rank(source) < get_rank(sources_.at(*replaced_peer))) replaced_peer = address;
-  }
-  if (peer_count >= kMaxPeerCount && replaced_peer) sources_.erase(*replaced_peer);
-  offer_source({keepers[runtime_.generate_random() % keepers.size()]});
-}
-
 std::vector<TimeSourceAddress> TimeSampler::list_known_sources() const {
   std::vector<TimeSourceAddress> known_sources = {self_};
   for (const auto& [address, source] : sources_) {
@@ -125,8 +104,7 @@ std::vector<ClockReading> TimeSampler::list_readings(MonotonicTime now, Timestam
                         .jump_count = reply.jump_count,
                         .machine = reply.machine,
                         .recorded_time = reply.recorded_time,
-                        .is_keeper = reply.is_keeper,
-                        .is_cluster_running = reply.is_cluster_running});
+                        .is_provisional = reply.is_provisional});
   }
   return readings;
 }

@@ -24,9 +24,6 @@ class TimeSampler {
   void offer_sources(const std::vector<TimeSourceAddress>& candidates);
   // Adds a random peer that a source knows or that is in `nodes`, and drops a random one if there is no free slot.
   void replace_random_peer(std::vector<TimeSourceAddress> nodes = {});
-  // Adds a random one of `keepers` that is no source yet. If there is no free slot, it drops a peer, if possible one
-  // that does not answer, and never the only keeper that does.
-  void add_random_keeper(std::vector<Address> keepers);
   // Returns this node and the sources that answer it, for other nodes to offer to their samplers.
   std::vector<TimeSourceAddress> list_known_sources() const;
   // Includes this node if it is a reference, and references that do not answer.

@@ -11,6 +11,7 @@
 #include "coordinator/loss/loss_repair.h"
 #include "coordinator/quotas/quota_service.h"
 #include "coordinator/stories/lookup_service.h"
+#include "coordinator/stories/running_time_writer.h"
 #include "coordinator/stories/story_admin_service.h"
 
 namespace storylog {
@@ -79,6 +80,7 @@ class Coordinator::Implementation {
     } else {
       balancer_.reset();
     }
+    if (services_) running_time_.advance_running_time();
     timer_->start(services_ ? kRoundInterval - kReportDelay : kReportDelay, [this] { start_round(); });
   }
 
@@ -86,6 +88,7 @@ class Coordinator::Implementation {
     if (!balancer_) {
       STORYLOG_LOG(kInfo, "coordinator={} is the balancer", context_.node.self.name);
       balancer_.emplace(context_, driver_);
+      running_time_.take_over();
     }
     balancer_->partitions.balance_partitions();
     balancer_->shards.balance_shards();
@@ -98,6 +101,7 @@ class Coordinator::Implementation {
   CoordinatorContext context_;
   StoryDriver driver_{context_};
   BalancerElection election_{context_.node};
+  RunningTimeWriter running_time_{context_};
   std::optional<Services> services_;  // Absent until the caches are loaded.
   std::optional<Balancer> balancer_;
   std::unique_ptr<Timer> timer_ = context_.node.runtime.create_timer();

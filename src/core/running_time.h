@@ -1,16 +1,16 @@
 // The parts of the cluster time that count towards a retention.
 #pragma once
 
-#include <algorithm>
-#include <span>
+#include <cstdint>
 #include <vector>
 
 #include "core/fields.h"
+#include "core/identifiers.h"
 #include "storylog/timestamp.h"
 
 namespace storylog {
 
-// A range that the cluster time skipped.
+// A range of the cluster time in which the cluster is not known to have run.
 struct TimeGap {
   Timestamp start;
   Timestamp end;
@@ -18,25 +18,27 @@ struct TimeGap {
   STORYLOG_FIELDS((1, start), (2, end))
 };
 
-// Lowers `start` by the `gaps` between it and `end`, so that the cluster has run for the original length since. `gaps`
-// must be sorted and disjoint. The result is at least the epoch.
-inline Timestamp skip_gaps(std::span<const TimeGap> gaps, Timestamp start, Timestamp end) {
-  std::for_each(gaps.rbegin(), gaps.rend(), [&](const TimeGap& gap) {
-    const Timestamp gap_end = std::min(gap.end, end);
-    if (gap.start < gap_end && start < gap_end) start -= gap_end - gap.start;
-  });
-  return std::max(start, Timestamp());
-}
-
-// States that the cluster has run until `end`, except in `gaps`.
+// States that the cluster has run from the epoch until `end`, except in `gaps`. The age of a timestamp is the running
+// time between it and `end`.
+//
+// Invariant: no method lowers an age, or raises it by more than the length of an added run.
 struct RunningTime {
+  static constexpr uint8_t kFormatVersion = 1;
+  // Each run works off the excess.
+  static constexpr size_t kTargetGapCount = 64;
+
   Timestamp end;
-  std::vector<TimeGap> gaps;
+  std::vector<TimeGap> gaps;  // Sorted, disjoint and not above `end`.
+  IncarnationId writer;       // Of the coordinator that has added the last step.
 
-  // Returns the cluster time since which the cluster had run for `duration` at `end`.
-  Timestamp subtract_duration(Duration duration) const { return skip_gaps(gaps, end - duration, end); }
+  // Returns the latest time whose age is `duration`, or the epoch if there is none.
+  Timestamp subtract_duration(Duration duration) const;
 
-  STORYLOG_FIELDS((1, end), (2, gaps))
+  // Both advance `end` to `new_end`, which must be later.
+  void add_run(Timestamp new_end);
+  void add_gap(Timestamp new_end);
+
+  STORYLOG_FIELDS((1, end), (2, gaps), (70, writer))
 };
 
 }  // namespace storylog

@@ -26,6 +26,12 @@ constexpr std::string_view kLastRevocationKey = "last_revocation";
 constexpr std::string_view kBalancerKey = "balancer";
 constexpr std::string_view kLastCreationKey = "last_creation";  // Empty. See CreationBarrier.
 
+// The value is a RunningTime. See RunningTimeWriter.
+constexpr const char* kRunningTimeKey = "running_time";
+// A copy of a mirrored value of kRunningTimeKey, from which cutoffs follow. It is transient, so a read of it needs no
+// other node.
+constexpr const char* kAppliedRunningTimeKey = "applied_running_time";
+
 // The value is a NodeRecord.
 inline std::string make_node_key(std::string_view node_name) { return fmt::format("{}{}", kNodePrefix, node_name); }
 

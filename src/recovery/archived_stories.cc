@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "clock/saved_time.h"
 #include "core/names.h"
 #include "merger/catalog/catalog_rebuild.h"
 #include "merger/files/archive_objects.h"
@@ -76,7 +75,6 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
   const Result<std::map<StoryId, Timestamp>> deletions =
       read_archived_deletions(store, *files, image.get_known_through());
   if (!deletions) return deletions.error();
-  const Timestamp saved_time = image.get_saved_time().time;
   for (StoryRecord& record : image.list_records<StoryRecord>(kStoryPrefix)) {
     if (const auto deletion = deletions->find(record.story.id); deletion != deletions->end()) {
       record.state = StoryState::kDeleted;
@@ -84,7 +82,7 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
     }
     const CatalogVersion catalog = image.get_catalog_version(record.story.id);
     const Timestamp cutoff = image.compute_collectable_through(record, wall_time);
-    record.expired_through = image.compute_expired_through(record, saved_time);
+    record.expired_through = image.compute_expired_through(record);
     const std::string& path = record.story.path;
     if (replayed_paths.contains(path) || replayed_paths.contains(fmt::format("{}/", get_chronicle_name(path)))) {
       const Result<Timestamp> expiry = find_proven_expiry(store, *files, record, image.get_known_through());

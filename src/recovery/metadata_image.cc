@@ -36,16 +36,30 @@ Timestamp MetadataImage::get_known_through() {
   return std::max(get_saved_time().time - kSaveInterval, Timestamp());
 }
 
-Timestamp MetadataImage::compute_expired_through(const StoryRecord& record, Timestamp time) {
-  return apply_retention(record,
-                         [&](Duration retention) { return get_saved_time().skip_gaps(time - retention, time); });
+RunningTime MetadataImage::get_running_time() {
+  const SavedTimeRecord saved = get_saved_time();
+  if (!saved.is_converted) return saved.convert_running_time(saved.time);
+  return find_record<RunningTime>(kRunningTimeKey).value_or(RunningTime());
+}
+
+void MetadataImage::advance_saved_time(Timestamp time) {
+  const SavedTimeRecord saved = get_saved_time();
+  if (time <= saved.time) return;
+  if (!saved.is_converted) put_record(kRunningTimeKey, saved.convert_running_time(time));
+  put_record(kSavedTimeKey, SavedTimeRecord{.time = time, .is_converted = true});
+}
+
+Timestamp MetadataImage::compute_expired_through(const StoryRecord& record) {
+  return apply_retention(record, get_running_time());
 }
 
 Timestamp MetadataImage::compute_collectable_through(const StoryRecord& record, Timestamp wall_time) {
   // Bounds how long a cluster can have run after the last time that it has archived.
   constexpr Duration kMaxUnarchivedRunningTime = 1min;
-  const Timestamp saved_time = get_saved_time().time;
-  return compute_expired_through(record, std::clamp(wall_time, saved_time, saved_time + kMaxUnarchivedRunningTime));
+  RunningTime running_time = get_running_time();
+  const Timestamp last_time = std::max(get_saved_time().time, running_time.end);
+  running_time.end += std::clamp<Duration>(wall_time - last_time, 0s, kMaxUnarchivedRunningTime);
+  return apply_retention(record, running_time);
 }
 
 CatalogVersion MetadataImage::get_catalog_version(StoryId story) {

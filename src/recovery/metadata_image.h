@@ -47,8 +47,12 @@ class MetadataImage {
   // Returns a time before which no story was created or deleted without the image having its record.
   Timestamp get_known_through();
   SavedTimeRecord get_saved_time() { return find_record<SavedTimeRecord>(kSavedTimeKey).value_or(SavedTimeRecord{}); }
-  // Returns what a coordinator would report if the cluster had run from the saved time until `time`.
-  Timestamp compute_expired_through(const StoryRecord& record, Timestamp time);
+  // Converts the saved time's fields if a release up to 0.4.0 wrote the image.
+  RunningTime get_running_time();
+  // Raises the saved time to `time`. The difference does not count as running time.
+  void advance_saved_time(Timestamp time);
+  // Returns the story's cutoff when the image was taken.
+  Timestamp compute_expired_through(const StoryRecord& record);
   // Returns the time through which retention may have deleted the story's files after the image was taken.
   Timestamp compute_collectable_through(const StoryRecord& record, Timestamp wall_time);
 

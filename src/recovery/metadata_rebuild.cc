@@ -76,6 +76,9 @@ class MetadataRebuild {
     }
     if (!lost_partitions_.empty()) advance_saved_time();
     adopt_reported_time();
+    // Mirrors lack the copy, and no coordinator has applied a value that they lack.
+    if (const auto running_time = image_.find_record<RunningTime>(kRunningTimeKey))
+      image_.put_record(kAppliedRunningTimeKey, *running_time);
     if (!image_.get_status()) return image_.get_status().error();
     image_.get_values().erase(kClusterKey);
     return RecoveryOutput{cluster, std::move(image_.get_values()), std::move(unconfirmed_files_), start_delay_};
@@ -188,10 +191,9 @@ class MetadataRebuild {
 
   // A lost change may have extended any retention, and expiry is irreversible.
   void stop_retentions() {
-    const Timestamp saved_time = image_.get_saved_time().time;
     for (StoryRecord& record : image_.list_records<StoryRecord>(kStoryPrefix)) {
       if (!record.retention || record.state >= StoryState::kDeleting) continue;
-      record.expired_through = image_.compute_expired_through(record, saved_time);
+      record.expired_through = image_.compute_expired_through(record);
       record.is_retention_suspended = !input_.mirror->is_truncated;
       ++(record.is_retention_suspended ? precautions_.suspended_retention_count : precautions_.removed_retention_count);
       if (!record.is_retention_suspended) {
@@ -207,7 +209,7 @@ class MetadataRebuild {
   Result<void> apply_proven_expiries(ObjectStore& archive) {
     const Timestamp known_through = image_.get_known_through();
     for (StoryRecord& record : image_.list_records<StoryRecord>(kStoryPrefix)) {
-      record.expired_through = image_.compute_expired_through(record, image_.get_saved_time().time);
+      record.expired_through = image_.compute_expired_through(record);
       const Result<Timestamp> expiry = find_proven_expiry(archive, input_.files, record, known_through);
       if (!expiry) return expiry.error();
       if (std::exchange(record.expired_through, *expiry) != *expiry)
@@ -287,18 +289,14 @@ class MetadataRebuild {
     const bool is_ahead = saved->time > input_.wall_time;
     const Timestamp time = saved->time + (is_ahead ? kMaxSavedTimeLag : delay + kMaxSaveDelay + kMirrorWriteMargin);
     if (!is_ahead) start_delay_ = std::max<Duration>(time - input_.wall_time, 0s);
-    saved->skip_to_time(time);
-    image_.put_record(kSavedTimeKey, *saved);
+    image_.advance_saved_time(time);
   }
 
   // Otherwise a cluster whose wall clocks are behind would restart in ranges that it closed while etcd was lost.
   void adopt_reported_time() {
     Timestamp reported_time;
     for (const auto& [key, report] : input_.reports) reported_time = std::max(reported_time, report.cluster_time);
-    SavedTimeRecord saved = image_.find_record<SavedTimeRecord>(kSavedTimeKey).value_or(SavedTimeRecord{});
-    if (reported_time <= saved.time) return;
-    saved.skip_to_time(reported_time);
-    image_.put_record(kSavedTimeKey, saved);
+    image_.advance_saved_time(reported_time);
   }
 
   void add_reported_files(NodeReport& report) {

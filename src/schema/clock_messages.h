@@ -31,12 +31,11 @@ struct GetTimeReply {
   std::vector<TimeSourceAddress> known_sources;
   MachineId machine;
   Timestamp recorded_time;  // The last cluster time in the data directory when the node started.
-  bool is_keeper = false;
-  bool is_cluster_running = false;  // As far as the node's own sources show.
+  bool is_provisional = false;      // `time` comes from imprecise readings, so no node should follow it.
 
   STORYLOG_FIELDS((1, cluster), (2, node_name), (3, incarnation), (4, is_reference), (5, is_synchronized), (6, time),
                   (7, wall_time), (8, jump_count), (9, known_sources), (10, machine), (11, recorded_time),
-                  (12, is_keeper), (13, is_cluster_running))
+                  (14, is_provisional))
 };
 
 // With default fields, this serves as a liveness check.

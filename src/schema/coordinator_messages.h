@@ -106,8 +106,7 @@ struct GetStoryStatusesRequest {
   using Reply = GetStoryStatusesReply;
 
   std::vector<StoryId> stories;
-  // Reads each story from the metadata store, and stores its `expired_through` there, so that no later change of the
-  // retention or of a clock lowers it. No other status may decide that an event or its id is discarded.
+  // Reads each story from the metadata store, which proves that the coordinator has not missed a recovery.
   bool bypasses_cache = false;
 
   // The coordinator allows only a limited number of metadata requests at a time.

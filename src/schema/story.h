@@ -150,7 +150,7 @@ struct StoryRecord {
   uint64_t change_count = 0;              // See GetChangeCountRequest. The next story of the path inherits it.
   // Nothing more expires, because a recovery may have restored an outdated retention.
   bool is_retention_suspended = false;
-  // A longer retention that is about to replace `retention`, or Duration::max() for none. See StoryDriver.
+  // An unfinished extension by a release up to 0.4.0, or Duration::max() for a removal. StoryDriver applies it.
   std::optional<Duration> pending_retention;
   // How many `unknown_ranges` directly before the last one had an unaccepted loss at the creation.
   uint64_t earlier_unaccepted_range_count = 0;

@@ -38,11 +38,8 @@ struct ListStoryChangesReply {
   // How long before the arrival of the request the sender's last confirmation began.
   std::optional<Duration> confirmation_age;
   RunningTime running_time;  // Up to which the sender applies retentions.
-  // The same age for its last confirmation whose running time did not lag behind the cluster time.
-  std::optional<Duration> running_time_age;
 
-  STORYLOG_FIELDS((1, versions), (2, next_key), (3, revision), (5, confirmation_age), (6, running_time),
-                  (7, running_time_age))
+  STORYLOG_FIELDS((1, versions), (2, next_key), (3, revision), (5, confirmation_age), (6, running_time))
 };
 
 // Returns one page of the cached records that have changed after `known_revision`.

@@ -60,8 +60,6 @@ class SimulatedClusterClock final : public ClusterClock {
 
   Timestamp get_time() override { return last_time_ = std::max(last_time_, clock_.get_wall_time()); }
   Timestamp get_confirmed_time() override { return get_time(); }
-  Timestamp subtract_running_time(Duration duration) override { return get_time() - duration; }
-  RunningTime get_running_time(bool /*includes_unsaved_time*/) override { return {get_time()}; }
   Duration get_error_bound() override { return 1ms; }
   Duration get_max_offset() const override { return 250ms; }
 

@@ -5,6 +5,7 @@
 #include "client/claims/claim_view.h"
 #include "client/read/follow/partition_feed.h"
 #include "client/read/plan/chronicle_cache.h"
+#include "client/read/plan/layout_refresh.h"
 
 namespace storylog {
 
@@ -20,7 +21,6 @@ struct SharedReadState {
   explicit SharedReadState(uint64_t random_value) : phase(kLongTick * static_cast<int>(random_value % 4)) {}
 
   size_t read_ahead_count = 0;      // Of SliceReadAhead objects.
-  MonotonicTime short_refresh_end;  // In the future if no coordinator has answered recently.
   Duration phase;                   // FollowRequest::phase.
   uint64_t last_id = 0;             // Of a read or a feed.
   std::map<Address, FollowStream> streams;
@@ -30,6 +30,7 @@ struct SharedReadState {
   ReadBudget own_budget;
   ReadBudget* budget = &own_budget;  // It may be replaced before the first read.
   ReadAllowance::Queue queued_reads;
+  CoordinatorContact coordinator_contact;
   ChronicleCache chronicles;
   client::ClaimCache claims;
 };

@@ -41,10 +41,6 @@ const StoryRecord* find_read_story(const StoryCache& stories, const GetStoryRequ
   return stories.find_story(request.story);
 }
 
-const StoryRecord* find_read_story(const StoryCache& /*stories*/, const GetStoryStatusesRequest& /*request*/) {
-  return nullptr;
-}
-
 // Each overload returns whether the caller uses an `expired_through` that advances with time.
 template <typename Request>
 bool reports_expiry(const StoryCache& stories, const Request& request) {
@@ -52,8 +48,7 @@ bool reports_expiry(const StoryCache& stories, const Request& request) {
 }
 
 bool reports_expiry(const StoryCache& stories, const GetStoryStatusesRequest& request) {
-  return !request.bypasses_cache &&
-         std::ranges::any_of(request.stories, [&](StoryId story) { return has_retention(stories.find_story(story)); });
+  return std::ranges::any_of(request.stories, [&](StoryId story) { return has_retention(stories.find_story(story)); });
 }
 
 }  // namespace
@@ -63,23 +58,10 @@ void LookupService::register_confirmed_handler(
     void (LookupService::*handler)(const Request&, const Responder<typename Request::Reply>&)) {
   context_.node.server.register_handler<Request>([this, handler](const Request& request,
                                                                  const Responder<typename Request::Reply>& responder) {
-    context_.confirmer.wait_for_confirmation(
-        reports_expiry(context_.stories, request) ? CacheConfirmer::kMaxExpiryAge : CacheConfirmer::kMaxAge, [=, this] {
-          wait_for_pending_retention(find_read_story(context_.stories, request),
-                                     [=, this] { (this->*handler)(request, responder); });
-        });
+    using Freshness = CacheConfirmer::Freshness;
+    const Freshness freshness = reports_expiry(context_.stories, request) ? Freshness::kCurrent : Freshness::kRecent;
+    context_.confirmer.wait_for_confirmation(freshness, [=, this] { (this->*handler)(request, responder); });
   });
-}
-
-// Until it is applied, the stored cutoff may be below one that was reported during the first write.
-void LookupService::wait_for_pending_retention(const StoryRecord* record, const Task& on_done) {
-  // Lookups continue while the metadata store is down.
-  if (record == nullptr || !record->pending_retention || !context_.confirmer.is_confirmed(CacheConfirmer::kMaxAge))
-    return on_done();
-  const auto read_story = [this, path = record->story.path](Callback<StoryRecord> callback) {
-    driver_.read_story(path, StoryDriver::Wait::kUntilCreated, std::move(callback));
-  };
-  retention_changes_.join_request(record->story.id, read_story, [on_done](const Result<StoryRecord>&) { on_done(); });
 }
 
 LookupService::LookupService(CoordinatorContext& context, StoryDriver& driver) : context_(context), driver_(driver) {
@@ -197,25 +179,14 @@ Result<ResolveStoryReply> LookupService::make_resolve_reply(const ResolveStoryRe
 void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCallback& callback) {
   const auto report_record = [=, this](Result<StoryRecord> record) {
     if (!record) return callback(record.error());
-    if (!bypasses_cache) record->expired_through = context_.confirmer.get_expired_through(*record);
+    record->expired_through = context_.confirmer.get_expired_through(*record);
     // The tombstone may wait for a supplied timestamp. Handoffs finish first, because a merger ends the story's shards.
     const bool is_deleted =
         record->story.id != story || (record->state >= StoryState::kDeleting && record->handoffs.empty());
     callback(is_deleted ? std::nullopt : std::optional(*record));
   };
   const auto read_story = [=, this](const std::string& path) {
-    // The compare-and-swap orders the expiry before or after any change of the retention.
-    const auto first_cutoff = std::make_shared<std::optional<Timestamp>>();
-    const auto store_expiry = [=, this](StoryRecord& record) {
-      if (!bypasses_cache || record.story.id != story || !is_active(record)) return false;
-      // A repetition accepts what the first attempt required, or concurrent calls would keep each other writing.
-      const Timestamp cutoff = get_expired_through(record, context_.node.clock);
-      if (!*first_cutoff) *first_cutoff = cutoff;
-      if (record.expired_through >= std::min(**first_cutoff, cutoff)) return false;
-      record.expired_through = cutoff;
-      return true;
-    };
-    driver_.change_story(path, store_expiry, StoryDriver::Wait::kUntilCreated, report_record);
+    driver_.read_story(path, StoryDriver::Wait::kUntilCreated, report_record);
   };
   const StoryRecord* cached = context_.stories.find_story(story);
   if (cached != nullptr && cached->state != StoryState::kCreating) {
@@ -240,7 +211,7 @@ void LookupService::get_story(const GetStoryRequest& request, const Responder<Ge
     GetStoryReply reply{.status = make_story_status(request.story, *record)};
     if (*record && (*record)->state < StoryState::kDeleting) {
       reply.layout = make_story_layout(context_, **record);
-      reply.layout->may_be_outdated = !context_.confirmer.is_confirmed(CacheConfirmer::kMaxAge);
+      reply.layout->may_be_outdated = !context_.confirmer.is_confirmed();
     }
     responder.send_reply(reply);
   });
@@ -254,7 +225,7 @@ void LookupService::get_story_statuses(const GetStoryStatusesRequest& request,
   }
   if (request.stories.empty()) return responder.send_reply({});
   const auto reply = std::make_shared<GetStoryStatusesReply>();
-  reply->is_confirmed = request.bypasses_cache || context_.confirmer.is_confirmed(CacheConfirmer::kMaxAge);
+  reply->is_confirmed = request.bypasses_cache || context_.confirmer.is_confirmed();
   const auto pending_count = std::make_shared<size_t>(request.stories.size());
   for (const StoryId story : request.stories) {
     find_story(story, request.bypasses_cache, [=, this](const Result<std::optional<StoryRecord>>& record) {

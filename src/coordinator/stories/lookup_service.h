@@ -23,8 +23,6 @@ class LookupService {
   template <typename Request>
   void register_confirmed_handler(void (LookupService::*handler)(const Request&,
                                                                  const Responder<typename Request::Reply>&));
-  // Runs `on_done` after an attempt to apply the `pending_retention` of `record`, if that exists and has one.
-  void wait_for_pending_retention(const StoryRecord* record, const Task& on_done);
   void resolve_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
   void check_story_loss(ResolveStoryRequest request, const Responder<ResolveStoryReply>& responder);
   void resolve_uncached_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
@@ -37,7 +35,7 @@ class LookupService {
   void get_story(const GetStoryRequest& request, const Responder<GetStoryReply>& responder);
   void get_story_statuses(const GetStoryStatusesRequest& request, const Responder<GetStoryStatusesReply>& responder);
   void list_story_records(const ListStoryRecordsRequest& request, const Responder<ListStoryRecordsReply>& responder);
-  // The yielded `expired_through` is as of the last confirmation. With `bypasses_cache`, it is current and stored.
+  // The yielded `expired_through` is as of the last confirmation.
   // `callback` may run inside the call.
   void find_story(StoryId story, bool bypasses_cache, const StoryCallback& callback);
   Result<PartitionRoute> get_route(PartitionId partition) const;
@@ -48,7 +46,6 @@ class LookupService {
   size_t relayed_count_ = 0;
   StoryDriver& driver_;
   RequestCoalescer<std::string, ResolveStoryReply> creations_;  // By path.
-  RequestCoalescer<StoryId, StoryRecord> retention_changes_;
   size_t pending_path_read_count_ = 0;
 };
 

@@ -112,12 +112,12 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
   context.node.server.register_handler<ListStoriesRequest>(
       [this](const ListStoriesRequest& request, const Responder<Page<StorySummary>>& responder) {
         context_.confirmer.wait_for_confirmation(
-            0s, [=, this] { responder.send_result(list_stories(context_.stories, request, responder)); });
+            CacheConfirmer::Freshness::kCurrent, [=, this] { responder.send_result(list_stories(context_.stories, request, responder)); });
       });
   context.node.server.register_handler<ListChroniclesRequest>(
       [this](const ListChroniclesRequest& request, const Responder<Page<ChronicleSummary>>& responder) {
         context_.confirmer.wait_for_confirmation(
-            0s, [=, this] { responder.send_reply(list_chronicles(context_.stories, request, responder)); });
+            CacheConfirmer::Freshness::kCurrent, [=, this] { responder.send_reply(list_chronicles(context_.stories, request, responder)); });
       });
 }
 
@@ -206,17 +206,11 @@ void StoryAdminService::set_retention(const SetRetentionRequest& request, const 
 
 void StoryAdminService::store_retention(const SetRetentionRequest& request, StoryId story,
                                         const Responder<StorySummary>& responder) {
-  const Duration retention = request.retention == 0s ? Duration::max() : request.retention;
-  const auto change_retention = [this, retention](StoryRecord& record) {
-    const Duration current = record.retention.value_or(Duration::max());
-    if (record.pending_retention.value_or(current) == retention && !record.is_retention_suspended) return false;
-    if (retention > current && !record.is_retention_suspended) {
-      record.expired_through = get_expired_through(record, context_.node.clock);
-      record.pending_retention = retention;  // The driver applies it before it yields the record.
-    } else {
-      replace_retention(record, retention, context_.node.clock);
-      record.is_retention_suspended = false;
-    }
+  const std::optional<Duration> retention = request.retention == 0s ? std::nullopt : std::optional(request.retention);
+  const auto change_retention = [retention](StoryRecord& record) {
+    if (record.retention == retention && !record.is_retention_suspended) return false;
+    record.retention = retention;
+    record.is_retention_suspended = false;
     return true;
   };
   const ChangeGuard guard(request.change_count);
@@ -224,7 +218,7 @@ void StoryAdminService::store_retention(const SetRetentionRequest& request, Stor
     return record.story.id == story && is_active(record) && guard.apply_change(record, change_retention);
   };
   const auto send_summary = guard.guard_callback(make_summary_sender(responder));
-  driver_.change_story(request.path, change_story, Wait::kUntilCreated,
+  driver_.change_retention(request.path, change_story,
                        std::bind_front(&StoryAdminService::announce_change, this, send_summary));
 }
 

@@ -34,7 +34,6 @@ void check_transition(const StoryRecord& previous, const StoryRecord& next) {
 bool needs_barrier(const StoryRecord& previous, const StoryRecord& next) {
   const bool advances_deletion = next.state != previous.state && next.state >= StoryState::kDeleting;
   return next.story.id != previous.story.id || advances_deletion || next.retention != previous.retention ||
-         next.pending_retention != previous.pending_retention ||
          next.is_retention_suspended != previous.is_retention_suspended;
 }
 

@@ -7,14 +7,17 @@
 #include "coordinator/cluster/machine_checks.h"
 #include "coordinator/stories/new_shards.h"
 #include "coordinator/stories/story_record.h"
+#include "core/coverage.h"
 #include "core/resource_share.h"
 #include "metadata/keys.h"
+#include "metadata/retention.h"
 #include "metadata/unknown_time.h"
 
 namespace storylog {
 namespace {
 
 constexpr size_t kMaxPendingCallCount = 12288;
+constexpr int kMaxRetentionAttemptCount = 8;
 
 }  // namespace
 
@@ -140,6 +143,36 @@ void StoryDriver::change_story(const std::string& path, StoryChange change, Wait
   update_and_wait(path, mutation, {wait, std::move(callback), /*may_delegate=*/true});
 }
 
+void StoryDriver::change_retention(const std::string& path, const StoryChange& change,
+                                   const Callback<StoryRecord>& callback, int attempt_count) {
+  if (attempt_count == kMaxRetentionAttemptCount) {
+    return callback(make_error(ErrorCode::kUnavailable, "the change of the retention of story {:?} failed {} times",
+                               path, attempt_count));
+  }
+  const auto on_read = [=, this](const Result<StoredRecord<RunningTime>>& applied) {
+    if (!applied) return callback(applied.error());
+    // A second write would repeat a condition that may have failed, so it starts with another read instead.
+    const auto write_count = std::make_shared<int>();
+    const auto mutation = [=](std::optional<StoryRecord>& record, Transaction& transaction) {
+      if (!record) return false;
+      StoryRecord changed = *record;
+      if (!change(changed) || ++*write_count > 1) return false;
+      changed.expired_through = apply_retention(*record, applied->record.value_or(RunningTime()));
+      transaction.conditions.push_back({kAppliedRunningTimeKey, applied->revision});
+      record = std::move(changed);
+      return true;
+    };
+    const auto on_updated = [=, this](const Result<StoryRecord>& record) {
+      if (!record || *write_count <= 1) return callback(record);
+      STORYLOG_COVER("coordinator.retention_change_repeated");
+      change_retention(path, change, callback, attempt_count + 1);
+    };
+    update_and_wait(path, mutation,
+                    {.wait = Wait::kUntilCreated, .callback = on_updated, .applies_pending_retention = false});
+  };
+  read_record<RunningTime>(context_.node.metadata, kAppliedRunningTimeKey, scope_.bind(on_read));
+}
+
 void StoryDriver::read_story(const std::string& path, Wait wait, Callback<StoryRecord> callback) {
   const auto keep_record = [](StoryRecord&) { return false; };
   change_story(path, keep_record, wait, std::move(callback));
@@ -173,25 +206,21 @@ void StoryDriver::update_and_wait(const std::string& path, RecordMutation<StoryR
                            waiter = std::move(waiter)](const Result<const StoryRecord*>& record) {
     if (!record) return waiter.callback(record.error());
     if (*record == nullptr) return waiter.callback(make_missing_story_error(path, nullptr));
-    if ((*record)->pending_retention) return apply_pending_retention(**record, waiter);
+    if ((*record)->pending_retention && waiter.applies_pending_retention) return apply_pending_retention(path, waiter);
     waiter.is_satisfied(**record) ? waiter.callback(**record) : add_waiter(path, read_time, waiter);
   };
   context_.stories.update_story(scope_, path, std::move(mutation), on_updated);
 }
 
-void StoryDriver::apply_pending_retention(const StoryRecord& observed, const Waiter& waiter) {
-  const auto mutation = [this, change_count = observed.change_count](std::optional<StoryRecord>& record, Transaction&) {
-    if (!record || !record->pending_retention || record->change_count != change_count) return false;
-    // After a pause, this node's own running time lags behind the one that other coordinators have applied.
-    record->expired_through = context_.confirmer.compute_cutoff(*record);
-    replace_retention(*record, *record->pending_retention, context_.node.clock);
-    return true;
+void StoryDriver::apply_pending_retention(const std::string& path, const Waiter& waiter) {
+  const auto replace_retention = [](StoryRecord& record) {
+    const std::optional<Duration> retention = std::exchange(record.pending_retention, std::nullopt);
+    if (retention) record.retention = retention == Duration::max() ? std::nullopt : retention;
+    return retention.has_value();
   };
-  // After this delay, this node's clock has passed every other coordinator's time at the commit of `observed`.
-  context_.session.schedule_task(context_.node.clock.get_max_offset(), scope_.bind([=, this,
-                                                                                    path = observed.story.path] {
-    context_.confirmer.wait_for_confirmation(0s, scope_.bind([=, this] { update_and_wait(path, mutation, waiter); }));
-  }));
+  change_retention(path, replace_retention, [=, this](const Result<StoryRecord>& record) {
+    record ? read_story(path, waiter.wait, waiter.callback) : waiter.callback(record);
+  });
 }
 
 void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waiter waiter) {

@@ -15,10 +15,6 @@ namespace storylog {
 
 // Changes story records, and runs at most one StoryOperation per story to carry the changes out. The number of
 // pending calls is bounded; further ones fail with kOverloaded. One chronicle's creations get only a share of them.
-//
-// A retention is extended in two writes, because coordinators report ever later cutoffs until a write commits. The
-// first sets `pending_retention`, which stops that. The second stores a cutoff from after that commit, and so no lower
-// than any reported one. Every call here makes the second write, if it is due, before it yields a record.
 class StoryDriver {
  public:
   enum class Wait : uint8_t {
@@ -39,6 +35,10 @@ class StoryDriver {
 
   // Applies `change` to the current record, and yields the record once `wait` is satisfied, or kNotFound.
   void change_story(const std::string& path, StoryChange change, Wait wait, Callback<StoryRecord> callback);
+  // Like change_story with kUntilCreated, for a `change` that may extend the retention. The same transaction stores the
+  // previous retention's cutoff, on condition that the applied running time is unchanged. So no cutoff decreases.
+  void change_retention(const std::string& path, const StoryChange& change, const Callback<StoryRecord>& callback,
+                        int attempt_count = 0);
   void read_story(const std::string& path, Wait wait, Callback<StoryRecord> callback);
   // Widens the narrow window of an active story: first on its shards, so that a failed call can be repeated.
   void widen_window(const StoryRecord& record, const Callback<StoryRecord>& callback);
@@ -48,6 +48,7 @@ class StoryDriver {
     Wait wait = Wait::kUntilSettled;
     Callback<StoryRecord> callback;
     bool may_delegate = false;  // An unfinished creation is first left to its creator.
+    bool applies_pending_retention = true;
 
     bool is_satisfied(const StoryRecord& record) const;
   };
@@ -65,7 +66,7 @@ class StoryDriver {
   // Explains why no partition can take a new story.
   Error make_creation_error(const std::string& path);
   void update_and_wait(const std::string& path, RecordMutation<StoryRecord> mutation, Waiter waiter);
-  void apply_pending_retention(const StoryRecord& observed, const Waiter& waiter);
+  void apply_pending_retention(const std::string& path, const Waiter& waiter);
   void add_waiter(const std::string& path, Timestamp read_time, Waiter waiter);
   void notify_waiters(const std::string& path, const Result<void>& progress);
 

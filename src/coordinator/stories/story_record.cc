@@ -1,7 +1,5 @@
 #include "coordinator/stories/story_record.h"
 
-#include "metadata/retention.h"
-
 namespace storylog {
 namespace {
 
@@ -15,16 +13,6 @@ std::string get_state_name(const StoryRecord& record) {
 bool is_settled(const StoryRecord& record) {
   if (record.state == StoryState::kDeleted) return true;
   return is_active(record) && record.handoffs.empty() && record.shards.size() == record.target_shard_count;
-}
-
-Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock) {
-  return apply_retention(record, [&](Duration retention) { return clock.subtract_running_time(retention); });
-}
-
-void replace_retention(StoryRecord& record, Duration retention, ClusterClock& clock) {
-  record.expired_through = get_expired_through(record, clock);
-  record.retention = retention == Duration::max() ? std::nullopt : std::optional(retention);
-  record.pending_retention.reset();
 }
 
 StorySummary summarize_story(const StoryRecord& record) {

@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "core/names.h"
-#include "runtime/cluster_clock.h"
 #include "schema/story.h"
 #include "storylog/admin_types.h"
 
@@ -21,12 +20,6 @@ inline bool is_listed(const StoryRecord& record) {
 
 // Returns whether no creation, resharding or deletion is unfinished.
 bool is_settled(const StoryRecord& record);
-
-// Returns the time below which events have expired. Nothing may be discarded below it until the record stores it.
-Timestamp get_expired_through(const StoryRecord& record, ClusterClock& clock);
-
-// Stores the current retention's cutoff, and then sets `retention`, where Duration::max() stands for none.
-void replace_retention(StoryRecord& record, Duration retention, ClusterClock& clock);
 
 StorySummary summarize_story(const StoryRecord& record);
 

@@ -16,10 +16,11 @@ enum class KeyClass {
 
 inline KeyClass classify_key(std::string_view key) {
   if (key == kBalancerKey || key == kLastCreationKey || key == kRolledBackKey || key.starts_with("witnesses/") ||
-      key.starts_with("recovery/") || key.starts_with(kCommitMarkPrefix)) {
+      key.starts_with("recovery/") || key.starts_with(kCommitMarkPrefix) || key == kAppliedRunningTimeKey) {
     return KeyClass::kTransient;
   }
-  return key == "clock" || key.starts_with("catalog/") ? KeyClass::kDeferred : KeyClass::kUrgent;
+  return key == "clock" || key == kRunningTimeKey || key.starts_with("catalog/") ? KeyClass::kDeferred
+                                                                                : KeyClass::kUrgent;
 }
 
 }  // namespace storylog

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/keys.h"
 #include "simulator/simulator.h"
 
 namespace storylog {
@@ -16,13 +17,11 @@ struct SavedTimeTest : testing::Test {
     ASSERT_TRUE(simulator.run_until([&] { return has_succeeded; }));
   }
 
-  // Returns the cluster time of the start.
-  Timestamp restart_after(Duration gap) {
+  void restart_after(Duration gap) {
     offset += gap;
-    saved_time.emplace(process, process.get_metadata());
+    saved_time.emplace(process.get_metadata());
     wait_for_call([&](const auto& callback) { saved_time->load_time(callback); });
     wait_for_call([&](const auto& callback) { saved_time->save_start_time(get_time(), callback); });
-    return saved_time->get_time();
   }
 
   void run_for(Duration duration) {
@@ -31,8 +30,19 @@ struct SavedTimeTest : testing::Test {
   }
 
   Timestamp get_time() const { return simulator.get_time() + offset; }
-  double measure_cutoff_seconds(Duration retention, Timestamp origin) const {
-    return std::chrono::duration<double>(saved_time->subtract_running_time(get_time(), retention) - origin).count();
+  template <typename Record>
+  Record read_stored_record(const std::string& key) {
+    return *deserialize_versioned<Record>(simulator.get_metadata().get_key(key).value().value);
+  }
+
+  // Returns the running time after a restart `gap` later from a record of a release up to 0.4.0.
+  RunningTime upgrade_after(const SavedTimeRecord& record, Duration gap) {
+    simulator.get_metadata().put_key(kSavedTimeKey, serialize_versioned(record));
+    restart_after(gap);
+    EXPECT_TRUE(read_stored_record<SavedTimeRecord>(kSavedTimeKey).is_converted);
+    EXPECT_EQ(simulator.get_metadata().get_key(kAppliedRunningTimeKey).value().value,
+              simulator.get_metadata().get_key(kRunningTimeKey).value().value);
+    return read_stored_record<RunningTime>(kRunningTimeKey);
   }
 
   Simulator simulator;
@@ -41,65 +51,33 @@ struct SavedTimeTest : testing::Test {
   std::optional<SavedTime> saved_time;
 };
 
-TEST_F(SavedTimeTest, CountsRunningTimeOnBothSidesOfAGap) {
-  const Timestamp first_start = get_time();
-  run_for(100s);
-  const Timestamp second_start = restart_after(8 * 24h);
-  run_for(30s);
-  EXPECT_NEAR(measure_cutoff_seconds(10s, second_start), 20, 1);
-  EXPECT_NEAR(measure_cutoff_seconds(100s, first_start), 35, 1);  // Includes kMaxSaveDelay.
+TEST_F(SavedTimeTest, ConversionKeepsTheGapsAndTheUnsavedTime) {
+  const Timestamp stop_time = get_time();
+  const RunningTime running_time = upgrade_after({stop_time, {{stop_time - 2h, stop_time - 1h}}}, 24h);
+  EXPECT_EQ(running_time.end, stop_time + kMaxSaveDelay);
+  EXPECT_EQ(running_time.subtract_duration(90min), stop_time + kMaxSaveDelay - 150min);
 }
 
-TEST_F(SavedTimeTest, DoesNotCountAJumpThatIsNotSavedYet) {
-  const Timestamp start = get_time();
-  run_for(100s);
-  offset += 8h;
-  EXPECT_NEAR(measure_cutoff_seconds(60s, start), 45, 1);
+TEST_F(SavedTimeTest, ConversionExcludesADowntime) {
+  const Timestamp stop_time = get_time() - 1h;
+  EXPECT_EQ(upgrade_after({.time = stop_time + 1h, .downtime = 1h}, 24h).end, stop_time + kMaxSaveDelay);
 }
 
-TEST_F(SavedTimeTest, CountsRunningTimeWithoutTheMetadataStore) {
-  const Timestamp start = get_time();
-  simulator.run_for(1h);
-  EXPECT_NEAR(measure_cutoff_seconds(60s, start), 3540, 1);
-  run_for(0s);
-  EXPECT_NEAR(measure_cutoff_seconds(60s, start), 3540, 1);
+TEST_F(SavedTimeTest, ConversionEndsAtTheStartTime) {
+  const Timestamp saved = get_time();
+  EXPECT_EQ(upgrade_after({saved}, 1s).end, saved_time->get_time());
+  EXPECT_EQ(upgrade_after({saved + 1100ms}, 0s).end, saved + 1100ms);
 }
 
-TEST_F(SavedTimeTest, DoesNotCountASuspend) {
-  const Timestamp start = get_time();
-  run_for(100s);
-  process.pause();
-  simulator.run_for(8h);
-  process.resume();
-  EXPECT_NEAR(measure_cutoff_seconds(60s, start), 45.5, 1);
+TEST_F(SavedTimeTest, ConvertsOnlyOnce) {
+  const RunningTime running_time = upgrade_after({get_time()}, 1h);
   run_for(10s);
-  EXPECT_NEAR(measure_cutoff_seconds(60s, start), 55.5, 1);
-}
-
-TEST_F(SavedTimeTest, MergingGapsAgesNoEvent) {
-  const Timestamp first_start = get_time();
-  run_for(1000s);
-  std::vector<Timestamp> starts;
-  for (int index = 0; index < 200; ++index) {
-    starts.push_back(restart_after(24h));
-    run_for(95s);
-  }
-  for (size_t count = 1; count <= starts.size(); ++count)
-    EXPECT_LT(measure_cutoff_seconds(100s * count, starts[starts.size() - count]), 1) << count;
-  EXPECT_NEAR(measure_cutoff_seconds(100s * starts.size() + 50s, first_start), 950, 2);
-}
-
-TEST(SavedTimeRecordTest, SkippingToALaterTimeTurnsADowntimeIntoAGap) {
-  const Timestamp stop_time = Timestamp() + 100h;
-  SavedTimeRecord record{.time = stop_time + 1h, .downtime = 1h};
-  EXPECT_EQ(record.skip_gaps(record.time - 1min, record.time), stop_time + kMaxSaveDelay - 1min);
-  record.skip_to_time(stop_time + 2h);
-  EXPECT_EQ(record.get_running_through(), stop_time + 2h);
-  EXPECT_EQ(record.skip_gaps(record.time - 1min, record.time), stop_time + kMaxSaveDelay - 1min);
+  restart_after(1h);
+  EXPECT_EQ(read_stored_record<RunningTime>(kRunningTimeKey).end, running_time.end);
 }
 
 TEST_F(SavedTimeTest, RefusesAStartTimeAfterAnotherNodeHasSaved) {
-  SavedTime other_time(process, process.get_metadata());
+  SavedTime other_time(process.get_metadata());
   wait_for_call([&](const auto& callback) { other_time.load_time(callback); });
   run_for(10s);
   std::optional<Result<void>> saved;

@@ -1,6 +1,5 @@
 #include "clock/synchronized_clock.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/keys.h"
@@ -253,7 +252,7 @@ struct DelayedStartTest : SynchronizedClockTest, testing::WithParamInterface<boo
 
 INSTANTIATE_TEST_SUITE_P(DelaysRequests, DelayedStartTest, testing::Bool());
 
-TEST_P(DelayedStartTest, KnownIssueDoesNotShiftTheClusterTime) {
+TEST_P(DelayedStartTest, DoesNotShiftTheClusterTime) {
   Duration max_shift{};
   for (const Duration duration : {0s, 10s, 60s}) {
     stop_node("coordinator-0");
@@ -267,7 +266,7 @@ TEST_P(DelayedStartTest, KnownIssueDoesNotShiftTheClusterTime) {
       max_shift = std::max(max_shift, std::chrono::abs(clocks.at("keeper-0")->get_time() - simulator.get_time()));
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_shift, 11ms), "max_shift");
+  EXPECT_LT(max_shift, 11ms);
 }
 
 TEST_F(SynchronizedClockTest, StartingNodesFindTheOnlyRunningOnes) {
@@ -345,7 +344,6 @@ TEST_F(SynchronizedClockTest, TwoMachinesRestartAfterAMonthOnceTheJumpIsAccepted
   ASSERT_TRUE(simulator.run_until([&] { return synchronized_count == 2; }, 10s));
   simulator.run_for(3s);
   EXPECT_LT(measure_error_ms(30 * 24h), 11);
-  EXPECT_LT(clocks.at("coordinator-0")->subtract_running_time(1h), simulator.get_time());
 }
 
 TEST_F(SynchronizedClockTest, SavesTheStartTimeBeforeUsingIt) {
@@ -373,303 +371,26 @@ TEST_F(SynchronizedClockTest, PeersDoNotConfirmAJumpOfTheMonotonicClock) {
   get_host_clock("coordinator-0").set_rate(1);
   for (int index = 0; index < 100; ++index) {
     ASSERT_LT(clocks.at("coordinator-0")->get_confirmed_time(), simulator.get_time() + 4s);
-    ASSERT_LT(clocks.at("coordinator-0")->subtract_running_time(4s), simulator.get_time());
     simulator.run_for(100ms);
   }
 }
 
-struct RunningTimeTest : SynchronizedClockTest {
-  // kMaxSaveDelay, two rounds of the clock with timeouts, and a write that is pending when the outage ends.
-  static constexpr Duration kMaxCountedDowntime = kMaxSaveDelay + 3s + 2s;
-
-  // Makes the metadata store and the nodes with `names` unreachable for an hour. Returns how much of it counts.
-  Duration measure_counted_outage(std::vector<std::string> names) {
-    const Timestamp start_cutoff = clocks.at("coordinator-0")->subtract_running_time(0s);
-    names.emplace_back(SimulatedMetadata::kMachineName);
-    for (const std::string& name : names) simulator.get_network().isolate_machine(name);
-    simulator.run_for(1h);
-    simulator.get_network().heal_all();
-    simulator.run_for(10s);
-    return measure_running_time_since(start_cutoff) - 10s;
-  }
-
-  Duration measure_running_time_since(Timestamp start) {
-    const RunningTime running_time = clocks.at("coordinator-0")->get_running_time(/*includes_unsaved_time=*/true);
-    Duration duration = running_time.end - start;
-    for (const TimeGap& gap : running_time.gaps) {
-      if (gap.start >= start) duration -= gap.end - gap.start;
-    }
-    return duration;
-  }
-};
-
-TEST_F(RunningTimeTest, ExcludesADowntimeOfAllButOneCoordinator) {
-  EXPECT_LT(measure_counted_outage({"keeper-0", "keeper-1", "keeper-2"}), kMaxCountedDowntime);
-}
-
-TEST_F(RunningTimeTest, ExcludesADowntimeOfAllButTheCoordinators) {
-  start_nodes({"coordinator-1", "coordinator-2"});
-  EXPECT_LT(measure_counted_outage({"keeper-0", "keeper-1", "keeper-2"}), kMaxCountedDowntime);
-}
-
-TEST_F(RunningTimeTest, ExcludesADowntimeOfAllButOneMachine) {
-  for (const char* name : {"keeper-0", "keeper-3"}) machine_labels[name] = "coordinator-0";
-  stop_node("keeper-0");
-  start_nodes({"keeper-0", "keeper-3"});
-  EXPECT_LT(measure_counted_outage({"keeper-1", "keeper-2"}), kMaxCountedDowntime);
-}
-
-TEST_F(RunningTimeTest, ExcludesTheWaitOfAColdStart) {
-  const Timestamp stop_time = simulator.get_time();
-  stop_all_nodes(24h);
-  start_processes({"coordinator-0"});
-  simulator.run_for(10min);
-  start_processes({"keeper-0", "keeper-1", "keeper-2"});
-  ASSERT_TRUE(simulator.run_until([&] { return synchronized_count == 4; }));
-  EXPECT_LT(measure_running_time_since(stop_time), kMaxCountedDowntime);
-}
-
-TEST_F(RunningTimeTest, IncludesAnOutageOfTheMetadataStoreAndOneKeeper) {
-  EXPECT_GT(measure_counted_outage({"keeper-0"}), 1h - 1s);
-}
-
-TEST_F(RunningTimeTest, IncludesAnOutageOfTheMetadataStoreOnASingleMachine) {
-  for (const auto& [name, clock] : clocks) machine_labels[name] = "machine";
-  stop_all_nodes(0s);
-  start_all_nodes();
-  EXPECT_GT(measure_counted_outage({}), 1h - 1s);
-}
-
-TEST_F(RunningTimeTest, IncludesTheIsolationOfACoordinator) {
-  const Timestamp start = simulator.get_time();
-  simulator.get_network().isolate_machine("coordinator-0");
-  simulator.run_for(10min);
-  simulator.get_network().heal_all();
-  simulator.run_for(10s);
-  EXPECT_GT(measure_running_time_since(start), 10min + 9s);
-}
-
-TEST_F(RunningTimeTest, ExcludesADowntimeOfAllButTheCoordinatorsAndTheMetadataStore) {
-  start_nodes({"coordinator-1", "coordinator-2"});
-  const Timestamp start = simulator.get_time();
+TEST_F(SynchronizedClockTest, SavedTimeAdvancesWhileOneMachineRemains) {
+  for (const char* name : {"keeper-3", "merger-0"}) machine_labels[name] = "coordinator-0";
+  start_nodes({"keeper-3", "merger-0"});
   for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) stop_node(name);
   simulator.run_for(10min);
-  EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime);
-}
-
-TEST_F(RunningTimeTest, ExcludesAJumpOfAnIsolatedCoordinatorsMonotonicClock) {
-  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) simulator.get_network().cut_link("coordinator-0", name);
-  simulator.run_for(10s);
-  get_host_clock("coordinator-0").set_rate(1e9);
-  simulator.run_for(10us);
-  get_host_clock("coordinator-0").set_rate(1);
-  for (int index = 0; index < 100; ++index) {
-    ASSERT_LE(measure_running_time_since(simulator.get_time()), 0s);
-    simulator.run_for(100ms);
-  }
-}
-
-TEST_F(RunningTimeTest, ContinuesWithOneCoordinatorAndTwoKeepers) {
-  const Timestamp start = simulator.get_time();
-  stop_node("keeper-0");
-  simulator.run_for(10min);
-  EXPECT_GT(measure_running_time_since(start), 10min - 100ms);
-}
-
-// Each machine has a coordinator, a keeper and a merger. The metadata store stays available.
-struct ThreeMachinesTest : RunningTimeTest {
-  ThreeMachinesTest() {
-    stop_all_nodes(0s);
-    std::vector<std::string> names;
-    for (const int index : {0, 1, 2}) {
-      for (const std::string& name : list_machine_nodes(index)) {
-        machine_labels[name] = std::to_string(index);
-        names.push_back(name);
-      }
-    }
-    start_nodes(names);
-    simulator.run_for(1min);
-    start = get_saved_record().time;
-  }
-
-  static std::vector<std::string> list_machine_nodes(int index) {
-    return {fmt::format("coordinator-{}", index), fmt::format("keeper-{}", index), fmt::format("merger-{}", index)};
-  }
-
-  void stop_machine(int index) {
-    for (const std::string& name : list_machine_nodes(index)) stop_node(name);
-  }
-
-  SavedTimeRecord get_saved_record() {
-    SimulatedProcess& process = simulator.start_process(fmt::format("reader-{}", ++reader_count));
-    std::optional<SavedTimeRecord> record;
-    read_record<SavedTimeRecord>(process.get_metadata(), kSavedTimeKey,
-                                 [&](const Result<StoredRecord<SavedTimeRecord>>& stored) { record = stored->record; });
-    simulator.run_until([&] { return record.has_value(); });
-    return record.value();
-  }
-
-  // Returns the running time since `start` as a recovery or `archive replay` computes it.
-  Duration measure_saved_running_time(const SavedTimeRecord& record) const {
-    return record.skip_gaps(start, record.time) - start + (record.time - start);
-  }
-
-  // Expects that the running time of coordinator-0 equals its cluster time throughout `duration`, and has no new gap.
-  void expect_current_running_time(Duration duration) {
-    SynchronizedClock& clock = *clocks.at("coordinator-0");
-    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
-      simulator.run_for(100ms);
-      ASSERT_EQ(measure_running_time_since(start), clock.get_time() - start) << fmt::format("elapsed={}", elapsed);
-    }
-  }
-
-  void start_more_mergers() {
-    std::vector<std::string> names;
-    for (int index = 3; index < 30; ++index) names.push_back(fmt::format("merger-{}", index));
-    start_nodes(names);
-  }
-
-  Timestamp start;
-  size_t reader_count = 0;
-};
-
-TEST_F(ThreeMachinesTest, RunningTimeExcludesADowntimeOfTwoMachines) {
-  for (const int index : {1, 2}) stop_machine(index);
-  simulator.run_for(10min);
-  const Duration counted_downtime = measure_running_time_since(start);
-  EXPECT_LT(counted_downtime, kMaxCountedDowntime);
-  start_nodes(list_machine_nodes(1));
-  simulator.run_for(1min);
-  EXPECT_GT(measure_running_time_since(start), counted_downtime + 1min);
-  EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime + 1min + 3s);  // start_nodes runs for 3 s.
-}
-
-TEST_F(ThreeMachinesTest, RunningTimeExcludesADowntimeOfTwoKeepers) {
-  for (const char* name : {"keeper-1", "keeper-2"}) stop_node(name);
-  simulator.run_for(10min);
-  EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime);
-}
-
-TEST_F(ThreeMachinesTest, RunningTimeExcludesADowntimeInWhichTheCoordinatorRestarts) {
-  for (const int index : {1, 2}) stop_machine(index);
-  simulator.run_for(1min);
-  stop_node("coordinator-0");
-  start_nodes({"coordinator-0"});
-  simulator.run_for(10min);
-  EXPECT_LT(measure_running_time_since(start), kMaxCountedDowntime);
-}
-
-TEST_F(ThreeMachinesTest, SavedTimeAdvancesDuringADowntimeButExpiresNothing) {
-  for (const int index : {1, 2}) stop_machine(index);
-  simulator.run_for(10min);
-  const SavedTimeRecord record = get_saved_record();
-  EXPECT_GT(record.time, simulator.get_time() - kMaxSaveDelay);
-  EXPECT_LT(measure_saved_running_time(record), kMaxCountedDowntime);
-}
-
-TEST_F(ThreeMachinesTest, RunningTimeContinuesWithoutOneMachine) {
-  stop_machine(1);
-  expect_current_running_time(1min);
-}
-
-TEST_F(ThreeMachinesTest, RunningTimeContinuesOnAMachineThatReachesOnlyTheMetadataStore) {
-  for (Duration offset{}; offset < 3s; offset += 200ms) {
-    for (const auto& [source, source_label] : machine_labels) {
-      for (const auto& [target, target_label] : machine_labels) {
-        if ((source_label == "0") != (target_label == "0")) simulator.get_network().cut_link(source, target);
-      }
-    }
-    expect_current_running_time(30s);
-    simulator.get_network().heal_all();
-    expect_current_running_time(10s + offset);
-  }
-}
-
-TEST_F(ThreeMachinesTest, RunningTimeContinuesIfTheCoordinatorsReachOnlyOneOfTwoKeepers) {
-  for (const char* name : {"keeper-2", "merger-0", "merger-1", "merger-2"}) stop_node(name);
-  for (const char* name : {"coordinator-0", "coordinator-1", "coordinator-2"})
-    simulator.get_network().cut_link(name, "keeper-1");
-  simulator.run_for(10min);
-  EXPECT_GT(measure_running_time_since(start), 10min - 5s);
-}
-
-TEST_F(ThreeMachinesTest, CoordinatorFindsTwoKeepersAmongManyMergers) {
-  start_more_mergers();
-  for (const char* name : {"coordinator-1", "coordinator-2"}) stop_node(name);
-  for (int round = 0; round < 9; ++round) {
-    stop_node("coordinator-0");
-    start_nodes({"coordinator-0"});
-    simulator.run_for(10s);
-    start = simulator.get_time();
-    const std::string keeper = fmt::format("keeper-{}", round % 3);
-    stop_node(keeper);
-    simulator.run_for(30s);
-    EXPECT_GT(measure_running_time_since(start), 29s) << "round=" << round;
-    start_nodes({keeper});
-  }
-}
-
-TEST_F(ThreeMachinesTest, KeepersAmongManyMergersSaveRunningTimeWithoutCoordinators) {
-  start_more_mergers();
-  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) stop_node(name);
-  simulator.run_for(1min);
-  start_nodes({"keeper-0", "keeper-1"});
-  for (const char* name : {"coordinator-0", "coordinator-1", "coordinator-2"}) stop_node(name);
-  simulator.run_for(1min);
-  start = simulator.get_time();
-  simulator.run_for(10min);
-  EXPECT_GT(measure_saved_running_time(get_saved_record()), 10min - kMaxSaveDelay);
+  const std::string value = simulator.get_metadata().get_key(kSavedTimeKey)->value;
+  EXPECT_GT(deserialize_versioned<SavedTimeRecord>(value)->time, simulator.get_time() - kMaxSaveDelay);
 }
 
 // The coordinator's machine has enough keepers to fill all of its slots for peers.
-struct LocalPeersTest : RunningTimeTest {
-  LocalPeersTest() {
-    for (const std::string& name : local_names) machine_labels[name] = "coordinator-0";
-    start_nodes(local_names);
-    for (const std::string& name : remote_names) stop_node(name);
-    simulator.run_for(1min);
-  }
-
-  void unregister_remote_nodes() {
-    for (const std::string& name : remote_names)
-      simulator.get_metadata().commit_transaction({.writes = {{make_node_key(name), std::nullopt}}});
-  }
-
+TEST_F(SynchronizedClockTest, TimeStaysConfirmedWhileNoRemoteNodeAnswers) {
   const std::vector<std::string> local_names = {"keeper-3", "keeper-4", "keeper-5", "keeper-6"};
-  const std::vector<std::string> remote_names = {"keeper-0", "keeper-1", "keeper-2"};
-};
-
-TEST_F(LocalPeersTest, RunningTimeIncludesAnOutageOfTheMetadataStoreAfterOtherMachinesRestart) {
-  start_nodes(remote_names);
-  simulator.run_for(10s);
-  EXPECT_GT(measure_counted_outage({}), 1h - 1s);
-}
-
-TEST_F(LocalPeersTest, CoordinatorFindsTheOnlyRunningRemoteNode) {
-  start_nodes({"keeper-1"});
-  simulator.run_for(3min);
-  EXPECT_GT(measure_counted_outage({}), 1h - 1s);
-}
-
-TEST_F(LocalPeersTest, RunningTimeExcludesADowntimeOfMachinesThatJoinedLater) {
-  unregister_remote_nodes();
-  stop_node("coordinator-0");
-  start_nodes({"coordinator-0"});
+  for (const std::string& name : local_names) machine_labels[name] = "coordinator-0";
+  start_nodes(local_names);
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) stop_node(name);
   simulator.run_for(1min);
-  keeper_port = ":2";
-  start_nodes(remote_names);
-  simulator.run_for(35s);
-  EXPECT_LT(measure_counted_outage(remote_names), kMaxCountedDowntime);
-}
-
-TEST_F(LocalPeersTest, RunningTimeContinuesAfterOtherMachinesAreRemoved) {
-  unregister_remote_nodes();
-  const Timestamp start = simulator.get_time();
-  simulator.run_for(10min);
-  EXPECT_GT(measure_running_time_since(start), 10min - 1s);
-}
-
-TEST_F(LocalPeersTest, TimeStaysConfirmedWhileNoRemoteNodeAnswers) {
   SynchronizedClock& clock = *clocks.at("coordinator-0");
   for (int index = 0; index < 1000; ++index) {
     simulator.run_for(300ms);

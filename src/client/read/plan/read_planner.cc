@@ -187,8 +187,6 @@ void ReadPlanner::handle_layout(const std::string& path, Result<StoryLayout> lay
   if (plan_.stories.empty() && plan_.registries.empty()) return plan_empty_read();
   if (specification_.pinned_story) next_refresh_index_ = plan_.stories.size();
   refresh_layouts();
-  if (is_coordinator_suspect(session_))
-    session_.schedule_task(kShortRefreshWait, refresh_scope_.bind([this] { abandon_refresh(); }));
   resolve_now();
 }
 
@@ -215,7 +213,7 @@ void ReadPlanner::refresh_layouts() {
   while (next_refresh_index_ < layout_count && refresh_count_ < ReadUsage::kMaxRequestCount) {
     const size_t index = next_refresh_index_++;
     ++refresh_count_;
-    start_layout_refresh(session_, get_layout(index).story.id,
+    start_layout_refresh(session_, get_layout(index),
                          refresh_scope_.bind(std::bind_front(&ReadPlanner::handle_refresh, this, index)));
   }
 }

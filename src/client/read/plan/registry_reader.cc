@@ -162,7 +162,9 @@ void RegistryReader::request_layout(StoryId story) {
   const auto cached = cache_->members.find(story);
   const bool is_cached = cached != cache_->members.end();
   if (is_cached && uses_old_layouts_) context_.mark_story_unconfirmed(story);
-  if (is_cached && (uses_old_layouts_ || cached->second.request_time >= parameters.start_time))
+  // A deletion is final, so a late coordinator is not awaited for it.
+  const bool keeps_deletion = is_cached && !cached->second.layout && is_coordinator_suspect(context_.get_session());
+  if (keeps_deletion || (is_cached && (uses_old_layouts_ || cached->second.request_time >= parameters.start_time)))
     return handle_layout(story, GetStoryReply{.layout = cached->second.layout});
 
   Session& session = context_.get_session();
@@ -171,9 +173,7 @@ void RegistryReader::request_layout(StoryId story) {
   const auto on_reply = scope_.bind(
       std::bind_front(&RegistryReader::handle_reply, this, story, session.get_runtime().get_monotonic_time()));
   if (!is_cached) return session.call_coordinator(GetStoryRequest{story}, parameters.timeout, on_reply);
-  start_layout_refresh(session, story, on_reply);
-  if (is_coordinator_suspect(session))
-    session.schedule_task(kShortRefreshWait, std::bind_front(on_reply, Error{ErrorCode::kUnavailable, {}}));
+  start_layout_refresh(session, cached->second.layout.value_or(StoryLayout{.story = {story}}), on_reply);
 }
 
 void RegistryReader::handle_reply(StoryId story, MonotonicTime request_time, Result<GetStoryReply> reply) {
