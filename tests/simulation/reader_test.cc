@@ -155,6 +155,7 @@ TEST_F(ReaderTest, RecentRangeOfAKnownChronicleNeedsOnlyTheKeepers) {
     EXPECT_THAT(*replay_payloads("chronicle", {.start = start}), ElementsAre("first", "second"));
     EXPECT_LT(simulator.get_time() - start, 800ms);
   }
+  simulator.run_for(200ms);
   append_event("chronicle/a", "third");
   EXPECT_THAT(*replay_payloads("chronicle", {.start = Now{-100ms}}), ElementsAre("third"));
 

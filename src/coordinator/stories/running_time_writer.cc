@@ -53,18 +53,24 @@ bool RunningTimeWriter::has_stalled(MonotonicTime now) {
   return now - stall_start_->monotonic_time >= kTakeoverDelay;
 }
 
+bool RunningTimeWriter::is_measured(const Sample& first, const Sample& second) {
+  const Duration elapsed = second.monotonic_time - first.monotonic_time;
+  return elapsed <= kMaxRunDuration && second.cluster_time - first.cluster_time <= elapsed + elapsed / 100;
+}
+
 void RunningTimeWriter::commit_step(const Sample& sample) {
   STORYLOG_CHECK(phase_ == Phase::kIdle && role_ != Role::kStandby);
   phase_ = Phase::kCommitting;
-  const auto add_step = [sample, last = std::exchange(last_sample_, sample), self = context_.node.self.incarnation,
-                         is_takeover = role_ == Role::kTakingOver](std::optional<RunningTime>& stored, Transaction&) {
+  const std::optional<Sample> last = std::exchange(last_sample_, sample);
+  const auto add_step = [=, self = context_.node.self.incarnation, is_takeover = role_ == Role::kTakingOver](
+                            std::optional<RunningTime>& stored, Transaction&) {
     RunningTime record = stored.value_or(RunningTime{});
-    const Duration step = sample.cluster_time - record.end;
-    if (step <= 0ns || (record.writer != self && !is_takeover)) return false;
-    const bool continues_own_step = last && last->cluster_time == record.end;
-    const Duration measured_step = last ? sample.monotonic_time - last->monotonic_time : step;
-    const bool is_measured = measured_step <= kMaxRunDuration && step <= measured_step + measured_step / 100;
-    continues_own_step&& is_measured ? record.add_run(sample.cluster_time) : record.add_gap(sample.cluster_time);
+    if (sample.cluster_time <= record.end || (record.writer != self && !is_takeover)) return false;
+    if (last && last->cluster_time == record.end && is_measured(*last, sample)) {
+      record.add_run(sample.cluster_time);
+    } else {
+      record.add_gap(sample.cluster_time);
+    }
     record.writer = self;
     stored = std::move(record);
     return true;

@@ -38,6 +38,8 @@ class RunningTimeWriter {
     MonotonicTime monotonic_time;
   };
 
+  // Returns whether the time between two samples contains neither a long pause nor a jump of the cluster time.
+  static bool is_measured(const Sample& first, const Sample& second);
   bool is_cluster_running() const;
   bool has_stalled(MonotonicTime now);
   void commit_step(const Sample& sample);

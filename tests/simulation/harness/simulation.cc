@@ -25,6 +25,7 @@ Simulation::Simulation(Simulator& simulator, Scenario scenario)
     : simulator_(simulator), scenario_(std::move(scenario)), cluster_(simulator_, scenario_, workload_) {
   STORYLOG_LOG(kInfo, "keepers={} coordinators={} mergers={} archive={}", scenario_.keeper_count,
                scenario_.coordinator_count, scenario_.merger_count, scenario_.has_archive);
+  if (scenario_.retention && !scenario_.temporary_story.empty()) cutoff_checker_.emplace(simulator_, cluster_, scenario_.temporary_story);
 }
 
 Result<void> Simulation::run_all_phases() {
@@ -98,6 +99,7 @@ SimulationReport Simulation::make_report(const Result<void>& recovered) {
   SimulationReport report{check_history(workload_.history), compute_history_hash()};
   std::ranges::copy(cluster_.get_unexpected_exits(), std::back_inserter(report.violations));
   std::ranges::copy(operator_.check_removals(), std::back_inserter(report.violations));
+  if (cutoff_checker_) std::ranges::copy(cutoff_checker_->get_violations(), std::back_inserter(report.violations));
   if (!recovered) report.violations.push_back("recovery: " + recovered.error().message);
   return report;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulation/harness/cluster_operator.h"
+#include "simulation/harness/cutoff_checker.h"
 
 namespace storylog::simulation {
 
@@ -57,6 +58,7 @@ class Simulation {
   WorkloadState workload_;
   SimulatedCluster cluster_;
   ClusterOperator operator_{simulator_, cluster_};
+  std::optional<CutoffChecker> cutoff_checker_;  // Present if a story has a short retention.
 };
 
 }  // namespace storylog::simulation

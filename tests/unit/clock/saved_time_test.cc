@@ -65,7 +65,8 @@ TEST_F(SavedTimeTest, ConversionExcludesADowntime) {
 
 TEST_F(SavedTimeTest, ConversionEndsAtTheStartTime) {
   const Timestamp saved = get_time();
-  EXPECT_EQ(upgrade_after({saved}, 1s).end, saved_time->get_time());
+  const Timestamp end = upgrade_after({saved}, 1s).end;
+  EXPECT_EQ(end, saved_time->get_time());
   EXPECT_EQ(upgrade_after({saved + 1100ms}, 0s).end, saved + 1100ms);
 }
 

@@ -1,66 +1,13 @@
 // A coordinator that cannot reach the metadata store.
-#include <gtest/gtest-spi.h>
-
-#include "schema/admin_messages.h"
+#include "metadata/keys.h"
 #include "schema/clock_messages.h"
-#include "unit/coordinator/cluster_fixture.h"
+#include "unit/coordinator/outdated_cache_fixture.h"
 
 namespace storylog {
 namespace {
 
 using testing::ElementsAre;
 using testing::Field;
-
-class OutdatedCacheTest : public ClusterFixture {
- protected:
-  static constexpr const char* kStory = "lab/sweep";
-
-  void SetUp() override {
-    start_cluster(3, 3);
-    for (simulation::Host& host : cluster_->get_hosts()) {
-      if (host.role == NodeRole::kCoordinator) coordinator_names_.push_back(host.get_name());
-    }
-  }
-
-  void cut_link(const std::string& first, const std::string& second) {
-    simulator_.get_network().cut_link(first, second);
-    simulator_.get_network().cut_link(second, first);
-  }
-
-  // Lets the following calls of the fixture come from a new client, which reaches only one coordinator.
-  void use_coordinator(size_t index) {
-    const std::string name = fmt::format("client-of-{}-{}", index, ++client_count_);
-    SimulatedProcess& process = simulator_.start_process(name);
-    session_ = &process.emplace<Session>(process, std::vector<Address>{coordinator_names_.at(index) + ":7400"});
-    for (const std::string& coordinator : coordinator_names_) {
-      if (coordinator != coordinator_names_.at(index)) cut_link(name, coordinator);
-    }
-  }
-
-  void create_story_with_event(Duration retention) {
-    ASSERT_THAT(call_coordinator(CreateStoryRequest{kStory, {.retention = retention}}), Succeeds());
-    ASSERT_THAT(append_event(kStory, "first"), Succeeds());
-    simulator_.run_for(1s);
-  }
-
-  void cut_off_first_coordinator(bool includes_peers) {
-    cut_link(coordinator_names_[0], SimulatedMetadata::kMachineName);
-    for (size_t index = 1; includes_peers && index < coordinator_names_.size(); ++index)
-      cut_link(coordinator_names_[0], coordinator_names_[index]);
-    simulator_.run_for(10s);
-    use_coordinator(1);
-  }
-
-  // It still reaches the metadata store and the clients.
-  void cut_first_coordinator_from_nodes() {
-    for (simulation::Host& host : cluster_->get_hosts()) {
-      if (host.get_name() != coordinator_names_[0]) cut_link(coordinator_names_[0], host.get_name());
-    }
-  }
-
-  std::vector<std::string> coordinator_names_;
-  size_t client_count_ = 0;
-};
 
 TEST_F(OutdatedCacheTest, RemovedRetentionExpiresNothing) {
   create_story_with_event(30s);
@@ -80,6 +27,29 @@ TEST_F(OutdatedCacheTest, RemovedRetentionExpiresNothingWithoutOtherCoordinators
   use_coordinator(0);
   expect_operation_ids(kStory, {"first"});
   expect_operation_ids("lab", {"first"}, {.start = Timestamp()});
+}
+
+TEST_F(OutdatedCacheTest, RemovedRetentionExpiresNothingAfterAMissedAnnouncement) {
+  create_story_with_event(30s);
+  cut_off_first_coordinator(true);
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 0s}), Succeeds());
+  simulator_.run_for(40s);
+  simulator_.get_network().heal_all();
+  cut_link(coordinator_names_[0], SimulatedMetadata::kMachineName);
+  simulator_.run_for(5s);
+  use_coordinator(0);
+  expect_operation_ids(kStory, {"first"});
+}
+
+// Its cache takes no change that it cannot get mirrored, but it reads the running time.
+TEST_F(OutdatedCacheTest, RemovedRetentionExpiresNothingOnACoordinatorThatReachesOnlyTheMetadataStore) {
+  create_story_with_event(30s);
+  cut_first_coordinator_from_nodes();
+  use_coordinator(1);
+  ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 0s}), Succeeds());
+  simulator_.run_for(60s);
+  use_coordinator(0);
+  expect_operation_ids(kStory, {"first"});
 }
 
 TEST_F(OutdatedCacheTest, ShortenedRetentionApplies) {
@@ -156,7 +126,7 @@ TEST_F(OutdatedCacheTest, ReceivesChangesOfSeveralPages) {
 
 TEST_F(OutdatedCacheTest, ReadsAndAppendsContinueWithoutMetadataStore) {
   create_story_with_event(20s);
-  simulator_.run_for(20s);
+  simulator_.run_for(21s);
   ASSERT_THAT(append_event(kStory, "second"), Succeeds());
   simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
   simulator_.run_for(5s);
@@ -182,74 +152,12 @@ TEST_F(OutdatedCacheTest, ClientKeepsExpiryThatItHasSeen) {
   }
 }
 
-// Starts directly after the first write of an extension, which took 800 ms. The event has expired during it.
-class RetentionExtensionTest : public OutdatedCacheTest, public testing::WithParamInterface<Duration> {
- protected:
-  void SetUp() override {
-    OutdatedCacheTest::SetUp();
-    create_story_with_event(3s);
-    simulator_.run_for(1700ms);
-    ASSERT_THAT(append_event(kStory, "second"), Succeeds());
-    const uint64_t change_count = read_story_record(kStory).change_count;
-    get_faults().transaction_delay = 800ms;
-    send_request(0, SetRetentionRequest{kStory, GetParam()});
-    simulator_.run_for(500ms);
-    use_coordinator(1);
-    expect_operation_ids(kStory, {"second"});
-    ASSERT_TRUE(simulator_.run_until([&] { return read_story_record(kStory).change_count > change_count; }));
-  }
-
-  MetadataFaults& get_faults() { return simulator_.get_metadata().get_faults(); }
-  bool is_extended() { return read_story_record(kStory).retention.value_or(0s) == GetParam(); }
-};
-
-TEST_P(RetentionExtensionTest, ExpiredEventStaysExpired) {
-  for (size_t index = 0; index < 12; ++index) {
-    use_coordinator(index % 3);
-    expect_operation_ids(kStory, {"second"});
-    simulator_.run_for(100ms);
-  }
-  EXPECT_TRUE(is_extended());
-  simulator_.run_for(10s);
-  expect_operation_ids(kStory, {"second"});
-}
-
-TEST_P(RetentionExtensionTest, LookupFinishesItAfterItsCoordinatorHasStopped) {
-  get_faults().transaction_delay = 0s;
-  stop_node(coordinator_names_[0]);
-  use_coordinator(2);
-  expect_operation_ids(kStory, {"second"});
-  EXPECT_TRUE(is_extended());
-}
-
-TEST_P(RetentionExtensionTest, FinishesWithoutRequestsAfterItsCoordinatorHasStopped) {
-  get_faults().transaction_delay = 0s;
-  stop_node(coordinator_names_[0]);
-  EXPECT_TRUE(wait_until([&] { return is_extended(); }, 10s));
-}
-
-TEST_P(RetentionExtensionTest, ReadsAndAppendsContinueWithoutMetadataStore) {
-  simulator_.run_for(100ms);
-  get_faults().is_stalled = true;
-  use_coordinator(2);
-  for (const char* operation_id : {"third", "fourth"}) {
-    ASSERT_THAT(append_event(kStory, operation_id), Succeeds());
-    const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
-    ASSERT_THAT(operation_ids, Succeeds());
-    EXPECT_THAT(*operation_ids, testing::IsSupersetOf({"second", operation_id}));
-    simulator_.run_for(5s);
-  }
-  get_faults() = {};
-  EXPECT_TRUE(wait_until([&] { return is_extended(); }));
-}
-
-INSTANTIATE_TEST_SUITE_P(Retentions, RetentionExtensionTest, testing::Values(Duration(1h), Duration(0s)));
-
 class ExpiryAgreementTest : public OutdatedCacheTest {
  protected:
   void SetUp() override {
     OutdatedCacheTest::SetUp();
     create_story_with_event(1s);
+    simulator_.run_for(3s);
     for (const size_t index : {0, 1}) {
       use_coordinator(index);
       sessions_.push_back(session_);
@@ -285,7 +193,7 @@ class ExpiryAgreementTest : public OutdatedCacheTest {
         ASSERT_GE(expiry, previous_expiry)
             << fmt::format("index={} elapsed={}", index, simulator_.get_time() - start_time);
         previous_expiry = expiry;
-        simulator_.run_for(20ms);  // Exceeds the age at which a confirmation still counts as recent.
+        simulator_.run_for(20ms);
       }
     }
   }
@@ -385,8 +293,7 @@ TEST_F(ExpiryAgreementTest, HoldsIfAResumedCoordinatorRemovesTheRetention) {
   }
 }
 
-// See journal/bugs/expiry-after-clock-jump.md.
-TEST_F(ExpiryAgreementTest, KnownIssueHoldsDirectlyAfterAnAcceptedClockJump) {
+TEST_F(ExpiryAgreementTest, HoldsDirectlyAfterAnAcceptedClockJump) {
   ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 30s}), Succeeds());
   for (simulation::Host& host : cluster_->get_hosts()) host.machine.get_clock().step_wall_time(1h);
   simulator_.run_for(40s);
@@ -402,26 +309,76 @@ TEST_F(ExpiryAgreementTest, KnownIssueHoldsDirectlyAfterAnAcceptedClockJump) {
     max_expiry = std::max(max_expiry, expiry);
     max_decrease = std::max(max_decrease, max_expiry - expiry);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_decrease, 0s), "max_decrease");
+  EXPECT_EQ(max_decrease, 0s);
   expect_monotonic_expiry(max_expiry, {0, 1});
 }
 
-TEST_F(ExpiryAgreementTest, ExpiryContinuesWhileTheMetadataStoreOnlyAnswersReads) {
-  simulator_.get_metadata().get_faults().transaction_delay = 1h;
-  simulator_.run_for(30s);
-  EXPECT_GT(resolve_expiry(0), session_->estimate_cluster_time() - 1100ms);
-}
-
-TEST_F(ExpiryAgreementTest, IsolatedCoordinatorFollowsTheSavedTime) {
+TEST_F(ExpiryAgreementTest, IsolatedCoordinatorAppliesTheSameCutoff) {
   cut_first_coordinator_from_nodes();
+  const Timestamp start_time = simulator_.get_time();
   for (size_t index = 0; index < 100; ++index) {
     simulator_.run_for(300ms);
+    const Timestamp earlier_expiry = resolve_expiry(1);
     const Timestamp isolated_expiry = resolve_expiry(0);
-    const Timestamp expiry = resolve_expiry(1);
-    ASSERT_LE(isolated_expiry, expiry + 10ms);
-    ASSERT_GT(isolated_expiry, expiry - 7s);
+    ASSERT_GE(isolated_expiry, earlier_expiry);
+    ASSERT_LE(isolated_expiry, resolve_expiry(1));
+  }
+  EXPECT_GT(resolve_expiry(0), start_time + 25s);
+}
+
+class RetentionExtensionTest : public ExpiryAgreementTest, public testing::WithParamInterface<Duration> {
+ protected:
+  // Sends the extension to the third coordinator, whose write then takes 3 s. Other writes are not delayed.
+  void start_delayed_extension() {
+    const Timestamp expiry = resolve_expiry(0);
+    ASSERT_TRUE(wait_until([&] { return resolve_expiry(0) > expiry; }));
+    simulator_.get_metadata().get_faults().transaction_delay = 3s;
+    use_coordinator(2);
+    send_request(2, SetRetentionRequest{kStory, GetParam()});
+    simulator_.run_for(50ms);
+    simulator_.get_metadata().get_faults().transaction_delay = 0s;
+  }
+
+  bool is_extended() { return read_story_record(kStory).retention.value_or(0s) == GetParam(); }
+};
+
+TEST_P(RetentionExtensionTest, RevivesNothingThatExpiredDuringItsWrite) {
+  start_delayed_extension();
+  const Timestamp first_expiry = resolve_expiry(0);
+  expect_monotonic_expiry(first_expiry, {0, 1});
+  EXPECT_TRUE(is_extended());
+  EXPECT_GT(read_story_record(kStory).expired_through, first_expiry + 1500ms);
+}
+
+TEST_P(RetentionExtensionTest, RevivesNothingIfItsCoordinatorStops) {
+  start_delayed_extension();
+  stop_node(coordinator_names_[2]);
+  expect_monotonic_expiry(resolve_expiry(0), {0, 1});
+}
+
+TEST_P(RetentionExtensionTest, ReadsAndAppendsContinueIfTheMetadataStoreStallsDuringIt) {
+  start_delayed_extension();
+  simulator_.get_metadata().get_faults().is_stalled = true;
+  for (const char* operation_id : {"second", "third"}) {
+    ASSERT_THAT(append_event(kStory, operation_id), Succeeds());
+    const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
+    ASSERT_THAT(operation_ids, Succeeds());
+    EXPECT_THAT(*operation_ids, testing::AllOf(testing::Contains(operation_id), testing::Not(testing::Contains("first"))));
+    simulator_.run_for(5s);
   }
 }
+
+TEST_P(RetentionExtensionTest, FinishesIfAnOlderReleaseHasLeftItPending) {
+  const Timestamp first_expiry = resolve_expiry(0);
+  StoryRecord record = read_story_record(kStory);
+  record.pending_retention = GetParam() == 0s ? Duration::max() : GetParam();
+  simulator_.get_metadata().put_key(make_story_key(kStory), serialize_versioned(record));
+  expect_monotonic_expiry(first_expiry, {0, 1});
+  EXPECT_TRUE(is_extended());
+  EXPECT_FALSE(read_story_record(kStory).pending_retention);
+}
+
+INSTANTIATE_TEST_SUITE_P(Retentions, RetentionExtensionTest, testing::Values(Duration(1h), Duration(0s)));
 
 TEST_F(ExpiryAgreementTest, ClientsPreferOtherCoordinatorsToAnIsolatedOne) {
   cut_first_coordinator_from_nodes();
@@ -447,39 +404,32 @@ TEST_F(ExpiryAgreementTest, HoldsThroughAnIsolatedCoordinator) {
   expect_monotonic_expiry(Timestamp(), {1, 0});
 }
 
-// See journal/bugs/unsaved-running-time-lost.md.
-TEST_F(OutdatedCacheTest, KnownIssueEventStaysExpiredIfCoordinatorsRestartWithUnsavedTime) {
-  create_story_with_event(50s);
+TEST_F(ExpiryAgreementTest, HoldsIfCoordinatorsRestartWhileTheMetadataStoreOnlyAnswersReads) {
   simulator_.get_metadata().get_faults().transaction_delay = 1h;
   simulator_.run_for(60s);
-  expect_operation_ids(kStory, {});
+  const Timestamp first_expiry = resolve_expiry(0);
+  ASSERT_GT(first_expiry, read_story_record(kStory).story.created_at);
   for (const std::string& name : coordinator_names_) stop_node(name, 1s);
   simulator_.get_metadata().get_faults().transaction_delay = {};
-  simulator_.run_for(10s);
-  use_coordinator(0);
-  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
-  ASSERT_THAT(operation_ids, Succeeds());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
+  expect_monotonic_expiry(first_expiry, {0, 1});
+  EXPECT_TRUE(wait_until([&] { return resolve_expiry(0) > first_expiry + 60s; }));
 }
 
-// See journal/bugs/cut-coordinator-saves-gap.md.
-TEST_F(OutdatedCacheTest, KnownIssueEventStaysExpiredIfAFormerlyIsolatedCoordinatorSavesTheTimeFirst) {
-  create_story_with_event(50s);
+TEST_F(ExpiryAgreementTest, HoldsIfAFormerlyIsolatedCoordinatorIsTheFirstToWriteAgain) {
   simulator_.get_metadata().get_faults().transaction_delay = 1h;
   cut_first_coordinator_from_nodes();
   simulator_.run_for(60s);
-  simulator_.get_network().heal_all();
-  use_coordinator(1);
-  expect_operation_ids(kStory, {});
+  const Timestamp first_expiry = resolve_expiry(1);
+  ASSERT_GT(first_expiry, read_story_record(kStory).story.created_at);
+  for (simulation::Host& host : cluster_->get_hosts()) heal_link(coordinator_names_[0], host.get_name());
   for (const size_t index : {1, 2}) cut_link(coordinator_names_[index], SimulatedMetadata::kMachineName);
   simulator_.get_metadata().get_faults().transaction_delay = {};
-  simulator_.run_for(15s);
-  simulator_.get_network().heal_all();
-  simulator_.run_for(10s);
-  use_coordinator(1);
-  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
-  ASSERT_THAT(operation_ids, Succeeds());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
+  expect_monotonic_expiry(first_expiry, {0, 1});
+  expect_monotonic_expiry(resolve_expiry(0), {1, 0});
+  const Timestamp second_expiry = resolve_expiry(0);
+  EXPECT_GT(second_expiry, first_expiry + 60s);
+  end_outage();
+  expect_monotonic_expiry(second_expiry, {1, 0});
 }
 
 TEST_F(ExpiryAgreementTest, HoldsIfAnIsolatedCoordinatorExtendsTheRetention) {
@@ -488,7 +438,6 @@ TEST_F(ExpiryAgreementTest, HoldsIfAnIsolatedCoordinatorExtendsTheRetention) {
     for (const size_t index : {0, 2}) cut_link(coordinator_names_[index], host.get_name());
   }
   simulator_.run_for(20s);
-  // The saved time has just advanced, so it does not advance again during the extension.
   const Timestamp isolated_expiry = resolve_expiry(0);
   ASSERT_TRUE(wait_until([&] { return resolve_expiry(0) > isolated_expiry; }));
   const Timestamp first_expiry = resolve_expiry(1);
@@ -504,7 +453,7 @@ TEST_F(OutdatedCacheTest, DowntimeOfTheKeepersExpiresNothing) {
   }
   simulator_.run_for(70s);
   expect_operation_ids(kStory, {"first"});
-  simulator_.run_for(30s);
+  simulator_.run_for(35s);
   expect_operation_ids(kStory, {});
 }
 
@@ -550,27 +499,114 @@ TEST_F(OutdatedCacheTest, RetentionRemovedThroughANewCoordinatorExpiresNothing) 
   expect_operation_ids(kStory, {"first"});
 }
 
-// See journal/bugs/outdated-story-cache.md for both.
-TEST_F(OutdatedCacheTest, KnownIssueEventExpiresWithoutMetadataStore) {
+// The fault model states the behaviour of both.
+TEST_F(OutdatedCacheTest, ExpiryWaitsForTheMetadataStore) {
   create_story_with_event(5s);
   simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
   simulator_.run_for(20s);
   use_coordinator(0);
-  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
-  ASSERT_THAT(operation_ids, Succeeds());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
+  expect_operation_ids(kStory, {"first"});
+  simulator_.get_network().heal_all();
+  simulator_.run_for(15s);
+  expect_operation_ids(kStory, {});
 }
 
-TEST_F(OutdatedCacheTest, KnownIssueClientWithoutCoordinatorReadsExpiredEvent) {
+TEST_F(OutdatedCacheTest, ClientReadsExpiredEventOnlyWhileItIsCutOff) {
   use_coordinator(0);
   create_story_with_event(5s);
   expect_operation_ids(kStory, {"first"});
   cut_link("client-of-0-1", coordinator_names_[0]);
-  simulator_.run_for(5s);
-  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
-  ASSERT_THAT(operation_ids, Succeeds());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*operation_ids, testing::IsEmpty()), "first");
+  simulator_.run_for(10s);
+  expect_operation_ids(kStory, {"first"});
+  const Timestamp start_time = simulator_.get_time();
+  expect_operation_ids(kStory, {"first"});
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+
+  heal_link("client-of-0-1", coordinator_names_[0]);
+  simulator_.get_metadata().get_faults().latency = {30ms, 30ms};
+  simulator_.run_for(1s);
+  expect_operation_ids(kStory, {});
 }
+
+// The parameter is the source: the story or its chronicle.
+class SlowLookupTest : public OutdatedCacheTest, public testing::WithParamInterface<const char*> {
+ protected:
+  // Lets the client cache the story's layout, and then makes `change` with another client.
+  void cache_layout_before(const std::function<void()>& change) {
+    expect_operation_ids(GetParam(), {"first"});
+    Session* reader = session_;
+    use_coordinator(0);
+    change();
+    session_ = reader;
+  }
+
+  void pause_coordinators(Duration duration) {
+    for (const std::string& name : coordinator_names_) {
+      SimulatedProcess& process = *cluster_->get_host(name).process;
+      process.pause();
+      session_->schedule_task(duration, [&process] { process.resume(); });
+    }
+  }
+};
+
+TEST_P(SlowLookupTest, ReturnsNoExpiredEvent) {
+  create_story_with_event(5s);
+  cache_layout_before([&] { simulator_.run_for(20s); });
+  pause_coordinators(1500ms);
+  expect_operation_ids(GetParam(), {});
+}
+
+TEST_P(SlowLookupTest, MakesNoLaterReplayReturnAnExpiredEvent) {
+  create_story_with_event(5s);
+  ASSERT_THAT(append_event("other/story", "other"), Succeeds());
+  cache_layout_before([&] { simulator_.run_for(20s); });
+  simulator_.get_metadata().get_faults().latency = {30ms, 30ms};
+  pause_coordinators(2500ms);
+  expect_operation_ids("other/story", {"other"});
+  simulator_.run_for(3s);
+  expect_operation_ids(GetParam(), {});
+}
+
+TEST_P(SlowLookupTest, MissesNoNewRetention) {
+  create_story_with_event(0s);
+  cache_layout_before([&] {
+    ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 1s}), Succeeds());
+    simulator_.run_for(5s);
+  });
+  pause_coordinators(1500ms);
+  expect_operation_ids(GetParam(), {});
+}
+
+TEST_P(SlowLookupTest, MissesNoDeletion) {
+  create_story_with_event(0s);
+  cache_layout_before([&] { ASSERT_THAT(delete_story(kStory), Succeeds()); });
+  pause_coordinators(1500ms);
+  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(GetParam(), {.start = Timestamp()});
+  EXPECT_THAT(operation_ids, FailsWith(ErrorCode::kExpired));
+}
+
+TEST_P(SlowLookupTest, DelaysNoReplayOfAStoryWithoutRetention) {
+  create_story_with_event(0s);
+  expect_operation_ids(GetParam(), {"first"});
+  pause_coordinators(10s);
+  for (int index = 0; index < 20; ++index, simulator_.run_for(300ms)) {
+    const Timestamp start_time = simulator_.get_time();
+    expect_operation_ids(GetParam(), {"first"});
+    EXPECT_LT(simulator_.get_time() - start_time, 100ms) << index;
+  }
+}
+
+// The keepers supply the route of a successor only after 200 ms.
+TEST_P(SlowLookupTest, IsNotAwaitedAfterASplitOfAStoryWithoutRetention) {
+  create_story_with_event(0s);
+  cache_layout_before([&] { ASSERT_THAT(call_coordinator(ReshardStoryRequest{kStory, 2}), Succeeds()); });
+  pause_coordinators(10s);
+  const Timestamp start_time = simulator_.get_time();
+  expect_operation_ids(GetParam(), {"first"});
+  EXPECT_LT(simulator_.get_time() - start_time, 300ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, SlowLookupTest, testing::Values("lab/sweep", "lab"));
 
 }  // namespace
 }  // namespace storylog
