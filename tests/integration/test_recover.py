@@ -58,7 +58,7 @@ def test_local_recover_keeps_every_confirmed_change(start_cluster, archive_setti
         cluster.restart_node("keeper-0")
         secure.run_admin_command("story", "reshard", "c/kept", "--shards=3", "--timeout=60s")
         events += append_events(client, "c/kept")
-        wait_until(lambda: client.story("c/kept").replay().complete_through > expired_timestamp + 1_100_000_000)
+        wait_until(lambda: client.admin().describe_story("c/short").retained_from > expired_timestamp)
         secure.run_admin_command("story", "set-retention", "c/short", "1h")
         secure.run_admin_command("node", "remove", "keeper-3", "--timeout=60s")
         new_events = append_events(client, "c/new")

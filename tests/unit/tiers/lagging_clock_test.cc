@@ -95,8 +95,8 @@ TEST_F(LaggingClockTest, ReplayHasNoIdTwiceIfTheRetentionWasOnceShorter) {
   start_appends(0, kIdCount);
   simulator_.run_for(4400ms);
   start_replay(100ms);
-  set_keeper_clock_rates(0.05);
-  simulator_.run_for(800ms);
+  set_keeper_clock_rates(0.03);
+  simulator_.run_for(1800ms);  // The running time advances once a second.
   start_appends(0, kIdCount);
   simulator_.run_for(1s);
   set_keeper_clock_rates(1);
