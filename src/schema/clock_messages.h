@@ -30,8 +30,8 @@ struct GetTimeReply {
   uint64_t jump_count = 0;  // Of the jumps that an operator accepted. Time with a higher count takes precedence.
   std::vector<TimeSourceAddress> known_sources;
   MachineId machine;
-  Timestamp recorded_time;  // The last cluster time in the data directory when the node started.
-  bool is_provisional = false;      // `time` comes from imprecise readings, so no node should follow it.
+  Timestamp recorded_time;      // The last cluster time in the data directory when the node started.
+  bool is_provisional = false;  // `time` comes from imprecise readings, so no node should follow it.
 
   STORYLOG_FIELDS((1, cluster), (2, node_name), (3, incarnation), (4, is_reference), (5, is_synchronized), (6, time),
                   (7, wall_time), (8, jump_count), (9, known_sources), (10, machine), (11, recorded_time),

@@ -20,9 +20,9 @@ struct SharedReadState {
   // `random_value` selects the times of periodic updates, so that not all sessions use the same ones.
   explicit SharedReadState(uint64_t random_value) : phase(kLongTick * static_cast<int>(random_value % 4)) {}
 
-  size_t read_ahead_count = 0;      // Of SliceReadAhead objects.
-  Duration phase;                   // FollowRequest::phase.
-  uint64_t last_id = 0;             // Of a read or a feed.
+  size_t read_ahead_count = 0;  // Of SliceReadAhead objects.
+  Duration phase;               // FollowRequest::phase.
+  uint64_t last_id = 0;         // Of a read or a feed.
   std::map<Address, FollowStream> streams;
   std::map<PartitionId, PartitionFeed> feeds;
   std::map<PartitionId, MonotonicTime> last_page_times;

@@ -49,7 +49,8 @@ bool RunningTimeWriter::is_cluster_running() const {
 
 bool RunningTimeWriter::has_stalled(MonotonicTime now) {
   const Timestamp end = context_.confirmer.get_running_time().end;
-  if (!stall_start_ || stall_start_->cluster_time != end || !context_.confirmer.is_confirmed()) stall_start_ = {end, now};
+  if (!stall_start_ || stall_start_->cluster_time != end || !context_.confirmer.is_confirmed())
+    stall_start_ = {end, now};
   return now - stall_start_->monotonic_time >= kTakeoverDelay;
 }
 

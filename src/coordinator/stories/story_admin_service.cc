@@ -111,13 +111,15 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
   register_story_handler(&StoryAdminService::widen_window);
   context.node.server.register_handler<ListStoriesRequest>(
       [this](const ListStoriesRequest& request, const Responder<Page<StorySummary>>& responder) {
-        context_.confirmer.wait_for_confirmation(
-            CacheConfirmer::Freshness::kCurrent, [=, this] { responder.send_result(list_stories(context_.stories, request, responder)); });
+        context_.confirmer.wait_for_confirmation(CacheConfirmer::Freshness::kCurrent, [=, this] {
+          responder.send_result(list_stories(context_.stories, request, responder));
+        });
       });
   context.node.server.register_handler<ListChroniclesRequest>(
       [this](const ListChroniclesRequest& request, const Responder<Page<ChronicleSummary>>& responder) {
-        context_.confirmer.wait_for_confirmation(
-            CacheConfirmer::Freshness::kCurrent, [=, this] { responder.send_reply(list_chronicles(context_.stories, request, responder)); });
+        context_.confirmer.wait_for_confirmation(CacheConfirmer::Freshness::kCurrent, [=, this] {
+          responder.send_reply(list_chronicles(context_.stories, request, responder));
+        });
       });
 }
 
@@ -219,7 +221,7 @@ void StoryAdminService::store_retention(const SetRetentionRequest& request, Stor
   };
   const auto send_summary = guard.guard_callback(make_summary_sender(responder));
   driver_.change_retention(request.path, change_story,
-                       std::bind_front(&StoryAdminService::announce_change, this, send_summary));
+                           std::bind_front(&StoryAdminService::announce_change, this, send_summary));
 }
 
 void StoryAdminService::announce_change(const Callback<StoryRecord>& callback, const Result<StoryRecord>& record) {

@@ -20,7 +20,7 @@ inline KeyClass classify_key(std::string_view key) {
     return KeyClass::kTransient;
   }
   return key == "clock" || key == kRunningTimeKey || key.starts_with("catalog/") ? KeyClass::kDeferred
-                                                                                : KeyClass::kUrgent;
+                                                                                 : KeyClass::kUrgent;
 }
 
 }  // namespace storylog

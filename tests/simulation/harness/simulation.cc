@@ -25,7 +25,8 @@ Simulation::Simulation(Simulator& simulator, Scenario scenario)
     : simulator_(simulator), scenario_(std::move(scenario)), cluster_(simulator_, scenario_, workload_) {
   STORYLOG_LOG(kInfo, "keepers={} coordinators={} mergers={} archive={}", scenario_.keeper_count,
                scenario_.coordinator_count, scenario_.merger_count, scenario_.has_archive);
-  if (scenario_.retention && !scenario_.temporary_story.empty()) cutoff_checker_.emplace(simulator_, cluster_, scenario_.temporary_story);
+  if (scenario_.retention && !scenario_.temporary_story.empty())
+    cutoff_checker_.emplace(simulator_, cluster_, scenario_.temporary_story);
 }
 
 Result<void> Simulation::run_all_phases() {

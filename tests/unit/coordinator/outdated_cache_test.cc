@@ -363,7 +363,8 @@ TEST_P(RetentionExtensionTest, ReadsAndAppendsContinueIfTheMetadataStoreStallsDu
     ASSERT_THAT(append_event(kStory, operation_id), Succeeds());
     const Result<std::vector<std::string>> operation_ids = replay_operation_ids(kStory);
     ASSERT_THAT(operation_ids, Succeeds());
-    EXPECT_THAT(*operation_ids, testing::AllOf(testing::Contains(operation_id), testing::Not(testing::Contains("first"))));
+    EXPECT_THAT(*operation_ids,
+                testing::AllOf(testing::Contains(operation_id), testing::Not(testing::Contains("first"))));
     simulator_.run_for(5s);
   }
 }

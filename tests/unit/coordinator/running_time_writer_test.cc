@@ -62,7 +62,8 @@ class RunningTimeWriterTest : public OutdatedCacheTest {
   }
 
   std::string find_balancer() {
-    return deserialize_versioned<BalancerLease>(simulator_.get_metadata().get_key(std::string(kBalancerKey))->value)->name;
+    return deserialize_versioned<BalancerLease>(simulator_.get_metadata().get_key(std::string(kBalancerKey))->value)
+        ->name;
   }
 
   Timestamp start_;

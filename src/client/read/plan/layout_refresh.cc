@@ -75,7 +75,8 @@ class LayoutRefresh : public std::enable_shared_from_this<LayoutRefresh> {
   }
 
   void check_cut() {
-    if (contact_.state == ContactState::kCutOff) finish_refresh(Error{ErrorCode::kUnavailable, "no coordinator answers"});
+    if (contact_.state == ContactState::kCutOff)
+      finish_refresh(Error{ErrorCode::kUnavailable, "no coordinator answers"});
   }
 
   void handle_late_reply() {

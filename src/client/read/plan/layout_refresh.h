@@ -19,8 +19,8 @@ struct CoordinatorContact {
   CallbackScope probe_scope;
 };
 
-// Yields a coordinator's reply for the story of `cached_layout`. While that is late, it yields `cached_layout` itself if
-// a keeper confirms that the story is open and has never had a retention. See is_unanswered for a cut.
+// Yields a coordinator's reply for the story of `cached_layout`. While that is late, it yields `cached_layout` itself
+// if a keeper confirms that the story is open and has never had a retention. See is_unanswered for a cut.
 void start_layout_refresh(Session& session, const StoryLayout& cached_layout, Callback<GetStoryReply> callback);
 // Returns whether the session was cut off, so that the caller may use its cached layouts.
 bool is_unanswered(const Result<GetStoryReply>& reply);

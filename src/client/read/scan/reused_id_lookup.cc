@@ -56,7 +56,8 @@ void ReusedIdLookup::fetch_expiry_bound(size_t index, const Task& on_done) {
   };
   if (is_coordinator_suspect(session)) return ask_keeper();
   start_layout_refresh(session, *layout, scope_.bind([=, this](const Result<GetStoryReply>& reply) {
-    if (!reply || !reply->layout || is_coordinator_suspect(context_.get_session()) || reply->layout->may_be_outdated) return ask_keeper();
+    if (!reply || !reply->layout || is_coordinator_suspect(context_.get_session()) || reply->layout->may_be_outdated)
+      return ask_keeper();
     const bool is_unchanged =
         reply->layout->change_count == layout->change_count && reply->layout->retention == layout->retention;
     const Duration min_distance =
