@@ -43,3 +43,5 @@ had the time, and the coordinator waited for nodes that could not find it. A coo
 **A wrong guess.** Suspended machines did need code, because the monotonic clock is `CLOCK_BOOTTIME`. With all processes
 stopped for 25 s, a claim with 20 s of retention was won again. `CLOCK_MONOTONIC` would not cover paused processes or
 virtual machines, so running time is now the sum of a 500 ms timer's intervals, each counted as 1 s at most.
+
+**Replaced.** Gaps remain, but nodes no longer measure them each for themselves: see [one committed running time](committed-running-time.md).

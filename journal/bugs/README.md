@@ -77,9 +77,10 @@
 - [excluded-keeper-retains-wal-files](excluded-keeper-retains-wal-files.md): A keeper without replicas stayed excluded because of its unused WAL files
 - [exit-in-signal-handler](exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
 - [exit-without-writer](exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
+- [expired-after-slow-lookup](expired-after-slow-lookup.md): A client returned expired events after one slow lookup
 - [expired-despite-skipping](expired-despite-skipping.md): The default start and `skip_expired` did not prevent `EXPIRED`
 - [expired-read-discards-layouts](expired-read-discards-layouts.md): Without coordinators, one expired read ended a client's use of its stories
-- [expiry-after-clock-jump](expiry-after-clock-jump.md): Expired events are returned again directly after `clock accept-jump` (open)
+- [expiry-after-clock-jump](expiry-after-clock-jump.md): Expired events are returned again directly after `clock accept-jump`
 - [expiry-undone-by-set-retention](expiry-undone-by-set-retention.md): A longer retention revived expired events, and a finished claim was won again
 - [extension-in-partition](extension-in-partition.md): Extending a retention through a partitioned coordinator revived expired events
 - [finish-inside-lost-range](finish-inside-lost-range.md): A claim whose finish survived inside a lost range was won again

@@ -8,7 +8,7 @@ to save the time after the alarm, all three returned the event again. That happe
 **Cause.** The coordinator measures no running time during the cut, and saves it as a [gap](../running-time.md). The others have applied that period as unsaved
 running time. The events expire again after the duration of the cut at most.
 
-**Open.** Three fixes were analysed. The last was built, but not merged, because no independent tester had tried it:
+**Earlier attempts.** Three fixes were analysed. The last was built, but not merged, because no independent tester had tried it:
 
 | Option | Obstacle |
 |---|---|
@@ -16,4 +16,6 @@ running time. The events expire again after the duration of the cut at most.
 | Measure running time while etcd answers reads | Likewise, if one coordinator and etcd outlast a downtime |
 | Send the measured time in time replies, and save no gap below another coordinator's | The most promising. One wrong measurement would then suppress every coordinator's gaps, so it needs tests with jumps and pauses first |
 
-**Test.** `OutdatedCacheTest.KnownIssueEventStaysExpiredIfAFormerlyIsolatedCoordinatorSavesTheTimeFirst`.
+**Fix.** Only a [committed running time](../committed-running-time.md) is applied, so nothing expires while etcd refuses writes.
+
+**Test.** `ExpiryAgreementTest.HoldsIfAFormerlyIsolatedCoordinatorIsTheFirstToWriteAgain`.

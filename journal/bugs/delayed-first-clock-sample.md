@@ -24,10 +24,13 @@ in one run it was 4.2 ms, and the error 5.7 ms.
 **An undetected mutation.** `IsolatedMachineDoesNotConfirmItsOwnWallClock` no longer detected `lone_coordinator_trusts_clock`, because the later wait for most keepers
 also blocks a start far ahead. Only the mutated condition blocks a wall clock that is behind, or a start after `clock accept-jump`. Both `IsolatedMachineTest.DoesNotStart...` tests detect it.
 
-## Open: the second round is delayed too
+## The second round is delayed too
 
 An independent tester of this fix delayed one node's replies by 0.4 s and the others' by 0.95 s. The reported clock error grew by about 0.17 s per restart (6 of 6, also before the fix),
-because the second round is accepted whatever its error. `DelayedStartTest.KnownIssueDoesNotShiftTheClusterTime` shows it.
+because the second round is accepted whatever its error. `DelayedStartTest.DoesNotShiftTheClusterTime` shows it.
 
 A fix was built, in which such a coordinator's clock has no vote until precise samples or its wall clock confirm it, for 10 minutes at most.
 It was not merged, because it changes how every node selects its time, and no independent tester had tried it.
+
+**Fix.** That design, without the limit of 10 minutes. A coordinator that starts from readings with over 10 ms of error marks its time as provisional. All nodes, itself included,
+ignore such readings while they have others. The mark ends when most precise samples, or its own wall clock, agree within 10 ms.

@@ -30,4 +30,5 @@ answer, which is what an append needs. If all registered keepers share a machine
 **Tests.** `ThreeMachinesTest`, `OutdatedCacheTest.DowntimeOfTheKeepersExpiresNothing` and `test_downtime_of_the_keepers_does_not_count_towards_retention`.
 The `...Continues...` and `...AmongManyMergers...` tests and `HoldsThroughoutADowntimeOfTheKeepers` cover the opposite mistake.
 
-**Remaining.** Keepers that run and answer count, even if full disks or a cut between them make every append fail.
+**The final fix.** Keepers that ran and answered still counted, even if a cut between them made every append fail. The [committed running time](../committed-running-time.md) replaced this mechanism,
+and advances only while most partitions commit (`RunningTimeWriterTest.CutBetweenKeepersExpiresNothing`). Time with full disks counts on purpose: reads work, and only an expiry frees space.

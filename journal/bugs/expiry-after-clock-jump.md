@@ -1,4 +1,4 @@
-# Expired events are returned again directly after `clock accept-jump` (open)
+# Expired events are returned again directly after `clock accept-jump`
 
 **Found by** an independent tester of the reads. 0.3.0 has it too.
 
@@ -17,4 +17,6 @@ and the others in their next round of the clock, about a second later. Until the
 
 Another fix, which keeps the cutoffs continuous, was built. It was not merged, because no independent tester had tried it.
 
-**Test.** `ExpiryAgreementTest.KnownIssueHoldsDirectlyAfterAnAcceptedClockJump`. It also checks that the cutoffs agree before the jump, and from 10 s after it.
+**Fix.** Cutoffs follow from the [committed running time](../committed-running-time.md), and no longer from a coordinator's clock.
+
+**Test.** `ExpiryAgreementTest.HoldsDirectlyAfterAnAcceptedClockJump`.

@@ -20,3 +20,5 @@ delayed by over about a second, its cutoffs lag until the next one.
 
 **Tests.** In `ExpiryAgreementTest`, `IsolatedCoordinatorFollowsTheSavedTime`, `ClientsPreferOtherCoordinatorsToAnIsolatedOne` and
 `HoldsThroughAnIsolatedCoordinator` fail without the fixes. `RunningTimeTest.ExcludesAJumpOfAnIsolatedCoordinatorsMonotonicClock` covers the opposite mistake.
+
+**The final fix.** The [committed running time](../committed-running-time.md) replaced both. Such a coordinator reads the same value as the others (`IsolatedCoordinatorAppliesTheSameCutoff`).

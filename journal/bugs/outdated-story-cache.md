@@ -33,10 +33,10 @@ three cases: all coordinators or etcd are down; it is cut off and the retention 
 expired. In the first two, it must return the event, because reads continue without coordinators and without etcd, and nothing
 expires early. Omitting the event would be the bug above. Failing would stop every read and claim of every story in each such
 outage, since any story may have been given a retention. The exposure ends when the mergers record the expiry.
-`KnownIssueClientWithoutCoordinatorReadsExpiredEvent` shows it. The argument covers a client whose keepers and mergers are cut off with it. If they still reach a coordinator,
+`ClientReadsExpiredEventOnlyWhileItIsCutOff` shows it. The argument covers a client whose keepers and mergers are cut off with it. If they still reach a coordinator,
 as in that test, they could relay the client's lookup. That is untried.
 
-For the same reason, no event expires while etcd is down, which breaks the promise of 0.3.0 (`KnownIssueEventExpiresWithoutMetadataStore`).
+For the same reason, no event expires while etcd is down, which breaks the promise of 0.3.0 (`ExpiryWaitsForTheMetadataStore`).
 The coordinators that reach each other but not etcd receive the same messages in two histories:
 
 1. etcd is down. The event must not be returned once its retention has passed.
@@ -60,3 +60,5 @@ Every sound option makes an extension wait for a node other than etcd and the co
 if the cluster restarts during the outage, the outage becomes a [gap](../running-time.md), and the events that had expired in it would return.
 
 The events expire as soon as one of the connected coordinators has saved the time in etcd again. No id is freed meanwhile, so no reader sees one twice.
+
+Both limits are now part of the [fault model](../../docs/user/guarantees.md#fault-model), and the two tests assert them.

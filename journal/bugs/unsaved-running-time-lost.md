@@ -8,7 +8,7 @@ all returned it again.
 **Cause.** While etcd only answers reads, coordinators apply running time that they cannot save. A restart discards it, and the new processes save the period as a
 [gap](../running-time.md). The events expire again after the duration of the alarm at most.
 
-**Open.** Two fixes were analysed, and neither was built, because each is worse than the bug:
+**Earlier attempts.** Two fixes were analysed, and neither was built, because each is worse than the bug:
 
 | Option | Obstacle |
 |---|---|
@@ -17,4 +17,6 @@ all returned it again.
 
 **Untried.** Each coordinator could record its unsaved running time on its disk. A recovery or a restore would have to invalidate that record.
 
-**Test.** `OutdatedCacheTest.KnownIssueEventStaysExpiredIfCoordinatorsRestartWithUnsavedTime`.
+**Fix.** The first option after all: only a [committed running time](../committed-running-time.md) is applied. A late expiry loses nothing, and the test that forbade it could not fail.
+
+**Test.** `ExpiryAgreementTest.HoldsIfCoordinatorsRestartWhileTheMetadataStoreOnlyAnswersReads`.

@@ -76,6 +76,8 @@ TEST(StoredFormats, DecodesSavedTimes) {
   check_record("clock", SavedTimeRecord{.time = kStart});
   check_record("clock_with_gaps", SavedTimeRecord{.time = kStart + 2s, .gaps = {{kStart, kStart + 1s}}});
   check_record("clock_with_downtime", SavedTimeRecord{.time = kStart, .downtime = 1min});
+  check_record("converted_clock", SavedTimeRecord{.time = kStart, .is_converted = true});
+  check_record("running_time", RunningTime{.end = kStart + 2s, .gaps = {{kStart, kStart + 1s}}, .writer = {7}});
 }
 
 TEST(StoredFormats, DecodesTopologyRecords) {
