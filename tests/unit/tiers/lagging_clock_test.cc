@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/read/range_reader.h"
+#include "metadata/keys.h"
 #include "schema/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -92,11 +93,15 @@ TEST_F(LaggingClockTest, ReplayHasNoIdTwiceAfterAShorterRetention) {
 TEST_F(LaggingClockTest, ReplayHasNoIdTwiceIfTheRetentionWasOnceShorter) {
   start_cluster({.retention = 2s});
   set_retention(5s);
+  // The running time advances once a second. It then does so 100 ms after the events' retention has passed.
+  const auto get_revision = [&] { return simulator_.get_metadata().get_key(kAppliedRunningTimeKey).value().revision; };
+  ASSERT_TRUE(simulator_.run_until([&, revision = get_revision()] { return get_revision() != revision; }));
+  simulator_.run_for(900ms);
   start_appends(0, kIdCount);
   simulator_.run_for(4400ms);
   start_replay(100ms);
-  set_keeper_clock_rates(0.03);
-  simulator_.run_for(1800ms);  // The running time advances once a second.
+  set_keeper_clock_rates(0.05);
+  simulator_.run_for(800ms);
   start_appends(0, kIdCount);
   simulator_.run_for(1s);
   set_keeper_clock_rates(1);
