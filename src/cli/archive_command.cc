@@ -1,29 +1,87 @@
 #include "cli/archive_command.h"
 
-#include "server/server_options.h"
+#include "recovery/backup/manifest_store.h"
 
 namespace storylog::cli {
+namespace {
+
+struct OpenBackup {
+  std::unique_ptr<ObjectStore> location;
+  BackupObjects objects;
+};
+
+// A ManifestStore that owns what it refers to.
+class BackupStore final : private OpenBackup, public ManifestStore {
+ public:
+  explicit BackupStore(OpenBackup backup) : OpenBackup(std::move(backup)), ManifestStore(*location, objects) {}
+};
+
+}  // namespace
 
 Command& add_archive_command(Command& root, const std::string& name, const std::string& description) {
   return root.add_subcommand("archive", "Read an archive; no cluster is needed").add_subcommand(name, description);
 }
 
 void add_archive_options(Command& command, ArchiveArguments& arguments) {
-  command.add_option("--config", arguments.config_path, "A merger's TOML file, of which the archive settings are used");
+  command.add_option("--config", arguments.config_path,
+                     "A merger's TOML file, of which archive.*, backup.*, etcd.* and tls.* are used");
   command.add_option("--set", arguments.assignments, "KEY=VALUE, such as archive.directory=DIR; overrides the file");
-  command.add_flag("--insecure", arguments.is_insecure, "Allow plain http to a remote archive of a cluster with TLS");
+  command.add_flag("--insecure", arguments.is_insecure,
+                   "Allow plain http to a remote archive or backup of a cluster with TLS");
+}
+
+Result<ServerOptions> load_archive_options(const ArchiveArguments& arguments) {
+  Result<ServerOptions> options =
+      load_server_options(arguments.config_path, arguments.assignments, {.etcd = {.endpoints = {}}});
+  if (!options) return options;
+  options->is_insecure = arguments.is_insecure;
+  if (const Result<void> secure = check_outgoing_security(*options); !secure) return secure.error();
+  return options;
 }
 
 Result<std::unique_ptr<ObjectStore>> open_archive(const ArchiveArguments& arguments, Runtime& runtime) {
-  Result<ServerOptions> options = load_server_options(arguments.config_path, arguments.assignments);
+  const Result<ServerOptions> options = load_archive_options(arguments);
   if (!options) return options.error();
-  options->is_insecure = arguments.is_insecure;
-  if (const Result<void> secure = check_outgoing_security(*options); !secure) return secure.error();
-  Result<std::unique_ptr<ObjectStore>> store = create_archive_store(options->archive, runtime, ClusterId{});
+  if (!arguments.backup_name) return open_archive(*options, runtime);
+  Result<std::unique_ptr<ObjectStore>> location = open_backup_location(*options, runtime);
+  Result<Backup> backup = location ? load_backup(**location, *arguments.backup_name) : location.error();
+  if (!backup) return backup.error();
+  return std::make_unique<BackupStore>(OpenBackup{std::move(*location), std::move(backup->objects)});
+}
+
+Result<std::unique_ptr<ObjectStore>> open_archive(const ServerOptions& options, Runtime& runtime) {
+  Result<std::unique_ptr<ObjectStore>> store = create_archive_store(options.archive, runtime, ClusterId{});
   if (store && !*store) {
     return Error{ErrorCode::kInvalidArgument, "set archive.directory or archive.s3.*, with --config or --set"};
   }
   return store;
+}
+
+Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& options, Runtime& runtime) {
+  if (const Result<void> secure = check_s3_security(options, options.backup.s3); !secure) return secure.error();
+  Result<std::vector<ArchiveMember>> members = create_members(options.backup, runtime);
+  if (!members) return members.error();
+  if (members->empty())
+    return Error{ErrorCode::kInvalidArgument, "set backup.directory or backup.s3.*, with --config or --set"};
+  return create_partitioned_object_store(std::move(*members), LocationOwner::make_backups());
+}
+
+ExitStatus report_archive_error(const Error& error, Output& output) {
+  return error.code == ErrorCode::kInvalidArgument ? output.report_usage_error(error.message)
+                                                   : output.report_error(error);
+}
+
+void write_losses(const std::vector<ArchiveLoss>& losses, Output& output) {
+  for (const ArchiveLoss& loss : losses) {
+    json::array ranges;
+    std::string text = fmt::format("{}: {}", loss.object_key.value_or("An unknown object"), loss.cause);
+    for (const auto& [story_path, start, end] : loss.ranges) {
+      ranges.push_back({{"story", story_path}, {"start", fmt::format("{}", start)}, {"end", fmt::format("{}", end)}});
+      text += fmt::format("{} {} [{}, {})", ranges.size() == 1 ? "; lost:" : ",", story_path, start, end);
+    }
+    const json::value key = loss.object_key ? json::value(*loss.object_key) : json::value();
+    output.write_result({{"object", key}, {"cause", loss.cause}, {"ranges", ranges}}, text);
+  }
 }
 
 }  // namespace storylog::cli

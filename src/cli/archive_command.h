@@ -1,4 +1,4 @@
-// What the subcommands of `storylog archive` share.
+// What the subcommands of `storylog archive` and `storylog backup` share.
 #pragma once
 
 #include <memory>
@@ -7,8 +7,9 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "recovery/archive_verification.h"
 #include "runtime/runtime.h"
-#include "storage/object_store.h"
+#include "server/server_options.h"
 
 namespace storylog::cli {
 
@@ -16,6 +17,7 @@ struct ArchiveArguments {
   std::optional<std::string> config_path;
   std::vector<std::string> assignments;
   bool is_insecure = false;
+  std::optional<std::string> backup_name;  // Of the backup that replaces the archive.
 };
 
 Command& add_archive_command(Command& root, const std::string& name, const std::string& description);
@@ -23,7 +25,17 @@ Command& add_archive_command(Command& root, const std::string& name, const std::
 // Adds --config, --set and --insecure.
 void add_archive_options(Command& command, ArchiveArguments& arguments);
 
-// Opens the configured archive, whichever cluster it belongs to. kInvalidArgument is a usage error.
+// In these functions, kInvalidArgument is a usage error. Unlike in a server, `etcd.endpoints` is empty unless it is
+// set.
+Result<ServerOptions> load_archive_options(const ArchiveArguments& arguments);
+// Opens the configured archive, whichever cluster it belongs to, or the backup that `arguments` name.
 Result<std::unique_ptr<ObjectStore>> open_archive(const ArchiveArguments& arguments, Runtime& runtime);
+Result<std::unique_ptr<ObjectStore>> open_archive(const ServerOptions& options, Runtime& runtime);
+// Contacts no server.
+Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& options, Runtime& runtime);
+
+// Reports kInvalidArgument as a usage error.
+ExitStatus report_archive_error(const Error& error, Output& output);
+void write_losses(const std::vector<ArchiveLoss>& losses, Output& output);
 
 }  // namespace storylog::cli

@@ -1,1 +1,1 @@
-storylog_add_library(recovery storylog_clock storylog_keeper storylog_merger storylog_mirror storylog_replication)
+storylog_add_library(recovery storylog_clock storylog_keeper storylog_merger storylog_mirror storylog_object_store storylog_replication)

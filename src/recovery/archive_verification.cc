@@ -8,6 +8,7 @@
 
 #include "merger/catalog/segment_locator.h"
 #include "merger/files/file_summary.h"
+#include "merger/files/stored_files.h"
 
 namespace storylog {
 namespace {
@@ -45,9 +46,25 @@ std::vector<ArchiveLoss> list_metadata_losses(const ArchiveContent& content) {
   return losses;
 }
 
+Timestamp find_verified_through(const ArchiveContent& content) {
+  Timestamp verified_through = content.known_through;
+  for (const ArchivedStory& story : content.stories) {
+    const StoryRecord& record = story.record;
+    if (record.state != StoryState::kActive) continue;
+    const std::vector<Extent>& extents = story.catalog.extents;
+    const auto gap = std::ranges::find_if(extents, std::bind_front(&ArchivedStory::is_unproven_gap, std::cref(story)));
+    const Timestamp archived_through = gap != extents.end() ? gap->start : story.catalog.merged_through;
+    const Timestamp first_time =
+        std::max(record.story.created_at - record.story.acceptance_window, record.expired_through);
+    verified_through = std::min(verified_through, std::max(archived_through, first_time));
+  }
+  return verified_through;
+}
+
 class Verifier {
  public:
-  explicit Verifier(ObjectStore& store) : store_(store) {}
+  Verifier(ObjectStore& store, const VerificationOptions& options, bool checks_etcd)
+      : store_(store), options_(options), counts_{.has_checked_etcd = checks_etcd} {}
 
   // Thread-safe.
   Result<void> verify_directory(size_t directory_index) {
@@ -86,6 +103,7 @@ class Verifier {
     const std::vector<ArchivedStory>& stories = content.stories;
     ArchiveVerification report = counts_;
     report.losses = list_metadata_losses(content);
+    report.verified_through = find_verified_through(content);
     std::map<StoryId, const ArchivedStory*> stories_by_id = index_stories(stories);
     std::map<StoryId, TimeSet>& verified_times = stories.empty() ? intact_times_ : verified_times_;
     std::map<StoryId, TimeSet> explained_times = verified_times;
@@ -123,7 +141,36 @@ class Verifier {
                      has_object ? Timestamp() : story.collectable_through});
   }
 
+  // Returns false unless the file has objects, and all of them are known to be intact and have readable tables.
+  Result<bool> add_known_file(SegmentFileId file, const std::optional<ArchiveObject>& original) {
+    if (!options_.is_known_intact) return false;
+    const Result<std::vector<ArchiveObject>> objects =
+        original ? std::vector{*original} : list_rewritten_objects(store_, file);
+    if (!objects) return objects.error();
+    if (objects->empty() || !std::ranges::all_of(*objects, options_.is_known_intact, &ArchiveObject::key)) return false;
+    for (const ArchiveObject& object : *objects) {
+      const Result<SegmentFileTable> table = read_object_table(store_, object);
+      if (!table) return table.error().code == ErrorCode::kUnavailable ? Result<bool>(table.error()) : false;
+      const std::scoped_lock lock(mutex_);
+      ++counts_.object_count;
+      // add_verified_times reads the manifests that it needs.
+      for (const SegmentFileEntry& entry : table->entries) {
+        if (entry.extent.level == 0) add_intact_segment(file, entry);
+      }
+    }
+    return true;
+  }
+
+  // Requires `mutex_`.
+  void add_intact_segment(SegmentFileId file, const SegmentFileEntry& entry) {
+    intact_times_[entry.story] += make_interval(entry.extent.start, entry.extent.end);
+    intact_entries_.try_emplace(EntryKey(file, entry.extent.bytes.offset));
+  }
+
   Result<void> verify_file(SegmentFileId file, const std::optional<ArchiveObject>& original) {
+    const Result<bool> is_added = add_known_file(file, original);
+    if (!is_added) return is_added.error();
+    if (*is_added) return {};
     const Result<VerifiedFile> verified =
         verify_archived_file(store_, file, original ? std::optional(original->size_bytes) : std::nullopt);
     if (!verified && verified.error().code != ErrorCode::kDataLoss) return verified.error();
@@ -164,14 +211,13 @@ class Verifier {
     ++counts_.object_count;
     counts_.verified_bytes += draft.content.size();
     uint64_t packed_offset = 0;
-    for (const auto& [story, extent, source_file] : draft.table.entries) {
-      const EntryKey key(file, extent.bytes.offset);
+    for (const SegmentFileEntry& entry : draft.table.entries) {
+      const Extent& extent = entry.extent;
       if (extent.level == 0) {
-        intact_times_[story] += make_interval(extent.start, extent.end);
-        intact_entries_.try_emplace(key);
+        add_intact_segment(file, entry);
       } else if (Result<Manifest> manifest =
-                     decode_manifest(story, draft.content.substr(packed_offset, extent.bytes.size_bytes))) {
-        intact_entries_.try_emplace(key, std::move(manifest->extents));
+                     decode_manifest(entry.story, draft.content.substr(packed_offset, extent.bytes.size_bytes))) {
+        intact_entries_.try_emplace(EntryKey(file, extent.bytes.offset), std::move(manifest->extents));
       }
       packed_offset += extent.bytes.size_bytes;
     }
@@ -277,6 +323,7 @@ class Verifier {
   }
 
   ObjectStore& store_;
+  const VerificationOptions& options_;
   std::mutex mutex_;
   ArchiveVerification counts_;
   std::map<EntryKey, std::vector<Extent>> intact_entries_;  // With the extents of those that are manifests.
@@ -297,11 +344,17 @@ void apply_later_expiry(std::vector<ArchivedStory>& stories, const std::vector<A
 
 }  // namespace
 
-Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_time) {
+Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_time,
+                                           const VerificationOptions& options) {
   // The catalogs come first, so that every object that they name is in the listings.
-  Result<ArchiveContent> content = load_archive_content(store, wall_time);
+  std::optional<MetadataValues> current_values;
+  if (options.list_current_values) {
+    if (Result<MetadataValues> values = options.list_current_values()) current_values = std::move(*values);
+  }
+  const bool checks_etcd = current_values.has_value();
+  Result<ArchiveContent> content = load_archive_content(store, wall_time, {}, std::exchange(current_values, {}));
   if (!content && content.error().code != ErrorCode::kNotFound) return content.error();
-  Verifier verifier(store);
+  Verifier verifier(store, options, checks_etcd && content);
   std::atomic<size_t> next_index = 0;
   const auto verify_directories = [&]() -> Result<void> {
     for (size_t index = next_index++; index < kArchiveDirectoryCount; index = next_index++) {
@@ -309,7 +362,7 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_ti
     }
     return {};
   };
-  std::vector<std::future<Result<void>>> workers(kThreadCount);
+  std::vector<std::future<Result<void>>> workers(options.is_known_intact ? kArchiveReadConcurrency : kThreadCount);
   for (auto& worker : workers) worker = std::async(std::launch::async, verify_directories);
   for (auto& worker : workers) {
     if (const Result<void> verified = worker.get(); !verified) return verified.error();
@@ -326,7 +379,12 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_ti
   }
   if (report->losses.empty()) return report;
   // A running cluster may have deleted objects meanwhile: expired ones, and unpublished copies of others.
-  Result<ArchiveContent> later = load_archive_content(store, wall_time);
+  if (checks_etcd) {
+    Result<MetadataValues> values = options.list_current_values();
+    if (!values) return values.error();
+    current_values = std::move(*values);
+  }
+  Result<ArchiveContent> later = load_archive_content(store, wall_time, {}, std::move(current_values));
   if (!later) return later.error();
   if (auto added = verifier.add_catalogs(*later); !added) return added.error();
   apply_later_expiry(content->stories, later->stories);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,17 @@ struct ArchiveVerification {
   uint64_t object_count = 0;  // Of the intact ones.
   uint64_t verified_bytes = 0;
   std::vector<ArchiveLoss> losses;
+  // Apart from `losses`, the archive has every retained event of every story below this time. Later events may not be
+  // archived yet, and the archive alone cannot distinguish that from the loss of their objects.
+  Timestamp verified_through;
+  bool has_checked_etcd = false;  // Then `losses` also covers all that etcd had as archived when the call began.
+};
+
+struct VerificationOptions {
+  // Lists the keys of the cluster's etcd. If its first call fails, the archived metadata is used instead.
+  std::function<Result<MetadataValues>()> list_current_values;
+  // Returns whether the content of an object is known to be intact, so that only its table is read. Thread-safe.
+  std::function<bool(const std::string& key)> is_known_intact;
 };
 
 // Reads every segment file in `store`, and returns the ranges that a restore could not read. It needs no cluster, and
@@ -31,6 +43,7 @@ struct ArchiveVerification {
 // them, as after an upload that was never published. Missing or damaged metadata is a loss without ranges, and a range
 // that the cluster has published as lost is none. Blocks. Fails if the store does, and with kNotFound if there are
 // stories but nothing to verify.
-Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_time);
+Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_time,
+                                           const VerificationOptions& options = {});
 
 }  // namespace storylog

@@ -24,7 +24,7 @@ Result<void> check_single_history(ObjectStore& store, const MirrorObject& newest
     if (time < last_time || (revision == last_revision && time != last_time)) {
       return make_error(ErrorCode::kDataLoss,
                         "the archive mixes two histories of a cluster that went back to copies of its disks: its "
-                        "metadata has revision={} at {}, and revision={} at {}; back up into an empty location",
+                        "metadata has revision={} at {}, and revision={} at {}",
                         last_revision, last_time, revision, time);
     }
     last_revision = revision;
@@ -34,6 +34,14 @@ Result<void> check_single_history(ObjectStore& store, const MirrorObject& newest
 }
 
 }  // namespace
+
+bool has_unverified_history(const MirrorObject& mirror) {
+  constexpr uint8_t kFirstVersionWithManifests = 4;
+  // The first node of each release rewrites this record, whose first byte is the data version.
+  const auto cluster = mirror.values.find(kClusterKey);
+  return cluster == mirror.values.end() || cluster->second.empty() ||
+         static_cast<uint8_t>(cluster->second.front()) < kFirstVersionWithManifests;
+}
 
 Result<MirrorObject> load_archived_metadata(ObjectStore& store, MirrorTruncation* truncation) {
   Result<std::optional<MirrorObject>> mirror = load_mirror(store, truncation);
@@ -48,8 +56,7 @@ Result<MirrorObject> load_archived_metadata(ObjectStore& store, MirrorTruncation
     if (get_saved_time(other) <= get_saved_time(**mirror)) continue;
     return make_error(ErrorCode::kDataLoss,
                       "the archive mixes two clusters: one that was restored (recovery={:016x}) and ran until {}, and "
-                      "another (recovery={:016x}) that ran until {}; back up into an empty location, and restore only "
-                      "from a copy of the backup",
+                      "another (recovery={:016x}) that ran until {}",
                       (*mirror)->recovery, get_saved_time(**mirror), other.recovery, get_saved_time(other));
   }
   if (auto checked = check_single_history(store, **mirror); !checked) return checked.error();

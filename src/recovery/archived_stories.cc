@@ -52,7 +52,8 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
 }  // namespace
 
 Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time,
-                                            const std::set<std::string>& replayed_paths) {
+                                            const std::set<std::string>& replayed_paths,
+                                            std::optional<MetadataValues> current_values) {
   // In this order, an object that the snapshot names is missing only if it has expired or is lost.
   MirrorTruncation truncation;
   Result<MirrorObject> mirror = load_archived_metadata(store, &truncation);
@@ -64,7 +65,7 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
 
   ArchiveContent content{.damaged_tail_keys = std::move(tails->damaged_keys)};
   if (mirror->is_truncated) content.truncation = std::move(truncation);
-  MetadataImage image(std::move(mirror->values));
+  MetadataImage image(std::move(current_values ? *current_values : mirror->values));
   if (auto checked = image.check_partial_tables(*files, /*may_be_outdated=*/true); !checked) return checked.error();
   content.known_through = image.get_known_through();
   content.unknown_ranges = image.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;

@@ -10,6 +10,8 @@
 
 namespace storylog {
 
+using MetadataValues = std::map<std::string, std::string>;
+
 struct ArchivedStory {
   StoryRecord record;
   // Its extents are all archived. A range that the archive lacks before a later one is a lost extent, and nothing is
@@ -40,7 +42,9 @@ struct ArchiveContent {
 // threads. Each record's `expired_through` includes its retention as of the last archived cluster time. `wall_time`
 // affects only ranges whose objects are missing.
 // find_proven_expiry is applied to `replayed_paths`, in which a registry's path stands for its whole chronicle.
+// `current_values`, a listing of etcd from before the call, replace the archived metadata.
 Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time,
-                                            const std::set<std::string>& replayed_paths = {});
+                                            const std::set<std::string>& replayed_paths = {},
+                                            std::optional<MetadataValues> current_values = {});
 
 }  // namespace storylog

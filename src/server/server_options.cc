@@ -106,8 +106,8 @@ std::vector<Setting> ServerOptions::list_settings() {
       {"tls.certificate_file", &tls.certificate_file, "The node's certificate, which names its advertised host"},
       {"tls.key_file", &tls.key_file, "Private key of that certificate"},
   };
-  for (const std::vector<Setting>& group :
-       {node.list_settings(), etcd.list_settings(), archive.list_settings(), http.list_settings()}) {
+  for (const std::vector<Setting>& group : {node.list_settings(), etcd.list_settings(), archive.list_settings(),
+                                            backup.list_settings(), http.list_settings()}) {
     settings.insert(settings.end(), group.begin(), group.end());
   }
   std::ranges::sort(settings, {}, &Setting::key);
@@ -115,8 +115,7 @@ std::vector<Setting> ServerOptions::list_settings() {
 }
 
 Result<ServerOptions> load_server_options(const std::optional<std::string>& config_path,
-                                          const std::vector<std::string>& assignments) {
-  ServerOptions options;
+                                          const std::vector<std::string>& assignments, ServerOptions options) {
   const std::vector<Setting> settings = options.list_settings();
   if (config_path) {
     const Result<std::string> document = read_config_file(*config_path);
@@ -142,17 +141,23 @@ Result<void> check_listener_security(const ServerOptions& options, std::string_v
                     key, address);
 }
 
-Result<void> check_outgoing_security(const ServerOptions& options) {
+Result<void> check_s3_security(const ServerOptions& options, const S3Options& s3) {
   if (options.is_insecure) return {};
-  for (const std::string& text : options.archive.s3.endpoints) {
+  for (const std::string& text : s3.endpoints) {
     const Result<s3::Endpoint> endpoint = s3::parse_endpoint(text);
     if (!endpoint) return endpoint.error();
-    if (!options.tls.is_enabled() || endpoint->uses_tls || is_on_loopback(*endpoint, options.archive.s3)) continue;
+    if (!options.tls.is_enabled() || endpoint->uses_tls || is_on_loopback(*endpoint, s3)) continue;
     return make_error(ErrorCode::kInvalidArgument,
-                      "archive.s3.endpoints has {}, which is not a loopback address; use https://, or give --insecure "
+                      "{}.s3.endpoints has {}, which is not a loopback address; use https://, or give --insecure "
                       "to send the events of a TLS cluster in plaintext",
-                      text);
+                      s3.section, text);
   }
+  return {};
+}
+
+Result<void> check_outgoing_security(const ServerOptions& options) {
+  if (options.is_insecure) return {};
+  if (auto secure = check_s3_security(options, options.archive.s3); !secure) return secure;
   // A TLS cluster always uses TLS towards etcd.
   if (options.etcd.tls.is_enabled() || options.etcd.user.empty()) return {};
   const auto endpoint = std::ranges::find_if_not(options.etcd.endpoints, resolves_to_loopback);

@@ -20,6 +20,7 @@
 #include "merger/maintenance/archive_scrubber.h"
 #include "metadata/cluster_record.h"
 #include "metadata/mirror/mirror_objects.h"
+#include "recovery/backup/backup_manifest.h"
 #include "recovery/recovery_records.h"
 #include "replication/failover/epoch_file.h"
 #include "storage/segment/segment_file.h"
@@ -31,10 +32,10 @@ namespace {
 using serialization::kIsInstance;
 
 // The structs that no struct of src/schema contains.
-using OtherTypes =
-    boost::mp11::mp_list<ReadPosition, CursorExtension, SavedTimeRecord, BalancerLease, ArchiveRecord, EmptyTailList,
-                         FileSummary, ArchiveScrubState, ClusterRecord, MirrorObject, NodeReport, ReportHeader,
-                         LostNodes, RecoverySeal, RecoveryProgress, RecordedEpochs, SegmentFileTable, SegmentIndex>;
+using OtherTypes = boost::mp11::mp_list<ReadPosition, CursorExtension, SavedTimeRecord, BalancerLease, ArchiveRecord,
+                                        EmptyTailList, FileSummary, ArchiveScrubState, ClusterRecord, MirrorObject,
+                                        NodeReport, ReportHeader, LostNodes, RecoverySeal, RecoveryProgress,
+                                        RecordedEpochs, SegmentFileTable, SegmentIndex, BackupManifest, BackupIndex>;
 
 // Has one line for each struct: its name, its method, its fields, and the encoding of a value that follows from the
 // field numbers. A nested struct is empty in that value, since it has its own line.

@@ -109,11 +109,7 @@ ExitStatus run_archive_replay(const ArchiveReplayArguments& arguments, Output& o
     return output.report_usage_error(parsed.error().message);
   LinuxRuntime runtime;
   const Result<std::unique_ptr<ObjectStore>> store = open_archive(arguments.archive, runtime);
-  if (!store) {
-    const Error& error = store.error();
-    return error.code == ErrorCode::kInvalidArgument ? output.report_usage_error(error.message)
-                                                     : output.report_error(error);
-  }
+  if (!store) return report_archive_error(store.error(), output);
   const auto scan = start_archive_replay(**store, arguments.sources, *options, end, runtime.get_wall_time());
   return scan ? write_batches(PrefetchingReader(**scan), false, output) : output.report_error(scan.error());
 }
@@ -173,6 +169,8 @@ void declare_read_commands(Command& root) {
       "--end", archive_arguments.explicit_end,
       "The exclusive end, in the same forms as --start (default: as far as the stories are archived)");
   add_archive_options(archive_replay, archive_arguments.archive);
+  archive_replay.add_option("--backup", archive_arguments.archive.backup_name,
+                            "Read this backup, or `latest`, from backup.* instead of the archive");
 
   Command& follow = root.add_subcommand("follow", "Print events as they become final, until interrupted");
   auto& follow_arguments = follow.set_action(run_follow);

@@ -7,9 +7,12 @@
 #include "core/identifiers.h"
 #include "core/settings.h"
 #include "runtime/runtime.h"
-#include "storage/object_store.h"
+#include "storage/object_store/partitioned_object_store.h"
 
 namespace storylog {
+
+constexpr std::string_view kArchiveSection = "archive";
+constexpr std::string_view kBackupSection = "backup";
 
 struct S3Options {
   std::vector<std::string> endpoints;
@@ -22,8 +25,10 @@ struct S3Options {
   std::string credentials_file;  // Replaces access_key_id and secret_access_key.
   std::string profile = "default";
   bool is_virtual_hosted = false;
+  std::string_view section = kArchiveSection;  // The first part of the settings' keys, for error messages.
 };
 
+// The location of an archive or, if `s3.section` is kBackupSection, of backups.
 struct ArchiveOptions {
   std::string directory;
   S3Options s3;
@@ -31,6 +36,9 @@ struct ArchiveOptions {
 
   std::vector<Setting> list_settings();
 };
+
+// Returns the configured directory or buckets; none if there are none. Contacts no server.
+Result<std::vector<ArchiveMember>> create_members(const ArchiveOptions& options, Runtime& runtime);
 
 // Returns the cluster whose archive is configured, or kNotFound if there is none. Blocks.
 Result<ClusterId> find_archive_cluster(const ArchiveOptions& options, Runtime& runtime);

@@ -20,16 +20,16 @@ Result<void> validate_key(std::string_view key) {
   return {};
 }
 
-// Accepts the markers of any version and cluster.
+// Accepts the markers of any version and owner.
 bool is_marker_key(std::string_view key) {
   return validate_key(key) && key.starts_with(fmt::format("{}v", kLocationMarkerPrefix)) &&
-         key.find("-cluster-") != std::string_view::npos;
+         key.find("-member-") != std::string_view::npos;
 }
 
 class PartitionedObjectStore final : public ObjectStore {
  public:
-  PartitionedObjectStore(std::vector<ArchiveMember> members, ClusterId cluster)
-      : members_(std::move(members)), cluster_(cluster) {}
+  PartitionedObjectStore(std::vector<ArchiveMember> members, LocationOwner owner)
+      : members_(std::move(members)), owner_(std::move(owner)) {}
 
   Result<void> initialize_store() override {
     for (size_t index = 0; index < members_.size(); ++index) {
@@ -111,24 +111,26 @@ class PartitionedObjectStore final : public ObjectStore {
 
   size_t get_member_index(const std::string& key) const { return compute_hash64(key) % members_.size(); }
 
-  std::string get_marker_key(size_t index) const {
-    return fmt::format("{}v1-cluster-{}-member-{}-of-{}", kLocationMarkerPrefix, cluster_, index + 1, members_.size());
-  }
+  std::string get_marker_key(size_t index) const { return owner_.make_marker_key(index, members_.size()); }
+
+  bool holds_backups() const { return owner_.name == LocationOwner::make_backups().name; }
+  std::string_view get_location_kind() const { return holds_backups() ? "backup" : "archive"; }
 
   Result<void> initialize_member(size_t index) {
     ObjectStore& store = *members_[index].store;
     if (Result<void> result = store.initialize_store(); !result) return result;
-    const Result<std::vector<ObjectInfo>> markers = store.list_objects(kLocationMarkerPrefix);
-    if (!markers) return markers.error();
+    const Result<std::set<std::string>> keys = list_marker_keys(store);
+    if (!keys) return keys.error();
     const std::string marker_key = get_marker_key(index);
-    for (const ObjectInfo& marker : *markers) {
+    for (const std::string& key : *keys) {
       // An interrupted put of the marker leaves a key with a suffix after a dot.
-      if (!is_marker_key(marker.key) || marker.key.substr(0, marker.key.find('.')) == marker_key) continue;
-      return make_error(ErrorCode::kInvalidArgument,
-                        "archive location={} has marker={}, expected {}: it belongs to another cluster or member list",
-                        members_[index].location, marker.key, marker_key);
+      if (key.substr(0, key.find('.')) == marker_key) continue;
+      return make_error(ErrorCode::kInvalidArgument, "{} location={} has marker={}, expected {}: {}",
+                        get_location_kind(), members_[index].location, key, marker_key,
+                        holds_backups() ? "it holds an archive or a copy of one, or the list of buckets has changed"
+                                        : "it belongs to another cluster or member list, or to `storylog backup`");
     }
-    return store.put_object(marker_key, "This object identifies a storylog archive. Do not delete it.\n");
+    return put_marker(store, marker_key);
   }
 
   Result<void> check_marker(size_t index) {
@@ -136,10 +138,13 @@ class PartitionedObjectStore final : public ObjectStore {
     // Only the name is evidence, so a truncated marker counts too.
     if (marker || marker.error().code == ErrorCode::kDataLoss) return {};
     if (marker.error().code != ErrorCode::kNotFound) return Error{ErrorCode::kUnavailable, marker.error().message};
-    return make_error(ErrorCode::kUnavailable,
-                      "archive location={} lacks marker={}: it is not mounted, is not shared by all mergers, or the "
-                      "archive settings differ from those of the cluster's first start",
-                      members_[index].location, get_marker_key(index));
+    return make_error(
+        ErrorCode::kUnavailable, "{} location={} lacks marker={}: {}", get_location_kind(), members_[index].location,
+        get_marker_key(index),
+        holds_backups()
+            ? "it is not mounted, `storylog backup create` has never used it, or the list of buckets has changed"
+            : "it is not mounted, is not shared by all mergers, or the archive settings differ from those of the "
+              "cluster's first start");
   }
 
   // The second check detects a member that became unavailable during `operation`.
@@ -159,10 +164,32 @@ class PartitionedObjectStore final : public ObjectStore {
   }
 
   const std::vector<ArchiveMember> members_;
-  const ClusterId cluster_;
+  const LocationOwner owner_;
 };
 
 }  // namespace
+
+std::string LocationOwner::make_marker_key(size_t member_index, size_t member_count) const {
+  return fmt::format("{}v1-{}-member-{}-of-{}", kLocationMarkerPrefix, name, member_index + 1, member_count);
+}
+
+bool is_restore_marker(std::string_view key) {
+  return key.starts_with(fmt::format("{}v1-restore-", kLocationMarkerPrefix));
+}
+
+Result<std::set<std::string>> list_marker_keys(ObjectStore& store) {
+  const Result<std::vector<ObjectInfo>> objects = store.list_objects(kLocationMarkerPrefix);
+  if (!objects) return objects.error();
+  std::set<std::string> keys;
+  for (const ObjectInfo& object : *objects) {
+    if (is_marker_key(object.key)) keys.insert(object.key);
+  }
+  return keys;
+}
+
+Result<void> put_marker(ObjectStore& store, const std::string& marker_key) {
+  return store.put_object(marker_key, "This object identifies a storylog archive. Do not delete it.\n");
+}
 
 Result<ClusterId> read_member_cluster(const ArchiveMember& member) {
   const Result<std::vector<ObjectInfo>> markers = member.store->list_objects(kLocationMarkerPrefix);
@@ -174,18 +201,25 @@ Result<ClusterId> read_member_cluster(const ArchiveMember& member) {
     if (key.starts_with(prefix)) std::from_chars(key.data() + prefix.size(), key.data() + key.size(), cluster.value);
     if (cluster && owner && cluster != owner) {
       return make_error(ErrorCode::kDataLoss,
-                        "location={} mixes two clusters: {} has markers of cluster={} and cluster={}; back up each "
-                        "cluster into an empty location",
-                        member.location, kLocationMarkerPrefix, owner, cluster);
+                        "location={} mixes two clusters: {} has markers of cluster={} and cluster={}", member.location,
+                        kLocationMarkerPrefix, owner, cluster);
     }
     if (cluster) owner = cluster;
   }
   if (owner) return owner;
+  if (std::ranges::any_of(*markers, is_restore_marker, &ObjectInfo::key)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "location={} holds an unfinished restore; repeat `storylog backup restore`", member.location);
+  }
   return make_error(ErrorCode::kNotFound, "location={} holds no storylog archive", member.location);
 }
 
+std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner) {
+  return std::make_unique<PartitionedObjectStore>(std::move(members), std::move(owner));
+}
+
 std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, ClusterId cluster) {
-  return std::make_unique<PartitionedObjectStore>(std::move(members), cluster);
+  return create_partitioned_object_store(std::move(members), LocationOwner::make_archive(cluster));
 }
 
 }  // namespace storylog

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,13 +15,31 @@ struct ArchiveMember {
   std::unique_ptr<ObjectStore> store;
 };
 
+// What a location is used for. Its markers name that, so no location serves two purposes.
+struct LocationOwner {
+  std::string name;
+
+  static LocationOwner make_archive(ClusterId cluster) { return {fmt::format("cluster-{}", cluster)}; }
+  static LocationOwner make_backups() { return {"backups"}; }
+  static LocationOwner make_unfinished_restore(uint64_t id) { return {fmt::format("restore-{:016x}", id)}; }
+
+  std::string make_marker_key(size_t member_index, size_t member_count) const;
+};
+
 // Assigns each key to one of `members` by its hash, and rejects invalid keys. Requires at least one member.
 //
-// initialize_store writes a marker object to each member, whose key names the cluster, the member's index and the
+// initialize_store writes a marker object to each member, whose key names the owner, the member's index and the
 // member count. A member without its marker is kUnavailable for puts, deletions and listings, and never reports
 // kNotFound. That covers a missing mount, a directory that is not shared, another cluster's bucket, and a reordered,
 // extended or shortened member list. A member's address may change.
+std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner);
 std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, ClusterId cluster);
+
+// Returns whether `key` is a marker of any unfinished restore.
+bool is_restore_marker(std::string_view key);
+// Returns the keys of the markers in `store`, of any version and owner. Blocks.
+Result<std::set<std::string>> list_marker_keys(ObjectStore& store);
+Result<void> put_marker(ObjectStore& store, const std::string& marker_key);
 
 // Returns the cluster that the marker of `member` names, kNotFound if it has none, and kDataLoss if its markers name
 // several clusters. Blocks.

@@ -15,8 +15,6 @@
 namespace storylog::s3 {
 namespace {
 
-constexpr std::string_view kFileSetting = "archive.s3.credentials_file";
-
 // `name_prefix` locates the values for the error message.
 Result<Credentials> validate_credentials(Credentials credentials, std::string_view name_prefix) {
   const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
@@ -42,7 +40,8 @@ void remove_comment(std::string& line) {
 
 // Accepts what the AWS command line or an AWS SDK accepts, which general INI parsers do not: names in any case, ':' for
 // '=', comments after values, repeated sections and names (the last value counts), and nested properties.
-Result<Properties> parse_section(const std::string& text, const std::string& profile_name) {
+Result<Properties> parse_section(const std::string& text, const std::string& profile_name,
+                                 std::string_view file_setting) {
   std::optional<Properties> properties;
   bool is_selected = false;
   size_t property_indent = std::string::npos;  // A line with a larger indent continues the last property.
@@ -60,18 +59,19 @@ Result<Properties> parse_section(const std::string& text, const std::string& pro
     } else if (is_selected && indent <= property_indent) {
       const size_t separator_index = line.find_first_of("=:");
       if (separator_index == std::string::npos)
-        return make_error(ErrorCode::kInvalidArgument, "{}, line {}: expected NAME = VALUE", kFileSetting, line_number);
+        return make_error(ErrorCode::kInvalidArgument, "{}, line {}: expected NAME = VALUE", file_setting, line_number);
       property_indent = indent;
       properties.value()[boost::to_lower_copy(boost::trim_copy(line.substr(0, separator_index)))] =
           boost::trim_copy(line.substr(separator_index + 1));
     }
   }
-  if (!properties) return make_error(ErrorCode::kInvalidArgument, "{} has no section [{}]", kFileSetting, profile_name);
+  if (!properties) return make_error(ErrorCode::kInvalidArgument, "{} has no section [{}]", file_setting, profile_name);
   return *properties;
 }
 
-Result<Credentials> parse_profile(const std::string& text, const std::string& profile_name) {
-  Result<Properties> section = parse_section(text, profile_name);
+Result<Credentials> parse_profile(const std::string& text, const std::string& profile_name,
+                                  std::string_view file_setting) {
+  Result<Properties> section = parse_section(text, profile_name, file_setting);
   if (!section) return section.error();
   Properties& properties = *section;
   for (const char* name : {"role_arn", "credential_process", "sso_session", "sso_start_url"}) {
@@ -79,22 +79,24 @@ Result<Credentials> parse_profile(const std::string& text, const std::string& pr
     return make_error(ErrorCode::kInvalidArgument,
                       "{}: section [{}] has {}, which is not supported; it needs aws_access_key_id and "
                       "aws_secret_access_key",
-                      kFileSetting, profile_name, name);
+                      file_setting, profile_name, name);
   }
   properties.try_emplace("aws_session_token", properties["aws_security_token"]);
   return validate_credentials(
       {properties["aws_access_key_id"], properties["aws_secret_access_key"], properties["aws_session_token"]},
-      fmt::format("{}: aws_", kFileSetting));
+      fmt::format("{}: aws_", file_setting));
 }
 
 }  // namespace
 
 Result<Credentials> load_credentials(const S3Options& options) {
   if (options.credentials_file.empty()) {
-    return validate_credentials({options.access_key_id, options.secret_access_key}, "archive.s3.");
+    return validate_credentials({options.access_key_id, options.secret_access_key},
+                                fmt::format("{}.s3.", options.section));
   }
-  const Result<std::string> text = read_secret_file(kFileSetting, options.credentials_file, 64 * kKiB);
-  return text ? parse_profile(*text, options.profile) : text.error();
+  const std::string file_setting = fmt::format("{}.s3.credentials_file", options.section);
+  const Result<std::string> text = read_secret_file(file_setting, options.credentials_file, 64 * kKiB);
+  return text ? parse_profile(*text, options.profile, file_setting) : text.error();
 }
 
 }  // namespace storylog::s3

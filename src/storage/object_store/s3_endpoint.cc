@@ -21,7 +21,7 @@ Result<Endpoint> parse_endpoint(const std::string& text) {
 
 Result<Endpoint> make_bucket_endpoint(const Endpoint& service, const std::string& bucket) {
   if (service.host.starts_with('[') || service.host.find_first_not_of("0123456789.") == std::string::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "archive.s3.virtual_hosted needs a host name, not the address {}",
+    return make_error(ErrorCode::kInvalidArgument, "s3.virtual_hosted needs a host name, not the address {}",
                       service.host);
   }
   return Endpoint{service.uses_tls, bucket + "." + service.host, bucket + "." + service.authority};

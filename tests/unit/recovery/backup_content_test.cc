@@ -1,137 +1,14 @@
-// A backup never deletes an object, so it also has those that its cluster has discarded.
+// A backup of a release before 0.5.0 never deletes an object, so it also has those that its cluster has discarded.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "archive_reader/archive_replay.h"
-#include "merger/files/file_summary.h"
-#include "metadata/keys.h"
-#include "metadata/unknown_time.h"
-#include "recovery/archive_verification.h"
-#include "recovery/metadata_rebuild.h"
-#include "simulator/simulator.h"
-#include "storage/id_file/id_location.h"
-#include "storage/segment/segment_writer.h"
+#include "backup_content_fixture.h"
 
 namespace storylog {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-Timestamp make_time(int seconds) { return Timestamp() + std::chrono::seconds(seconds); }
-
-class BackupContentTest : public testing::Test {
- protected:
-  BackupContentTest() {
-    image_.put_record(kSavedTimeKey, SavedTimeRecord{make_time(100)});
-    for (const StoryDescriptor& story : {registry_, story_}) {
-      image_.put_record(make_story_key(story.path),
-                        StoryRecord{.story = story, .state = StoryState::kActive, .shards = {{{1}, {1}}}});
-      image_.put_record(make_story_path_key(story.id), StoryPathRecord{story.path});
-    }
-    image_.put_record(make_partition_key({1}), PartitionRecord{.id = {1}});
-  }
-
-  Extent store_file(SegmentFileDraft draft, SegmentFileId file) {
-    draft.finish_content();
-    assign_location(draft.table, file, {});
-    EXPECT_TRUE(store_.put_object(make_archive_key(file), draft.content + encode_file_trailer(draft.table)));
-    EXPECT_TRUE(write_file_summary(store_, draft.table, draft.content));
-    return draft.table.entries.back().extent;
-  }
-
-  Extent store_segment(const StoryDescriptor& story, int start_seconds, int end_seconds, bool is_lost = false,
-                       std::string_view payload = {}) {
-    std::vector<EventView> events = {{.timestamp = make_time(start_seconds), .operation_id = "id"}};
-    events[0].payload = payload;
-    SegmentFileDraft draft{.table = {.stories = {story}}};
-    draft.add_segment(
-        encode_segment(story.id, make_time(start_seconds), make_time(end_seconds), events, build_id_section(events)));
-    draft.table.entries.back().extent.is_lost = is_lost;
-    return store_file(std::move(draft), {++file_count_});
-  }
-
-  void store_empty_tail(const StoryDescriptor& story, int start_seconds, int end_seconds) {
-    replace_empty_tails(store_, {.tails = {{story.id, {story.id, make_time(start_seconds), make_time(end_seconds)}}}});
-  }
-
-  Extent store_manifest(const std::vector<Extent>& extents) {
-    SegmentFileDraft draft;
-    draft.add_manifest({story_.id, extents});
-    return store_file(std::move(draft), {++file_count_});
-  }
-
-  void publish_extents(const StoryDescriptor& story, const std::vector<Extent>& extents) {
-    image_.put_catalog_record(story.id, image_.get_catalog_version(story.id),
-                              {.merged_through = extents.back().end, .extents = extents});
-  }
-
-  // Returns a lost extent in a merged file, which no backup has.
-  static Extent make_merged_loss(int start_seconds, int end_seconds) {
-    Extent extent = make_lost_extent(make_time(start_seconds), make_time(end_seconds));
-    extent.file = {1000};
-    extent.bytes.size_bytes = extent.index_size_bytes = 1;
-    extent.holders = {DiskId{1}, DiskId{2}};
-    return extent;
-  }
-
-  MirrorObject store_metadata() {
-    MirrorObject mirror{.position = {0, {++revision_}}, .values = image_.get_values()};
-    EXPECT_TRUE(write_mirror_object(store_, mirror));
-    return mirror;
-  }
-
-  void record_restore(int start_seconds, int end_seconds) {
-    image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}, .last_restore = {7}});
-    image_.put_record(kUnknownTimeKey, UnknownTimeRecord{{{make_time(start_seconds), make_time(end_seconds)}}});
-  }
-
-  MetadataImage restore_backup(const std::vector<NodeReport>& reports = {}) {
-    RecoveryInput input{.cluster = {.pending_recovery = RecoveryId{9}}, .mirror = store_metadata()};
-    for (const NodeReport& report : reports) input.reports[make_report_key(report.name, report.disk)] = report;
-    // The requests of a recovery finish in any order.
-    for (size_t index = kArchiveDirectoryCount; index-- > 0;) {
-      const auto tables = read_archive_tables(store_, index);
-      for (const SegmentFileTable& table : *tables) input.files.add_file(table);
-    }
-    return MetadataImage(rebuild_metadata(std::move(input), &store_)->values);
-  }
-
-  // Expects that both a restore and a reader of the archive find `story` with `extents`.
-  void expect_story(const StoryDescriptor& story, const std::vector<Extent>& extents) {
-    MetadataImage restored = restore_backup();
-    EXPECT_EQ(restored.find_record<StoryRecord>(make_story_key(story.path)).value().story.id, story.id);
-    EXPECT_EQ(restored.get_catalog_version(story.id).record->extents, extents);
-    const std::vector<ArchivedStory> stories = load_archive_content(store_, make_time(100))->stories;
-    const auto archived =
-        std::ranges::find(stories, story.id, [](const ArchivedStory& other) { return other.record.story.id; });
-    ASSERT_NE(archived, stories.end());
-    EXPECT_EQ(archived->catalog.extents, extents);
-  }
-
-  std::string& get_object(const Extent& extent) { return store_.get_objects().at(make_archive_key(extent.file)); }
-
-  void delete_object_and_summary(const Extent& extent) {
-    store_.get_objects().erase(make_archive_key(extent.file));
-    store_.get_objects().erase(make_summary_key(extent.file));
-  }
-
-  std::vector<std::string> list_lost_keys() {
-    store_metadata();
-    const Result<ArchiveVerification> report = verify_archive(store_, make_time(100));
-    std::vector<std::string> keys;
-    for (const ArchiveLoss& loss : report->losses) keys.push_back(loss.object_key.value_or(""));
-    return keys;
-  }
-
-  const StoryDescriptor registry_{.id = {1}, .path = "c/", .created_at = make_time(1)};
-  const StoryDescriptor story_{.id = {2}, .path = "c/s", .created_at = make_time(2)};
-  Simulator simulator_;
-  SimulatedObjectStore& store_ = simulator_.get_object_store();
-  MetadataImage image_{MetadataImage::Values()};
-  uint64_t file_count_ = 0;
-  uint32_t revision_ = 0;
-};
 
 TEST_F(BackupContentTest, StoryThatARestoreAbandonedDoesNotReplaceTheLiveOne) {
   record_restore(10, 50);
@@ -318,16 +195,6 @@ TEST_F(BackupContentTest, SegmentBelowTheLostExtentIsUsedWithoutLastRestore) {
   image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
   expect_story(story_, {store_segment(story_, 0, 15, /*is_lost=*/true), store_segment(story_, 15, 30),
                         store_segment(story_, 30, 51, /*is_lost=*/true), store_segment(story_, 51, 60)});
-}
-
-// See journal/bugs/verify-rejects-previous-release-backup.md.
-TEST_F(BackupContentTest, KnownIssueAbandonedSegmentIsUsedWithoutLastRestoreAndLostExtent) {
-  record_restore(10, 50);
-  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{7}}});
-  publish_extents(story_, {store_segment(story_, 0, 15)});
-  const Extent abandoned = store_segment(story_, 15, 30);
-  const std::vector<Extent> extents = restore_backup().get_catalog_version(story_.id).record->extents;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(extents, abandoned), 0), "abandoned");
 }
 
 // The registry and the story are archived through 200 s, and the metadata through 97 s.
@@ -536,61 +403,6 @@ TEST_F(BackupHistoryTest, RevisionsOfDifferentRecoveriesAreNotCompared) {
   store_saved_time(0, 10, 30, RecoveryId{8});
   store_saved_time(0, 60, 40, RecoveryId{8});
   EXPECT_EQ(get_verification_error(), "");
-}
-
-// One location receives backups of an abandoned history, and then of the live one.
-class ReusedBackupLocationTest : public BackupContentTest {
- protected:
-  ReusedBackupLocationTest() { publish_extents(story_, {store_segment(story_, 0, 10)}); }
-
-  void store_snapshot(MirrorPosition position, int saved_seconds) {
-    image_.put_record(kSavedTimeKey, SavedTimeRecord{make_time(saved_seconds)});
-    EXPECT_TRUE(write_mirror_object(store_, {.position = position, .values = image_.get_values()}));
-  }
-
-  void set_story_state(StoryState state) {
-    StoryRecord record = image_.find_record<StoryRecord>(make_story_key(story_.path)).value();
-    record.state = state;
-    image_.put_record(make_story_key(story_.path), record);
-  }
-
-  std::string get_verification_error() {
-    const Result<ArchiveVerification> report = verify_archive(store_, make_time(100));
-    return report ? "" : report.error().message;
-  }
-};
-
-// See journal/bugs/older-restore-invalidates-backup.md.
-TEST_F(ReusedBackupLocationTest, KnownIssueBackupAfterAnOlderRestoreInvalidatesTheLocation) {
-  store_snapshot({0, {100}}, 10);
-  image_.put_record(kClusterKey, ClusterRecord{.id = {1}, .recoveries = {{6}}});
-  store_snapshot({1, {50}}, 30);
-  ASSERT_EQ(get_verification_error(), "");
-
-  // The restored backup precedes recovery 6, so generation 1 is used again, with the revisions of a new etcd.
-  record_restore(10, 50);
-  store_snapshot({1, {20}}, 60);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_verification_error(), ""), "mixes two clusters");
-
-  store_snapshot({1, {51}}, 70);
-  EXPECT_EQ(get_verification_error(), "");
-}
-
-// See journal/bugs/undetected-mixed-histories.md.
-TEST_F(ReusedBackupLocationTest, KnownIssueTwoHistoriesWithAscendingRevisionsAreAccepted) {
-  store_snapshot({0, {10}}, 10);
-  set_story_state(StoryState::kDeleted);
-  store_snapshot({0, {100}}, 20);
-  ASSERT_EQ(get_verification_error(), "");
-
-  // After a rollback to revision 10, the deleted story id is active, which is impossible within one history.
-  set_story_state(StoryState::kActive);
-  store_snapshot({0, {150}}, 40);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_verification_error(), testing::HasSubstr("mixes two histories")),
-                          R"(Actual: "")");
-
-  store_snapshot({0, {50}}, 30);
-  EXPECT_THAT(get_verification_error(), testing::HasSubstr("mixes two histories"));
 }
 
 TEST_F(BackupContentTest, EntryThatOnlyASmallerSuccessorHasIsNoLoss) {

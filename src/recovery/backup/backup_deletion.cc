@@ -1,0 +1,83 @@
+#include "recovery/backup/backup_deletion.h"
+
+#include <set>
+
+#include "core/format.h"
+#include "recovery/backup/backup_manifest.h"
+#include "recovery/backup/object_transfer.h"
+#include "storage/object_keys.h"
+
+namespace storylog {
+namespace {
+
+struct DeletionPlan {
+  std::set<std::string> deleted_names;
+  std::set<std::string> kept_keys;  // Of stored objects.
+};
+
+Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRequest& request) {
+  const Result<std::vector<std::string>> names = list_backup_names(location);
+  if (!names) return names.error();
+  DeletionPlan plan;
+  for (const std::string& name : request.names) {
+    const Result<std::string> resolved_name = resolve_backup_name(*names, name);
+    if (!resolved_name) return resolved_name.error();
+    plan.deleted_names.insert(*resolved_name);
+  }
+  std::map<ClusterId, uint64_t> kept_counts;
+  for (auto name = names->rbegin(); name != names->rend(); ++name) {
+    if (plan.deleted_names.contains(*name)) continue;
+    const Result<BackupManifest> manifest = read_backup_manifest(location, *name);
+    if (manifest && request.kept_count && ++kept_counts[manifest->cluster] > *request.kept_count) {
+      plan.deleted_names.insert(*name);
+      continue;
+    }
+    const Result<BackupObjects> objects = manifest ? read_backup_objects(location, *manifest) : manifest.error();
+    if (!objects) {
+      return make_error(objects.error().code, "nothing was deleted, because the objects of backup {} are unknown: {}",
+                        *name, objects.error().message);
+    }
+    for (const BackupObject& index : manifest->indexes) plan.kept_keys.insert(index.make_stored_key());
+    for (const auto& [key, object] : *objects) plan.kept_keys.insert(object.make_stored_key());
+  }
+  return plan;
+}
+
+Result<std::vector<ObjectInfo>> list_unused_objects(ObjectStore& location, const DeletionPlan& plan) {
+  Result<std::vector<ObjectInfo>> objects = list_all_prefixes(location, kStoredObjectPrefix);
+  const Result<std::vector<ObjectInfo>> indexes =
+      objects ? list_prefix(location, {kIndexPrefix}, kStoredObjectPrefix) : objects.error();
+  if (!indexes) return indexes.error();
+  objects->insert(objects->end(), indexes->begin(), indexes->end());
+  std::erase_if(*objects, [&](const ObjectInfo& object) {
+    return plan.kept_keys.contains(object.key) || !parse_stored_key({std::string(get_final_key(object.key))});
+  });
+  return objects;
+}
+
+}  // namespace
+
+Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionRequest& request) {
+  BackupLock lock(location, BackupLock::Kind::kDeletion, request.random_bits, request.lock_lease);
+  if (auto locked = lock.acquire(); !locked) return locked.error();
+  const Result<DeletionPlan> plan = plan_deletion(location, request);
+  const Result<std::vector<ObjectInfo>> objects = plan ? list_unused_objects(location, *plan) : plan.error();
+  if (!objects) return objects.error();
+  // The manifests go first, so an interruption leaves no backup without its objects.
+  for (const std::string& name : plan->deleted_names) {
+    if (auto deleted = delete_backup_manifest(location, name); !deleted) return deleted.error();
+  }
+  const auto delete_object = [&](const ObjectInfo& object) {
+    const Result<void> held = lock.check_held();
+    return held ? location.delete_object(object.key) : held;
+  };
+  Result<void> status = visit_concurrently(*objects, delete_object, UINT64_MAX);
+  if (status) status = lock.check_held();
+  if (status) status = delete_temporary_manifests(location);
+  if (!status) return status.error();
+  DeletedBackups result{{plan->deleted_names.begin(), plan->deleted_names.end()}, objects->size()};
+  for (const ObjectInfo& object : *objects) result.size_bytes += object.size_bytes;
+  return result;
+}
+
+}  // namespace storylog

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "recovery/backup/backup_lock.h"
+
+namespace storylog {
+
+struct DeletionRequest {
+  std::vector<std::string> names;
+  std::optional<uint64_t> kept_count;  // Also deletes all but this many of each cluster's newest backups.
+  uint64_t random_bits = 0;
+  Duration lock_lease = kBackupLockLease;
+};
+
+struct DeletedBackups {
+  std::vector<std::string> names;
+  uint64_t object_count = 0;
+  uint64_t size_bytes = 0;
+};
+
+// Deletes manifests, and then every stored object that no remaining manifest lists, including those that interrupted
+// commands have left. Blocks. Deletes nothing if a name is unknown, a remaining backup's manifest is unreadable, or a
+// backup is being created.
+Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionRequest& request);
+
+}  // namespace storylog

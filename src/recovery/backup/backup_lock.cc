@@ -1,0 +1,105 @@
+#include "recovery/backup/backup_lock.h"
+
+#include <condition_variable>
+#include <ctime>
+#include <map>
+
+#include "core/bytes.h"
+#include "core/logging.h"
+
+namespace storylog {
+namespace {
+
+constexpr int kRenewalsPerLease = 6;
+constexpr int kPollsPerLease = 60;
+
+std::string get_lock_prefix(BackupLock::Kind kind) {
+  return kind == BackupLock::Kind::kCreation ? "locks/creation/" : "locks/deletion/";
+}
+
+Duration get_boot_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+BackupLock::BackupLock(ObjectStore& location, Kind kind, uint64_t id, Duration lease)
+    : location_(location), kind_(kind), key_(fmt::format("{}{:016x}", get_lock_prefix(kind), id)), lease_(lease) {}
+
+BackupLock::~BackupLock() {
+  renewal_thread_ = {};
+  std::ignore = location_.delete_object(key_);
+}
+
+Result<void> BackupLock::acquire() {
+  deadline_ = get_boot_time() + lease_ / 2;
+  if (auto renewed = renew_lease(); !renewed) return renewed;
+  renewal_thread_ = std::jthread([this](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any never_notified;
+    while (!never_notified.wait_for(lock, stop, lease_ / kRenewalsPerLease, [&] { return stop.stop_requested(); }))
+      std::ignore = renew_lease();
+  });
+  const std::string prefix = get_lock_prefix(kind_ == Kind::kCreation ? Kind::kDeletion : Kind::kCreation);
+  // A listing can miss a file while it is replaced, but two in a row cannot.
+  for (int listing_count = 0; listing_count < 2; ++listing_count) {
+    const Result<std::vector<ObjectInfo>> others = location_.list_objects(prefix);
+    if (!others) return others.error();
+    if (auto released = wait_for_holders(*others); !released) return released;
+  }
+  return check_held();
+}
+
+Result<void> BackupLock::check_held() {
+  const std::scoped_lock lock(mutex_);
+  if (get_boot_time() < deadline_) return {};
+  return make_error(ErrorCode::kUnavailable, "the lock {} of the backup location was not renewed for {}", key_,
+                    lease_ / 2);
+}
+
+Result<void> BackupLock::renew_lease() {
+  const Duration start_time = get_boot_time();
+  if (auto held = check_held(); !held) return held;
+  if (auto stored = location_.put_object(key_, view_bytes(++renewal_count_)); !stored) return stored;
+  const std::scoped_lock lock(mutex_);
+  if (get_boot_time() < deadline_) deadline_ = start_time + lease_ / 2;
+  return {};
+}
+
+Result<void> BackupLock::wait_for_holders(const std::vector<ObjectInfo>& objects) {
+  struct Observation {
+    std::string content;
+    Duration time;  // After the first read that returned `content`.
+  };
+  std::map<std::string, std::optional<Observation>> holders;
+  for (const ObjectInfo& object : objects) holders[object.key];
+  for (bool is_first_poll = true; !holders.empty(); is_first_poll = false) {
+    if (!is_first_poll) std::this_thread::sleep_for(lease_ / kPollsPerLease);
+    for (auto holder = holders.begin(); holder != holders.end();) {
+      auto& [key, observation] = *holder;
+      const Duration read_time = get_boot_time();
+      Result<std::string> content = location_.read_object(key, 0, sizeof(renewal_count_));
+      if (!content && content.error().code == ErrorCode::kDataLoss) content = std::string();  // A torn put.
+      if (!content && content.error().code != ErrorCode::kNotFound) return content.error();
+      const bool is_unchanged = content && observation && observation->content == *content;
+      if (!content || (is_unchanged && read_time - observation->time >= lease_)) {
+        if (auto deleted = location_.delete_object(key); !deleted) return deleted;
+        holder = holders.erase(holder);
+        continue;
+      }
+      if (!observation)
+        STORYLOG_LOG(kInfo, "waiting for the lock {} to be released, or to stay unchanged for {}", key, lease_);
+      if (observation && !is_unchanged && kind_ == Kind::kDeletion)
+        return make_error(ErrorCode::kUnavailable,
+                          "`storylog backup create` is running and holds {}; nothing was deleted", key);
+      if (!is_unchanged) observation = {*content, get_boot_time()};
+      ++holder;
+    }
+  }
+  return {};
+}
+
+}  // namespace storylog

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "storage/object_store.h"
+#include "storylog/timestamp.h"
+
+namespace storylog {
+
+constexpr Duration kBackupLockLease = std::chrono::seconds(60);
+
+// Excludes deletions in a backup location from creations, which rely on stored objects that no manifest lists yet.
+// Holders of one kind do not exclude each other.
+//
+// An object store has no compare-and-swap, so each side writes its lock object and then lists the other's: at least
+// one of them sees the other. A creation then waits, and a deletion gives up. A holder rewrites its object every
+// sixth of the lease, and an object that stays unchanged for a whole lease is abandoned. No clocks are compared.
+//
+// Invariant: check_held fails from half a lease after the start of the last rewrite on, and for good. The other half
+// covers the requests that the holder has sent by then.
+class BackupLock {
+ public:
+  enum class Kind { kCreation, kDeletion };
+
+  // `location` must outlive the lock. `id` is random. All users of a location must have the same `lease`.
+  BackupLock(ObjectStore& location, Kind kind, uint64_t id, Duration lease);
+  ~BackupLock();
+
+  // Blocks. Returns kUnavailable for a deletion while a creation is running. Call it once.
+  Result<void> acquire();
+  // Thread-safe.
+  Result<void> check_held();
+
+ private:
+  Result<void> renew_lease();
+  Result<void> wait_for_holders(const std::vector<ObjectInfo>& objects);
+
+  ObjectStore& location_;
+  const Kind kind_;
+  const std::string key_;
+  const Duration lease_;
+  uint64_t renewal_count_ = 0;
+  std::mutex mutex_;
+  Duration deadline_{};  // On the boot clock, which includes suspends.
+  std::jthread renewal_thread_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,93 @@
+// A backup is a manifest: the key, size and hash of exactly the archive objects that one pass has listed. The backups
+// of a location share their stored objects. See docs/internals/formats/backup.md. The functions that take a store
+// block.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/hash.h"
+#include "core/identifiers.h"
+#include "storage/object_store.h"
+#include "storylog/timestamp.h"
+
+namespace storylog {
+
+constexpr std::string_view kStoredObjectPrefix = "objects/";
+constexpr std::string_view kIndexPrefix = "indexes/";  // Below kStoredObjectPrefix.
+constexpr std::string_view kLatestBackupName = "latest";
+
+struct BackupObject {
+  std::string key;  // In the archive.
+  uint64_t size_bytes = 0;
+  Hash128 hash;
+  bool is_damaged = false;  // It failed its own checksum in the archive. Its other blocks may still be readable.
+
+  // Returns the key in the backup location.
+  std::string make_stored_key() const;
+
+  STORYLOG_FIELDS((1, key), (2, size_bytes), (3, hash), (4, is_damaged))
+};
+
+using BackupObjects = std::map<std::string, BackupObject>;  // By their keys in the archive.
+
+struct BackupIndex {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::vector<BackupObject> objects;
+
+  STORYLOG_FIELDS((1, objects))
+};
+
+struct BackupManifest {
+  // A release that also finds a backup's objects elsewhere, such as in its catalog, must raise this. Earlier releases
+  // then neither restore such a backup nor delete any stored object beside it.
+  static constexpr uint8_t kFormatVersion = 1;
+
+  ClusterId cluster;
+  Timestamp created_at;        // By the wall clock of the host that made the backup.
+  Timestamp metadata_time;     // The backup has every creation and deletion of a story below this cluster time.
+  Timestamp verified_through;  // See ArchiveVerification.
+  uint64_t object_count = 0;
+  uint64_t size_bytes = 0;
+  uint64_t lost_object_count = 0;  // The archive had lost them, and no earlier backup had a copy.
+  bool has_unverified_history = false;
+  std::vector<BackupObject> indexes;  // Stored objects, each a sealed BackupIndex.
+
+  STORYLOG_FIELDS((1, cluster), (2, created_at), (3, metadata_time), (4, verified_through), (5, object_count),
+                  (6, size_bytes), (7, lost_object_count), (8, has_unverified_history), (9, indexes))
+};
+
+struct Backup {
+  std::string name;
+  BackupManifest manifest;
+  BackupObjects objects;
+};
+
+// The inverse of BackupObject::make_stored_key. Returns nullopt for any other key.
+std::optional<BackupObject> parse_stored_key(const ObjectInfo& stored);
+
+// Returns the names in the order of their creation, which does not depend on a clock.
+Result<std::vector<std::string>> list_backup_names(ObjectStore& location);
+// Returns a name that sorts after all of `names`.
+std::string make_backup_name(const std::vector<std::string>& names, Timestamp wall_time, uint64_t random_bits);
+// Returns the element of `names` that `name`, or kLatestBackupName, stands for, or kNotFound.
+Result<std::string> resolve_backup_name(const std::vector<std::string>& names, const std::string& name);
+
+// Return kDataLoss if the manifest or an index is damaged, and kInvalidArgument if it needs a newer release.
+Result<BackupManifest> read_backup_manifest(ObjectStore& location, const std::string& name);
+Result<BackupObjects> read_backup_objects(ObjectStore& location, const BackupManifest& manifest);
+// Also accepts kLatestBackupName.
+Result<Backup> load_backup(ObjectStore& location, const std::string& name);
+
+// Stores the indexes of `backup.objects`, and sets the fields of the manifest that describe them.
+Result<void> write_backup_indexes(ObjectStore& location, Backup& backup);
+// The backup exists once this succeeds.
+Result<void> write_backup_manifest(ObjectStore& location, const Backup& backup);
+Result<void> delete_backup_manifest(ObjectStore& location, const std::string& name);
+// Deletes what interrupted calls of write_backup_manifest have left. Requires that none is running.
+Result<void> delete_temporary_manifests(ObjectStore& location);
+
+}  // namespace storylog

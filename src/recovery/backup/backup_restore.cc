@@ -1,0 +1,226 @@
+#include "recovery/backup/backup_restore.h"
+
+#include <mutex>
+
+#include "core/names.h"
+#include "metadata/keys.h"
+#include "metadata/mirror/mirror_objects.h"
+#include "recovery/backup/backup_verification.h"
+#include "recovery/backup/manifest_store.h"
+#include "recovery/backup/object_transfer.h"
+#include "recovery/metadata_image.h"
+#include "storage/object_keys.h"
+
+namespace storylog {
+namespace {
+
+enum class DestinationState {
+  kEmpty,       // No member has an object of an archive. Some may have the marker of a restore.
+  kUnfinished,  // Every member has the marker of a restore, and one lacks the cluster's, so no cluster has used it
+                // since.
+  kArchive,     // Every member has the cluster's marker.
+  kRemains,     // Objects or markers of an archive remain, but it is incomplete.
+};
+
+class Restore {
+ public:
+  Restore(ObjectStore& location, const Backup& backup, std::vector<ArchiveMember> members,
+          const RestoreOptions& options, LocationOwner restore_owner)
+      : location_(location),
+        backup_(backup),
+        options_(options),
+        members_(std::move(members)),
+        restore_owner_(std::move(restore_owner)) {}
+
+  Result<DestinationState> inspect_destination() {
+    size_t restore_marker_count = 0;
+    size_t cluster_marker_count = 0;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      const Result<std::set<std::string>> keys = list_marker_keys(*members_[index].store);
+      if (!keys) return keys.error();
+      const std::string cluster_key = make_marker_key(cluster_owner_, index);
+      for (const std::string& key : *keys) {
+        if (is_restore_marker(key) || get_final_key(key) == cluster_key) continue;
+        return make_error(ErrorCode::kInvalidArgument,
+                          "archive location={} has marker={}, expected none or {}: it belongs to another cluster or "
+                          "member list, or holds backups",
+                          members_[index].location, key, cluster_key);
+      }
+      restore_marker_count += std::ranges::any_of(*keys, is_restore_marker) ? 1 : 0;
+      cluster_marker_count += keys->count(cluster_key);
+    }
+    if (cluster_marker_count == members_.size()) return DestinationState::kArchive;
+    if (restore_marker_count == members_.size()) return DestinationState::kUnfinished;
+    if (cluster_marker_count > 0) return DestinationState::kRemains;
+    for (const ArchiveMember& member : members_) {
+      const Result<std::vector<ObjectInfo>> objects = list_all_prefixes(*member.store);
+      if (!objects) return objects.error();
+      if (!objects->empty()) return DestinationState::kRemains;
+    }
+    return DestinationState::kEmpty;
+  }
+
+  // Returns whether `archive` has no object that the backup lacks, and intact copies of all that it has.
+  Result<bool> is_already_restored(ObjectStore& archive) {
+    const Result<std::vector<ObjectInfo>> listing = list_all_prefixes(archive);
+    if (!listing) return listing.error();
+    if (listing->size() != backup_.objects.size() ||
+        !std::ranges::all_of(*listing, std::bind_front(&Restore::has_expected_size, this)))
+      return false;
+    const Result<void> compared =
+        visit_concurrently(*listing, [&](const ObjectInfo& object) { return compare_object(archive, object); });
+    if (!compared && !is_object_lost(compared.error())) return compared.error();
+    return compared.has_value();
+  }
+
+  Result<void> mark_unfinished() { return replace_markers(restore_owner_); }
+  Result<void> mark_finished() { return replace_markers(cluster_owner_); }
+
+  // `archive` requires the markers of an unfinished restore.
+  Result<RestoredBackup> copy_objects(ObjectStore& archive) {
+    Result<std::vector<ObjectInfo>> listing = list_all_prefixes(archive);
+    if (!listing) return listing.error();
+    for (const ObjectInfo& object : *listing) present_sizes_[object.key] = object.size_bytes;
+    const auto copy = [&](const ObjectInfo& object) { return copy_object(archive, backup_.objects.at(object.key)); };
+    if (auto copied = visit_concurrently(list_backup_objects(backup_.objects), copy); !copied) return copied.error();
+    std::ranges::sort(result_.damaged_keys);
+    result_.is_finished = result_.damaged_keys.empty() || options_.allows_damage;
+    if (!result_.is_finished) return result_;
+    listing = list_all_prefixes(archive);
+    if (!listing) return listing.error();
+    std::erase_if(*listing, [this](const ObjectInfo& object) { return backup_.objects.contains(object.key); });
+    const auto delete_object = [&](const ObjectInfo& object) { return archive.delete_object(object.key); };
+    if (auto deleted = visit_concurrently(*listing, delete_object, UINT64_MAX); !deleted) return deleted.error();
+    return result_;
+  }
+
+ private:
+  std::string make_marker_key(const LocationOwner& owner, size_t index) const {
+    return owner.make_marker_key(index, members_.size());
+  }
+
+  // Writes all new markers before it deletes an old one, so that inspect_destination can tell each state. Without its
+  // markers, an earlier restore that is still running can change nothing.
+  Result<void> replace_markers(const LocationOwner& new_owner) {
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (auto stored = put_marker(*members_[index].store, make_marker_key(new_owner, index)); !stored) return stored;
+    }
+    for (size_t index = 0; index < members_.size(); ++index) {
+      ObjectStore& store = *members_[index].store;
+      const Result<std::set<std::string>> keys = list_marker_keys(store);
+      if (!keys) return keys.error();
+      for (const std::string& key : *keys) {
+        if (key == make_marker_key(new_owner, index)) continue;
+        if (auto deleted = store.delete_object(key); !deleted) return deleted;
+      }
+    }
+    return {};
+  }
+
+  bool has_expected_size(const ObjectInfo& object) const {
+    const auto expected = backup_.objects.find(object.key);
+    return expected != backup_.objects.end() && expected->second.size_bytes == object.size_bytes;
+  }
+
+  // Returns kDataLoss if the archive's object differs from the backup's.
+  Result<void> compare_object(ObjectStore& archive, const ObjectInfo& object) const {
+    const Result<std::string> content = archive.read_object(object.key, 0, object.size_bytes);
+    if (!content) return content.error();
+    if (compute_hash128(*content) == backup_.objects.at(object.key).hash) return {};
+    return make_error(ErrorCode::kDataLoss, "archive object {} differs from the backup's", object.key);
+  }
+
+  // An object that the archive cannot read is replaced too.
+  bool has_intact_copy(ObjectStore& archive, const BackupObject& object) const {
+    const auto size_bytes = present_sizes_.find(object.key);
+    if (size_bytes == present_sizes_.end()) return false;
+    if (!object.is_damaged)
+      return size_bytes->second == object.size_bytes && compare_object(archive, {object.key, object.size_bytes});
+    // The archive may have been repaired since the backup.
+    const Result<std::string> content = archive.read_object(object.key, 0, size_bytes->second);
+    return content && has_valid_checksums(object.key, *content);
+  }
+
+  // Thread-safe.
+  Result<void> copy_object(ObjectStore& archive, const BackupObject& object) {
+    if (has_intact_copy(archive, object)) return {};
+    const Result<std::optional<std::string>> content = read_stored_object(location_, object);
+    if (!content) return content.error();
+    const bool is_intact = *content && compute_hash128(**content) == object.hash;
+    // Readers detect the damaged blocks by their checksums, and can use the others.
+    const bool is_copied = is_intact || (*content && options_.allows_damage);
+    if (auto stored = is_copied ? archive.put_object(object.key, **content) : Result<void>(); !stored) return stored;
+    const std::scoped_lock lock(mutex_);
+    if (!is_intact) result_.damaged_keys.push_back(object.make_stored_key());
+    if (!is_copied) return {};
+    ++result_.copied_object_count;
+    result_.copied_bytes += object.size_bytes;
+    return {};
+  }
+
+  ObjectStore& location_;
+  const Backup& backup_;
+  const RestoreOptions& options_;
+  const std::vector<ArchiveMember> members_;
+  const LocationOwner restore_owner_;
+  const LocationOwner cluster_owner_ = LocationOwner::make_archive(backup_.manifest.cluster);
+  std::map<std::string, uint64_t> present_sizes_;  // Of the objects that the destination had, by key.
+  std::mutex mutex_;
+  RestoredBackup result_;
+};
+
+}  // namespace
+
+Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backup, const ArchiveOptions& destination,
+                                      Runtime& runtime, const RestoreOptions& options) {
+  Result<std::vector<ArchiveMember>> members = create_members(destination, runtime);
+  if (!members) return members.error();
+  if (members->empty())
+    return Error{ErrorCode::kInvalidArgument, "set archive.directory or archive.s3.*, with --config or --set"};
+  const std::string first_location = members->front().location;
+  const LocationOwner restore_owner = LocationOwner::make_unfinished_restore(runtime.generate_random());
+  Restore restore(location, backup, std::move(*members), options, restore_owner);
+  const Result<DestinationState> state = restore.inspect_destination();
+  if (!state) return state.error();
+  const bool has_data = *state == DestinationState::kArchive || *state == DestinationState::kRemains;
+  members = create_members(destination, runtime);
+  if (!members) return members.error();
+
+  if (has_data && !options.replaces_archive) {
+    const auto archive = create_partitioned_object_store(std::move(*members), backup.manifest.cluster);
+    const Result<bool> is_restored =
+        *state == DestinationState::kArchive ? restore.is_already_restored(*archive) : false;
+    if (!is_restored) return is_restored.error();
+    if (!*is_restored) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "archive location={} is not empty, and was left unchanged; restore into an empty one, or stop "
+                        "every node and give --replace to delete all that the backup lacks",
+                        first_location);
+    }
+    if (auto marked = restore.mark_finished(); !marked) return marked.error();
+    return RestoredBackup{.is_finished = true};
+  }
+
+  if (auto marked = restore.mark_unfinished(); !marked) return marked.error();
+  const auto archive = create_partitioned_object_store(std::move(*members), restore_owner);
+  Result<RestoredBackup> result = restore.copy_objects(*archive);
+  if (auto marked = result && result->is_finished ? restore.mark_finished() : Result<void>(); !marked)
+    return marked.error();
+  return result;
+}
+
+Result<std::vector<std::string>> list_backup_stories(ObjectStore& location, const Backup& backup) {
+  ManifestStore store(location, backup.objects);
+  Result<std::optional<MirrorObject>> mirror = load_mirror(store);
+  if (!mirror) return mirror.error();
+  if (!*mirror)
+    return make_error(ErrorCode::kDataLoss, "backup {} has no intact snapshot of the metadata", backup.name);
+  std::vector<std::string> paths;
+  for (const StoryRecord& record :
+       MetadataImage(std::move((*mirror)->values)).list_records<StoryRecord>(kStoryPrefix)) {
+    if (record.state == StoryState::kActive && !is_registry_path(record.story.path)) paths.push_back(record.story.path);
+  }
+  return paths;
+}
+
+}  // namespace storylog

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "recovery/backup/backup_manifest.h"
+#include "storage/object_store/archive_options.h"
+
+namespace storylog {
+
+struct RestoreOptions {
+  bool replaces_archive = false;  // The destination may hold an archive of the backup's cluster.
+  bool allows_damage = false;     // Finish although stored objects are missing or damaged.
+};
+
+struct RestoredBackup {
+  uint64_t copied_object_count = 0;
+  uint64_t copied_bytes = 0;
+  // Of the stored objects that are missing or damaged, and of which the destination had no intact copy.
+  std::vector<std::string> damaged_keys;
+  bool is_finished = false;  // False if there are damaged keys without `allows_damage`.
+};
+
+// Makes the archive that `destination` names equal to `backup`. Blocks, and only reads `location`. Returns
+// kInvalidArgument, and changes nothing, unless the destination is empty, holds an unfinished restore of any backup,
+// already equals this one, or may be replaced.
+//
+// Invariant: while objects change, the destination has the markers of an unfinished restore in place of the cluster's,
+// so no node or command takes it for an archive. Objects that the backup lacks are deleted after all copies are made.
+Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backup, const ArchiveOptions& destination,
+                                      Runtime& runtime, const RestoreOptions& options);
+
+// Returns the paths of the stories that the backup's metadata has, without deleted ones. Blocks.
+Result<std::vector<std::string>> list_backup_stories(ObjectStore& location, const Backup& backup);
+
+}  // namespace storylog
