@@ -81,6 +81,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [archive-grace](archive-grace.md): An archive that loses confirmed uploads
 - [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
 - [archive-replay](archive-replay.md): Reading an archive without a cluster
+- [backup-manifests](backup-manifests.md): Why a backup lists its objects, and how old ones are deleted
 - [real-object-stores](real-object-stores.md): libcurl, credentials, throttling and NFS
 - [scrub-pace](scrub-pace.md): How fast to scrub the archive
 

@@ -158,7 +158,7 @@
 - [no-failover-behind-nat](no-failover-behind-nat.md): Behind a NAT without hairpinning, a dead leader was not replaced
 - [node-removal-stops](node-removal-stops.md): A `node remove` that timed out did not continue
 - [now-omits-deleting-story](now-omits-deleting-story.md): A replay up to now omitted a story that was being deleted, without reporting it
-- [older-restore-invalidates-backup](older-restore-invalidates-backup.md): After the restore of an older backup, the next backup can make the usual location unrestorable (open)
+- [older-restore-invalidates-backup](older-restore-invalidates-backup.md): After the restore of an older backup, the next backup can make the usual location unrestorable
 - [one-bad-certificate](one-bad-certificate.md): One endpoint's bad certificate failed some connects
 - [one-full-keeper](one-full-keeper.md): One keeper's disk stopped appends that the others could take
 - [outdated-mirror-wins-recovery](outdated-mirror-wins-recovery.md): A directory that had missed a restore made a recovery refuse all current ones
@@ -253,7 +253,7 @@
 - [tls-fork](tls-fork.md): With TLS, a forked child could hang in `connect`
 - [tombstones-fill-shard-tables](tombstones-fill-shard-tables.md): One chronicle's tombstones fill the shard tables
 - [two-nearly-full-keepers](two-nearly-full-keepers.md): Two nearly full keepers both left
-- [undetected-mixed-histories](undetected-mixed-histories.md): A location with two histories passes verification if their revisions ascend (open)
+- [undetected-mixed-histories](undetected-mixed-histories.md): A location with two histories passes verification if their revisions ascend
 - [unknown-range-future-events](unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
 - [unreadable-metadata-object](unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
 - [unreadable-segment-object](unreadable-segment-object.md): One corrupted segment object in S3 blocked the recovery of etcd
@@ -269,4 +269,4 @@
 - [verify-after-restore](verify-after-restore.md): Every backup failed its verification after a restore
 - [verify-ignores-metadata](verify-ignores-metadata.md): `archive verify` passed a backup with lost metadata
 - [verify-passes-damaged-object](verify-passes-damaged-object.md): An unpublished copy hid a damaged object from `archive verify`
-- [verify-rejects-previous-release-backup](verify-rejects-previous-release-backup.md): A backup's abandoned objects are not ignored if release 0.3.0 did the restore (open)
+- [verify-rejects-previous-release-backup](verify-rejects-previous-release-backup.md): A backup's abandoned objects are not ignored if release 0.3.0 did the restore

@@ -3,6 +3,7 @@
 import concurrent.futures
 import itertools
 import os
+import re
 import shutil
 import subprocess
 import threading
@@ -22,6 +23,7 @@ from support.recovery import (
     wait_until_archived,
     wait_until_chronicle_archived,
 )
+from support.shell_machines import read_blocks
 from support.waiting import wait_until
 
 FAST_SETTINGS = SETTINGS | {"tiers.archive_grace": "1s"}
@@ -43,6 +45,16 @@ def list_surviving_events(cluster, path):
     with storylog.connect(cluster.endpoint, timeout=60) as client:
         result = client.story(path).replay(skip_lost=True, wait=60)
     return [(event.timestamp, event.operation_id) for event in result.events]
+
+
+def get_etcd_settings(cluster):
+    certificates = cluster.directory / "certificates"
+    return {
+        "etcd.endpoints": cluster.get_node("etcd-0")["address"],
+        "etcd.tls.ca_file": certificates / "ca.crt",
+        "etcd.tls.certificate_file": certificates / "node.crt",
+        "etcd.tls.key_file": certificates / "node.key",
+    }
 
 
 def read_files(directory):
@@ -211,23 +223,23 @@ def test_loss_of_the_newest_object_with_its_summary_is_found_by_etcd_and_not_vou
         return run_storylog(*arguments, expected_status=expected_status).records
 
     # Losing those objects and their summaries before any later write leaves exactly the objects of the copy.
-    etcd_option = f"--set=etcd.endpoints={cluster.get_node('etcd-0')['address']}"
-    assert verify_archive(archive, etcd_option)[0]["checked_etcd"]
-    *losses, summary = verify_archive(copy, etcd_option, expected_status=1)
+    etcd_options = format_settings(get_etcd_settings(cluster))
+    assert verify_archive(archive, *etcd_options)[0]["checked_etcd"]
+    *losses, summary = verify_archive(copy, *etcd_options, expected_status=1)
     assert (summary["error"], summary["checked_etcd"]) == ("DATA_LOSS", True)
     ranges = [lost_range for loss in losses for lost_range in loss["ranges"] if lost_range["story"] == "c/s"]
     for time in (first_time, last_time):
         assert any(lost_range["start"] <= time < lost_range["end"] for lost_range in ranges)
     assert all(lost_range["start"] > storylog.format_timestamp(first_events[-1][0]) for lost_range in ranges)
 
-    other_options = [[], [etcd_option, "--set=etcd.key_prefix=/empty"], [etcd_option, "--set=etcd.endpoints="]]
+    other_options = [[], [*etcd_options, "--set=etcd.key_prefix=/empty"], [*etcd_options, "--set=etcd.endpoints="]]
     for options in other_options:
         (summary,) = verify_archive(copy, *options)
         assert not summary["checked_etcd"]
         assert summary["verified_through"] <= first_time
     wait_until(lambda: verify_archive(archive)[0]["verified_through"] > last_time, timeout_seconds=120)
     cluster.stop_nodes()
-    (summary,) = verify_archive(archive, etcd_option)
+    (summary,) = verify_archive(archive, *etcd_options)
     assert not summary["checked_etcd"]
     assert summary["etcd_error"]
 
@@ -313,6 +325,7 @@ def test_wrong_locations_and_names_are_refused_and_change_nothing(stopped_archiv
     empty.mkdir()
     (other / "storylog-archive").mkdir(parents=True)
     (other / "storylog-archive/v1-cluster-2-member-1-of-1").write_text("marker")
+    shutil.copytree(stopped_archive / "segments", other / "segments")
     location = BackupLocation.in_directory(backup, stopped_archive)
     name = location.create_backup()
     expected_files = read_files(tmp_path), read_files(stopped_archive)
@@ -336,6 +349,31 @@ def test_wrong_locations_and_names_are_refused_and_change_nothing(stopped_archiv
     ]:
         assert expected_text in location.run_command(*arguments, expected_status=expected_status).record["message"]
     assert (read_files(tmp_path), read_files(stopped_archive)) == expected_files
+
+
+def test_commands_of_the_runbook_back_up_and_restore(stopped_archive, tmp_path):
+    archive = shutil.copytree(stopped_archive, tmp_path / "archive")
+    shutil.copytree(stopped_archive, tmp_path / "old")
+    (tmp_path / "merger.toml").write_text(f'archive.directory = "{archive}"')
+    sections = read_blocks("docs/operator/runbook.md")
+
+    def run_section(title):
+        script = "".join(block for block in sections[title] if "storylog backup" in block)
+        assert script
+        script = re.sub("(?m)^sudo install .*", "", script).replace("sudo -u storylog storylog", str(STORYLOG_BINARY))
+        script = re.sub("/mnt/backup|/etc/storylog", str(tmp_path), script)
+        subprocess.run(["bash", "-euc", script], check=True, timeout=120)
+
+    for title in ("Back up", "Restore a backup of an earlier release"):
+        run_section(title)
+        # Corruption changes neither the size nor the modification time.
+        for path in archive.glob("segments/*/*"):
+            status = path.stat()
+            path.write_bytes(bytes(status.st_size))
+            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        (archive / "metadata/newer-than-the-backup").touch()
+        run_section("Restore")
+        assert read_files(archive) == read_files(stopped_archive)
 
 
 def test_changed_list_of_buckets_is_refused(stopped_archive, minio):

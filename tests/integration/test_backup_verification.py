@@ -1,9 +1,7 @@
-"""`archive verify` passes the backups that restore whole, and a restore does not rely on outdated metadata."""
+"""`archive verify` passes the copies that restore whole, and a restore does not rely on outdated metadata."""
 
 import os
-import re
 import shutil
-import subprocess
 import time
 from pathlib import Path
 
@@ -23,7 +21,6 @@ from support.recovery import (
     wait_until_chronicle_archived,
 )
 from support.secure_cluster import SecureCluster
-from support.shell_machines import read_blocks
 from support.waiting import wait_until
 
 # The grace period also shortens the delay of the archive's catalog.
@@ -210,106 +207,6 @@ def write_marker(directory: Path, cluster_id: int = 1) -> None:
     (directory / f"storylog-archive/v1-cluster-{cluster_id}-member-1-of-1").write_text("marker")
 
 
-def read_objects(directory: Path) -> dict[Path, bytes]:
-    return {path.relative_to(directory): path.read_bytes() for path in directory.rglob("*") if path.is_file()}
-
-
-def run_documented_restore(archives: list[Path], backups: list[Path]) -> int:
-    runbook = (Path(__file__).parents[2] / "docs/operator/runbook.md").read_text()
-    (block,) = (block for block in re.findall(r"(?s)```sh(.*?)```", runbook) if "rclone sync" in block)
-    variables = {"ARCHIVE": " ".join(map(str, archives)), "BACKUP": " ".join(map(str, backups))}
-    environment = os.environ | variables | {"RCLONE_CONFIG": os.devnull}
-    return subprocess.run(["bash", "-c", block], env=environment, check=False, timeout=120).returncode
-
-
-def run_documented_copy(archive, backup, command_after_each_step=":"):
-    runbook = (Path(__file__).parents[2] / "docs/operator/runbook.md").read_text()
-    function = re.search(r"(?sm)^copy_archive[(].*?^}", runbook).group()
-    script = f"""
-        rclone() {{ command rclone "$@" || return; {command_after_each_step}; }}
-        {function}
-        copy_archive"""
-    variables = {"ARCHIVE": str(archive), "BACKUP": str(backup), "RCLONE_CONFIG": os.devnull}
-    subprocess.run(["bash", "-c", script], env=os.environ | variables, check=True, timeout=120)
-
-
-@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
-def test_documented_copy_replaces_no_object_and_takes_no_summary_without_its_object(tmp_path):
-    archive, backup = tmp_path / "archive", tmp_path / "backup"
-    keys = ["metadata/0a", "segments/00/a", "summaries/00/a", "rewritten/00/a/b"]
-    write_marker(archive)
-    for content in ("intact", "damaged content"):
-        for key in keys:
-            (archive / key).parent.mkdir(parents=True, exist_ok=True)
-            (archive / key).write_text(content)
-        # The object of a summary this late may be missing from the listing of its directory.
-        add_summary = f"[[ $* != *--include*summaries* ]] || touch $ARCHIVE/summaries/00/{len(content)}"
-        run_documented_copy(archive, backup, add_summary)
-        assert (archive / f"summaries/00/{len(content)}").exists()
-        assert not (backup / f"summaries/00/{len(content)}").exists()
-        assert {(backup / key).read_text() for key in keys} == {"intact"}
-
-
-@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
-def test_documented_copy_of_two_locations_is_consistent_while_both_grow(tmp_path):
-    archives, backups = ([tmp_path / f"{name}-{index}" for index in range(2)] for name in ("archive", "backup"))
-    for archive in archives:
-        write_marker(archive)
-        for prefix in ("segments", "summaries", "metadata"):
-            (archive / prefix).mkdir(parents=True)
-    # Consecutive revisions alternate between the locations, and each refers to a segment in the other one.
-    add_objects = f"""
-        for index in 0 1; do
-          name=$(printf %08x-%016x-%016x-%016x 0 $(find {tmp_path}/archive-*/metadata -type f | wc -l) 0 0)
-          touch {tmp_path}/archive-$((1 - index))/segments/$name {tmp_path}/archive-$index/{{summaries,metadata}}/$name
-        done"""
-    run_documented_copy(" ".join(map(str, archives)), " ".join(map(str, backups)), f"({add_objects})")
-
-    def list_revisions(prefix):
-        return {int(path.name.split("-")[1], 16) for path in tmp_path.glob(f"backup-*/{prefix}/*")}
-
-    revisions = list_revisions("metadata")
-    assert revisions == set(range(max(revisions) + 1))
-    assert list_revisions("segments") >= list_revisions("summaries") >= revisions
-
-
-@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
-def test_documented_restore_replaces_a_corrupted_object_with_the_same_size_and_modification_time(tmp_path):
-    archive, backup = tmp_path / "archive", tmp_path / "backup"
-    for directory, content in ((archive, "damage"), (backup, "intact")):
-        write_marker(directory)
-        (directory / "object").write_text(content)
-        os.utime(directory / "object", (1, 1))
-    assert run_documented_restore([archive], [backup]) == 0
-    assert (archive / "object").read_text() == "intact"
-
-
-@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
-@pytest.mark.parametrize("empty_index", [0, 1])
-def test_documented_copy_and_restore_refuse_an_empty_source(tmp_path, empty_index):
-    sources, destinations = ([tmp_path / f"{name}-{index}" for index in range(2)] for name in ("source", "destination"))
-    sources[empty_index].mkdir()
-    for directory in [sources[1 - empty_index], *destinations]:
-        write_marker(directory)
-        (directory / directory.name).touch()
-    expected_objects = read_objects(tmp_path)
-    assert run_documented_restore(destinations, sources) != 0
-    with pytest.raises(subprocess.CalledProcessError):
-        run_documented_copy(" ".join(map(str, sources)), " ".join(map(str, destinations)))
-    assert read_objects(tmp_path) == expected_objects
-
-
-@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not installed")
-def test_documented_copy_does_not_modify_the_backup_of_another_cluster(tmp_path):
-    archive, backup = tmp_path / "archive", tmp_path / "backup"
-    write_marker(archive, cluster_id=1)
-    write_marker(backup, cluster_id=2)
-    expected_objects = read_objects(backup)
-    with pytest.raises(subprocess.CalledProcessError):
-        run_documented_copy(archive, backup)
-    assert read_objects(backup) == expected_objects
-
-
 def test_backup_with_the_markers_of_two_clusters_is_refused(tmp_path):
     for cluster_id in (1, 2):
         write_marker(tmp_path, cluster_id)
@@ -376,28 +273,6 @@ def test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost(
         wait_until(lambda name=source: replay_archive(archive, name, *bounds).records[-1].get("error") == "DATA_LOSS")
 
 
-@pytest.mark.xfail(reason="the backup is the same with and without the deletion", raises=AssertionError)
-def test_story_that_was_deleted_after_the_backup_stays_deleted(start_cluster, tmp_path):
-    cluster = start_cluster(settings=FAST_SETTINGS)
-    with storylog.connect(cluster.endpoint, timeout=60) as client:
-        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/s")[-1][0] + 1)
-    backup = copy_archive(cluster, tmp_path / "backup")
-    cluster.run_client_command("story", "delete", "c/s")
-    restore_archive(cluster, backup)
-    cluster.run_client_command("story", "describe", "c/s", expected_status=1)
-
-
-@pytest.mark.xfail(reason="the archive is the same as before the upload", raises=AssertionError)
-def test_newest_object_that_is_lost_with_its_summary_fails_verification(start_cluster, tmp_path):
-    cluster = start_cluster(settings=FAST_SETTINGS)
-    with storylog.connect(cluster.endpoint, timeout=60) as client:
-        wait_until_chronicle_archived(cluster, "c", append_events(client, "c/s")[-1][0] + 1)
-        backup = copy_archive(cluster, tmp_path / "backup")
-        wait_until_archived(client, "c/s", append_events(client, "c/s"))
-    # Losing that object and its summary before any later write leaves exactly the objects of the earlier copy.
-    verify_archive(backup, 1)
-
-
 def test_archive_replay_of_a_chronicle_is_complete_after_a_restore(start_cluster):
     cluster = start_cluster(settings=FAST_SETTINGS)
     archive = cluster.directory / "archive"
@@ -411,20 +286,3 @@ def test_archive_replay_of_a_chronicle_is_complete_after_a_restore(start_cluster
     wait_until(lambda: replay_archive(archive, "c/old", "c/new", *bounds).exit_status == 0)
     wait_until(lambda: replay_archive(archive, "c", *bounds).exit_status == 0)
     assert replay_archive(archive, "c", bounds[1]).record["error"] == "DATA_LOSS"
-
-
-@pytest.mark.parametrize("failed_index", [None, 0, 1, 2])
-def test_documented_restore_stops_with_the_exit_status_of_a_failed_bucket(failed_index: int | None) -> None:
-    sections = read_blocks("docs/operator/runbook.md").values()
-    (block,) = (block for blocks in sections for block in blocks if "rclone sync ${backups" in block)
-    # The last line also shows that a failure does not end the operator's shell.
-    script = f"""
-        rclone() {{ echo "$@"; [[ $2 != backup-{failed_index} ]] || return 7; }}
-        {block}
-        echo status=$?"""
-    variables = {"ARCHIVE": "archive-0 archive-1 archive-2", "BACKUP": "backup-0 backup-1 backup-2"}
-    output = subprocess.check_output(["bash", "-c", script], env=os.environ | variables, text=True, timeout=120)
-
-    copy_count, status = (3, 0) if failed_index is None else (failed_index + 1, 7)
-    expected_commands = [f"sync backup-{index} archive-{index} --ignore-times" for index in range(copy_count)]
-    assert output.splitlines() == [*expected_commands, f"status={status}"]

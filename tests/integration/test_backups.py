@@ -25,7 +25,7 @@ FIRST_DIRECTORIES = ["metadata", "empty-tails"]
 
 
 def list_remaining_entries(archive):
-    """Returns the top-level names that a backup copies after FIRST_DIRECTORIES, in the documented order."""
+    """Returns the top-level names that follow FIRST_DIRECTORIES, in the order of earlier releases' runbooks."""
     return [*sorted({path.name for path in archive.iterdir()} - {*FIRST_DIRECTORIES, "rewritten"}), "rewritten"]
 
 

@@ -32,9 +32,6 @@ cp certificates/etcd-{WORKSTATION_ADDRESS}.crt minio/certificates/public.crt
 cp certificates/etcd-{WORKSTATION_ADDRESS}.key minio/certificates/private.key
 MINIO_UPDATE=off MINIO_BROWSER=off MINIO_ROOT_USER={ACCESS_KEY_ID} MINIO_ROOT_PASSWORD={SECRET_ACCESS_KEY} \\
   {shutil.which("minio")} server --quiet --certs-dir minio/certificates /mnt/minio >&2 &
-export RCLONE_CA_CERT=$PWD/certificates/ca.crt
-rclone config create s3 s3 provider=Minio endpoint={S3_ENDPOINT} \\
-  access_key_id={ACCESS_KEY_ID} secret_access_key={SECRET_ACCESS_KEY}
 """
 WRITE_SECRET_BLOCK = f"# On each machine\necho {SECRET_ACCESS_KEY} > /etc/s3-secret"
 S3_SETTINGS = f"""s3.endpoints = ["{S3_ENDPOINT}"]

@@ -1,60 +1,58 @@
 """Restores copies of the archives that released versions wrote, by the runbook's procedure for old backups."""
 
+import json
 import shutil
+import tarfile
 
 import pytest
 
 from support.backups import BackupLocation
 from support.cli import run_storylog
+from support.machine_cluster import run_machine_cluster
+from support.recovery import SETTINGS, replay_archive
 from support.waiting import wait_until
-from upgrade.released_cluster import ARCHIVE_DIRECTORY, unpack_cluster
+from upgrade.released_cluster import ARCHIVE_DIRECTORY, RECORD_FILE_NAME
 
 # A backup of 0.1.0 is a copy of the whole stopped cluster, which test_released_clusters.py opens.
 NAMES = sorted(path.name for path in ARCHIVE_DIRECTORY.iterdir() if not path.name.startswith("0.1.0"))
+LABELS = {f"{role}-{index}": f"machine-{index}" for role in ("keeper", "merger") for index in range(3)}
 
 
 @pytest.mark.parametrize("name", NAMES)
 def test_copy_of_a_released_archive_is_restored_only_as_an_unverified_history(name, tmp_path):
+    released, archive = tmp_path / "released", tmp_path / "archive"
+    with tarfile.open(ARCHIVE_DIRECTORY / name) as files:
+        files.extractall(released)
+    released_replays = json.loads((released / RECORD_FILE_NAME).read_text())["replays"]
+    archived_replays = {
+        story: replay_archive(released / "archive", story, expected_status=0).records for story in released_replays
+    }
+    assert any(len(records) > 1 for records in archived_replays.values())
+    location = BackupLocation.in_directory(tmp_path / "backup", archive)
+    assert location.run_command("create", f"--set=archive.directory={released / 'archive'}").record[
+        "unverified_history"
+    ]
+    shutil.rmtree(released)
+    location.run_command("verify", "latest")
+    location.run_command("restore", "latest")
+
     (tmp_path / "cluster").mkdir()
-    with unpack_cluster(ARCHIVE_DIRECTORY / name, tmp_path / "cluster") as (cluster, record):
-        archive = cluster.directory / "archive"
-        old_backup = archive.rename(tmp_path / "old-backup")
-        for node in cluster.list_nodes():
-            cluster.wipe_node(node["name"])
-        location = BackupLocation.in_directory(tmp_path / "backup", archive)
-        assert location.run_command("create", f"--set=archive.directory={old_backup}").record["unverified_history"]
-        expected_replays = {
-            story: run_storylog("archive", "replay", story, f"--set=archive.directory={old_backup}").records
-            for story in record["replays"]
-        }
-        shutil.rmtree(old_backup)
-        location.run_command("verify", "latest")
-        location.run_command("restore", "latest")
-
-        cluster.restart_node("etcd-0")
-        recover = ["recover", "--archive-only", *location.options]
-        recover.append(f"--set=etcd.endpoints={cluster.get_node('etcd-0')['address']}")
-        if (cluster.directory / "certificates").exists():
-            for setting, file_name in (
-                ("ca", "ca.crt"),
-                ("certificate", "node-127.0.0.1.crt"),
-                ("key", "node-127.0.0.1.key"),
-            ):
-                recover.append(f"--set=tls.{setting}_file={cluster.directory / 'certificates' / file_name}")
+    with run_machine_cluster(
+        tmp_path / "cluster", LABELS, SETTINGS | {"archive.directory": archive}, ["etcd"]
+    ) as cluster:
+        etcd_option = f"--set=etcd.endpoints=127.0.0.1:{cluster.ports['etcd']}"
+        recover = ["recover", "--archive-only", etcd_option, *location.options]
         assert "--unverified-history" in run_storylog(*recover, expected_status=1).record["message"]
-        assert run_storylog(*recover, "--unverified-history", "--keep-tokens").record["finished"]
-        cluster.stop_nodes()
-        cluster.start_nodes()
+        assert run_storylog(*recover, "--unverified-history").record["finished"]
+        cluster.start_processes(["coordinator", *LABELS])
+        cluster.wait_until_healthy()
 
-        assert any(len(records) > 1 for records in expected_replays.values())
-        for story, (*events, verdict) in expected_replays.items():
+        for story, (*events, verdict) in archived_replays.items():
             assert cluster.replay_events(story, f"--end={verdict['end']}", "--wait=60s") == events
-            *released_events, released_verdict = record["replays"][story]
+            *released_events, released_verdict = released_replays[story]
             end = min(verdict["end"], released_verdict["end"])
             assert [event for event in events if event["timestamp"] < end] == [
                 event for event in released_events if event["timestamp"] < end
             ]
-        wait_until(
-            lambda: location.run_command("create", expected_status=None).records[-1].get("unverified_history") is False
-        )
+        wait_until(lambda: not location.run_command("create").record["unverified_history"])
         location.run_command("verify", "latest")

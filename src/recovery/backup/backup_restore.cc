@@ -19,7 +19,7 @@ enum class DestinationState {
   kUnfinished,  // Every member has the marker of a restore, and one lacks the cluster's, so no cluster has used it
                 // since.
   kArchive,     // Every member has the cluster's marker.
-  kRemains,     // Objects or markers of an archive remain, but it is incomplete.
+  kRemains,     // Objects or markers of an archive remain, but it is incomplete or another cluster's.
 };
 
 class Restore {
@@ -35,12 +35,20 @@ class Restore {
   Result<DestinationState> inspect_destination() {
     size_t restore_marker_count = 0;
     size_t cluster_marker_count = 0;
+    bool has_other_cluster = false;
     for (size_t index = 0; index < members_.size(); ++index) {
       const Result<std::set<std::string>> keys = list_marker_keys(*members_[index].store);
       if (!keys) return keys.error();
       const std::string cluster_key = make_marker_key(cluster_owner_, index);
       for (const std::string& key : *keys) {
         if (is_restore_marker(key) || get_final_key(key) == cluster_key) continue;
+        // A new deployment has started a cluster of its own, which may be replaced while it has archived no event.
+        const Result<bool> has_events = is_cluster_marker(key) ? has_any_segment() : true;
+        if (!has_events) return has_events.error();
+        if (!*has_events) {
+          has_other_cluster = true;
+          continue;
+        }
         return make_error(ErrorCode::kInvalidArgument,
                           "archive location={} has marker={}, expected none or {}: it belongs to another cluster or "
                           "member list, or holds backups",
@@ -49,6 +57,7 @@ class Restore {
       restore_marker_count += std::ranges::any_of(*keys, is_restore_marker) ? 1 : 0;
       cluster_marker_count += keys->count(cluster_key);
     }
+    if (has_other_cluster) return DestinationState::kRemains;
     if (cluster_marker_count == members_.size()) return DestinationState::kArchive;
     if (restore_marker_count == members_.size()) return DestinationState::kUnfinished;
     if (cluster_marker_count > 0) return DestinationState::kRemains;
@@ -97,6 +106,18 @@ class Restore {
  private:
   std::string make_marker_key(const LocationOwner& owner, size_t index) const {
     return owner.make_marker_key(index, members_.size());
+  }
+
+  Result<bool> has_any_segment() const {
+    for (const ArchiveMember& member : members_) {
+      for (const ArchivePrefix& prefix : kContentPrefixes) {
+        if (!prefix.has_directories) continue;
+        const Result<std::vector<ObjectInfo>> objects = list_prefix(*member.store, prefix);
+        if (!objects) return objects.error();
+        if (!objects->empty()) return true;
+      }
+    }
+    return false;
   }
 
   // Writes all new markers before it deletes an old one, so that inspect_destination can tell each state. Without its

@@ -6,7 +6,7 @@
 namespace storylog {
 
 struct RestoreOptions {
-  bool replaces_archive = false;  // The destination may hold an archive of the backup's cluster.
+  bool replaces_archive = false;  // The destination may hold an archive of the backup's cluster, or one without events.
   bool allows_damage = false;     // Finish although stored objects are missing or damaged.
 };
 

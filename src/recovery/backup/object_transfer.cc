@@ -12,6 +12,10 @@ namespace storylog {
 Result<std::vector<ObjectInfo>> list_prefix(ObjectStore& store, const ArchivePrefix& prefix, std::string_view root) {
   const std::string path = fmt::format("{}{}", root, prefix.name);
   if (!prefix.has_directories) return store.list_tree(path);
+  // One listing needs fewer requests while it has fewer pages than there are directories, but reads them one at a time.
+  constexpr size_t kMaxSampleSizeForOneListing = 100;
+  const Result<std::vector<ObjectInfo>> sample = store.list_tree(path + "00/");
+  if (!sample || sample->size() <= kMaxSampleSizeForOneListing) return sample ? store.list_tree(path) : sample;
   std::vector<ObjectInfo> directories(kArchiveDirectoryCount);
   for (size_t index = 0; index < directories.size(); ++index)
     directories[index].key = fmt::format("{}{:02x}/", path, index);

@@ -35,7 +35,8 @@ struct LocationOwner {
 std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner);
 std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, ClusterId cluster);
 
-// Returns whether `key` is a marker of any unfinished restore.
+// Return whether `key` is a marker of any cluster, or of any unfinished restore.
+bool is_cluster_marker(std::string_view key);
 bool is_restore_marker(std::string_view key);
 // Returns the keys of the markers in `store`, of any version and owner. Blocks.
 Result<std::set<std::string>> list_marker_keys(ObjectStore& store);

@@ -190,6 +190,20 @@ TEST_F(BackupTest, SecondBackupReadsAndCopiesOnlyNewObjects) {
   EXPECT_EQ(read_backup("latest"), store_.get_objects());
 }
 
+TEST_F(BackupTest, LargeArchiveIsListedByDirectoryAndCopiedWhole) {
+  for (uint64_t index = 1; index <= 101; ++index) {
+    file_count_ = index * kArchiveDirectoryCount - 1;
+    store_segment(story_, 0, 10);
+  }
+  archive_.before_request = [](std::string_view, const std::string& key) {
+    EXPECT_NE(key, "segments/");
+    return Result<void>();
+  };
+  make_backup();
+  EXPECT_EQ(make_backup().copied_object_count, 0);
+  EXPECT_EQ(read_backup("latest"), store_.get_objects());
+}
+
 TEST_F(BackupTest, InterruptedCreationLeavesNoBackupAndIsResumed) {
   const int object_count = static_cast<int>(store_.get_objects().size());
   for (int change_index = 0; change_index < object_count + 2; ++change_index) {
@@ -210,13 +224,16 @@ TEST_F(BackupTest, RewriteBeforeAnyRequestForItsFileLosesNothing) {
   store_metadata();
   const Objects initial_objects = store_.get_objects();
   const std::string directory = fmt::format("/{:02x}/", shared.file.value);
+  const auto is_listing_of_content = [](const std::string& key) {
+    return key == "summaries/" || key == "segments/" || key == "rewritten/";
+  };
   for (const int distance : {0, 1, 2, 3}) {
     for (int request_index = 0; request_index < 6; ++request_index) {
       store_.get_objects() = initial_objects;
       stored_objects_.clear();
       archive_.before_request = [&, rewrite = first_rewrite, index = 0](std::string_view,
                                                                         const std::string& key) mutable {
-        if (key.find(directory) == std::string::npos) return Result<void>();
+        if (!is_listing_of_content(key) && key.find(directory) == std::string::npos) return Result<void>();
         if (index == request_index) rewrite();
         if (index++ == request_index + distance) rewrite();
         return Result<void>();
@@ -551,6 +568,14 @@ TEST_F(BackupRestoreTest, ReplacementRepairsAndDeletesObjectsOfTheSameClusterOnl
   EXPECT_THAT(try_restore(foreign, {.replaces_archive = true}),
               FailsWith(ErrorCode::kInvalidArgument, "another cluster"));
   EXPECT_EQ(try_restore(older_, {.replaces_archive = true})->copied_object_count, 1);
+  EXPECT_EQ(read_destination(), older_objects_);
+}
+
+TEST_F(BackupRestoreTest, ArchiveOfANewDeploymentIsReplacedOnRequest) {
+  write_destination_file(LocationOwner::make_archive({2}).make_marker_key(0, 1), "marker");
+  write_destination_file("metadata/snapshot", "content");
+  EXPECT_THAT(try_restore(older_), FailsWith(ErrorCode::kInvalidArgument, "not empty"));
+  EXPECT_TRUE(try_restore(older_, {.replaces_archive = true})->is_finished);
   EXPECT_EQ(read_destination(), older_objects_);
 }
 
