@@ -173,7 +173,9 @@ std::string LocationOwner::make_marker_key(size_t member_index, size_t member_co
   return fmt::format("{}v1-{}-member-{}-of-{}", kLocationMarkerPrefix, name, member_index + 1, member_count);
 }
 
-bool is_cluster_marker(std::string_view key) { return key.starts_with(fmt::format("{}v1-cluster-", kLocationMarkerPrefix)); }
+bool is_cluster_marker(std::string_view key) {
+  return key.starts_with(fmt::format("{}v1-cluster-", kLocationMarkerPrefix));
+}
 
 bool is_restore_marker(std::string_view key) {
   return key.starts_with(fmt::format("{}v1-restore-", kLocationMarkerPrefix));
