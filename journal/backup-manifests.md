@@ -48,7 +48,20 @@ A union also never shrinks, so no old backup could be removed.
 
 ## Measurements
 
-MEASUREMENTS
+A directory archive of 1.2 GB in 90 objects of up to 90 MB, on one disk of a 32-core machine that other work loaded heavily; three runs.
+
+| Command | Time | Peak memory |
+|---|---|---|
+| First `create` | 1.5-1.8 s | 596-747 MiB |
+| Second `create`, which copies nothing | 0.06-0.07 s | Not measured |
+| `verify` | 0.7-1.1 s | 657-727 MiB |
+| `restore` | 1.8-1.9 s | 652-694 MiB |
+
+With 30,000 more objects of one byte, `create` took 9.7 s, its repetition 1.0 s, and `delete` 0.5 s (one run).
+
+The first version listed each of the 256 directories of three prefixes separately, in the archive and in the location. With the two marker checks of a listing, that is 11,500
+requests for two and three buckets, however small the archive. A prefix whose first directory has at most 100 objects is now listed at once. The test with MinIO on both sides
+went from 82 s to 49 s (one run each).
 
 ## Untried
 

@@ -1,5 +1,6 @@
 #include "recovery/backup/backup_deletion.h"
 
+#include <algorithm>
 #include <set>
 
 #include "core/format.h"
@@ -16,7 +17,7 @@ struct DeletionPlan {
 };
 
 Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRequest& request) {
-  const Result<std::vector<std::string>> names = list_backup_names(location);
+  Result<std::vector<std::string>> names = list_backup_names(location);
   if (!names) return names.error();
   DeletionPlan plan;
   for (const std::string& name : request.names) {
@@ -25,17 +26,18 @@ Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRequest&
     plan.deleted_names.insert(*resolved_name);
   }
   std::map<ClusterId, uint64_t> kept_counts;
-  for (auto name = names->rbegin(); name != names->rend(); ++name) {
-    if (plan.deleted_names.contains(*name)) continue;
-    const Result<BackupManifest> manifest = read_backup_manifest(location, *name);
+  std::ranges::reverse(*names);
+  for (const std::string& name : *names) {
+    if (plan.deleted_names.contains(name)) continue;
+    const Result<BackupManifest> manifest = read_backup_manifest(location, name);
     if (manifest && request.kept_count && ++kept_counts[manifest->cluster] > *request.kept_count) {
-      plan.deleted_names.insert(*name);
+      plan.deleted_names.insert(name);
       continue;
     }
     const Result<BackupObjects> objects = manifest ? read_backup_objects(location, *manifest) : manifest.error();
     if (!objects) {
       return make_error(objects.error().code, "nothing was deleted, because the objects of backup {} are unknown: {}",
-                        *name, objects.error().message);
+                        name, objects.error().message);
     }
     for (const BackupObject& index : manifest->indexes) plan.kept_keys.insert(index.make_stored_key());
     for (const auto& [key, object] : *objects) plan.kept_keys.insert(object.make_stored_key());

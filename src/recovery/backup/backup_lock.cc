@@ -70,36 +70,37 @@ Result<void> BackupLock::renew_lease() {
 }
 
 Result<void> BackupLock::wait_for_holders(const std::vector<ObjectInfo>& objects) {
-  struct Observation {
-    std::string content;
-    Duration time;  // After the first read that returned `content`.
-  };
   std::map<std::string, std::optional<Observation>> holders;
   for (const ObjectInfo& object : objects) holders[object.key];
-  for (bool is_first_poll = true; !holders.empty(); is_first_poll = false) {
-    if (!is_first_poll) std::this_thread::sleep_for(lease_ / kPollsPerLease);
+  while (true) {
     for (auto holder = holders.begin(); holder != holders.end();) {
-      auto& [key, observation] = *holder;
-      const Duration read_time = get_boot_time();
-      Result<std::string> content = location_.read_object(key, 0, sizeof(renewal_count_));
-      if (!content && content.error().code == ErrorCode::kDataLoss) content = std::string();  // A torn put.
-      if (!content && content.error().code != ErrorCode::kNotFound) return content.error();
-      const bool is_unchanged = content && observation && observation->content == *content;
-      if (!content || (is_unchanged && read_time - observation->time >= lease_)) {
-        if (auto deleted = location_.delete_object(key); !deleted) return deleted;
-        holder = holders.erase(holder);
-        continue;
-      }
-      if (!observation)
-        STORYLOG_LOG(kInfo, "waiting for the lock {} to be released, or to stay unchanged for {}", key, lease_);
-      if (observation && !is_unchanged && kind_ == Kind::kDeletion)
-        return make_error(ErrorCode::kUnavailable,
-                          "`storylog backup create` is running and holds {}; nothing was deleted", key);
-      if (!is_unchanged) observation = {*content, get_boot_time()};
-      ++holder;
+      const Result<bool> is_released = poll_holder(holder->first, holder->second);
+      if (!is_released) return is_released.error();
+      holder = *is_released ? holders.erase(holder) : std::next(holder);
     }
+    if (holders.empty()) return {};
+    std::this_thread::sleep_for(lease_ / kPollsPerLease);
   }
-  return {};
+}
+
+Result<bool> BackupLock::poll_holder(const std::string& key, std::optional<Observation>& observation) {
+  const Duration read_time = get_boot_time();
+  Result<std::string> content = location_.read_object(key, 0, sizeof(renewal_count_));
+  if (!content && content.error().code == ErrorCode::kNotFound) return true;
+  if (!content && content.error().code == ErrorCode::kDataLoss) content = std::string();  // A torn put.
+  if (!content) return content.error();
+  if (!observation) {
+    STORYLOG_LOG(kInfo, "waiting for the lock {} to be released, or to stay unchanged for {}", key, lease_);
+  } else if (observation->content == *content) {
+    if (read_time - observation->time < lease_) return false;
+    const Result<void> deleted = location_.delete_object(key);
+    return deleted ? Result<bool>(true) : deleted.error();
+  } else if (kind_ == Kind::kDeletion) {
+    return make_error(ErrorCode::kUnavailable, "`storylog backup create` is running and holds {}; nothing was deleted",
+                      key);
+  }
+  observation = {*content, get_boot_time()};
+  return false;
 }
 
 }  // namespace storylog

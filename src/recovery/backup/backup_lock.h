@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "storage/object_store.h"
@@ -33,8 +34,15 @@ class BackupLock {
   Result<void> check_held();
 
  private:
+  struct Observation {
+    std::string content;
+    Duration time;  // After the first read that returned `content`.
+  };
+
   Result<void> renew_lease();
   Result<void> wait_for_holders(const std::vector<ObjectInfo>& objects);
+  // Returns whether the lock object `key` is gone. Deletes it if it is abandoned.
+  Result<bool> poll_holder(const std::string& key, std::optional<Observation>& observation);
 
   ObjectStore& location_;
   const Kind kind_;
