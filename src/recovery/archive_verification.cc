@@ -332,6 +332,22 @@ class Verifier {
   std::vector<UnreadableFile> unreadable_files_;
 };
 
+Result<void> verify_all_directories(Verifier& verifier, size_t thread_count) {
+  std::atomic<size_t> next_index = 0;
+  const auto verify_directories = [&]() -> Result<void> {
+    for (size_t index = next_index++; index < kArchiveDirectoryCount; index = next_index++) {
+      if (auto verified = verifier.verify_directory(index); !verified) return verified;
+    }
+    return {};
+  };
+  std::vector<std::future<Result<void>>> workers(thread_count);
+  for (auto& worker : workers) worker = std::async(std::launch::async, verify_directories);
+  for (auto& worker : workers) {
+    if (const Result<void> verified = worker.get(); !verified) return verified.error();
+  }
+  return {};
+}
+
 void apply_later_expiry(std::vector<ArchivedStory>& stories, const std::vector<ArchivedStory>& later_stories) {
   std::map<StoryId, const ArchivedStory*> later_by_id = index_stories(later_stories);
   for (ArchivedStory& story : stories) {
@@ -355,18 +371,10 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_ti
   Result<ArchiveContent> content = load_archive_content(store, wall_time, {}, std::exchange(current_values, {}));
   if (!content && content.error().code != ErrorCode::kNotFound) return content.error();
   Verifier verifier(store, options, checks_etcd && content);
-  std::atomic<size_t> next_index = 0;
-  const auto verify_directories = [&]() -> Result<void> {
-    for (size_t index = next_index++; index < kArchiveDirectoryCount; index = next_index++) {
-      if (auto verified = verifier.verify_directory(index); !verified) return verified;
-    }
-    return {};
-  };
-  std::vector<std::future<Result<void>>> workers(options.is_known_intact ? kArchiveReadConcurrency : kThreadCount);
-  for (auto& worker : workers) worker = std::async(std::launch::async, verify_directories);
-  for (auto& worker : workers) {
-    if (const Result<void> verified = worker.get(); !verified) return verified.error();
-  }
+  if (auto verified =
+          verify_all_directories(verifier, options.is_known_intact ? kArchiveReadConcurrency : kThreadCount);
+      !verified)
+    return verified.error();
   if (auto added = content ? verifier.add_catalogs(*content) : Result<void>(); !added) return added.error();
   Result<ArchiveVerification> report = content ? verifier.make_report(*content) : verifier.make_report({});
   if (report && !content) report->losses.push_back({"metadata/", content.error().message});
