@@ -8,7 +8,7 @@ readable afterwards. A client that had read during the write still omitted it, l
 **Cause.** The change stored the old retention's cutoff as of the start of its transaction, while lookups reported later cutoffs
 until the commit. A client never lowers its cached cutoff.
 
-**Fix.** A retention is [extended in two writes](../../docs/internals/coordinator.md#extending-a-retention), so that the stored cutoff
+**Fix.** A retention is [extended in two writes](../../docs/internals/coordinator.md#changing-a-retention), so that the stored cutoff
 is computed after the reported ones have stopped advancing. Lowering the client's cutoff instead would leave the claims that are won
 during the write. Storing each cutoff before it is reported would cost a write for each read.
 
@@ -23,3 +23,5 @@ until the second write. The story's record has a new field.
 - The delay between the writes assumes that the coordinators' cluster clocks differ by at most that offset.
 - A coordinator that cannot make the second write reports the first write's cutoff, so that reads continue without etcd. Until etcd
   returns, a new client can then read an event that expired during the first write, as in [other outages](outdated-story-cache.md#what-cannot-be-fixed).
+
+**Replaced.** With a [committed running time](../committed-running-time.md), one conditional write does the same.
