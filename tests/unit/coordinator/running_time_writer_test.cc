@@ -129,6 +129,14 @@ TEST_F(RunningTimeWriterTest, ExcludesAPauseOfAllNodes) {
   expect_excluded_downtime();
 }
 
+// Such a step could contain a pause of all nodes. Here, its two writes take 8 s.
+TEST_F(RunningTimeWriterTest, CountsNoStepOfMoreThanFiveSeconds) {
+  simulator_.get_metadata().get_faults().transaction_delay = 4s;
+  simulator_.run_for(1min);
+  EXPECT_GT(read_running_time().end, start_ + 40s);
+  EXPECT_LT(measure_running_time(), 10s);
+}
+
 TEST_F(RunningTimeWriterTest, ExcludesAPauseAfterWhichTheFirstWritesFail) {
   simulator_.get_metadata().get_faults().error_probability = 1;
   pause_all_nodes(1h);
