@@ -41,6 +41,14 @@ The second write of an extension and its 250 ms delay, the confirmer's tracking 
 The clock's tests of running time became `RunningTimeWriterTest`, which runs whole clusters. Those that required an outage of etcd or of all coordinators to count
 have no successor, because it no longer does. `ExpiryContinuesWhileTheMetadataStoreOnlyAnswersReads` compared with a time in 1970, and could not fail.
 
+## Evidence
+
+850 simulation seeds passed, with a check that no coordinator reports a cutoff above the committed one. With cutoffs from the clock, that check failed in 2 of 30 seeds.
+Tests detect the other twelve mutations. `tests/fault/test_expiry_faults.py` runs a cut between keepers, failures of coordinators and etcd, and a slow lookup on real processes.
+
+**A wrong guess.** A pause of all nodes was expected to detect the removal of the 5 s limit on a step. It did not, probably because the confirmed time stops after 3 s, which makes the
+next step a gap anyway. Writes that take 4 s each do detect it. They also show a cost: with an etcd that slow, nothing expires.
+
 ## Migration
 
 The first start converts `clock` in the transaction that saves the start time. The running time ends 5 s after the old one, since the old releases applied that much
